@@ -91,7 +91,7 @@ func (c *Counters) Copy(days day.Range) *Counters {
 func (c *Counters) All(days day.Range) iter.Seq2[Span, Profile] {
 	return func(yield func(Span, Profile) bool) {
 		c.root = c.root.refresh(AllDays)
-		c.root.walk(days, yield)
+		c.root.walk(days, func(Span) bool { return true }, yield)
 	}
 }
 
@@ -193,10 +193,15 @@ func (n *node) largestAmong(ranges []Range, days day.Range) Profile {
 	return join(n.own, join(n.halves[0].largestAmong(ranges, days), n.halves[1].largestAmong(ranges, days), larger), sum)
 }
 
-func (n *node) walk(days day.Range, yield func(Span, Profile) bool) bool {
-	if n == nil || len(n.largest.within(days)) == 0 {
+// walk yields a subtree's parts. One that it may not enter is a single part, with its largest counter.
+func (n *node) walk(days day.Range, enter func(Span) bool, yield func(Span, Profile) bool) bool {
+	largest := n.largestOrNil().within(days)
+	if len(largest) == 0 {
 		return true
 	}
+	if !enter(n.span) {
+		return yield(n.span, largest)
+	}
 	own := n.own.within(days)
-	return n.halves[0].walk(days, yield) && (len(own) == 0 || yield(n.span, own)) && n.halves[1].walk(days, yield)
+	return n.halves[0].walk(days, enter, yield) && (len(own) == 0 || yield(n.span, own)) && n.halves[1].walk(days, enter, yield)
 }

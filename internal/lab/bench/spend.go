@@ -21,7 +21,7 @@ func spendOf(claims []budget.Claim, counters map[uint32]*slicing.Counters) (base
 	base, sliced = steps{}, steps{}
 	for _, claim := range claims {
 		base.add(claim.Days, claim.Cost-claim.Sliced.Cost)
-		for _, column := range budget.Columns(claim) {
+		if column := claim.Sliced.Slice.Column(); column != 0 {
 			if counters[column] == nil {
 				counters[column] = new(slicing.Counters)
 			}

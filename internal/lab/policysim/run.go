@@ -17,8 +17,6 @@ type release struct {
 	owner    budget.Analyst
 }
 
-var fast = budget.Knob("FAST", 1) > 0
-
 type replay struct {
 	*Workload
 	Outcome
@@ -29,7 +27,8 @@ type replay struct {
 	// waiting and indexes list the same jobs.
 	waiting []scheduler.Job
 	indexes []int
-	watch   *watch // in their place under DPF-N
+	leave   map[int]func() // by index: see budget.Book.Enqueue
+	watch   *watch         // in their place under DPF-N
 
 	newest      int
 	steps       int
@@ -44,8 +43,8 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	settings.Analysts = uint32(w.accounts())
 	r := &replay{
 		Workload: w, book: budget.NewBook(w.Cap, 0, 1), released: map[release]privacy.Rho{},
-		Outcome: newOutcome(len(w.Jobs)),
-		newest:  w.Header.Blocks - 1, stepSeconds: w.Header.DaySeconds / budget.StepsPerDay,
+		Outcome: newOutcome(len(w.Jobs)), leave: map[int]func(){},
+		newest: w.Header.Blocks - 1, stepSeconds: w.Header.DaySeconds / budget.StepsPerDay,
 	}
 	r.book.Configure(settings)
 	r.book.Open(day.Range{Last: day.Day(r.newest)}, 1, day.Day(r.newest))
@@ -60,9 +59,6 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	}
 	for len(r.waiting) > 0 && float64(r.steps+1)*r.stepSeconds <= end {
 		r.step()
-	}
-	if budget.Knob("TOPS", 0) > 0 {
-		r.book.PrintTops(day.Day(r.newest - 10))
 	}
 	return r.Outcome
 }
@@ -95,6 +91,8 @@ func (r *replay) step() {
 		if r.pending(index, now) {
 			r.waiting[kept], r.indexes[kept] = r.waiting[i], index
 			kept++
+		} else {
+			r.leaveQueue(index)
 		}
 	}
 	r.waiting, r.indexes = r.waiting[:kept], r.indexes[:kept]
@@ -104,6 +102,7 @@ func (r *replay) step() {
 func (r *replay) pass(now float64) {
 	for i := range scheduler.Pass(r.book, r.waiting) {
 		r.grant(r.indexes[i], now)
+		r.leaveQueue(r.indexes[i])
 	}
 }
 
@@ -125,9 +124,6 @@ func (r *replay) arrive(index int) {
 		return
 	}
 	r.demand.Observe(job.Claim)
-	if fast && !r.book.Fits(job.Claim) {
-		return
-	}
 	switch verdict := r.book.Grant(job.Claim); {
 	case verdict == nil:
 		r.grant(index, job.At)
@@ -136,6 +132,14 @@ func (r *replay) arrive(index int) {
 			r.Estimates[index] = float32(float64(verdict.Steps) * r.stepSeconds)
 		}
 		r.enqueue(index)
+		r.leave[index] = r.book.Enqueue(job.Claim)
+	}
+}
+
+func (r *replay) leaveQueue(index int) {
+	if leave := r.leave[index]; leave != nil {
+		leave()
+		delete(r.leave, index)
 	}
 }
 

@@ -65,3 +65,28 @@ func TestBaselinesGrantWhatPrivateKubeDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestSlicesAreSharedWhateverOneAnalystDoes(t *testing.T) {
+	t.Parallel()
+	var alone float64
+	for _, intruder := range []string{"", "flood", "split", "fill"} {
+		header, jobs, err := workload.Generate("reporting", workload.Options{Seed: 3, Days: 12, JobsPerDay: 1000, Blocks: 100, Intruder: intruder})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w, err := Load(header, func(yield func(workload.Job, error) bool) {
+			jobs(func(job workload.Job) bool { return yield(job, nil) })
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		score := w.Score(Run(w, budget.DefaultSettings()), 1100)
+		answered := score.OthersAnswered.Percent()
+		if intruder == "" {
+			alone = answered
+		}
+		if answered < max(45, alone-2) || score.ModestPrompt.Percent() < 99 || score.Time > 2 {
+			t.Errorf("intruder %q: %.1f%% answered against %.1f%%, %+v modest jobs prompt, %.1f%% on time", intruder, answered, alone, score.ModestPrompt, score.Time)
+		}
+	}
+}

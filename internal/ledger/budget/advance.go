@@ -19,6 +19,8 @@ const (
 	advanceParts = 4
 	// Until a step has seen demand, the level is the cap over firstLevelParts.
 	firstLevelParts = 10
+	// Within one step, a level lends one analyst at most so many shares, or the first level if that is more.
+	loanShares = 32
 	// An analyst can have the level over floorParts whatever their appetite, and
 	// nothing more once they have ceilingLevels times the level.
 	floorParts    = 8
@@ -61,8 +63,6 @@ func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.R
 	return available
 }
 
-var floors = Knob("FLOORS", 0)
-
 // terms are the rules for one claim.
 type terms struct {
 	*Book
@@ -70,7 +70,9 @@ type terms struct {
 	advances bool
 	weight   int64
 	share    privacy.Rho
+	loan     privacy.Rho // see loanShares
 	limit    privacy.Rho
+	little   privacy.Rho // an analyst who has asked a block for no more than this is new to it
 	// reach is the claim's days times the analyst's jobs in RateDays.
 	reach int64
 	// appetite is what the analyst would take of every block over its life if
@@ -78,10 +80,7 @@ type terms struct {
 	appetite privacy.Rho
 	// saved is what the claim's slice saves each block, and savedOwn what it saves the analyst's account.
 	saved, savedOwn slicing.Profile
-	sliced          privacy.Rho
-	mass            *[2000]float64
-	popularity      float64
-	counter, top    slicing.Profile
+	crowding        *crowding // nil if the claim has no slice
 }
 
 func (b *Book) termsFor(claim Claim) terms {
@@ -90,16 +89,11 @@ func (b *Book) termsFor(claim Claim) terms {
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
-		if flat > 0 {
-			t.reach = int64(claim.Days.Len()) * int64(flat)
-		}
 		t.appetite = scale(max(0, claim.Cost), t.reach, RateDays)
-		if t.sliced = claim.Sliced.Cost; t.sliced > 0 {
-			t.mass = masses[claim.Sliced.Slice.Column()]
-			t.popularity = b.Popularity(claim.Sliced.Slice)
-			if c := b.byKey[counterKey{tally: tallyUsed, column: claim.Sliced.Slice.Column()}]; c != nil {
-				t.top, t.counter = c.Largest(), c.LargestIn(claim.Sliced.Slice, claim.Days)
-			}
+		t.loan, t.crowding = max(b.cap/firstLevelParts, min(scale(t.share, loanShares, 1), b.cap)), b.crowdingFor(claim)
+		if t.little = t.share / 2; t.crowding != nil {
+			// Accounts record only the base of what was asked, so any more than this claim's may stand for a great deal.
+			t.little = min(t.little, claim.Cost-claim.Sliced.Cost)
 		}
 	}
 	return t
@@ -113,7 +107,7 @@ func (b *Book) termsFor(claim Claim) terms {
 //
 //   - up to an equal share, or half of one once they have asked the block for more
 //     than that (which counts the claim itself, if it has waited over a step);
-//   - within the bound on the block's advance, what its level entitles them to.
+//   - within the bounds on the block's advance and on their part of it, what its level entitles them to.
 //
 // A lower level, a higher rate or more spend never gives more room, which is
 // what lets a pass rule jobs out before it has read their analysts' accounts.
@@ -127,7 +121,8 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 		}
 		room = max(room, modest-mine)
 		if room < t.cost {
-			room = max(room, min(t.entitlement(t.level(r, i), mine, own.asked[i]), t.ceiling(r.unlocked[i])-used))
+			lent := min(mine, used-r.unlocked[i]) // at most this much of the block's advance is the analyst's
+			room = max(room, min(t.entitlement(r, i, mine, own.asked[i]), t.ceiling(r.unlocked[i])-used, t.loan-lent))
 		}
 	}
 	return r.inOutage(i, min(room, t.cap-used, t.limit-r.writtenOff[i]-mine))
@@ -142,18 +137,20 @@ func (t *terms) ceiling(unlocked privacy.Rho) privacy.Rho {
 
 // entitlement returns the largest cost that a block's level allows an analyst
 // who has mine on it.
-func (t *terms) entitlement(level, mine, asked privacy.Rho) privacy.Rho {
+func (t *terms) entitlement(r *run, i int, mine, asked privacy.Rho) privacy.Rho {
+	level := r.levels[i]
 	if t.weight != OrdinaryWeight {
 		level = min(scale(level, t.weight, OrdinaryWeight), OpenLevel)
 	}
 	most := level/floorParts - mine
-	if asked <= t.share/2 {
+	if asked <= t.little {
 		// Someone who has asked little of this block is judged by cost alone, so
 		// that small jobs from those who have had more cannot starve a large one.
 		most = level - mine
 	}
-	if t.sliced > 0 && floors == 0 {
-		most = 0
+	if t.crowding != nil {
+		// A claim with a tenth of the burden may have ten times the appetite.
+		level = privacy.Rho(min(float64(level)/t.crowding.burden(r, i, t.cap), float64(OpenLevel)))
 	}
 	switch {
 	case mine > ceilingLevels*level:

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"slices"
+	"sort"
 
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -35,6 +36,15 @@ func (b *Book) Fits(claim Claim) bool {
 		}
 	}
 	return true
+}
+
+// HowMany returns how many times a claim's cost would fit as one claim.
+func (b *Book) HowMany(claim Claim) int {
+	return sort.Search(int(b.cap/max(1, claim.Cost)), func(fitting int) bool {
+		more, times := claim, privacy.Rho(fitting+1)
+		more.Cost, more.Sliced.Cost = times*claim.Cost, times*claim.Sliced.Cost
+		return !b.Fits(more)
+	})
 }
 
 // spare returns what a block has unlocked, and neither in use nor proposed.
@@ -80,6 +90,14 @@ func (b *Book) Grant(claim Claim) *Verdict {
 		return verdict
 	}
 	return b.Charge(claim)
+}
+
+// TakeBack undoes Charge. Only a scratch book allows that.
+func (b *Book) TakeBack(claim Claim) {
+	if !b.scratch {
+		panic("budget: nothing may lower a ledger's spend")
+	}
+	b.move(claim, movement{used: -1, spent: -1})
 }
 
 // Propose makes advice count a claim that a leader has put in its log, and has

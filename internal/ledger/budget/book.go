@@ -56,6 +56,7 @@ type run struct {
 	pace     amounts             // what the last step unlocked, besides repaying advances
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
 	accounts map[Analyst]*account
+	queue    queue
 	vaulted
 
 	changed         bool // its blocks, since the last checkpoint
@@ -68,6 +69,7 @@ type run struct {
 type Book struct {
 	cap           privacy.Rho
 	shard, shards int
+	scratch       bool // it is a copy for trying claims on: see Assemble
 	settings      *Settings
 	totalWeight   int64
 	runs          []*run // in order
@@ -77,7 +79,7 @@ type Book struct {
 	freshLevel    privacy.Rho
 	rates         map[Analyst]uint64  // jobs in RateDays
 	baseRate      uint64              // added to each of them
-	votes         map[uint32][]uint32 // by column: see Popularity
+	votes         map[uint32][]uint32 // by column: see popularity
 	changed       bool                // the fields above, runs apart, since the last checkpoint
 
 	notes        map[Analyst]*notes

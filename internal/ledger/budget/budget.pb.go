@@ -726,7 +726,9 @@ type Snapshot struct {
 	Counters    []*CounterState `protobuf:"bytes,40,rep,name=counters,proto3" json:"counters,omitempty"`
 	SlicedHolds []*SlicedHold   `protobuf:"bytes,41,rep,name=sliced_holds,json=slicedHolds,proto3" json:"sliced_holds,omitempty"`
 	// Only in a checkpoint.
-	KeptFolds     []*KeptFold `protobuf:"bytes,42,rep,name=kept_folds,json=keptFolds,proto3" json:"kept_folds,omitempty"`
+	KeptFolds []*KeptFold `protobuf:"bytes,42,rep,name=kept_folds,json=keptFolds,proto3" json:"kept_folds,omitempty"`
+	// Never in a checkpoint.
+	Queue         []*Waiting `protobuf:"bytes,43,rep,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,127 @@ func (x *Snapshot) GetKeptFolds() []*KeptFold {
 	return nil
 }
 
+func (x *Snapshot) GetQueue() []*Waiting {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+// Waiting is what the waiting jobs of one class of costs need of each day of a run.
+type Waiting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           int32                  `protobuf:"zigzag32,1,opt,name=run,proto3" json:"run,omitempty"`
+	Class         uint32                 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
+	Needs         []float64              `protobuf:"fixed64,3,rep,packed,name=needs,proto3" json:"needs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiting) Reset() {
+	*x = Waiting{}
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiting) ProtoMessage() {}
+
+func (x *Waiting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
+func (*Waiting) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Waiting) GetRun() int32 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Waiting) GetClass() uint32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
+func (x *Waiting) GetNeeds() []float64 {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+// Outline asks for as much of a column's counters as some slices are judged by. See slicing.Edges.
+type Outline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Column        uint32                 `protobuf:"varint,1,opt,name=column,proto3" json:"column,omitempty"`
+	Edges         []uint32               `protobuf:"varint,2,rep,packed,name=edges,proto3" json:"edges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outline) Reset() {
+	*x = Outline{}
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outline) ProtoMessage() {}
+
+func (x *Outline) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
+func (*Outline) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Outline) GetColumn() uint32 {
+	if x != nil {
+		return x.Column
+	}
+	return 0
+}
+
+func (x *Outline) GetEdges() []uint32 {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
 // CounterState is one part of a column's counters. See counterKey and slicing.Counters.
 type CounterState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -860,7 +983,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +995,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1008,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CounterState) GetFold() uint64 {
@@ -939,7 +1062,7 @@ type SlicedHold struct {
 
 func (x *SlicedHold) Reset() {
 	*x = SlicedHold{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1074,7 @@ func (x *SlicedHold) String() string {
 func (*SlicedHold) ProtoMessage() {}
 
 func (x *SlicedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1087,7 @@ func (x *SlicedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicedHold.ProtoReflect.Descriptor instead.
 func (*SlicedHold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlicedHold) GetAnalyst() uint32 {
@@ -1028,7 +1151,7 @@ type KeptFold struct {
 
 func (x *KeptFold) Reset() {
 	*x = KeptFold{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1163,7 @@ func (x *KeptFold) String() string {
 func (*KeptFold) ProtoMessage() {}
 
 func (x *KeptFold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1176,7 @@ func (x *KeptFold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFold.ProtoReflect.Descriptor instead.
 func (*KeptFold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeptFold) GetVersion() uint64 {
@@ -1091,7 +1214,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1226,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1239,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -1167,7 +1290,7 @@ type RunState struct {
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1302,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1315,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -1308,7 +1431,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1443,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_ledger_budget_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1456,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_budget_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -1426,7 +1549,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05votes\x18( \x03(\v2\x14.ration.budget.VotesR\x05votes\"7\n" +
 	"\x05Votes\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\rR\x06values\"\x8c\x04\n" +
+	"\x06values\x18\x02 \x03(\rR\x06values\"\xba\x04\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +
@@ -1440,7 +1563,15 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\bcounters\x18( \x03(\v2\x1b.ration.budget.CounterStateR\bcounters\x12<\n" +
 	"\fsliced_holds\x18) \x03(\v2\x19.ration.budget.SlicedHoldR\vslicedHolds\x126\n" +
 	"\n" +
-	"kept_folds\x18* \x03(\v2\x17.ration.budget.KeptFoldR\tkeptFolds\"~\n" +
+	"kept_folds\x18* \x03(\v2\x17.ration.budget.KeptFoldR\tkeptFolds\x12,\n" +
+	"\x05queue\x18+ \x03(\v2\x16.ration.budget.WaitingR\x05queue\"G\n" +
+	"\aWaiting\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x14\n" +
+	"\x05class\x18\x02 \x01(\rR\x05class\x12\x14\n" +
+	"\x05needs\x18\x03 \x03(\x01R\x05needs\"7\n" +
+	"\aOutline\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\rR\x06column\x12\x14\n" +
+	"\x05edges\x18\x02 \x03(\rR\x05edges\"~\n" +
 	"\fCounterState\x12\x12\n" +
 	"\x04fold\x18\x01 \x01(\x04R\x04fold\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x12R\x05tally\x12\x16\n" +
@@ -1511,7 +1642,7 @@ func file_internal_ledger_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_ledger_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_ledger_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
@@ -1522,36 +1653,39 @@ var file_internal_ledger_budget_budget_proto_goTypes = []any{
 	(*Outlook)(nil),      // 6: ration.budget.Outlook
 	(*Votes)(nil),        // 7: ration.budget.Votes
 	(*Snapshot)(nil),     // 8: ration.budget.Snapshot
-	(*CounterState)(nil), // 9: ration.budget.CounterState
-	(*SlicedHold)(nil),   // 10: ration.budget.SlicedHold
-	(*KeptFold)(nil),     // 11: ration.budget.KeptFold
-	(*Notes)(nil),        // 12: ration.budget.Notes
-	(*RunState)(nil),     // 13: ration.budget.RunState
-	(*AnalystState)(nil), // 14: ration.budget.AnalystState
-	nil,                  // 15: ration.budget.Settings.WeightsEntry
-	nil,                  // 16: ration.budget.Settings.LimitsEntry
+	(*Waiting)(nil),      // 9: ration.budget.Waiting
+	(*Outline)(nil),      // 10: ration.budget.Outline
+	(*CounterState)(nil), // 11: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 12: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 13: ration.budget.KeptFold
+	(*Notes)(nil),        // 14: ration.budget.Notes
+	(*RunState)(nil),     // 15: ration.budget.RunState
+	(*AnalystState)(nil), // 16: ration.budget.AnalystState
+	nil,                  // 17: ration.budget.Settings.WeightsEntry
+	nil,                  // 18: ration.budget.Settings.LimitsEntry
 }
 var file_internal_ledger_budget_budget_proto_depIdxs = []int32{
-	15, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	16, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	17, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	18, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
 	1,  // 3: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
 	6,  // 4: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
 	5,  // 5: ration.budget.Step.asks:type_name -> ration.budget.Ask
 	7,  // 6: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
 	2,  // 7: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	13, // 8: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	14, // 9: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	15, // 8: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	16, // 9: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
 	6,  // 10: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	12, // 11: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	9,  // 12: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
-	10, // 13: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
-	11, // 14: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 11: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	11, // 12: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	12, // 13: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	13, // 14: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	9,  // 15: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_budget_budget_proto_init() }
@@ -1566,7 +1700,7 @@ func file_internal_ledger_budget_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_budget_budget_proto_rawDesc), len(file_internal_ledger_budget_budget_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

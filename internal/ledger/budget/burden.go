@@ -2,123 +2,76 @@ package budget
 
 import (
 	"math"
-	"os"
 	"slices"
 	"sort"
-	"strconv"
 
-	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/slicing"
 )
 
-// Knob reads a trial's setting from the environment.
-func Knob(name string, otherwise float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv("RATION_TRIAL_"+name), 64); err == nil {
-		return v
-	}
-	return otherwise
-}
+// A claim's burden is the part of its cost that the policy holds against it, from 0 to 1. A claim
+// with no slice takes its whole cost from everybody, so its burden is 1. A claim on one facility
+// mostly uses room that the other facilities have too. docs/scheduler.md has an example, and
+// journal/sharing-slices.md has the rules that did worse.
+//
+// Burdens are only advice, so they may use floating point.
 
-var fixed = Knob("P", 0)
-var masses = map[uint32]*[2000]float64{}
-var flat = Knob("FLAT", 0)
-var shape, power, pivot = Knob("SHAPE", 1), Knob("K", 2), Knob("F", 0.5)
-
-func (b *Book) Popularity(slice slicing.Slice) float64 {
-	if fixed > 0 {
-		return fixed
-	}
-	votes := b.votes[slice.Column()]
-	in := 0
+// popularity returns the part of a column's votes that are for a slice's values, with one more
+// vote for the claim at hand. It is 1 on a column that nobody else asks about.
+func (b *Book) popularity(slice slicing.Slice) float64 {
+	votes, inside := b.votes[slice.Column()], 0
 	for _, r := range slice.Ranges() {
-		from, _ := slices.BinarySearch(votes, r.First)
-		in += sort.Search(len(votes), func(i int) bool { return votes[i] > r.Last }) - from
+		before, _ := slices.BinarySearch(votes, r.First)
+		inside += sort.Search(len(votes), func(i int) bool { return votes[i] > r.Last }) - before
 	}
-	return float64(in+1) / float64(len(votes)+1)
+	return float64(inside+1) / float64(len(votes)+1)
 }
 
-func (t *terms) burden(r *run, i int) float64 {
-	if t.sliced == 0 {
-		return 1
-	}
-	x, top := t.counter.At(r.day(i)), t.top.At(r.day(i))
-	f := min(1, float64(x+t.sliced)/float64(max(1, top+t.cap-r.used[i])))
-	p, w := t.popularity, 1.0
-	rise := float64(max(0, x+t.sliced-top)) / float64(t.sliced)
-	switch shape {
-	case 1:
-		w = p
-	case 2:
-		w = math.Pow(p, 1-f)
-	case 3:
-		w = p + (1-p)*math.Pow(f, power)
-	case 4:
-		w = rise
-	case 5:
-		w = min(1, p*math.Pow(f/pivot, power))
-	case 7:
-		w = rise * math.Pow(p, 1-f)
-	case 8:
-		w = math.Pow(p, 1-f) * math.Pow(min(1, float64(x+t.sliced)/float64(top+1)), pivot)
-	case 9:
-		w = math.Pow(p, 1-f*min(1, float64(x+t.sliced)/float64(top+1))) * math.Pow(p, pivot*(1-min(1, float64(x+t.sliced)/float64(top+1))))
-	case 10:
-		w = rise*math.Pow(p, 1-f) + (1-rise)*p*pivot
-	case 11:
-		w = rise*math.Pow(p, 1-f) + (1-rise)*p*f*pivot
-	case 12:
-		w = rise*math.Sqrt(p) + (1-rise)*p*pivot
-	case 13:
-		w = rise + (1-rise)*p*pivot
-	case 14:
-		w = rise*math.Sqrt(p) + (1-rise)*p*f*pivot
-	case 15:
-		mean := float64(t.cap) * pivot
-		if t.mass != nil {
-			mean += t.mass[r.day(i)]
-		}
-		w = min(1, p*math.Pow(float64(x+t.sliced)/mean, power))
-	case 16:
-		mean := float64(t.cap) * pivot
-		if t.mass != nil {
-			mean += t.mass[r.day(i)]
-		}
-		w = min(1, p*math.Pow(float64(x+t.sliced)/mean, power), math.Pow(float64(x+t.sliced)/float64(top+1), power))
-	case -1:
-		w = rise*math.Pow(p, 1-f) + (1-rise)*p*pivot*math.Pow(min(1, float64(x+t.sliced)/float64(top+1)), power)
-	case -2:
-		w = rise*math.Pow(p, 1-f) + (1-rise)*p*pivot*math.Pow(float64(x)/float64(top+1), power)
-	case -3:
-		w = rise*math.Pow(p, 1-f) + (1-rise)*min(p, 1/power)*f*pivot
-	case 6:
-		w = (p + (1-p)*math.Pow(f, power)) * math.Pow(min(1, float64(x+t.sliced)/float64(top+1)), pivot)
-	}
-	return (float64(t.cost-t.sliced) + w*float64(t.sliced)) / float64(t.cost)
-}
-
-func (b *Book) Burden(claim Claim) float64 {
+// UsualBurden returns how much of its cost a claim adds to a day's spend, if all of its column's values fill evenly.
+func (b *Book) UsualBurden(claim Claim) float64 {
 	if claim.Sliced.Slice == "" {
 		return 1
 	}
-	t, sum, n := b.termsFor(claim), 0.0, 0.0
-	for r, i := range b.loadedDays(claim.Days) {
-		sum, n = sum+t.burden(r, i), n+1
-	}
-	return sum / max(1, n)
+	return burdenOf(claim, b.popularity(claim.Sliced.Slice))
 }
 
-func (t *terms) level(r *run, i int) privacy.Rho {
-	if t.sliced == 0 {
-		return r.levels[i]
-	}
-	return privacy.Rho(min(float64(r.levels[i])/t.burden(r, i), float64(OpenLevel)))
+// burdenOf counts the sliced part of a claim's cost at a weight, and the rest in full.
+func burdenOf(claim Claim, weight float64) float64 {
+	return (float64(claim.Cost-claim.Sliced.Cost) + weight*float64(claim.Sliced.Cost)) / float64(claim.Cost)
 }
 
-func (b *Book) PrintTops(d day.Day) {
-	print(" [", 100*b.Blocks(day.Range{First: d, Last: d})[0].Spent/b.cap, ":")
-	for c := range uint32(11) {
-		print(" ", 100*b.ensureCounters(counterKey{tally: tallyUsed, column: c + 1}).Largest().At(d)/b.cap)
+// crowding is how full a sliced claim finds its column.
+type crowding struct {
+	claim      Claim
+	popularity float64
+	// Each day's largest counter in the slice, and in the whole column.
+	inSlice, inColumn slicing.Profile
+}
+
+func (b *Book) crowdingFor(claim Claim) *crowding {
+	if claim.Sliced.Slice == "" {
+		return nil
 	}
-	print("]")
+	c := &crowding{claim: claim, popularity: b.popularity(claim.Sliced.Slice)}
+	if column := b.byKey[counterKey{tally: tallyUsed, column: claim.Sliced.Slice.Column()}]; column != nil {
+		c.inSlice, c.inColumn = column.LargestIn(claim.Sliced.Slice, claim.Days), column.Largest()
+	}
+	return c
+}
+
+// burden returns the claim's burden on a block. It rises as the slice's counter fills.
+func (c *crowding) burden(r *run, i int, cap privacy.Rho) float64 {
+	cost, largest := float64(c.claim.Sliced.Cost), float64(c.inColumn.At(r.day(i)))
+	counter := float64(c.inSlice.At(r.day(i))) + cost
+
+	// What stays under the column's largest counter takes room only from jobs about the same values.
+	height := counter / max(counter, largest) / 2
+	weight := c.popularity * height * height
+	if counter > largest {
+		// The rest raises the day's spend. Other values can share that rise, but the less is
+		// left of the day, the more the other columns need it.
+		above, full := (counter-largest)/cost, counter/max(counter, largest+float64(cap-r.used[i]))
+		weight = (1-above)*weight + above*math.Pow(c.popularity, 1-full)
+	}
+	return burdenOf(c.claim, weight)
 }

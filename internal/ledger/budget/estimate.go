@@ -16,12 +16,11 @@ func (e estimate) after(other estimate) bool {
 	return e.steps > other.steps || e.steps == other.steps && e.byChance && !other.byChance
 }
 
-// estimate says when unlocking, at its present pace, makes room for the claim on a block that is short.
-// It knows nothing of other waiting jobs.
+// estimate says when unlocking, at its present pace, makes room for the claim on a block that is short,
+// and for the waiting jobs that are ahead of it.
 func (t *terms) estimate(r *run, i int, own *account) estimate {
 	spent := r.less(t.saved, i, r.used[i]-r.held[i])
-	lacking := spent + t.cost - r.unlocked[i]
-	if lacking <= 0 {
+	if spent+t.cost <= r.unlocked[i] {
 		return estimate{}
 	}
 	// Before its first step a block has no pace, and an even one is the best guess.
@@ -31,11 +30,18 @@ func (t *terms) estimate(r *run, i int, own *account) estimate {
 		pace = max(pace, t.cap/life)
 	}
 	stepsFor := func(lacking privacy.Rho) privacy.Rho { return min(max(0, lacking)/max(1, pace)+1, life) }
-	steps, byLevel := stepsFor(lacking), t.advances && t.entitlement(r.levels[i], own.taken(i), own.asked[i]) < t.cost
+	needed := t.cost + r.queue.ahead(i, t.cost, t.cap)
+	mine := r.less(t.savedOwn, i, own.taken(i))
+	byLevel := t.advances && t.entitlement(r, i, mine, own.asked[i]) < t.cost
+	if needed > t.cap-spent {
+		return estimate{math.MaxInt32, byLevel}
+	}
+	steps := stepsFor(spent + needed - r.unlocked[i])
 	if t.advances && !byLevel {
 		// Steps repay advances first, and then only surplus raises the ceiling.
-		unlocked := max(r.unlocked[i], spent)
-		steps = min(steps, stepsFor(max(t.cost-t.MaxAdvance()+spent, 2*(spent+t.cost)-t.cap)-unlocked))
+		unlocked, advance := max(r.unlocked[i], spent), min(t.loan+needed-t.cost, t.MaxAdvance())
+		repaying := max(0, spent+needed-t.ceiling(r.unlocked[i]))/(t.cap/fewestSteps+1) + 1
+		steps = min(steps, max(repaying, stepsFor(max(spent+needed-advance, 2*(spent+needed)-t.cap)-unlocked)))
 	}
 	return estimate{uint32(min(steps, math.MaxInt32)), byLevel}
 }

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"maps"
 	"slices"
 
 	"ration/internal/day"
@@ -41,12 +42,19 @@ func (c Claim) Cheaper(cost privacy.Rho) Claim {
 	return c
 }
 
-// Columns lists the columns whose counters a claim is judged by.
-func Columns(claim Claim) []uint32 {
-	if claim.Sliced.Slice == "" {
-		return nil
+// Outlines names the counters that some claims are judged by.
+func Outlines(claims ...Claim) (outlines []*Outline) {
+	edges := slicing.EdgesOf(func(yield func(slicing.Slice) bool) {
+		for _, claim := range claims {
+			if !yield(claim.Sliced.Slice) {
+				return
+			}
+		}
+	})
+	for _, column := range slices.Sorted(maps.Keys(edges)) {
+		outlines = append(outlines, &Outline{Column: column, Edges: edges[column]})
 	}
-	return []uint32{claim.Sliced.Slice.Column()}
+	return outlines
 }
 
 // A tally says which claims a set of counters counts. Any other value is an analyst's ID, for what they hold or have spent.
@@ -121,15 +129,6 @@ func (b *Book) moveSliced(claim Claim, how movement) {
 		b.add(days, rise, rise)
 		b.addSavings(days, -rise)
 	})
-	if column := claim.Sliced.Slice.Column(); shape >= 15 {
-		if masses[column] == nil {
-			masses[column] = new([2000]float64)
-		}
-		added := b.Popularity(claim.Sliced.Slice) * float64(claim.Sliced.Cost)
-		for d := claim.Days.First; d <= claim.Days.Last; d++ {
-			masses[column][d] += added
-		}
-	}
 	b.addSavings(claim.Days, max(0, how.used)*claim.Sliced.Cost)
 	b.count(tallySpent, claim, how.spent, func(days day.Range, rise privacy.Rho) { b.add(days, 0, -rise) })
 	b.count(tally(claim.Analyst), claim, how.used, func(days day.Range, rise privacy.Rho) {
@@ -141,7 +140,9 @@ func (b *Book) moveSliced(claim Claim, how movement) {
 	case how.used < how.spent:
 		b.endSlicedHold(claim)
 	}
-	b.boundOwnCounters(claim, how)
+	if !b.scratch {
+		b.boundOwnCounters(claim, how)
+	}
 }
 
 // count adds a multiple of a claim's sliced cost to a tally, and reports how that changes each day's total.

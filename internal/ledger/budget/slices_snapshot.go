@@ -53,14 +53,17 @@ func (c Claim) holdState() *SlicedHold {
 	}
 }
 
-// ExportCounters adds some days' counters to a snapshot. A scratch book that lacks them judges a sliced
+// ExportCounters adds some days' counters to a snapshot, with their columns' votes. A scratch book that lacks them judges a sliced
 // claim as if its days had just been folded. It must not be given them twice.
-func (b *Book) ExportCounters(snapshot *Snapshot, days day.Range, columns []uint32) {
+func (b *Book) ExportCounters(snapshot *Snapshot, days day.Range, columns []*Outline) {
 	b.exportTallies(snapshot, days, columns, tallyUsed, tallySpent)
+	for _, column := range columns {
+		b.exportVotes(snapshot, column.Column)
+	}
 }
 
 // ExportOwnCounters is ExportCounters for an analyst's account.
-func (b *Book) ExportOwnCounters(snapshot *Snapshot, days day.Range, columns []uint32, analyst Analyst) {
+func (b *Book) ExportOwnCounters(snapshot *Snapshot, days day.Range, columns []*Outline, analyst Analyst) {
 	b.exportTallies(snapshot, days, columns, tally(analyst))
 	for _, hold := range b.slicedHolds {
 		if hold.Analyst == analyst {
@@ -69,15 +72,15 @@ func (b *Book) ExportOwnCounters(snapshot *Snapshot, days day.Range, columns []u
 	}
 }
 
-func (b *Book) exportTallies(snapshot *Snapshot, days day.Range, columns []uint32, tallies ...tally) {
+func (b *Book) exportTallies(snapshot *Snapshot, days day.Range, columns []*Outline, tallies ...tally) {
 	for _, column := range columns {
 		for _, of := range tallies {
-			key := counterKey{tally: of, column: column}
+			key := counterKey{tally: of, column: column.Column}
 			if b.byKey[key] == nil {
 				continue
 			}
 			for _, owned := range b.ownedParts(days) {
-				for span, own := range b.byKey[key].All(owned) {
+				for span, own := range b.byKey[key].Outline(column.Edges, owned) {
 					snapshot.Counters = append(snapshot.Counters, key.state(span, own))
 				}
 			}

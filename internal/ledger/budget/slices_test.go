@@ -203,8 +203,8 @@ func (h *history) checkVerdict(t *testing.T, shards []*Book, claim Claim, ownLim
 	var snapshots []*Snapshot
 	for _, b := range shards {
 		snapshot := b.Export(claim.Days, []Analyst{claim.Analyst})
-		b.ExportCounters(snapshot, claim.Days, Columns(claim))
-		b.ExportOwnCounters(snapshot, claim.Days, Columns(claim), claim.Analyst)
+		b.ExportCounters(snapshot, claim.Days, Outlines(claim))
+		b.ExportOwnCounters(snapshot, claim.Days, Outlines(claim), claim.Analyst)
 		merged, snapshots = Merge(merged, b.Bar(claim)), append(snapshots, snapshot)
 	}
 	for _, verdict := range []*Verdict{merged, Assemble(snapshots...).Check(claim)} {

@@ -39,7 +39,7 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 		put(key, value)
 	}
 	if b.changed {
-		header := b.header(slices.Sorted(maps.Keys(b.rates)))
+		header := b.wholeHeader()
 		header.Forecast = b.forecast
 		write([]byte{keyHeaderV1}, header)
 		b.changed = false
@@ -122,7 +122,7 @@ func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 // Survey copies all that a scheduler needs besides accounts: every block, every
 // analyst's rate, and for a step the forecast.
 func (b *Book) Survey(forStep bool) *Snapshot {
-	snapshot := b.header(slices.Sorted(maps.Keys(b.rates)))
+	snapshot := b.wholeHeader()
 	for _, r := range b.runs {
 		snapshot.Runs = append(snapshot.Runs, b.shown(r))
 	}
@@ -137,6 +137,7 @@ func (b *Book) Survey(forStep bool) *Snapshot {
 // shard that has seen the latest step, or of the last such snapshot.
 func Assemble(snapshots ...*Snapshot) *Book {
 	b := NewBook(0, 0, 1)
+	b.scratch = true
 	for _, snapshot := range snapshots {
 		if snapshot == nil {
 			continue
@@ -147,6 +148,7 @@ func Assemble(snapshots ...*Snapshot) *Book {
 		b.newest = max(b.newest, day.Day(snapshot.Newest))
 		b.absorbRuns(snapshot)
 		b.absorbCounters(snapshot)
+		b.absorbQueue(snapshot)
 	}
 	return b
 }
@@ -156,10 +158,20 @@ func (b *Book) header(analysts []Analyst) *Snapshot {
 	for _, analyst := range analysts {
 		outlook.Analysts, outlook.Rates = append(outlook.Analysts, uint32(analyst)), append(outlook.Rates, b.rates[analyst])
 	}
-	for _, column := range slices.Sorted(maps.Keys(b.votes)) {
-		outlook.Votes = append(outlook.Votes, &Votes{Column: column, Values: b.votes[column]})
-	}
 	return &Snapshot{Cap: int64(b.cap), Settings: b.settings, Newest: int32(b.newest), Step: b.step, Outlook: outlook}
+}
+
+// wholeHeader has every analyst's rate, and every column's votes.
+func (b *Book) wholeHeader() *Snapshot {
+	header := b.header(slices.Sorted(maps.Keys(b.rates)))
+	for _, column := range slices.Sorted(maps.Keys(b.votes)) {
+		b.exportVotes(header, column)
+	}
+	return header
+}
+
+func (b *Book) exportVotes(snapshot *Snapshot, column uint32) {
+	snapshot.Outlook.Votes = append(snapshot.Outlook.Votes, &Votes{Column: column, Values: b.votes[column]})
 }
 
 func (b *Book) absorbHeader(s *Snapshot) {

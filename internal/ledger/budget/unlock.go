@@ -85,6 +85,7 @@ func (a *Ask) Claim() Claim {
 
 // recordAsk adds a claim to what its analyst has asked. One that is too large
 // for any advance is a mistake more often than not, and is not held against them.
+// Nor is a sliced part, since claims on many values may together need no more than one of them.
 func (b *Book) recordAsk(claim Claim) {
 	if claim.Cost <= 0 || claim.Cost > b.MaxAdvance() {
 		return

@@ -62,15 +62,15 @@ type Prospect struct {
 	Stored   *StoredAnswer
 	// Verdict says why it could not be charged, or is nil.
 	Verdict *budget.Verdict
-	// Open is the largest cost that its days would take from its analyst.
-	Open privacy.Rho
+	// Open is how many times its cost its days would take from its analyst.
+	Open int
 }
 
 // Check says what would become of a user's request, and changes nothing.
 func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, request *Request) (Prospect, error) {
 	claim := request.Claim
 	read := readOf(dataset, claim.Days, pb.Freshness_FRESHNESS_LOOSE)
-	read.Columns = budget.Columns(claim)
+	read.Columns, read.Queue = budget.Outlines(claim), true
 	if request.Reuse && request.Fingerprint != nil {
 		read.Reuse = request.message(user)
 	}
@@ -79,16 +79,13 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 		return Prospect{}, err
 	}
 	book.UnlockForArrival(claim.Days)
-	prospect := Prospect{Verdict: book.Check(claim)}
+	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
 		prospect.Reusable = prospect.Reusable || reply.GetReusable() != nil
 		if reply.GetReusable().GetAnswerSha256() != nil {
 			prospect.Stored = storedIn(reply.Reusable)
 		}
-	}
-	if open := book.Available(claim.Analyst, claim.Days); len(open) > 0 {
-		prospect.Open = slices.Min(open)
 	}
 	return prospect, nil
 }
@@ -102,7 +99,7 @@ func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catal
 
 // Glance returns the balances of all loaded days, with one user's spend and some columns' counters, as far as the
 // shards that answer before ctx ends can tell.
-func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, columns []uint32) *budget.Book {
+func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, columns []*budget.Outline) *budget.Book {
 	read := readOf(dataset, LoadedDays(dataset), pb.Freshness_FRESHNESS_LOOSE)
 	read.Columns = columns
 	book, _, _ := c.readBook(ctx, user, read, optional)

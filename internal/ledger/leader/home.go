@@ -106,7 +106,7 @@ func (l *leader) takeSparePlace(job *pb.Job) bool {
 	if !book.UnlocksByArrival() || l.attempts[last] != nil || l.Waiter(last) != nil {
 		return false
 	}
-	snapshot, columns := book.Export(claim.Days, []budget.Analyst{claim.Analyst}), budget.Columns(claim)
+	snapshot, columns := book.Export(claim.Days, []budget.Analyst{claim.Analyst}), budget.Outlines(claim)
 	book.ExportCounters(snapshot, claim.Days, columns)
 	book.ExportOwnCounters(snapshot, claim.Days, columns, claim.Analyst)
 	afterArrival := budget.Assemble(snapshot)

@@ -36,8 +36,8 @@ type pass struct {
 	blind     []uint32
 	snapshots []*budget.Snapshot
 	jobs      []scheduler.Job
-	places    []place  // of each of jobs
-	columns   []uint32 // by which any of them is sliced
+	places    []place           // of each of jobs
+	columns   []*budget.Outline // of their slices
 }
 
 type place struct {
@@ -150,20 +150,22 @@ func (p *pass) schedule() {
 // readCounters fetches the counters that the waiting jobs' slices are judged by.
 func (p *pass) readCounters() {
 	days := day.Range{First: math.MaxInt32, Last: math.MinInt32}
-	for _, job := range p.jobs {
-		if column := job.Sliced.Slice.Column(); column != 0 {
-			days = day.Range{First: min(days.First, job.Days.First), Last: max(days.Last, job.Days.Last)}
-			if !slices.Contains(p.columns, column) {
-				p.columns = append(p.columns, column)
+	p.compute(func() {
+		var sliced []budget.Claim
+		for _, job := range p.jobs {
+			if job.Sliced.Slice != "" {
+				days, sliced = day.Range{First: min(days.First, job.Days.First), Last: max(days.Last, job.Days.Last)}, append(sliced, job.Claim)
 			}
 		}
-	}
-	p.collect(func(_ int, reply *pb.Reply) *pb.Request {
-		if reply != nil || p.columns == nil {
-			return nil
-		}
-		return &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: p.dataset, First: int32(days.First), Last: int32(days.Last), Columns: p.columns}}}
-	}, p.readSpend)
+		p.columns = budget.Outlines(sliced...)
+	}, func() {
+		p.collect(func(_ int, reply *pb.Reply) *pb.Request {
+			if reply != nil || p.columns == nil {
+				return nil
+			}
+			return &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: p.dataset, First: int32(days.First), Last: int32(days.Last), Columns: p.columns}}}
+		}, p.readSpend)
+	})
 }
 
 // catchUp gives this shard's rates to one that has others, and unlocks nothing. A pass judges by

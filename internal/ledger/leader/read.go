@@ -117,6 +117,9 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	for _, analyst := range analysts {
 		d.Book().ExportOwnCounters(reply.Snapshot, days, read.Columns, analyst)
 	}
+	if read.Queue {
+		d.Book().ExportQueue(reply.Snapshot, days)
+	}
 	if read.Reuse != nil {
 		reply.Reusable = l.reusableBy(read.Reuse)
 	}

@@ -75,11 +75,11 @@ func describeDays(verdict *budget.Verdict) string {
 	return verdict.Range().String()
 }
 
-// describeStart says only what is known. That is not who else waits, nor when demand will ease.
+// describeStart says only what is known. That is not who else will come, nor when demand will ease.
 func describeStart(wait, patience time.Duration, byChance bool) string {
 	start := "Unlocking will not make room for it in the next three months"
 	if wait > 0 {
-		start = "Unlocking makes room for one such job in about " + describeDuration(wait) + ", and other waiting jobs may go first"
+		start = "Unlocking makes room for it and the waiting jobs ahead of it in about " + describeDuration(wait) + ", and later jobs may go first"
 	}
 	if wait == 0 || wait > patience {
 		start += ", so it will probably expire, at no cost"

@@ -53,7 +53,7 @@ func TestExplainNamesOnlyWhatUnlockingWillDo(t *testing.T) {
 		named    bool
 	}{
 		{privacy.One / 5, time.Hour, "not make room for it in the next three months, so it will probably expire, at no cost. It runs sooner only if demand eases.", false},
-		{privacy.One / 20, 2 * time.Hour, "one such job in about 60 minutes, and other waiting jobs may go first. A", true},
+		{privacy.One / 20, 2 * time.Hour, "ahead of it in about 60 minutes, and later jobs may go first. A", true},
 		{privacy.One / 20, time.Minute, "may go first, so it will probably expire, at no cost. A", true},
 	} {
 		book.Charge(claim(2, 0, 99, privacy.One/4-book.Blocks(day.Range{})[0].Spent))

@@ -57,8 +57,6 @@ const (
 	shortestLifeDays = 90.0
 )
 
-var debug, byState, gain = budget.Knob("DEBUG", 0) > 0, budget.Knob("STATE", 0) > 0, budget.Knob("GAIN", 1)
-
 // cumulative holds, for each class, the demand of all classes from 1 up to it.
 // Entry 0 holds that of modest jobs.
 type cumulative [classes]float64
@@ -91,9 +89,8 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 	step := &budget.Step{
 		First: int32(span.First), Unlocked: make([]int64, span.Len()), Levels: make([]int64, span.Len()),
 		Forecast: stored, Asks: asks,
-		Outlook: &budget.Outlook{Analysts: forecast.Analysts, Rates: make([]uint64, len(forecast.Analysts)), BaseRate: forecast.baseRate()},
+		Outlook: &budget.Outlook{Analysts: forecast.Analysts, Rates: make([]uint64, len(forecast.Analysts)), BaseRate: forecast.baseRate(), Votes: forecast.votes()},
 	}
-	step.Outlook.Votes = forecast.votes()
 	for at := range forecast.Analysts {
 		step.Outlook.Rates[at] = forecast.rate(at)
 	}
@@ -106,9 +103,6 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 	step.Outlook.FreshLevel = units(o.at(0, 0).level(1))
 	for block := range book.All(span) {
 		future := o.at(int(book.Newest()-block.Day), o.idleDays)
-		if age := int(book.Newest() - block.Day); debug && forecast.Steps == 24*27 && (age%7 == 0 && age < 36 || age == 3 || age == 90) {
-			println(fmt.Sprintf("age %d spent %.2f modest %.2f ins %.2f all %.2f level %.4f", age, float64(block.Spent)/limit, future.expected(0), o.insured, future.expected(classes-1), future.level(float64(block.Cap-block.Spent)/limit)))
-		}
 		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent) / limit))
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
@@ -150,7 +144,6 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 	o.stretch, o.rare = stretch*(1+likeness), rareInsurance*silent
 	o.insured = max(o.share+leastInsurance, newcomerInsurance*(1-likeness)*(1-silent)) + silentInsurance*silent +
 		startInsurance*o.pressure*math.Exp(-f.days()/recentDays)
-	o.insured *= budget.Knob("INS", 1)
 	return o
 }
 

@@ -30,9 +30,6 @@ const (
 	forgottenJobs = 0.05
 )
 
-var flat = budget.Knob("FLAT", 0)
-var both = budget.Knob("BOTH", 1)
-
 // How many days each mean remembers.
 const (
 	usualDays  = 90
@@ -115,28 +112,16 @@ func (f *Forecast) learn(book *budget.Book, asks []*budget.Ask) {
 		at, _ := slices.BinarySearch(f.Analysts, ask.Analyst)
 		from, to := ages(book, claim)
 		cost, share := float64(claim.Cost)/limit, float64(max(1, min(book.Share(claim.Analyst), book.MaxAdvance())))/limit
-		burden := 1.0
-		if byState {
-			burden = book.Burden(claim)
-		} else if claim.Sliced.Slice != "" {
-			burden -= (1 - book.Popularity(claim.Sliced.Slice)) * float64(claim.Sliced.Cost) / float64(claim.Cost)
-		}
-		burden = min(1, burden*both)
-		appetite := burden * cost * float64(claim.Days.Len()) * float64(f.rate(at)+f.baseRate()+1) / budget.RateDays
-		if flat > 0 {
-			appetite = burden * cost * float64(claim.Days.Len()) * flat / 1000
-		}
+		taken := cost * book.UsualBurden(claim) // of each block
+		appetite := taken * float64(claim.Days.Len()) * float64(f.rate(at)+f.baseRate()+1) / budget.RateDays
 		class := classOf(appetite / ordinary * budget.OrdinaryWeight / float64(book.Settings().Weight(claim.Analyst)))
 		modest := f.chanceModest(at, from, to, cost, share)
-		if claim.Sliced.Slice != "" {
-			burden = min(1, burden*gain)
-		}
 		if claim.Days.First <= span.First {
 			// It would have reached further back if the dataset were older.
 			to = max(to, min(2*to, horizon))
 		}
 		for band := bandOf(from); band < bands && ageBands[band] < to; band++ {
-			asked := float32(float64(ask.Weight) * burden * cost * float64(min(to, ageBands[band+1])-max(from, ageBands[band])) / bandDays(band))
+			asked := float32(float64(ask.Weight) * taken * float64(min(to, ageBands[band+1])-max(from, ageBands[band])) / bandDays(band))
 			f.Usual[band*classes] += usual * asked * modest
 			f.Recent[band*classes] += recent * asked * modest
 			f.Usual[band*classes+class] += usual * asked * (1 - modest)

@@ -63,13 +63,13 @@ func Pass(book *budget.Book, waiting []Job) iter.Seq[int] {
 	}
 }
 
-// InAnyOrder returns the first few of the jobs that Pass has charged to book, such that each would fit even
+// InAnyOrder returns the first few of the jobs that Pass has charged to a scratch book, such that each would fit even
 // if it came last. A job that needs unlocked budget does not, beside one that may draw in advance.
 func InAnyOrder(book *budget.Book, waiting []Job, order []int) []int {
 	failsLast := func(index int) bool {
-		claim := waiting[index].Whole() // so that judging it adds just what was withdrawn
-		book.Withdraw(claim)
-		defer book.Propose(claim)
+		claim := waiting[index].Claim
+		book.TakeBack(claim)
+		defer book.Charge(claim)
 		return !book.Fits(claim)
 	}
 	for len(order) > 1 {
@@ -80,7 +80,7 @@ func InAnyOrder(book *budget.Book, waiting []Job, order []int) []int {
 		}
 		kept := max(first+1, len(order)/2)
 		for _, index := range order[kept:] {
-			book.Withdraw(waiting[index].Claim)
+			book.TakeBack(waiting[index].Claim)
 		}
 		order = order[:kept]
 	}
@@ -131,9 +131,10 @@ func keyOf(policy string) func(*budget.Book, budget.Claim) float64 {
 // dominantShare is the largest part of a block's unlocked budget that the
 // claim's analyst would have, over the analyst's weight.
 func dominantShare(book *budget.Book, claim budget.Claim) (share float64) {
+	taken := float64(claim.Cost) * book.UsualBurden(claim)
 	for stretch := range book.Stretches(claim) {
 		for i, own := range stretch.Own {
-			if part := float64(own+claim.Cost) / float64(stretch.Unlocked[i]+1); part > share { // max would also test for NaN
+			if part := (float64(own) + taken) / float64(stretch.Unlocked[i]+1); part > share { // max would also test for NaN
 				share = part
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 func days(first, last day.Day) day.Range { return day.Range{First: first, Last: last} }
@@ -117,5 +118,18 @@ func benchmarkGrants(b *testing.B, most int) {
 		if granted != most {
 			b.Fatalf("granted %d", granted)
 		}
+	}
+}
+
+func TestJobsOnDifferentValuesAreGrantedTogether(t *testing.T) {
+	book := budget.Assemble(openBook(1000, &budget.Settings{Immediate: true}).Survey(false))
+	var waiting []Job
+	for value := range uint32(50) {
+		job := Job{Claim: claim(budget.Analyst(value), 0, 6, privacy.Rho(600+value))}
+		job.Sliced = slicing.Part{Slice: slicing.New(1, slicing.Range{First: value, Last: value}), Cost: job.Cost - 1}
+		waiting = append(waiting, job)
+	}
+	if together := InAnyOrder(book, waiting, slices.Collect(Pass(book, waiting))); len(together) != 50 || book.Blocks(days(0, 0))[0].Spent != 698 {
+		t.Errorf("%d of 50 go together, and leave %+v", len(together), book.Blocks(days(0, 0)))
 	}
 }

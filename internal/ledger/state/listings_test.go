@@ -12,6 +12,7 @@ import (
 // The leader's loop would otherwise walk the shard's whole queue for each list.
 func TestAListOfWaitingJobsLooksAtNoOthers(t *testing.T) {
 	s := Open(0, 1, kv.Memory{}, func([]byte) {})
+	s.addDataset(1, 1000, nil)
 	for i := range 30 {
 		claim := &pb.Claim{Dataset: 1, Analyst: 1 + uint32(i%3/2), Last: int32(i % 3 % 2)}
 		s.enqueue(&pb.Record{Job: &pb.Job{Id: fmt.Sprint(i), Claim: claim}})

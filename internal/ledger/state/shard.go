@@ -119,6 +119,9 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 			}
 		}
 	}
+	for _, waiter := range s.waiting.queue {
+		s.countInBook(waiter)
+	}
 	for _, hold := range header.Holds {
 		s.holds[hold.Attempt.ID()] = hold
 	}

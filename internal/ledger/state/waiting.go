@@ -28,6 +28,8 @@ type waitingJobs struct {
 	lines      map[line][]uint64
 	perAnalyst map[uint32]queueSize
 	perDataset map[uint32]int
+	// leaveBook has, by ticket, what takes a job out of its book's count of the queue.
+	leaveBook map[uint64]func()
 }
 
 type queueSize struct{ jobs, bytes int }
@@ -51,7 +53,7 @@ const arrivalGraceMillis = 4000
 func openWaitingJobs(store kv.Store) waitingJobs {
 	w := waitingJobs{
 		store: store, byKey: map[pb.Key]*pb.Waiter{}, lines: map[line][]uint64{}, perAnalyst: map[uint32]queueSize{}, perDataset: map[uint32]int{},
-		queues: map[uint32][]*pb.Waiter{},
+		queues: map[uint32][]*pb.Waiter{}, leaveBook: map[uint64]func(){},
 	}
 	for _, value := range store.Range([]byte{prefixWaiter}, []byte{prefixWaiter + 1}) {
 		w.insert(pb.Decode[pb.Waiter](slices.Clone(value)))
@@ -95,7 +97,13 @@ func (s *Shard) enqueue(record *pb.Record) []byte {
 	s.records.set(job.Key(), stored)
 	s.waiting.save(waiter)
 	s.waiting.insert(waiter)
+	s.countInBook(waiter)
 	return stored
+}
+
+// countInBook makes the waits that a job's book estimates allow for it.
+func (s *Shard) countInBook(waiter *pb.Waiter) {
+	s.waiting.leaveBook[waiter.Ticket] = s.datasets[waiter.Claim.Dataset].book.Enqueue(waiter.Claim.Budget())
 }
 
 func (w *waitingJobs) save(waiter *pb.Waiter) {
@@ -112,6 +120,8 @@ func (w *waitingJobs) remove(key pb.Key) bool {
 	w.store.Delete(numberedKey(prefixWaiter, 0, waiter.Ticket))
 	w.count(waiter, -1)
 	w.leaveLine(waiter)
+	w.leaveBook[waiter.Ticket]()
+	delete(w.leaveBook, waiter.Ticket)
 	dataset := waiter.Claim.Dataset
 	w.queue, w.queues[dataset] = w.tidy(w.queue, len(w.byKey)), w.tidy(w.queues[dataset], w.perDataset[dataset])
 	return true

@@ -18,7 +18,7 @@ const OfferTimeout = 250 * time.Millisecond
 func (s *Service) Offer(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim) *apitypes.Offer {
 	ctx, cancel := context.WithTimeout(ctx, OfferTimeout)
 	defer cancel()
-	book := s.Glance(ctx, user, dataset, budget.Columns(claim))
+	book := s.Glance(ctx, user, dataset, budget.Outlines(claim))
 	book.UnlockForArrival(book.Span()) // whichever days the job that takes the offer has
 	cost, days := scheduler.Offer(book, claim)
 	if days.Len() > 0 {

@@ -47,7 +47,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	}
 	if quote.Reused || prospect.Verdict == nil {
 		quote.RunsNow, quote.WaitSeconds = true, new(0.0)
-		quote.MoreLikeThis = int64(prospect.Open / p.Cost)
+		quote.MoreLikeThis = int64(prospect.Open)
 		if !quote.Reused {
 			quote.MoreLikeThis = max(0, quote.MoreLikeThis-1)
 		}

@@ -1225,8 +1225,10 @@ type Read struct {
 	// Asks for Reply.lacking.
 	ListLacking bool `protobuf:"varint,91,opt,name=list_lacking,json=listLacking,proto3" json:"list_lacking,omitempty"`
 	// Whose counters of these columns to include: the analysts', and unless only_own is set, the days'.
-	Columns []uint32 `protobuf:"varint,40,rep,packed,name=columns,proto3" json:"columns,omitempty"`
-	OnlyOwn bool     `protobuf:"varint,41,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"`
+	Columns []*budget.Outline `protobuf:"bytes,40,rep,name=columns,proto3" json:"columns,omitempty"`
+	OnlyOwn bool              `protobuf:"varint,41,opt,name=only_own,json=onlyOwn,proto3" json:"only_own,omitempty"`
+	// Includes what the jobs that wait here need.
+	Queue bool `protobuf:"varint,42,opt,name=queue,proto3" json:"queue,omitempty"`
 	// Asks for no reply unless the vault has all that it rests on, even in an outage.
 	Shipped       bool `protobuf:"varint,50,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1354,7 +1356,7 @@ func (x *Read) GetListLacking() bool {
 	return false
 }
 
-func (x *Read) GetColumns() []uint32 {
+func (x *Read) GetColumns() []*budget.Outline {
 	if x != nil {
 		return x.Columns
 	}
@@ -1364,6 +1366,13 @@ func (x *Read) GetColumns() []uint32 {
 func (x *Read) GetOnlyOwn() bool {
 	if x != nil {
 		return x.OnlyOwn
+	}
+	return false
+}
+
+func (x *Read) GetQueue() bool {
+	if x != nil {
+		return x.Queue
 	}
 	return false
 }
@@ -2425,7 +2434,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xb0\x04\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xde\x04\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2443,9 +2452,10 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\x124\n" +
 	"\aanswers\x18A \x01(\v2\x1a.ration.ledger.ReadAnswersR\aanswers\x128\n" +
 	"\tfree_jobs\x18Z \x01(\v2\x1b.ration.ledger.ReadFreeJobsR\bfreeJobs\x12!\n" +
-	"\flist_lacking\x18[ \x01(\bR\vlistLacking\x12\x18\n" +
-	"\acolumns\x18( \x03(\rR\acolumns\x12\x19\n" +
-	"\bonly_own\x18) \x01(\bR\aonlyOwn\x12\x18\n" +
+	"\flist_lacking\x18[ \x01(\bR\vlistLacking\x120\n" +
+	"\acolumns\x18( \x03(\v2\x16.ration.budget.OutlineR\acolumns\x12\x19\n" +
+	"\bonly_own\x18) \x01(\bR\aonlyOwn\x12\x14\n" +
+	"\x05queue\x18* \x01(\bR\x05queue\x12\x18\n" +
 	"\ashipped\x182 \x01(\bR\ashipped\"e\n" +
 	"\vReadAnswers\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x16\n" +
@@ -2591,13 +2601,14 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*Resolve)(nil),             // 32: ration.ledger.Resolve
 	(*budget.Verdict)(nil),      // 33: ration.budget.Verdict
 	(*Job)(nil),                 // 34: ration.ledger.Job
-	(*Obstacle)(nil),            // 35: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 36: ration.budget.Snapshot
-	(*Hold)(nil),                // 37: ration.ledger.Hold
-	(*Head)(nil),                // 38: ration.ledger.Head
-	(*Waiter)(nil),              // 39: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 40: ration.scheduler.Report
-	(*Unfinished)(nil),          // 41: ration.ledger.Unfinished
+	(*budget.Outline)(nil),      // 35: ration.budget.Outline
+	(*Obstacle)(nil),            // 36: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 37: ration.budget.Snapshot
+	(*Hold)(nil),                // 38: ration.ledger.Hold
+	(*Head)(nil),                // 39: ration.ledger.Head
+	(*Waiter)(nil),              // 40: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 41: ration.scheduler.Report
+	(*Unfinished)(nil),          // 42: ration.ledger.Unfinished
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
@@ -2634,30 +2645,31 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	34, // 31: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
 	13, // 32: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
 	21, // 33: ration.ledger.Read.free_jobs:type_name -> ration.ledger.ReadFreeJobs
-	24, // 34: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	1,  // 35: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	35, // 36: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	31, // 37: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 38: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	36, // 39: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	37, // 40: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	38, // 41: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	39, // 42: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	40, // 43: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 44: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 45: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	41, // 46: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	26, // 47: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	14, // 48: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	22, // 49: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
-	23, // 50: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
-	25, // 51: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
-	23, // 52: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	35, // 34: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	24, // 35: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	1,  // 36: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	36, // 37: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	31, // 38: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 39: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	37, // 40: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	38, // 41: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	39, // 42: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	40, // 43: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	41, // 44: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 45: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 46: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	42, // 47: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	26, // 48: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	14, // 49: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	22, // 50: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
+	23, // 51: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
+	25, // 52: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
+	23, // 53: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
