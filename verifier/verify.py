@@ -700,7 +700,7 @@ class Ledger:
         if "mark" in line and len(answer) != MARK_BYTES:
             raise ValueError("its mark has the wrong length")
         sliced = read_slice(line["slice"], line["version"], cost) if line.get("slice") is not None else None
-        on_base = charged and line.get("on_base") is True
+        on_base = line.get("on_base") is True
         if (
             shard.at.length in shard.kept and shard.at.length != shard.folded_at
         ):  # a restore starts new counters

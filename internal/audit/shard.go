@@ -41,12 +41,17 @@ func (v *verifier) charge(charge ledger.Charge) {
 		v.fail(CodeBadCharge, "charge %d of shard %d %s", s.at.length, s.index, fault)
 		return
 	}
-	if charge.OnBase {
-		s.spent.add(charge.Days, charge.Cost)
-	} else {
-		s.meter.add(&v.folds, v.termsOf(charge), s.spent)
-	}
+	v.count(charge, s.spent)
 	v.addCharge(charge)
+}
+
+// count adds a charge or a hold to one of the shard's totals.
+func (v *verifier) count(charge ledger.Charge, into totals) {
+	if charge.OnBase {
+		into.add(charge.Days, charge.Cost)
+	} else {
+		v.shard.meter.add(&v.folds, v.termsOf(charge), into)
+	}
 }
 
 // passRestore starts new counters if a restore came after the charges so far.
@@ -71,7 +76,7 @@ func (v *verifier) hold(hold ledger.Charge) {
 		v.fail(CodeBadCharge, "a hold of shard %d %s", v.shard.index, fault)
 		return
 	}
-	v.shard.meter.add(&v.folds, v.termsOf(hold), v.shard.held)
+	v.count(hold, v.shard.held)
 	v.addPart(v.partOf(hold))
 }
 

@@ -24,6 +24,7 @@ import (
 // A charge therefore takes memory for the ends of its ranges and of its days, and not for their lengths.
 type Counters struct {
 	root    *node
+	steps   int64
 	changed map[Span]bool // whose own amounts Changes has yet to yield
 }
 
@@ -71,7 +72,7 @@ func (c *Counters) Slack(slice Slice, days day.Range, most privacy.Rho) Profile 
 func (c *Counters) Clear(days day.Range) {
 	for span := range maps.Collect(c.All(days)) {
 		n := c.reach(span)
-		n.own = n.own.update(nil, nil, days, sum)
+		c.setOwn(n, n.own.update(nil, nil, days, sum))
 		c.noteChange(span)
 	}
 	c.root = c.root.refresh(days)
@@ -116,8 +117,16 @@ func (c *Counters) Changes(put func(Span, Profile)) {
 func (c *Counters) Include(span Span, part Profile) {
 	if len(part) > 0 {
 		n := c.reach(span)
-		n.own = n.own.update(n.own, part, day.Range{First: part[0].Day, Last: part[len(part)-1].Day - 1}, sum)
+		c.setOwn(n, n.own.update(n.own, part, day.Range{First: part[0].Day, Last: part[len(part)-1].Day - 1}, sum))
 	}
+}
+
+// Steps returns the number of steps in all the parts, which the counters' memory follows.
+func (c *Counters) Steps() int64 { return c.steps }
+
+func (c *Counters) setOwn(n *node, own Profile) {
+	c.steps += int64(len(own) - len(n.own))
+	n.own = own
 }
 
 func (c *Counters) noteChange(span Span) {

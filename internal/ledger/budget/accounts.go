@@ -18,6 +18,7 @@ type account struct {
 	used     amounts  // held + spent; without slices, a run's accounts add up to its own used and excess
 	asked    amounts  // granted or not, as far as steps have told; at most the cap
 	proposed *amounts // see Propose; nil is none
+	growth   int64    // see mostGrowth
 	changed  bool
 }
 

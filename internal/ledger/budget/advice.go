@@ -13,6 +13,7 @@ import (
 
 // Fits reports whether the policy lets a claim run now. It stops at the first obstacle.
 func (b *Book) Fits(claim Claim) bool {
+	claim = b.asCharged(claim)
 	runs, possible := b.runsOf(claim)
 	if !possible {
 		return false
@@ -67,7 +68,7 @@ func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool 
 
 // Check returns nil if the claim Fits, and otherwise says why not.
 func (b *Book) Check(claim Claim) *Verdict {
-	if b.Fits(claim) {
+	if claim = b.asCharged(claim); b.Fits(claim) {
 		return nil
 	}
 	terms := b.termsFor(claim)
@@ -97,7 +98,7 @@ func (b *Book) TakeBack(claim Claim) {
 	if !b.scratch {
 		panic("budget: nothing may lower a ledger's spend")
 	}
-	b.move(claim, movement{used: -1, spent: -1})
+	b.move(b.asCharged(claim), movement{used: -1, spent: -1})
 }
 
 // Propose makes advice count a claim that a leader has put in its log, and has

@@ -56,6 +56,7 @@ type run struct {
 	pace     amounts             // what the last step unlocked, besides repaying advances
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
 	accounts map[Analyst]*account
+	growth   int64 // see mostGrowth
 	queue    queue
 	vaulted
 

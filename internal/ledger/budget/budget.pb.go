@@ -1277,7 +1277,9 @@ type RunState struct {
 	Levels   []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
 	// Empty if it is zero on every day.
 	Excess []int64 `protobuf:"varint,9,rep,packed,name=excess,proto3" json:"excess,omitempty"`
-	// So are these: see outage.go.
+	// See mostGrowth.
+	Growth int64 `protobuf:"varint,40,opt,name=growth,proto3" json:"growth,omitempty"`
+	// Each is empty if it is zero on every day: see outage.go.
 	WrittenOff     []int64 `protobuf:"varint,50,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	Ceilings       []int64 `protobuf:"varint,51,rep,packed,name=ceilings,proto3" json:"ceilings,omitempty"`
 	Savings        []int64 `protobuf:"varint,52,rep,packed,name=savings,proto3" json:"savings,omitempty"`
@@ -1381,6 +1383,13 @@ func (x *RunState) GetExcess() []int64 {
 	return nil
 }
 
+func (x *RunState) GetGrowth() int64 {
+	if x != nil {
+		return x.Growth
+	}
+	return 0
+}
+
 func (x *RunState) GetWrittenOff() []int64 {
 	if x != nil {
 		return x.WrittenOff
@@ -1424,7 +1433,9 @@ type AnalystState struct {
 	// Each day's amount less the day before's, which is mostly zero.
 	Changes []int64 `protobuf:"zigzag64,3,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	// The same for what the analyst has asked.
-	AskedChanges  []int64 `protobuf:"zigzag64,4,rep,packed,name=asked_changes,json=askedChanges,proto3" json:"asked_changes,omitempty"`
+	AskedChanges []int64 `protobuf:"zigzag64,4,rep,packed,name=asked_changes,json=askedChanges,proto3" json:"asked_changes,omitempty"`
+	// See mostGrowth.
+	Growth        int64 `protobuf:"varint,40,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1485,6 +1496,13 @@ func (x *AnalystState) GetAskedChanges() []int64 {
 		return x.AskedChanges
 	}
 	return nil
+}
+
+func (x *AnalystState) GetGrowth() int64 {
+	if x != nil {
+		return x.Growth
+	}
+	return 0
 }
 
 var File_internal_ledger_budget_budget_proto protoreflect.FileDescriptor
@@ -1595,7 +1613,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xee\x02\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\x86\x03\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1605,18 +1623,20 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x04pace\x18\x06 \x03(\x03R\x04pace\x12\x14\n" +
 	"\x05steps\x18\a \x03(\x04R\x05steps\x12\x16\n" +
 	"\x06levels\x18\b \x03(\x03R\x06levels\x12\x16\n" +
-	"\x06excess\x18\t \x03(\x03R\x06excess\x12\x1f\n" +
+	"\x06excess\x18\t \x03(\x03R\x06excess\x12\x16\n" +
+	"\x06growth\x18( \x01(\x03R\x06growth\x12\x1f\n" +
 	"\vwritten_off\x182 \x03(\x03R\n" +
 	"writtenOff\x12\x1a\n" +
 	"\bceilings\x183 \x03(\x03R\bceilings\x12\x18\n" +
 	"\asavings\x184 \x03(\x03R\asavings\x12'\n" +
 	"\x0fearlier_savings\x185 \x03(\x03R\x0eearlierSavings\x12\x16\n" +
-	"\x06outage\x186 \x01(\bR\x06outage\"y\n" +
+	"\x06outage\x186 \x01(\bR\x06outage\"\x91\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
 	"\achanges\x18\x03 \x03(\x12R\achanges\x12#\n" +
-	"\rasked_changes\x18\x04 \x03(\x12R\faskedChanges*7\n" +
+	"\rasked_changes\x18\x04 \x03(\x12R\faskedChanges\x12\x16\n" +
+	"\x06growth\x18( \x01(\x03R\x06growth*7\n" +
 	"\x05Reuse\x12\x10\n" +
 	"\fREUSE_ANYONE\x10\x00\x12\r\n" +
 	"\tREUSE_OWN\x10\x01\x12\r\n" +

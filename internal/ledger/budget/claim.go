@@ -16,7 +16,7 @@ import (
 // Bar returns what forbids a claim under every policy, or nil: a day that is not
 // loaded, the cap, or the analyst's limit.
 func (b *Book) Bar(claim Claim) *Verdict {
-	if b.allows(claim) {
+	if claim = b.asCharged(claim); b.allows(claim) {
 		return nil
 	}
 	limit, saved, savedOwn := b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
@@ -169,7 +169,7 @@ func (b *Book) missing(days day.Range) *Verdict {
 func (b *Book) Hold(claim Claim) *Verdict {
 	verdict := b.Bar(claim)
 	if verdict == nil {
-		b.move(claim, movement{used: 1})
+		b.move(b.asCharged(claim), movement{used: 1})
 	}
 	return verdict
 }
@@ -178,7 +178,7 @@ func (b *Book) Hold(claim Claim) *Verdict {
 func (b *Book) Charge(claim Claim) *Verdict {
 	verdict := b.Bar(claim)
 	if verdict == nil {
-		b.move(claim, movement{used: 1, spent: 1})
+		b.move(b.asCharged(claim), movement{used: 1, spent: 1})
 	}
 	return verdict
 }

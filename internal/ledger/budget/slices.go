@@ -154,8 +154,13 @@ func (b *Book) count(of tally, claim Claim, times privacy.Rho, report func(day.R
 		days, keptBy := b.firstGeneration(rest, claim.Sliced.Version)
 		key := counterKey{keptBy, of, claim.Sliced.Slice.Column()}
 		b.changedKeys[key], rest.First = true, days.Last+1
-		for days, rise := range b.ensureCounters(key).Add(claim.Sliced.Slice, days, times*claim.Sliced.Cost).Stretches() {
+		column := b.ensureCounters(key)
+		before := column.Steps()
+		for days, rise := range column.Add(claim.Sliced.Slice, days, times*claim.Sliced.Cost).Stretches() {
 			report(days, rise)
+		}
+		if of == tallyUsed {
+			b.addGrowth(claim.Analyst, claim.Days, column.Steps()-before)
 		}
 	}
 }

@@ -185,6 +185,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		r := b.ensureRun(day.Run(state.Run))
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
+		r.growth = state.Growth
 		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		for i, version := range r.versions {
@@ -194,7 +195,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		}
 	}
 	for _, state := range s.Analysts {
-		own := &account{used: fromChanges(state.Changes), asked: fromChanges(state.AskedChanges)}
+		own := &account{used: fromChanges(state.Changes), asked: fromChanges(state.AskedChanges), growth: state.Growth}
 		b.ensureRun(day.Run(state.Run)).accounts[Analyst(state.Analyst)] = own
 		bounds := b.notesOf(Analyst(state.Analyst))
 		bounds.restored = max(bounds.restored, slices.Max(own.used[:]))
@@ -205,12 +206,12 @@ func (r *run) state() *RunState {
 	return &RunState{
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
-		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(),
+		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), Growth: r.growth,
 	}
 }
 
 func (a *account) state(number day.Run, analyst Analyst) *AnalystState {
-	return &AnalystState{Run: int32(number), Analyst: uint32(analyst), Changes: a.used.changes(), AskedChanges: a.asked.changes()}
+	return &AnalystState{Run: int32(number), Analyst: uint32(analyst), Changes: a.used.changes(), AskedChanges: a.asked.changes(), Growth: a.growth}
 }
 
 func (a *amounts) changes() []int64 {

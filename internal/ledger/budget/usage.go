@@ -11,7 +11,7 @@ import (
 // peek returns what an analyst's account on a run would be with their notes posted, or false if they have none there.
 func (r *run) peek(analyst Analyst, unposted *notes) (own account, exists bool) {
 	if posted := r.accounts[analyst]; posted != nil {
-		own, exists = account{used: posted.used, asked: posted.asked}, true
+		own, exists = account{used: posted.used, asked: posted.asked, growth: posted.growth}, true
 	}
 	if unposted == nil {
 		return own, exists

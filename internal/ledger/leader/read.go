@@ -113,6 +113,8 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	reply.Snapshot, reply.Head = d.Book().Export(days, analysts), d.Head()
 	if !read.OnlyOwn {
 		d.Book().ExportCounters(reply.Snapshot, days, read.Columns)
+	} else if len(read.Columns) > 0 {
+		reply.Snapshot.Runs = nil // the reader must keep the balances that came with its counters
 	}
 	for _, analyst := range analysts {
 		d.Book().ExportOwnCounters(reply.Snapshot, days, read.Columns, analyst)

@@ -54,6 +54,10 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Record: s.finish(record, pb.State_STATE_REUSED)}
 	}
 
+	onBase := d.book.OnBase(job.Claim.Budget()) // the charge itself may change that
+	if hold := s.holds[decide.Attempt.ID()]; hold != nil {
+		onBase = hold.OnBase
+	}
 	record.Obstacle = decide.Obstacle
 	if record.Obstacle == nil {
 		record.Obstacle = s.charge(job.Claim, decide.Attempt, (*budget.Book).Charge)
@@ -65,7 +69,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	}
 	switch {
 	case record.Obstacle == nil:
-		return Result{Charged: s.pin(record, decide)}
+		return Result{Charged: s.pin(record, decide, onBase)}
 	case record.Obstacle.Verdict.Final():
 		return Result{Record: s.finish(record, pb.State_STATE_REFUSED)}
 	case arrives:
@@ -83,7 +87,7 @@ func (s *Shard) charge(claim *pb.Claim, attempt *pb.Attempt, take func(*budget.B
 	book := s.datasets[claim.Dataset].book
 	if hold := s.holds[id]; hold != nil {
 		delete(s.holds, id)
-		book.Settle(hold.Claim.Budget())
+		book.Settle(hold.Budget())
 	} else if verdict := take(book, claim.At(s.catalogVersion).Budget()); verdict != nil {
 		return &pb.Obstacle{Verdict: verdict}
 	}
@@ -102,7 +106,7 @@ func pinOf(decide *pb.Decide) *pb.Pin {
 }
 
 // pin fixes all that decides the answer of a job that has just been charged.
-func (s *Shard) pin(pending *pb.Record, decide *pb.Decide) *UnfinishedJob {
+func (s *Shard) pin(pending *pb.Record, decide *pb.Decide, onBase bool) *UnfinishedJob {
 	job, d := pending.Job, s.datasets[pending.Job.Claim.Dataset]
 	if s.format >= FormatV4 {
 		job.Sampler = decide.Job.Sampler // which is a later one if an upgrade has mended the job's query while it waited
@@ -115,7 +119,7 @@ func (s *Shard) pin(pending *pb.Record, decide *pb.Decide) *UnfinishedJob {
 		terms := ledger.Terms(job.Noise, job.Plan, sha256.Sum256(job.Request))
 		seal = ledger.SealTerms(s.catalogVersion, version, decide.Nonce, terms[:])
 	}
-	d.charges.append(s.chargeOf(job.Claim.At(s.catalogVersion), decide.Attempt, job.Id, seal))
+	d.charges.append(s.chargeOf(job.Claim.At(s.catalogVersion), onBase, decide.Attempt, job.Id, seal))
 	s.offerForReuse(job, history, decide.Unreadable)
 	s.leaveQueue(pending, pb.State_STATE_ANSWERED)
 	return s.unfinished.add(&pb.Record{

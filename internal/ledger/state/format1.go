@@ -67,7 +67,7 @@ func (s *Shard) decideFormat1(decide *pb.Decide) {
 			record.Release = pb.Decode[pb.Release](s.store.Get(storageKey(key, prefixCandidate)))
 		}
 		charges := &s.datasets[job.Claim.Dataset].charges
-		charges.append(s.chargeOf(record.Job.Claim, decide.Attempt, job.Id, record.Release.Seal))
+		charges.append(s.chargeOf(record.Job.Claim, false, decide.Attempt, job.Id, record.Release.Seal))
 		record.Head = charges.head()
 		s.offerForReuse(record.Job, 0, false)
 		s.finish(record, pb.State_STATE_ANSWERED)

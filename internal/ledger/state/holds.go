@@ -20,11 +20,13 @@ func (s *Shard) hold(hold *pb.Hold, take func(*budget.Book, budget.Claim) *budge
 		return Result{Outcome: s.fence(id)}
 	}
 	claim := hold.Claim.At(s.catalogVersion)
-	if verdict := take(s.datasets[claim.Dataset].book, claim.Budget()); verdict != nil {
+	book := s.datasets[claim.Dataset].book
+	onBase := book.OnBase(claim.Budget())
+	if verdict := take(book, claim.Budget()); verdict != nil {
 		s.outcomes.set(id, pb.Outcome_OUTCOME_ABORTED)
 		return Result{Outcome: pb.Outcome_OUTCOME_ABORTED, Verdict: verdict}
 	}
-	s.holds[id] = &pb.Hold{Attempt: hold.Attempt, Claim: claim, SinceMillis: s.nowMillis}
+	s.holds[id] = &pb.Hold{Attempt: hold.Attempt, Claim: claim, SinceMillis: s.nowMillis, OnBase: onBase}
 	return Result{}
 }
 
@@ -41,11 +43,11 @@ func (s *Shard) resolve(id pb.AttemptID, committed bool) {
 	delete(s.holds, id)
 	d := s.datasets[hold.Claim.Dataset]
 	if committed {
-		d.book.Settle(hold.Claim.Budget())
-		d.charges.append(s.chargeOf(hold.Claim, hold.Attempt, "", nil))
+		d.book.Settle(hold.Budget())
+		d.charges.append(s.chargeOf(hold.Claim, hold.OnBase, hold.Attempt, "", nil))
 		s.outcomes.set(id, pb.Outcome_OUTCOME_COMMITTED)
 	} else {
-		d.book.Refund(hold.Claim.Budget())
+		d.book.Refund(hold.Budget())
 		s.outcomes.set(id, pb.Outcome_OUTCOME_ABORTED)
 	}
 }

@@ -44,7 +44,7 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 		d, restarts := s.datasets[id], s.restartsOf(id, ceilings)
 		for _, hold := range s.OpenHolds() {
 			if hold.Claim.Dataset == id {
-				d.book.Refund(hold.Claim.Budget())
+				d.book.Refund(hold.Budget())
 			}
 		}
 		d.book.WriteOff(restarts)

@@ -1278,10 +1278,12 @@ func (x *Waiter) GetBytes() uint32 {
 }
 
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Claim         *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
-	SinceMillis   int64                  `protobuf:"varint,3,opt,name=since_millis,json=sinceMillis,proto3" json:"since_millis,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Attempt     *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Claim       *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	SinceMillis int64                  `protobuf:"varint,3,opt,name=since_millis,json=sinceMillis,proto3" json:"since_millis,omitempty"`
+	// The shard holds the whole cost on the base, though the claim has a slice.
+	OnBase        bool `protobuf:"varint,40,opt,name=on_base,json=onBase,proto3" json:"on_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1337,13 @@ func (x *Hold) GetSinceMillis() int64 {
 		return x.SinceMillis
 	}
 	return 0
+}
+
+func (x *Hold) GetOnBase() bool {
+	if x != nil {
+		return x.OnBase
+	}
+	return false
 }
 
 // Listing is one job in its analyst's index.
@@ -3882,11 +3891,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\rexpiry_millis\x18\x05 \x01(\x03R\fexpiryMillis\x12\x1d\n" +
 	"\n" +
 	"revoked_at\x18\x06 \x01(\x04R\trevokedAt\x12\x14\n" +
-	"\x05bytes\x18\a \x01(\rR\x05bytes\"\x87\x01\n" +
+	"\x05bytes\x18\a \x01(\rR\x05bytes\"\xa0\x01\n" +
 	"\x04Hold\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
-	"\fsince_millis\x18\x03 \x01(\x03R\vsinceMillis\"\x84\x01\n" +
+	"\fsince_millis\x18\x03 \x01(\x03R\vsinceMillis\x12\x17\n" +
+	"\aon_base\x18( \x01(\bR\x06onBase\"\x84\x01\n" +
 	"\aListing\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

@@ -101,11 +101,19 @@ func (c *Claim) At(version uint64) *Claim {
 	return NewClaim(c.Dataset, claim)
 }
 
+// Budget returns the claim as its budget.Book holds it.
+func (h *Hold) Budget() budget.Claim {
+	if h.OnBase {
+		return h.Claim.Budget().Whole()
+	}
+	return h.Claim.Budget()
+}
+
 // Charge returns what the hold would add to its shard's charge log.
 func (h *Hold) Charge() ledger.Charge {
 	return ledger.Charge{
 		Millis: h.SinceMillis, Analyst: h.Claim.Analyst, Days: h.Claim.Days(), Cost: privacy.Rho(h.Claim.Cost),
-		Home: h.Attempt.Home, Term: h.Attempt.Term, Sequence: h.Attempt.Sequence, Sliced: h.Claim.Budget().Sliced,
+		Home: h.Attempt.Home, Term: h.Attempt.Term, Sequence: h.Attempt.Sequence, Sliced: h.Claim.Budget().Sliced, OnBase: h.OnBase,
 	}
 }
 

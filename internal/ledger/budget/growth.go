@@ -1,0 +1,45 @@
+package budget
+
+import "ration/internal/day"
+
+// The days' counters are never dropped, and one cheap claim with 64 ranges can add thousands of
+// steps to them. So each run counts the steps that claims have added, in all and for each analyst.
+// An analyst who has added too many is charged on the base there, which takes no memory.
+const (
+	// mostGrowth is the number of steps after which a run takes no more slices.
+	mostGrowth = 1 << 18
+	// An analyst stops once they have added one part in growthParts of what the run has left.
+	growthParts = 32
+)
+
+// OnBase reports whether the book would put all of a new claim's cost on the base, though the claim has a slice.
+// Such a hold must be settled or refunded as Claim.Whole.
+func (b *Book) OnBase(claim Claim) bool {
+	if claim.Sliced.Slice == "" {
+		return false
+	}
+	for _, r := range b.overlapping(claim.Days) {
+		if own := (postedAccounts{claim.Analyst}).on(r); growthParts*own.growth >= mostGrowth-r.growth { // growth is never in a note
+			return true
+		}
+	}
+	return false
+}
+
+// asCharged returns a new claim as the book would charge it.
+func (b *Book) asCharged(claim Claim) Claim {
+	if b.OnBase(claim) {
+		return claim.Whole()
+	}
+	return claim
+}
+
+// addGrowth counts the steps that a claim has added, or its refund has removed, on the last of its runs.
+func (b *Book) addGrowth(analyst Analyst, days day.Range, steps int64) {
+	if runs := b.overlapping(days); steps != 0 && len(runs) > 0 && !b.scratch {
+		r := runs[len(runs)-1]
+		own := r.changeAccount(analyst)
+		steps = max(steps, -own.growth)
+		own.growth, r.growth, r.changed = own.growth+steps, r.growth+steps, true
+	}
+}
