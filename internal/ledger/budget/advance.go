@@ -72,7 +72,6 @@ type terms struct {
 	share    privacy.Rho
 	loan     privacy.Rho // see loanShares
 	limit    privacy.Rho
-	little   privacy.Rho // an analyst who has asked a block for no more than this is new to it
 	// reach is the claim's days times the analyst's jobs in RateDays.
 	reach int64
 	// appetite is what the analyst would take of every block over its life if
@@ -91,10 +90,6 @@ func (b *Book) termsFor(claim Claim) terms {
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
 		t.appetite = scale(max(0, claim.Cost), t.reach, RateDays)
 		t.loan, t.crowding = max(b.cap/firstLevelParts, min(scale(t.share, loanShares, 1), b.cap)), b.crowdingFor(claim)
-		if t.little = t.share / 2; t.crowding != nil {
-			// Accounts record only the base of what was asked, so any more than this claim's may stand for a great deal.
-			t.little = min(t.little, claim.Cost-claim.Sliced.Cost)
-		}
 	}
 	return t
 }
@@ -143,12 +138,15 @@ func (t *terms) entitlement(r *run, i int, mine, asked privacy.Rho) privacy.Rho 
 		level = min(scale(level, t.weight, OrdinaryWeight), OpenLevel)
 	}
 	most := level/floorParts - mine
-	if asked <= t.little {
+	if asked <= t.share/2 {
 		// Someone who has asked little of this block is judged by cost alone, so
 		// that small jobs from those who have had more cannot starve a large one.
 		most = level - mine
 	}
 	if t.crowding != nil {
+		if t.crowding.popularity < 1 {
+			most = 0 // it would take room that other analysts' values could share
+		}
 		// A claim with a tenth of the burden may have ten times the appetite.
 		level = privacy.Rho(min(float64(level)/t.crowding.burden(r, i, t.cap), float64(OpenLevel)))
 	}

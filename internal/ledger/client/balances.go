@@ -64,6 +64,8 @@ type Prospect struct {
 	Verdict *budget.Verdict
 	// Open is how many times its cost its days would take from its analyst.
 	Open int
+	// Share is its analyst's equal share of one day.
+	Share privacy.Rho
 }
 
 // Check says what would become of a user's request, and changes nothing.
@@ -79,7 +81,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 		return Prospect{}, err
 	}
 	book.UnlockForArrival(claim.Days)
-	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim)}
+	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim), Share: book.Share(claim.Analyst)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
 		prospect.Reusable = prospect.Reusable || reply.GetReusable() != nil

@@ -26,7 +26,7 @@ const (
 const farthestNamed = 100 * 24 * time.Hour
 
 // Explain puts a verdict that is not nil into words, for a job with this much
-// patience. The wait is the least that unlocking needs, and zero if the verdict is final or nobody can tell.
+// patience. The wait is what unlocking needs for it and the jobs ahead, and zero if the verdict is final or nobody can tell.
 func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
