@@ -170,6 +170,22 @@ func TestANodeWritesNothingInPlaceOfADiskUntilItIsCalledNew(t *testing.T) {
 	}
 }
 
+func TestFilesThatANodeLeftOnAMountPointDoNotPassForItsDisk(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1, Configure: lastingDisks})
+	for folder, file := range map[string]string{"blocks": "1_1_1.block", "answers": "format.1"} {
+		cluster.Kill(1)
+		path := filepath.Join(cluster.Node(1).Dir, folder)
+		mount := unmount(t, path)
+		must(t, os.WriteFile(filepath.Join(path, file), nil, 0o600))
+		cluster.Restart(1)
+		awaitWaiting(t, cluster, 1, folder+" is not the folder that it had")
+		must(t, os.Remove(filepath.Join(path, file)))
+		mount()
+		cluster.AwaitHealthy()
+	}
+}
+
 func wantNothingSetAside(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
 	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {

@@ -109,8 +109,13 @@ func (d *disks) survey() (missing missingError, err error) {
 	used[blocksFolder] = used[blocksFolder] || used[catalogFolder] && !labelled[catalogFolder]
 	used[answersFolder] = used[answersFolder] || catalog.IsOfFirstRelease(d.path(catalogFolder))
 	for _, folder := range dataFolders[1:] {
-		if !used[folder.name] {
+		switch {
+		case !used[folder.name]:
 			missing = append(missing, "data_dir/"+folder.name+" is empty")
+		case !labelled[folder.name] && labelled[catalogFolder]:
+			// The catalog's label came last, so this folder had one too. A running node
+			// can write a few files into the mount point before it sees that the disk has gone.
+			missing = append(missing, "data_dir/"+folder.name+" is not the folder that it had")
 		}
 	}
 	if !anyUsed {
