@@ -82,11 +82,7 @@ func (l *leader) answerSettledReads() {
 
 func (l *leader) answerRead(to caller, read *pb.Read) {
 	reply := &pb.Reply{Holds: l.inDoubt}
-	defer l.atGate(func(shipped bool) {
-		if shipped || !read.Shipped {
-			l.post(to, reply)
-		}
-	})
+	defer l.replyToRead(to, read, reply)
 	if read.OldestPin {
 		reply.CatalogVersion = l.OldestPin(read.Dataset, ledger.Days(read.First, read.Last))
 	}
@@ -142,6 +138,18 @@ func (l *leader) freeJobsFor(read *pb.ReadFreeJobs) *pb.FreeJobs {
 		found.Next.Term = l.leadTerm
 	}
 	return found
+}
+
+func (l *leader) replyToRead(to caller, read *pb.Read, reply *pb.Reply) {
+	if to.shard != nil {
+		l.post(to, reply) // it is for a pass, like a survey
+		return
+	}
+	l.atGate(func(shipped bool) {
+		if shipped || !read.Shipped {
+			l.post(to, reply)
+		}
+	})
 }
 
 // queueLongRead puts off a read that would hold up jobs if many came at once.
