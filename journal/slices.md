@@ -47,3 +47,19 @@ An analyst's own counters only serve their limit and their share. They are folde
 
 The test of exact losses (`internal/query/slice_test.go`) first drew each row of a history at random, and caught neither a missing fold nor a late one in 15,000 histories. Those errors show only
 when a day's rows are all alike before the load and all alike after it. Half of the histories are now like that, and all seven planted errors are caught.
+
+## A second reading
+
+The proof held, for each kind of measure, both kinds of noise and both units. An append keeps every stored row, and is refused on a lost day. Only a replacement restores such a day, and that folds it.
+
+**On real processes.** Twenty analysts sent random counts, distinct counts, means, medians and variances to four shards, while days were appended and replaced and nodes were killed. A separate
+script worked out each day's spend from the receipts and from its own list of loads. It agreed to the last digit with the budget API, with four analysts' own spend, and with both verifiers. Quotes and refusals
+agreed with it at the last digit of a day's room. On sampled days it also worked out what each of 504 possible rows lost, from the queries' conditions and the noises. None lost more than the day's spend.
+
+**In the simulation.** Its model counts each answer against the rows that the answer pins. It caught a planted bug for each race above within three seeds. It also found a real one, in one seed of fifteen: a scheduling
+pass read the counters, then replaced the balances with newer ones, and stopped its node on a negative hold. Both now come from one reply.
+
+After that, 5 of 1,500 seeds failed, all of them runs with a vault. None overspent, and they are still open.
+
+- In four, a job that fitted was kept waiting through a long outage of the vault. [Ceilings](ceilings.md) count sliced jobs at their whole cost, and that also holds back jobs with no slice.
+- In one, the model objected to a dropped block after a shard was restarted with no vault. The job that needed it was charged before the restart, which forgets such jobs, so the model is probably wrong.

@@ -80,7 +80,7 @@ func (w *world) foundCatalog() {
 	version := w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: created}})
 	w.model.noteSettings(version, settings)
 	// Sometimes the last run is still to be begun, on a shard that has no days yet.
-	w.commitLoad(0, max(day.RunDays/2, w.days-1-pick[int32](w, 0, 10, day.RunDays+1)))
+	w.commitLoad(0, max(day.RunDays/2, w.days-1-pick[int32](w, 0, 10, day.RunDays+1)), false)
 	for _, n := range w.nodes {
 		n.view = w.latest()
 	}
@@ -97,10 +97,10 @@ func storedToken(text string) *catalogpb.Token {
 	return &catalogpb.Token{Hash: hash[:]}
 }
 
-func (w *world) commitLoad(first, last int32) (version uint64) {
-	load := &catalogpb.CommitLoad{Dataset: datasetName, LoadId: w.drawID(), FirstDay: first, LastDay: last}
+func (w *world) commitLoad(first, last int32, appends bool) (version uint64) {
+	load := &catalogpb.CommitLoad{Dataset: datasetName, LoadId: w.drawID(), FirstDay: first, LastDay: last, Appends: appends}
 	version = w.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: load}})
-	w.model.noteLoad(version, first, last)
+	w.model.noteLoad(version, first, last, appends)
 	return version
 }
 
@@ -130,7 +130,7 @@ func (w *world) commit(entry *catalogpb.Entry) (version uint64) {
 	if len(w.views) > 0 {
 		previous = w.latest()
 	}
-	if w.vault != nil {
+	if w.vault != nil || w.sliced {
 		entry.Release = uint32(catalog.Release040)
 	}
 	view, err := previous.Apply(entry)

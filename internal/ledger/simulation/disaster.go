@@ -54,7 +54,7 @@ func (w *world) releasesOnlyShipped() bool {
 }
 
 func (w *world) demandCoveringSpend() {
-	w.awaitBalances("spend that covers every released answer", func(day int, used int64) bool { return used >= w.model.blocks[day].answered })
+	w.awaitBalances("spend that covers every released answer", func(day int, used int64) bool { return used >= w.model.blocks[day].answered.spend() })
 }
 
 func (w *world) strikeAndRestore(d *disaster) {
@@ -207,10 +207,10 @@ func (m *model) noteSeed(release *client.Release) {
 	}
 	d.released[nonce], d.nonces[j] = true, nonce
 	m.count("job: answered in a disaster")
-	m.addAnswer(j)
+	m.addAnswer(j, release.Data.Version)
 	for i, b := range m.blocksOf(j.claim) {
-		if b.answered > blockCap {
-			failf("%v takes the released answers of day %d to %d, past its cap", j, int(j.claim.First)+i, b.answered)
+		if b.answered.spend() > blockCap {
+			failf("%v takes the released answers of day %d to %d, past its cap", j, int(j.claim.First)+i, b.answered.spend())
 		}
 	}
 }

@@ -98,7 +98,7 @@ func (w *world) leaveHolds(home int) {
 	}
 	for range 4 {
 		j := w.newJob(w.newID(), edge-1, edge)
-		j.claim.Cost, j.reuse = 1, false
+		j.makeCheap()
 		w.submit(j)
 	}
 	for end, before := w.now+time.Second, w.model.fork.proven(); w.now < end && w.model.fork.proven() == before; {
@@ -183,15 +183,15 @@ func (f *fork) noteRelease(paid *client.Release) {
 // coversFork reports whether a day's spend has every released answer, also beyond the cap,
 // and no charge twice.
 func (m *model) coversFork(d int, used int64) bool {
-	least, most := m.blocks[d].answered, m.blocks[d].answered
+	least, most := m.blocks[d].answered, m.blocks[d].answered.spend()
 	for nonce, claim := range m.fork.proposed {
 		if d < int(claim.First) || d > int(claim.Last) {
 			continue
 		}
 		most += claim.Cost
 		if m.fork.released[nonce] != nil && m.fork.provable[nonce] {
-			least += claim.Cost
+			least = least.plus(claim, m.blocks[d].foldAsOf(m.fork.released[nonce].Data.Version), 1)
 		}
 	}
-	return least <= used && used <= most
+	return least.spend() <= used && used <= most
 }

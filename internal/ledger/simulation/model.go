@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -15,10 +16,11 @@ import (
 // ledger's balances with that after every entry.
 type model struct {
 	*world
-	logs    []*shardLog
-	blocks  []block // by day
-	holds   []*hold // open ones, oldest first
-	leaders int     // terms that had one, on any shard
+	logs      []*shardLog
+	blocks    []block // by day
+	holds     []*hold // open ones, oldest first
+	committed map[pb.AttemptID]bool
+	leaders   int // terms that had one, on any shard
 
 	settings      []settingsChange
 	boundSettings uint64 // the newest version of them that has been confirmed
@@ -39,8 +41,8 @@ type shardLog struct {
 }
 
 type block struct {
-	answered   int64 // the model's sum
-	answeredBy [lastUser + 1]int64
+	answered   meter
+	answeredBy [lastUser + 1]meter
 
 	unlocked, held, spent int64 // the ledger's word
 
@@ -48,6 +50,7 @@ type block struct {
 	// and the oldest whose block is not dropped.
 	loads                 []uint64
 	boundLoad, oldestKept uint64
+	folds                 []uint64 // the loads that were not appends
 }
 
 type hold struct {
@@ -58,6 +61,7 @@ type hold struct {
 
 func newModel(w *world) *model {
 	m := &model{world: w, blocks: make([]block, w.days), seeds: map[string]*draw{}, answerStore: map[string]bool{}}
+	m.committed = map[pb.AttemptID]bool{}
 	for shard := range w.shards {
 		m.logs = append(m.logs, &shardLog{
 			observer: newObserver(shard, w.shards), histories: map[uint64]uint64{}, leaders: map[uint64]core.NodeID{},
@@ -129,7 +133,11 @@ func (m *model) observe(shard int, batch *pb.Batch) {
 	var records []*pb.Record
 	for _, command := range batch.Decoded() {
 		if key := keyIn(command); key != nil {
-			records = append(records, observer.machine.Record(key.Analyst, key.Id))
+			record, decide := observer.machine.Record(key.Analyst, key.Id), command.GetDecide()
+			if decide.GetAttempt() != nil && record.GetRelease() != nil && bytes.Equal(record.Release.Nonce, decide.Nonce) {
+				m.committed[decide.Attempt.ID()] = true
+			}
+			records = append(records, record)
 		}
 	}
 	records = slices.DeleteFunc(records, func(record *pb.Record) bool { return record == nil })
@@ -200,18 +208,21 @@ func (m *model) blocksOf(claim *pb.Claim) []block { return m.blocks[claim.First 
 // checkBlocks is promises 1 and 2: every answer is held or spent on all of its
 // blocks, nothing else is spent, and no block passes its cap.
 func (m *model) checkBlocks() {
-	held := make([]int64, m.days)
-	for _, h := range m.holds {
-		for d := h.Claim.First; d <= h.Claim.Last; d++ {
-			if day.Day(d).Run().Shard(m.shards) == h.shard {
-				held[d] += h.Claim.Cost
+	for d := range m.blocks {
+		b, shard := &m.blocks[d], day.Day(d).Run().Shard(m.shards)
+		used, spent := b.answered, b.answered
+		for _, h := range m.holds {
+			switch {
+			case h.shard != shard || !h.Claim.Days().Contains(day.Day(d)):
+			case m.committed[h.Attempt.ID()]: // it is among the answers, and its shard has yet to hear so
+				spent = spent.plus(h.Claim, b.foldAsOf(h.Claim.Version), -1)
+			default:
+				used = used.plus(h.Claim, b.foldAsOf(h.Claim.Version), 1)
 			}
 		}
-	}
-	for d, b := range m.blocks {
-		if b.spent > b.answered || b.answered > b.spent+b.held ||
-			b.spent+b.held > blockCap || b.unlocked > blockCap || b.held != held[d] {
-			failf("day %d, with a cap of %d and holds for %d, is %+v", d, blockCap, held[d], b)
+		if b.spent != spent.spend() || b.spent+b.held != used.spend() || b.answered.spend() > b.spent+b.held ||
+			b.spent+b.held > blockCap || b.unlocked > blockCap {
+			failf("day %d, with a cap of %d, should have %d in use and %d spent, and is %+v", d, blockCap, used.spend(), spent.spend(), *b)
 		}
 	}
 }

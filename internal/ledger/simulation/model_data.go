@@ -17,13 +17,16 @@ type draw struct {
 	rows    string // names the loads of that data
 }
 
-func (m *model) noteLoad(version uint64, first, last int32) {
+func (m *model) noteLoad(version uint64, first, last int32, appends bool) {
 	for d := first; d <= last; d++ {
 		b := &m.blocks[d]
 		if b.loads == nil {
 			b.oldestKept = version
 		}
 		b.loads = append(b.loads, version)
+		if !appends {
+			b.folds = append(b.folds, version)
+		}
 	}
 }
 
@@ -34,8 +37,10 @@ func (m *model) bindLoad(version uint64, first, last int32) {
 }
 
 // loadAsOf returns the version of the day's newest load up to a catalog version, or 0.
-func (b *block) loadAsOf(version uint64) uint64 {
-	for _, load := range slices.Backward(b.loads) {
+func (b *block) loadAsOf(version uint64) uint64 { return newestUpTo(b.loads, version) }
+
+func newestUpTo(loads []uint64, version uint64) uint64 {
+	for _, load := range slices.Backward(loads) {
 		if load <= version {
 			return load
 		}

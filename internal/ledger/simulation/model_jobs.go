@@ -141,7 +141,11 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 	case pb.State_STATE_REFUSED:
 		limit, _ := m.limitsSince(sent.boundSettings, j.claim.Analyst)
 		justified = justified && slices.ContainsFunc(m.blocksOf(j.claim), func(b block) bool {
-			return b.answered+j.claim.Cost > blockCap || b.answeredBy[j.claim.Analyst]+j.claim.Cost > limit
+			// The shard that refused it may have known of any load from the job's own on.
+			return slices.ContainsFunc(b.loads, func(load uint64) bool {
+				return load >= b.loadAsOf(record.Job.DataVersion) &&
+					(b.spendWith(b.answered, j.claim, load) > blockCap || b.spendWith(b.answeredBy[j.claim.Analyst], j.claim, load) > limit)
+			})
 		})
 	case pb.State_STATE_CANCELLED:
 		justified = justified && (j.id.cancelled || sent.token.revokedAt != 0)
@@ -168,16 +172,17 @@ func (m *model) noteCharge(j *job, record *pb.Record) {
 	if m.dropped(j.claim, record.Release.DataVersion) {
 		failf("%v pins version %d, which has been dropped", j, record.Release.DataVersion)
 	}
-	m.addAnswer(j)
+	m.addAnswer(j, record.Release.DataVersion)
 }
 
-func (m *model) addAnswer(j *job) {
+// addAnswer counts an answer against the rows that it pins, whichever rows its shards held it for.
+func (m *model) addAnswer(j *job, pinned uint64) {
 	_, limit := m.limitsSince(m.boundSettings, j.claim.Analyst)
 	for i := range m.blocksOf(j.claim) {
 		b := &m.blocksOf(j.claim)[i]
-		b.answered += j.claim.Cost
-		b.answeredBy[j.claim.Analyst] += j.claim.Cost
-		if spent := b.answeredBy[j.claim.Analyst]; spent > limit {
+		own, fold := &b.answeredBy[j.claim.Analyst], b.foldAsOf(pinned)
+		b.answered, *own = b.answered.plus(j.claim, fold, 1), own.plus(j.claim, fold, 1)
+		if spent := own.spend(); spent > limit {
 			failf("%v takes its analyst to %d, past a confirmed limit of %d", j, spent, limit)
 		}
 	}

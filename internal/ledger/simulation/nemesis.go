@@ -280,7 +280,7 @@ func (w *world) stall(from, to *node, duration time.Duration) {
 // about as long for the home, so its clock jumps.
 func (w *world) plotLateReservation(*node) {
 	j := w.newJob(w.newID(), 0, w.newestDay())
-	j.claim.Cost, j.reuse = 1, false // so that it is likely to be held
+	j.makeCheap() // so that it is likely to be held
 	others := slices.DeleteFunc(slices.Clone(j.shards), func(shard int) bool { return shard == j.home })
 	if len(others) < 2 {
 		others = []int{pick(w, j.shards...), pick(w, j.shards...)}

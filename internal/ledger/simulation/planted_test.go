@@ -185,6 +185,17 @@ var plantedVaultBugs = map[string][]patch{
 	}},
 }
 
+// plantedSliceBugs show only in runs with slices.
+var plantedSliceBugs = map[string][]patch{
+	"a shard holds for rows that it has folded": {{"ledger/state/holds.go", "s.isOutdated(hold.Claim)", "false"}},
+	"a home charges for rows that it folded after the holds": {{
+		"ledger/state/decide.go", "s.isOutdated(job.Claim.At(decide.HeldVersion))", "false",
+	}},
+	"a fold keeps no counters for its open holds": {{"ledger/budget/slices.go", "if slices.ContainsFunc(b.slicedHolds, f.cameDuring) {", "if false {"}},
+	"a replacement does not fold":                 {{"ledger/state/configure.go", "!days.Appends && ", "false && "}},
+	"an append folds":                             {{"ledger/state/configure.go", "!days.Appends && ", ""}},
+}
+
 // overlayFor writes the patched files, and returns the path of an overlay with them.
 func overlayFor(t *testing.T, patches []patch) string {
 	folder, replacements := t.TempDir(), map[string]string{}
@@ -223,6 +234,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	running := make(chan struct{}, runsAtOnce)
 	bugs := maps.Clone(plantedBugs)
 	maps.Copy(bugs, plantedVaultBugs)
+	maps.Copy(bugs, plantedSliceBugs)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
@@ -235,9 +247,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			run := "-run=^TestSeeds$"
 			if plantedVaultBugs[name] != nil {
 				run = "-run=^TestVaultSeeds$"
+			} else if plantedSliceBugs[name] != nil {
+				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

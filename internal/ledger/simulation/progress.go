@@ -113,7 +113,8 @@ func (m *model) isOwedAnswer(j *job) bool {
 func (m *model) fits(claim *pb.Claim) bool {
 	limit, _ := m.limitsSince(m.dataset().SettingsVersion, claim.Analyst)
 	return !slices.ContainsFunc(m.blocksOf(claim), func(b block) bool {
-		return b.spent+b.held+claim.Cost > b.unlocked || b.answeredBy[claim.Analyst]+b.held+claim.Cost > limit
+		rise := b.spendWith(b.answered, claim, m.latest().Version) - b.answered.spend()
+		return b.spent+b.held+rise > b.unlocked || b.spendWith(b.answeredBy[claim.Analyst], claim, m.latest().Version)+b.held > limit
 	})
 }
 
@@ -192,7 +193,7 @@ func (w *world) audit() {
 	}
 	w.demandProgress()
 	w.awaitBalances("balances that are exactly the answers' cost", func(d int, used int64) bool {
-		return used == w.model.blocks[d].answered
+		return used == w.model.blocks[d].answered.spend()
 	})
 }
 

@@ -118,6 +118,7 @@ type shape struct {
 	// reckless runs destroy disks even if that ends a majority for good. They
 	// are checked for safety alone.
 	reckless bool
+	sliced   bool // see RunWithSlices
 }
 
 // groupOf is a shard's first group, under which the world keeps its placement.

@@ -17,11 +17,12 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("first", 1, "the first seed")
-	seedCount      = flag.Uint64("seeds", 300, "how many seeds to run")
-	vaultSeedCount = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
-	failures       = flag.Int("failures", 1, "how many seeds may fail before the run stops")
-	traced         = flag.Bool("trace", false, "print what happens; for one seed")
+	firstSeed       = flag.Uint64("first", 1, "the first seed")
+	seedCount       = flag.Uint64("seeds", 300, "how many seeds to run")
+	vaultSeedCount  = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
+	slicedSeedCount = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
+	failures        = flag.Int("failures", 1, "how many seeds may fail before the run stops")
+	traced          = flag.Bool("trace", false, "print what happens; for one seed")
 )
 
 // total sums the reports of many seeds.
@@ -52,6 +53,8 @@ func (t *total) add(report Report) (failed int) {
 func TestSeeds(t *testing.T) { runSeeds(t, Run, *seedCount) }
 
 func TestVaultSeeds(t *testing.T) { runSeeds(t, RunWithVault, *vaultSeedCount) }
+
+func TestSlicedSeeds(t *testing.T) { runSeeds(t, RunWithSlices, *slicedSeedCount) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

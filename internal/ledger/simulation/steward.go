@@ -28,7 +28,7 @@ func (w *world) command() {
 		w.loadNewDays()
 	default:
 		first := w.random.Int32N(w.newestDay() + 1)
-		w.load(first, min(w.newestDay(), first+pick[int32](w, 0, 4, day.RunDays)))
+		w.loadOrAppend(first, min(w.newestDay(), first+pick[int32](w, 0, 4, day.RunDays)), w.sliced && w.chance(0.6))
 	}
 }
 
@@ -104,8 +104,10 @@ func (w *world) loadNewDays() {
 	}
 }
 
-func (w *world) load(first, last int32) {
-	version := w.commitLoad(first, last)
+func (w *world) load(first, last int32) { w.loadOrAppend(first, last, false) }
+
+func (w *world) loadOrAppend(first, last int32, appends bool) {
+	version := w.commitLoad(first, last, appends)
 	w.confirm("load", version,
 		func(t *task) error {
 			dataset := t.view.DatasetByID(datasetID)
@@ -155,7 +157,7 @@ func (w *world) plotLimitBehindHold(*node) {
 	w.stall(w.leader(0), w.leader(wide.home), w.between(time.Second, 2*time.Second))
 	w.undoAfter(50*time.Millisecond, func() { w.submit(wide) })
 	w.undoAfter(w.between(50*time.Millisecond, 300*time.Millisecond), func() {
-		w.setLimit(user, w.model.blocks[wide.claim.Last].answeredBy[user.id]+wide.claim.Cost)
+		w.setLimit(user, w.model.blocks[wide.claim.Last].answeredBy[user.id].spend()+wide.claim.Cost)
 	})
 }
 

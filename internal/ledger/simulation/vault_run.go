@@ -12,25 +12,25 @@ import (
 
 // RunWithVault is Run for a cluster with a vault. Its storm harms the vault too. It may then
 // have a long outage of the vault, and ends with a disaster. One run in ten never attaches its vault.
-func RunWithVault(seed uint64, trace io.Writer) Report {
-	return play(seed, trace, func(w *world) {
-		small := shipping.Sizes{Tail: 1 << 10, File: 4 << 10, Log: 8 << 10, Memory: 16 << 10}
-		w.vault = &vault{files: map[string]vaultFile{}, sizes: pick(w, small, shipping.Sizes{})}
-		w.found()
-		w.reckless = false // the disaster does that, and repairs it
-		attaches := w.chance(0.9)
-		if attaches {
-			attach := &catalogpb.Entry_AttachVault{AttachVault: catalog.Attachment("file:///vault", "vault", w.drawAllowance())}
-			w.after(pick(w, 0, w.between(0, 5*time.Second)), func() { w.commit(&catalogpb.Entry{Change: attach}) })
-		}
-		w.storm(slices.Concat(faults, slices.Repeat(vaultFaults, 3)))
-		w.demandProgress()
-		if attaches && w.chance(0.05) {
-			w.longVaultOutage()
-		}
-		w.audit()
-		w.disaster()
-	})
+func RunWithVault(seed uint64, trace io.Writer) Report { return play(seed, trace, (*world).withVault) }
+
+func (w *world) withVault() {
+	small := shipping.Sizes{Tail: 1 << 10, File: 4 << 10, Log: 8 << 10, Memory: 16 << 10}
+	w.vault = &vault{files: map[string]vaultFile{}, sizes: pick(w, small, shipping.Sizes{})}
+	w.found()
+	w.reckless = false // the disaster does that, and repairs it
+	attaches := w.chance(0.9)
+	if attaches {
+		attach := &catalogpb.Entry_AttachVault{AttachVault: catalog.Attachment("file:///vault", "vault", w.drawAllowance())}
+		w.after(pick(w, 0, w.between(0, 5*time.Second)), func() { w.commit(&catalogpb.Entry{Change: attach}) })
+	}
+	w.storm(slices.Concat(faults, slices.Repeat(vaultFaults, 3)))
+	w.demandProgress()
+	if attaches && w.chance(0.05) {
+		w.longVaultOutage()
+	}
+	w.audit()
+	w.disaster()
 }
 
 var vaultFaults = []fault{

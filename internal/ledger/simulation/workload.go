@@ -115,6 +115,9 @@ func (w *world) work(duration time.Duration) {
 }
 
 func (w *world) act() {
+	if w.sliced && w.chance(w.commandChance/2) {
+		w.plotFoldBehindHold()
+	}
 	if w.chance(w.commandChance) {
 		w.command()
 	}
@@ -167,6 +170,7 @@ func (w *world) newJob(id *jobID, first, last int32) *job {
 		patience: pick(w, 0, 3*time.Second, time.Hour, time.Hour),
 		home:     ledger.Home(days, w.shards), shards: ledger.ShardsOf(days, w.shards),
 	}
+	w.drawSlice(j.claim)
 	w.jobs, id.jobs = append(w.jobs, j), append(id.jobs, j)
 	return j
 }
