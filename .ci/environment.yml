@@ -7,6 +7,8 @@ dependencies:
   - python-duckdb=1.5
   - pandas=3.0
   - pandas-stubs=3.0
+  - sqlalchemy=2.0
+  - psycopg2
   - mypy=1.20
   - ruff=0.16
   - pytest=9

@@ -26,6 +26,7 @@ Once the cluster serves, DIR/cluster.json has the admin's token and each node's
 URL, process ID, data folder and command. A node that dies is not restarted.
 
 N nodes serve clients on the N ports from --port up, and each other on the next N.
+Up to 16 nodes speak PostgreSQL's protocol on the N after those; cluster.json says where.
 With an existing DIR, the cluster comes back as it was.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

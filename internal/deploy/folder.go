@@ -292,7 +292,7 @@ func (f *Folder) writeNode(dir string, id transport.NodeID, site Site, peers map
 	config.URL, config.Peers = f.URL(site), peers
 	config.Listen, config.PeerListen = site.address(site.Port), site.PeerAddress()
 	if f.Local() {
-		config.DataDir = filepath.Join("..", "..", "data", nodeName(id))
+		config.DataDir, config.PostgresListen = filepath.Join("..", "..", "data", nodeName(id)), site.postgresAddress()
 		config.Disks, config.OrderFile = node.TemporaryDisks, filepath.Join("..", "..", orderFile(id))
 		return WriteConfig(dir, config)
 	}
@@ -303,6 +303,7 @@ func (f *Folder) writeNode(dir string, id transport.NodeID, site Site, peers map
 		}
 	} else { // a machine's name need not resolve to one of its own interfaces
 		config.Listen, config.PeerListen = fmt.Sprint(":", site.Port), fmt.Sprint(":", site.PeerPort)
+		config.PostgresListen = fmt.Sprint(":", machinePostgresPort)
 	}
 	config.DataDir = filepath.Join(node.DataFolder, nodeName(id))
 	config.TLSCertificate, config.TLSKey = certificateFile, keyFile

@@ -35,10 +35,13 @@ type Options struct {
 	Prepare func(*Cluster) error
 }
 
-// localSites gives clients the ports from port up, and peers those that follow.
+// localSites gives clients the ports from port up, peers those that follow, and PostgreSQL's clients the next.
 func localSites(nodes, port int) (sites []Site) {
 	for i := range min(nodes, maxNodes+1) {
 		sites = append(sites, Site{Host: loopback, Port: port + i, PeerPort: port + nodes + i})
+		if nodes <= mostNodesWithThreePorts && port+3*nodes <= maxPort {
+			sites[i].postgresPort = port + 2*nodes + i
+		}
 	}
 	return sites
 }
@@ -68,7 +71,7 @@ func OpenLocal(options Options) (*Folder, error) {
 	}
 	for i := range configs {
 		if configs[i].Disks == "" { // as releases before 0.4.0 left it
-			configs[i].Disks = node.TemporaryDisks
+			configs[i].Disks, configs[i].PostgresListen = node.TemporaryDisks, Site{Port: portOf(configs[i].Listen)}.postgresAddress()
 			if err := WriteConfig(f.ConfigDir(ids[i]), configs[i]); err != nil {
 				return nil, err
 			}
@@ -112,6 +115,7 @@ func (f *Folder) move(ids []transport.NodeID, configs []node.Config, sites []Sit
 	for i := len(ids) - 1; i >= 0; i-- {
 		config, site := configs[i], sites[i]
 		config.URL, config.Listen, config.PeerListen, config.Peers = f.URL(site), site.address(site.Port), site.PeerAddress(), peers
+		config.PostgresListen = site.postgresAddress()
 		if err := WriteConfig(f.ConfigDir(ids[i]), config); err != nil {
 			return err
 		}
@@ -124,7 +128,7 @@ func (f *Folder) NextLocalSite() (Site, error) {
 	_, configs, err := f.configs()
 	last := 0
 	for _, config := range configs {
-		last = max(last, portOf(config.Listen), portOf(config.PeerListen))
+		last = max(last, portOf(config.Listen), portOf(config.PeerListen), portOf(config.PostgresListen))
 	}
 	return Site{Host: loopback, Port: last + 1, PeerPort: last + 2}, err
 }
@@ -136,7 +140,7 @@ func (f *Folder) Processes(binary string) (processes []Process, err error) {
 		config := configs[i].Resolved(f.ConfigDir(id))
 		processes = append(processes, Process{
 			ID: id, URL: config.URL, Dir: config.DataDir, Log: filepath.Join(f.Dir, "logs", nodeName(id)+".log"),
-			Command:   f.nodeCommand(binary, id, len(ids)),
+			Command: f.nodeCommand(binary, id, len(ids)), Postgres: postgresURL(config),
 			configDir: f.ConfigDir(id), addresses: []string{config.Listen, config.PeerListen},
 		})
 	}
@@ -163,11 +167,11 @@ func FreePort(nodes, from int) (int, error) {
 	for port := from; port <= maxPort; port++ {
 		if checkFree(net.JoinHostPort(loopback, strconv.Itoa(port))) != nil {
 			first = port + 1
-		} else if port-first+1 == 2*nodes {
+		} else if port-first+1 == PortsOf(nodes) {
 			return first, nil
 		}
 	}
-	return 0, fmt.Errorf("there are no %d free ports in a row on %s", 2*nodes, loopback)
+	return 0, fmt.Errorf("there are no %d free ports in a row on %s", PortsOf(nodes), loopback)
 }
 
 func checkFree(address string) error {

@@ -17,12 +17,13 @@ import (
 
 // Process is a node of a local cluster.
 type Process struct {
-	ID      transport.NodeID `json:"id"`
-	URL     string           `json:"url"`
-	PID     int              `json:"pid"`
-	Dir     string           `json:"dir"` // the node's data, and nothing else
-	Log     string           `json:"log"`
-	Command []string         `json:"command"`
+	ID       transport.NodeID `json:"id"`
+	URL      string           `json:"url"`
+	PID      int              `json:"pid"`
+	Dir      string           `json:"dir"` // the node's data, and nothing else
+	Log      string           `json:"log"`
+	Command  []string         `json:"command"`
+	Postgres string           `json:"postgres,omitempty"` // a URL for PostgreSQL's clients
 
 	configDir string
 	addresses []string // that it listens on

@@ -13,6 +13,7 @@ type Site struct {
 	Host           string // loopback, in a local cluster
 	Port, PeerPort int
 	Zone           string
+	postgresPort   int // see postgresAddress
 }
 
 // PeerAddress returns where other nodes reach a node at this site.

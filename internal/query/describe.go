@@ -15,24 +15,17 @@ type Column struct {
 	HasInterval bool
 }
 
-// Description is what is known of a query before it has a cost or a range of days.
-type Description struct {
-	Table   *schema.Schema
-	Columns []Column
-}
-
 // Describe returns the names and types of a statement's result. Prepare may still refuse the statement.
-func (s *Statement) Describe(table *schema.Schema) (description Description, err error) {
+func (s *Statement) Describe(table *schema.Schema) (columns []Column, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
 	p := newPlanner(s, table, day.Range{})
 	p.unchecked = true
 	p.rowBinder("WHERE").Condition(s.tree.Where)
 	p.bindResult()
-	description.Table = table
 	for _, o := range p.outputs {
-		description.Columns = append(description.Columns, Column{o.name, o.value.Type, o.noisy && o.value.Type.IsNumber()})
+		columns = append(columns, Column{o.name, o.value.Type, o.noisy && o.value.Type.IsNumber()})
 	}
-	return description, nil
+	return columns, nil
 }
 
 // ColumnsOf returns the columns that a query can name: the unit, the day, and then the declared ones.

@@ -31,9 +31,7 @@ func (t token) appendCanonical(canonical []byte) []byte {
 
 // lex splits sql into tokens, the last of which is an end.
 func lex(sql string) []token {
-	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
-		Refuse(BadSyntax, Nowhere, "the query must be UTF-8 text without zero bytes")
-	}
+	checkEncoding(sql)
 	tokens, lower := make([]token, 0, len(sql)/3+2), lowerASCII(sql)
 	for at := skipSpace(sql, 0); at < len(sql); at = skipSpace(sql, at) {
 		next := token{offset: at}
@@ -60,6 +58,12 @@ func lex(sql string) []token {
 		tokens = append(tokens, next)
 	}
 	return append(tokens, token{kind: end, offset: len(sql)})
+}
+
+func checkEncoding(sql string) {
+	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
+		Refuse(BadSyntax, Nowhere, "the query must be UTF-8 text without zero bytes")
+	}
 }
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }

@@ -14,6 +14,9 @@ import (
 	"ration/internal/server/admission"
 )
 
+// MaxRequestBytes bounds a job as it is sent.
+const MaxRequestBytes = 256 << 10
+
 // Checks decides whether a request may go on to the pipeline. It reads no rows.
 type Checks struct {
 	Admission *admission.Controller
@@ -103,7 +106,7 @@ func CheckOrder(days day.Range) error {
 }
 
 // Describe returns the columns of a query's result. It needs no cost and no range, and charges nothing.
-func (c Checks) Describe(ctx context.Context, sql string) (description query.Description, err error) {
+func (c Checks) Describe(ctx context.Context, sql string) (columns []query.Column, err error) {
 	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
 		statement, err := query.ParseSharing(sql, planning)
 		if err != nil {
@@ -113,8 +116,8 @@ func (c Checks) Describe(ctx context.Context, sql string) (description query.Des
 		if err != nil {
 			return err
 		}
-		description, err = statement.Describe(dataset.Schema)
+		columns, err = statement.Describe(dataset.Schema)
 		return err
 	})
-	return description, err
+	return columns, err
 }

@@ -7,10 +7,10 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/server/door"
 )
 
 const (
-	maxJobBytes  = 256 << 10
 	defaultLimit = 50
 	maxLimit     = 1000
 )
@@ -147,7 +147,7 @@ func (c *call) jobID() (string, error) {
 // jobRequest reads and checks a job's body.
 func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 	request := apitypes.JobRequest{From: apitypes.FromWhere, To: apitypes.FromWhere}
-	if err := c.decode(&request, maxJobBytes); err != nil {
+	if err := c.decode(&request, door.MaxRequestBytes); err != nil {
 		return request, err
 	}
 	if err := apitypes.CheckBinding(c.request.PathValue("id"), request); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/day"
+	"ration/internal/server/door"
 )
 
 const countJob = `{"sql": "SELECT COUNT(*) FROM visits", "from": "2026-12-01", "to": "2026-12-07", "rho": 0.0001}`
@@ -75,7 +76,7 @@ func TestBadJobsNeverReachTheService(t *testing.T) {
 			f.refuse("analyst", request, test.body, http.StatusBadRequest, test.code)
 		}
 	}
-	f.refuse("analyst", "PUT /v1/jobs/a", with("SELECT", strings.Repeat(" ", maxJobBytes)), http.StatusRequestEntityTooLarge, "body_too_large")
+	f.refuse("analyst", "PUT /v1/jobs/a", with("SELECT", strings.Repeat(" ", door.MaxRequestBytes)), http.StatusRequestEntityTooLarge, "body_too_large")
 	for _, id := range []string{"a%20b", "a%2Fb", "%00", "%C3%A9", "%2E%2E", strings.Repeat("a", apitypes.MaxIDBytes+1)} {
 		f.refuse("analyst", "PUT /v1/jobs/"+id, countJob, http.StatusBadRequest, "bad_id")
 	}

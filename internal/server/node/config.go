@@ -60,6 +60,8 @@ type Config struct {
 	Listen         string `yaml:"listen"`
 	TLSCertificate string `yaml:"tls_certificate,omitempty"`
 	TLSKey         string `yaml:"tls_key,omitempty"`
+	// PostgresListen is where the node speaks PostgreSQL's protocol, if anywhere.
+	PostgresListen string `yaml:"postgres_listen,omitempty"`
 
 	PeerListen string `yaml:"peer_listen"`
 	// Peers overrides the catalog's addresses, and adds nodes that it doesn't know yet.
@@ -136,6 +138,7 @@ func (c Config) Resolved(dir string) Config {
 
 func (c Config) validate(dir string) error {
 	host, _, err := net.SplitHostPort(c.Listen)
+	postgresHost, _, postgresErr := net.SplitHostPort(c.PostgresListen)
 	switch {
 	case c.DataDir == "" || c.MarkFile == "" || c.PeerListen == "" || err != nil:
 		return errors.New("data_dir, mark_file, listen and peer_listen are needed, the last two as HOST:PORT")
@@ -149,6 +152,8 @@ func (c Config) validate(dir string) error {
 		return errors.New("set both tls_certificate and tls_key")
 	case c.TLSCertificate == "" && !net.ParseIP(host).IsLoopback():
 		return fmt.Errorf("plain HTTP is served on loopback only, and %s is not: set tls_certificate and tls_key, or listen on 127.0.0.1", c.Listen)
+	case c.PostgresListen != "" && (postgresErr != nil || c.TLSCertificate == "" && !net.ParseIP(postgresHost).IsLoopback()):
+		return errors.New("postgres_listen is HOST:PORT, and needs tls_certificate and tls_key unless the host is 127.0.0.1")
 	case c.ReplaceAfter < time.Second || c.CatalogStaleAfter != 0 && c.CatalogStaleAfter < 10*time.Second:
 		return errors.New("replace_after must be at least 1s, and catalog_stale_after 0s or at least 10s")
 	}

@@ -237,6 +237,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.followFreeDisk(ctx) })
 	loops.Go(func() { returnMemoryWhenIdle(ctx) })
 	loops.Go(func() { n.limitHeap(ctx, size.MemoryBytes) })
+	loops.Go(n.listenForPostgres(ctx))
 
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
 	api := httpapi.New(httpapi.Config{

@@ -31,20 +31,10 @@ const (
 // itself. HTTP/2 would let one connection hold many requests' buffers, and stall
 // each where no deadline on the socket sees it.
 func (n *node) listenForClients() (net.Listener, error) {
-	var secured *tls.Config // without it, Config.validate has seen that the address is loopback
-	if n.config.TLSCertificate != "" {
+	secured := n.clientTLS("http/1.1") // without it, Config.validate has seen that the address is loopback
+	if secured != nil {
 		if err := n.readCertificate(); err != nil {
 			return nil, err
-		}
-		secured = &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate(), nil },
-			GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-				hello.Conn.(*admission.Connection).BeginHandshake()
-				return nil, nil // which keeps this configuration
-			},
-			NextProtos: []string{"http/1.1"},
-			// Otherwise a young connection's answers leave in packets of 1 to 4 KB, each of which costs as much as a whole one.
-			DynamicRecordSizingDisabled: true,
 		}
 	}
 	sockets, err := net.Listen("tcp", n.config.Listen)
@@ -55,6 +45,23 @@ func (n *node) listenForClients() (net.Listener, error) {
 		return n.admission.Listen(sockets), nil
 	}
 	return tls.NewListener(n.admission.Listen(sockets), secured), nil
+}
+
+// clientTLS returns nil on a node without a certificate.
+func (n *node) clientTLS(protocol string) *tls.Config {
+	if n.config.TLSCertificate == "" {
+		return nil
+	}
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate(), nil },
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			hello.Conn.(*admission.Connection).BeginHandshake()
+			return nil, nil // which keeps this configuration
+		},
+		NextProtos: []string{protocol},
+		// Otherwise a young connection's answers leave in packets of 1 to 4 KB, each of which costs as much as a whole one.
+		DynamicRecordSizingDisabled: true,
+	}
 }
 
 // serve answers clients until ctx ends and their requests have finished.

@@ -25,6 +25,8 @@ type Outcome struct {
 	apitypes.Job
 	// Answer is the JSON object of query.Plan.Release, if the job is answered.
 	Answer []byte
+	// Repeated is set by SubmitUnnamed if an earlier request had the job decided, so that this one paid nothing.
+	Repeated bool
 }
 
 // states gives each state of a job its name in the API.

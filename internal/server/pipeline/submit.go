@@ -40,16 +40,23 @@ func found(stored *client.Job, err error) (job, error) { return job{Job: stored}
 // Submit runs a job or retries it, and waits up to wait for a final state.
 func (s *Service) Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (Outcome, error) {
 	start := time.Now()
+	stored, err := s.submitCaughtUp(ctx, user, id, request)
+	if err != nil {
+		return Outcome{}, known(err)
+	}
+	return s.outcomeBy(ctx, user, stored, start.Add(wait))
+}
+
+// submitCaughtUp is submit, with one more try if this node's catalog proves to be behind.
+func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest) (job, error) {
+	start := time.Now()
 	stored, err := s.submit(ctx, user, id, request)
 	if errors.Is(err, client.ErrBehind) {
 		s.Catalog.Refresh(ctx)
 		stored, err = s.submit(ctx, user, id, request)
 	}
 	s.metrics.submitted(stored, err, start)
-	if err != nil {
-		return Outcome{}, known(err)
-	}
-	return s.outcomeBy(ctx, user, stored, start.Add(wait))
+	return stored, err
 }
 
 // submit returns the job's first durable state, or on a retry its present one. Nothing is

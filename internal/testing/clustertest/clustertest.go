@@ -87,7 +87,7 @@ func FreePort(t testing.TB, nodes int) int {
 	// A process that another test is starting would keep a probed port open until it runs its program.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	if 2*nodes >= portsPerBlock { // a benchmark's cluster, which has the machine to itself
+	if deploy.PortsOf(nodes) >= portsPerBlock { // a benchmark's cluster, which has the machine to itself
 		port, err := deploy.FreePort(nodes, firstBlock)
 		Must(t, err)
 		return port
@@ -100,7 +100,7 @@ func FreePort(t testing.TB, nodes int) int {
 		}
 		t.Cleanup(func() { _ = claim.Close() })
 		port, err := deploy.FreePort(nodes, start+1)
-		if err == nil && port+2*nodes <= start+portsPerBlock {
+		if err == nil && port+deploy.PortsOf(nodes) <= start+portsPerBlock {
 			return port
 		}
 	}

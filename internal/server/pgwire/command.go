@@ -1,0 +1,96 @@
+package pgwire
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+
+	"ration/internal/query"
+	"ration/internal/query/syntax"
+)
+
+// command is a statement whose columns are known. Making one is free.
+type command struct {
+	tag     string
+	columns []column              // nil if it returns no rows
+	run     func() ([]row, error) // nil for an empty statement
+}
+
+const selectTag = "SELECT"
+
+func action(tag string, act func()) command {
+	return command{tag: tag, run: func() ([]row, error) { act(); return nil, nil }}
+}
+
+func (s *session) commandOf(sql tokens) (command, error) {
+	if len(sql) == 0 {
+		return command{}, nil
+	}
+	verb, rest := sql[0].String(), sql[1:]
+	switch verb {
+	case "begin", "start":
+		return action("BEGIN", func() { s.inTransaction = true }), nil
+	case "commit", "end":
+		return s.endTransaction("COMMIT", rest), nil
+	case "rollback", "abort":
+		return s.endTransaction("ROLLBACK", rest), nil
+	case "savepoint", "release":
+		return action(strings.ToUpper(verb), func() {}), nil
+	case "set":
+		return s.setCommand(rest)
+	case "show":
+		return s.showCommand(rest)
+	case "reset":
+		return s.resetCommand("RESET", settingName(rest), false), nil
+	case "deallocate":
+		if rest, _ = rest.cut("prepare"); rest.at(0).Is("all") {
+			return action("DEALLOCATE ALL", func() { dropAll(s.statements) }), nil
+		}
+		return action("DEALLOCATE", func() { drop(s.statements, rest.at(0).Text) }), nil
+	case "discard":
+		if rest.at(0).Is("all") {
+			return action("DISCARD ALL", func() { dropAll(s.statements); _ = s.settings.reset("all", false) }), nil
+		}
+	}
+	if isAboutServer(sql) {
+		return s.catalogCommand(sql)
+	}
+	sql = forPlanner(sql)
+	text := sql.String()
+	if match := columnsProbe.FindStringSubmatch(text); match != nil {
+		return s.probeCommand(match[1])
+	}
+	job, err := s.jobCommand(text)
+	if fault, ok := errors.AsType[*query.Error](err); ok && fault.Code == syntax.WrongType {
+		return s.jobCommand(midnightsAsDates(sql).String())
+	}
+	return job, err
+}
+
+// endTransaction undoes nothing, since a charge is final. Drivers only need to be told whether they are in a transaction.
+func (s *session) endTransaction(tag string, rest tokens) command {
+	rest, _ = rest.cut("work")
+	rest, _ = rest.cut("transaction")
+	if _, chained := rest.cut("and", "chain"); chained || rest.at(0).Is("to") {
+		return action(tag, func() {})
+	}
+	return action(tag, func() { s.inTransaction, s.settings.local = false, nil })
+}
+
+// columnsProbe matches a query for no rows, by which tools such as dbplyr learn a table's columns.
+var columnsProbe = regexp.MustCompile(`^select (?:"?\w+"?\.)?\* from "?(\w+)"?(?: (?:as )?"?\w+"?)? (?:where ?\(?(?:0 ?= ?1|1 ?= ?0|false)\)?|limit 0)$`)
+
+func (s *session) probeCommand(table string) (command, error) {
+	if _, err := s.confirmedView(); err != nil {
+		return command{}, err
+	}
+	dataset, err := s.Dataset(s.request.ctx, table)
+	if err != nil {
+		return command{}, err
+	}
+	probe := action(selectTag, func() {})
+	for _, c := range query.ColumnsOf(dataset.Schema) {
+		probe.columns = append(probe.columns, column{c.Name, oids[c.Type]})
+	}
+	return probe, nil
+}

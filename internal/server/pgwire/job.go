@@ -1,0 +1,198 @@
+package pgwire
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"ration/internal/apitypes"
+	"ration/internal/query"
+	"ration/internal/server/pipeline"
+)
+
+// waitStep is how long a session waits for a job before it looks whether its client is still there.
+const waitStep = 5 * time.Second
+
+var errNoCost = refuse(stateNotReady, "no cost is set, and no earlier answer makes this query free: "+
+	"first say what it may cost, as in SET ration.rho = 0.001, or set ration.epsilon or ration.error")
+
+func (s *session) jobCommand(sql string) (command, error) {
+	described, err := s.Describe(s.request.ctx, sql)
+	if err != nil {
+		return command{}, err
+	}
+	job, withIntervals := command{tag: selectTag}, isOn(s.settings.get("ration.intervals"))
+	for _, c := range described {
+		job.columns = append(job.columns, column{c.Name, oids[c.Type]})
+		if withIntervals && c.HasInterval {
+			job.columns = append(job.columns, column{c.Name + "_low", pgtype.NumericOID}, column{c.Name + "_high", pgtype.NumericOID})
+		}
+	}
+	job.run = func() ([]row, error) {
+		outcome, err := s.runJob(sql)
+		if err != nil {
+			return nil, err
+		}
+		return s.rowsOf(outcome, described, withIntervals)
+	}
+	return job, nil
+}
+
+// requestOf gives a query the session's cost. Without one, the request can only reuse an answer.
+func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
+	get := s.settings.get
+	request := apitypes.JobRequest{
+		SQL: sql, From: apitypes.FromWhere, To: apitypes.FromWhere,
+		Rho: json.Number(get("ration.rho")), Epsilon: json.Number(get("ration.epsilon")), Error: json.Number(get("ration.error")),
+	}
+	if request.Error != "" {
+		request.MinGroupSize, _ = strconv.ParseInt(get("ration.min_group_size"), 10, 64) // SET has checked it
+	}
+	if patience, err := strconv.ParseFloat(get("ration.patience"), 64); err == nil {
+		request.Patience = &patience
+	}
+	request, err := s.Complete(s.request.ctx, request)
+	if err != nil || request.Rho+request.Epsilon+request.Error != "" {
+		return request, err
+	}
+	request.ReuseOnly = true
+	request = s.Jobs.AtLeastCost(s.request.ctx, request)
+	// A quote stores nothing, so a tool that browses leaves no trail of refused jobs.
+	quote, err := s.Jobs.Quote(s.request.ctx, s.user, request)
+	if err == nil && !quote.Reused {
+		err = errNoCost
+	}
+	return request, err
+}
+
+// runJob returns an answered job, or an error.
+func (s *session) runJob(sql string) (pipeline.Outcome, error) {
+	wanted, interrupt := context.WithCancel(context.Background())
+	defer interrupt()
+	s.interrupt.Store(&interrupt)
+	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {
+		defer time.AfterFunc(timeout, interrupt).Stop()
+	}
+	request, err := s.requestOf(sql)
+	if err != nil {
+		return pipeline.Outcome{}, err
+	}
+	// An interrupt waits for this step. Otherwise the job might be queued, and later charged, after its cancellation.
+	outcome, err := s.Jobs.SubmitUnnamed(s.request.ctx, s.user, request)
+	for apitypes.HasCode(err, apitypes.CodeFinishing) && wanted.Err() == nil {
+		if err = s.carryOn(); err == nil {
+			outcome, err = s.Jobs.SubmitUnnamed(s.request.ctx, s.user, request)
+			outcome.Repeated = false
+		}
+	}
+	if err == nil && outcome.State == apitypes.Waiting {
+		s.notice("Job %s waits. %s", outcome.ID, outcome.Reason.Message)
+		outcome, err = s.await(wanted, outcome.ID)
+	}
+	if err != nil || outcome.State == apitypes.Answered {
+		return outcome, err
+	}
+	ended := &refusal{stateNoBudget, outcome.Reason.Message, "Reason: " + outcome.Reason.Code + ". Job " + outcome.ID + " is " + string(outcome.State) + "."}
+	if outcome.State == apitypes.Cancelled {
+		ended.state = stateCancelled
+	}
+	if outcome.State != apitypes.Abandoned {
+		ended.detail += " Sending the query again makes a new job."
+	}
+	return outcome, ended
+}
+
+// carryOn opens the next request of a long wait.
+func (s *session) carryOn() error {
+	if s.isGone() {
+		return errGone
+	}
+	return s.admitStatement()
+}
+
+// await follows a waiting job to its end, and cancels it once it is no longer wanted.
+func (s *session) await(wanted context.Context, id string) (pipeline.Outcome, error) {
+	for cancelled := false; ; {
+		if err := s.carryOn(); err != nil && (wanted.Err() == nil || !errors.Is(err, errGone)) {
+			return pipeline.Outcome{}, err
+		}
+		if cancelled || wanted.Err() != nil {
+			return s.Jobs.Cancel(s.request.ctx, s.user, id)
+		}
+		ctx, cancel := context.WithCancel(s.request.ctx)
+		stop := context.AfterFunc(wanted, cancel)
+		outcome, err := s.Jobs.Get(ctx, s.user, id, waitStep)
+		cancelled = !stop()
+		cancel()
+		unfinished := outcome.State == apitypes.Waiting || apitypes.HasCode(err, apitypes.CodeFinishing) || err != nil && cancelled
+		if !unfinished {
+			return outcome, err
+		}
+	}
+}
+
+// rowsOf sends an answer's notices, and returns its rows. Numbers keep their digits.
+func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, withIntervals bool) ([]row, error) {
+	var answer struct {
+		Rows    [][]cell
+		Partial []int
+		Notes   []string
+	}
+	var bounds struct{ Intervals [][][2]cell }
+	var err error
+	const byteTime = 10 * time.Nanosecond
+	ended := s.Admission.Cores.Compute(s.request.ctx, byteTime*time.Duration(len(outcome.Answer)), func() {
+		if err = json.Unmarshal(outcome.Answer, &answer); err == nil && withIntervals {
+			err = json.Unmarshal(outcome.Answer, &bounds)
+		}
+	})
+	if err := errors.Join(ended, err); err != nil {
+		return nil, err
+	}
+	rows := make([]row, len(answer.Rows))
+	for i, cells := range answer.Rows {
+		rows[i] = make(row, 0, len(cells))
+		for j, value := range cells {
+			if rows[i] = append(rows[i], value); withIntervals && columns[j].HasInterval {
+				rows[i] = append(rows[i], bounds.Intervals[i][j][0], bounds.Intervals[i][j][1])
+			}
+		}
+	}
+	switch {
+	case outcome.Reused:
+		s.notice("Charged rho 0: job %s reuses an earlier answer.", outcome.ID)
+	case outcome.Repeated:
+		s.notice("Charged rho 0: job %s has already paid %v for this answer.", outcome.ID, outcome.Charged)
+	default:
+		s.notice("Charged rho %v on each day from %v to %v: job %s.", outcome.Charged, outcome.From, outcome.To, outcome.ID)
+	}
+	for _, note := range answer.Notes {
+		s.notice("%s", note)
+	}
+	if answer.Partial != nil {
+		s.notice("%d of the rows are of a period that is only partly in the range.", len(answer.Partial))
+	}
+	return rows, nil
+}
+
+// cell is a JSON value in PostgreSQL's text format.
+type cell []byte
+
+func (c *cell) UnmarshalJSON(value []byte) (err error) {
+	switch value[0] {
+	case 'n':
+	case 't', 'f':
+		*c = cell{value[0]}
+	case '"':
+		var text string
+		err = json.Unmarshal(value, &text)
+		*c = append(cell{}, text...)
+	default:
+		*c = append(cell{}, value...)
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package pgwire
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ration/internal/catalog"
+	"ration/internal/server/admission"
+	"ration/internal/server/door"
+)
+
+// session is one connection. Only interrupt is used by other goroutines.
+type session struct {
+	*Server
+	lifetime context.Context
+	socket   net.Conn
+	counted  *admission.Connection // the socket beneath any TLS
+	input    *bufio.Reader
+	output   []byte // not yet written
+	broken   bool   // a write has failed
+
+	token     string
+	user      *catalog.User // nil until the token has been accepted
+	request   *request      // nil while the session is idle
+	key       cancelKey
+	interrupt atomic.Pointer[context.CancelFunc]
+
+	settings      settings
+	statements    map[string]*statement
+	portals       map[string]*portal
+	inTransaction bool
+	skipping      bool // an extended query has failed, so messages are dropped until the next Sync
+}
+
+// serveMessage reads and answers one message. Its error ends the session.
+func (s *session) serveMessage() error {
+	if s.input.Buffered() == 0 {
+		s.leave()
+		_ = s.socket.SetReadDeadline(time.Time{}) // admission closes idle connections when it needs room
+	}
+	kind, err := s.input.ReadByte()
+	if err != nil || s.broken || kind == 'X' {
+		return errGone
+	}
+	_ = s.socket.SetReadDeadline(time.Now().Add(2 * admission.ProgressTimeout))
+	message, answer := s.handlerOf(kind)
+	if message == nil {
+		return errMalformed
+	}
+	size, err := readSize(s.input, door.MaxRequestBytes)
+	if err != nil {
+		return err
+	}
+	err = s.admitMessage(size)
+	if err == nil {
+		if err := s.readBody(message, size); err != nil {
+			return err
+		}
+	} else if _, err := s.input.Discard(size); err != nil {
+		return errGone
+	}
+	if s.skipping && kind != 'S' && !s.isFatal(err) {
+		return nil
+	}
+	if err == nil {
+		err = answer()
+	}
+	if s.isFatal(err) {
+		return err
+	}
+	if s.skipping = err != nil; s.skipping {
+		s.report(err, "ERROR")
+	}
+	if kind == 'Q' || kind == 'S' {
+		s.ready()
+	}
+	return nil
+}
+
+// handlerOf returns an empty message of a kind, and what answers it once it is filled in.
+func (s *session) handlerOf(kind byte) (pgproto3.FrontendMessage, func() error) {
+	switch kind {
+	case 'Q':
+		return handler(s.simpleQuery)
+	case 'P':
+		return handler(s.parse)
+	case 'B':
+		return handler(s.bind)
+	case 'D':
+		return handler(s.describe)
+	case 'E':
+		return handler(s.execute)
+	case 'C':
+		return handler(s.closeObject)
+	case 'H':
+		return &pgproto3.Flush{}, func() error { s.flush(); return nil }
+	case 'S':
+		return &pgproto3.Sync{}, func() error { return nil }
+	}
+	return nil, nil
+}
+
+func handler[Message any](answer func(*Message) error) (*Message, func() error) {
+	message := new(Message)
+	return message, func() error { return answer(message) }
+}
+
+// readSize reads a message's length, and returns that of its body.
+func readSize(input io.Reader, limit int) (int, error) {
+	var length [4]byte
+	if _, err := io.ReadFull(input, length[:]); err != nil {
+		return 0, errGone
+	}
+	size := int64(binary.BigEndian.Uint32(length[:])) - int64(len(length))
+	if size < 0 || size > int64(limit) {
+		return 0, refuse(stateTooLarge, "a message is over the limit of %d KiB", limit>>10)
+	}
+	return int(size), nil
+}
+
+func (s *session) readBody(message pgproto3.FrontendMessage, size int) error {
+	body := make([]byte, size)
+	if _, err := io.ReadFull(s.input, body); err != nil {
+		return errGone
+	}
+	if message.Decode(body) != nil {
+		return errMalformed
+	}
+	return nil
+}
+
+// isGone reports whether the client has closed its connection. It takes no message from it.
+func (s *session) isGone() bool {
+	_ = s.socket.SetReadDeadline(time.Now().Add(time.Millisecond))
+	_, err := s.input.Peek(s.input.Size())
+	return s.broken || err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+func (s *session) send(message pgproto3.BackendMessage) {
+	var err error
+	s.output, err = message.Encode(s.output)
+	if s.broken = s.broken || err != nil; len(s.output) >= admission.ProgressBytes {
+		s.flush()
+	}
+}
+
+func (s *session) flush() {
+	if len(s.output) > 0 && !s.broken {
+		_, err := s.socket.Write(s.output)
+		s.broken = err != nil
+	}
+	if s.output = nil; s.broken {
+		_ = s.socket.Close()
+	}
+}
+
+// ready tells the client that it may send its next query.
+func (s *session) ready() {
+	status := byte('T')
+	if s.skipping = false; !s.inTransaction {
+		status = 'I'
+		s.settings.local = nil
+		dropAll(s.portals)
+	}
+	s.send(&pgproto3.ReadyForQuery{TxStatus: status})
+	s.flush()
+}
+
+func (s *session) close() {
+	s.leave()
+	s.sessions.CompareAndDelete(s.key, s)
+	dropAll(s.portals)
+	dropAll(s.statements)
+}

@@ -1,0 +1,220 @@
+package pgwire
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"ration/internal/query/syntax"
+)
+
+const (
+	serverVersion = "18.0"
+	// maxNameBytes is PostgreSQL's limit on a name, and here also that on a setting's value.
+	maxNameBytes = 63
+)
+
+// setting is something that SHOW knows.
+type setting struct {
+	initial string
+	// accepts is nil for a setting that cannot be changed.
+	accepts func(value string) bool
+}
+
+func anything(string) bool { return true }
+
+func oneOf(values ...string) func(string) bool {
+	return func(value string) bool { return slices.Contains(values, strings.ToLower(value)) }
+}
+
+func isAmount(value string) bool {
+	amount, err := strconv.ParseFloat(value, 64)
+	return err == nil && amount >= 0 && json.Valid([]byte(value))
+}
+
+// timeoutOf reads such as 500, which is in milliseconds, 30s and 2min.
+func timeoutOf(value string) (time.Duration, error) {
+	if isAmount(value) {
+		value += "ms"
+	}
+	return time.ParseDuration(strings.TrimSuffix(strings.ReplaceAll(value, " ", ""), "in"))
+}
+
+var (
+	isOn  = oneOf("on", "true", "yes", "1")
+	isOff = oneOf("off", "false", "no", "0")
+
+	costSettings  = []string{"ration.rho", "ration.epsilon", "ration.error"}
+	knownSettings = map[string]setting{
+		"ration.rho": {"", isAmount}, "ration.epsilon": {"", isAmount}, "ration.error": {"", isAmount}, "ration.patience": {"", isAmount},
+		"ration.min_group_size": {"0", func(value string) bool { _, err := strconv.ParseUint(value, 10, 63); return err == nil }},
+		"ration.intervals":      {"off", func(value string) bool { return isOn(value) || isOff(value) }},
+		"statement_timeout":     {"0", func(value string) bool { timeout, err := timeoutOf(value); return err == nil && timeout >= 0 }},
+
+		"client_encoding":             {"UTF8", oneOf("utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii")},
+		"datestyle":                   {"ISO, MDY", oneOf("iso", "iso, mdy", "iso,mdy", "iso, ymd")},
+		"standard_conforming_strings": {"on", isOn},
+		"server_version":              {serverVersion, nil}, "server_version_num": {"180000", nil}, "server_encoding": {"UTF8", nil},
+		"integer_datetimes": {"on", nil}, "transaction_isolation": {"read committed", nil}, "transaction_read_only": {"on", nil},
+		"max_identifier_length": {strconv.Itoa(maxNameBytes), nil},
+
+		// Drivers set these, and no answer depends on them.
+		"application_name": {"", anything}, "timezone": {"UTC", anything}, "extra_float_digits": {"1", anything},
+		"intervalstyle": {"postgres", anything}, "search_path": {"public", anything}, "client_min_messages": {"notice", anything},
+	}
+	reportedSettings = []string{"server_version", "server_encoding", "client_encoding", "DateStyle", "TimeZone", "integer_datetimes", "standard_conforming_strings"}
+)
+
+// values holds the settings that differ from their initial values.
+type values map[string]string
+
+// with returns a changed copy. A query has one cost, so setting one clears the other two.
+func (v values) with(name, value string) values {
+	changed := values{}
+	maps.Copy(changed, v)
+	if value != "" && slices.Contains(costSettings, name) {
+		maps.DeleteFunc(changed, func(other, _ string) bool { return slices.Contains(costSettings, other) })
+	}
+	changed[strings.Clone(name)] = strings.Clone(value) // or they would keep their whole message in memory
+	return changed
+}
+
+// settings are a session's: as it connected, as SET has left them, and after a SET LOCAL until the transaction ends.
+type settings struct{ connected, lasting, local values }
+
+func (v values) get(name string) string {
+	if value, ok := v[name]; ok {
+		return value
+	}
+	return knownSettings[name].initial
+}
+
+func (s *settings) current() values {
+	if s.local != nil {
+		return s.local
+	}
+	return s.lasting
+}
+
+func (s *settings) get(name string) string { return s.current().get(name) }
+
+func (s *settings) put(name, value string, local bool) {
+	if local || s.local != nil {
+		s.local = s.current().with(name, value)
+	}
+	if !local {
+		s.lasting = s.lasting.with(name, value)
+	}
+}
+
+func (s *settings) set(name, value string, local bool) error {
+	known, ok := knownSettings[name]
+	if name == "application_name" {
+		value = strings.ToValidUTF8(value[:min(len(value), maxNameBytes)], "")
+	} else if strings.HasPrefix(value, ".") {
+		value = "0" + value
+	}
+	switch {
+	case !ok:
+		return errNoSetting(name)
+	case known.accepts == nil || len(value) > maxNameBytes || !known.accepts(value):
+		return refuse(stateBadValue, "%s cannot be set to %.80q", name, value)
+	}
+	s.put(name, value, local)
+	return nil
+}
+
+func (s *settings) reset(name string, local bool) error {
+	if name == "all" {
+		s.lasting, s.local = s.connected, nil
+		return nil
+	}
+	if _, ok := knownSettings[name]; !ok {
+		return errNoSetting(name)
+	}
+	s.put(name, s.connected.get(name), local)
+	return nil
+}
+
+func errNoSetting(name string) error {
+	return refuse(stateNoObject, "there is no setting %.80q: a cost is ration.rho, ration.epsilon or ration.error", name)
+}
+
+// start takes the settings of a startup message, and those in its options, such as "-c ration.rho=0.001".
+func (s *settings) start(parameters map[string]string) error {
+	for option := range strings.FieldsSeq(parameters["options"]) {
+		if option != "-c" {
+			name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "--"), "-c"), "=")
+			parameters[name] = value
+		}
+	}
+	costs := 0
+	for name, value := range parameters {
+		if name = strings.ToLower(name); name == "user" || name == "database" || name == "options" {
+			continue
+		}
+		if err := s.set(name, value, false); err != nil {
+			return err
+		}
+		if slices.Contains(costSettings, name) {
+			costs++
+		}
+	}
+	if s.connected = s.lasting; costs > 1 {
+		return refuse(stateBadValue, "give only one of ration.rho, ration.epsilon and ration.error")
+	}
+	return nil
+}
+
+func settingName(name tokens) string {
+	if _, ok := name.cut("transaction", "isolation", "level"); ok {
+		return "transaction_isolation"
+	}
+	var joined strings.Builder
+	for _, token := range name {
+		joined.WriteString(strings.ToLower(token.Text))
+	}
+	return joined.String()
+}
+
+func (s *session) setCommand(sql tokens) (command, error) {
+	sql, _ = sql.cut("session")
+	sql, local := sql.cut("local")
+	if sql.at(0).Is("transaction") || sql.at(0).Is("characteristics") {
+		return action("SET", func() {}), nil
+	}
+	if zone, ok := sql.cut("time", "zone"); ok {
+		sql = append(tokens{word("timezone"), word("to")}, zone...)
+	}
+	at := slices.IndexFunc(sql, func(token syntax.Token) bool { return token.Is("=") || token.Is("to") })
+	if at < 1 || at == len(sql)-1 {
+		return command{}, refuse(stateSyntax, "write SET name = value, as in SET ration.rho = 0.001")
+	}
+	name, given := settingName(sql[:at]), sql[at+1:]
+	value := given.String()
+	if value == "default" {
+		return s.resetCommand("SET", name, local), nil
+	}
+	if len(given[1:].afterCasts()) == 0 && given[0].Kind != syntax.ParameterToken {
+		value = given[0].Text
+	}
+	return command{tag: "SET", run: func() ([]row, error) { return nil, s.settings.set(name, value, local) }}, nil
+}
+
+func (s *session) resetCommand(tag, name string, local bool) command {
+	return command{tag: tag, run: func() ([]row, error) { return nil, s.settings.reset(name, local) }}
+}
+
+func (s *session) showCommand(sql tokens) (command, error) {
+	name := settingName(sql)
+	if _, ok := knownSettings[name]; !ok {
+		return command{}, errNoSetting(name)
+	}
+	show := func() ([]row, error) { return []row{{[]byte(s.settings.get(name))}}, nil }
+	return command{"SHOW", []column{{name, pgtype.TextOID}}, show}, nil
+}

@@ -1,0 +1,137 @@
+package pgwire
+
+import (
+	"bufio"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ration/internal/server/admission"
+)
+
+// A connection's first packet starts with one of these codes, or with a version of the protocol.
+const cancelCode, tlsCode, kerberosCode = 80877102, 80877103, 80877104
+
+// maxStartupBytes bounds each message of a client that has yet to show a token.
+const maxStartupBytes = 4 << 10
+
+// cancelKey is a session's process ID and secret, both random.
+type cancelKey [8]byte
+
+// start signs the client in.
+func (s *session) start() error {
+	_ = s.socket.SetReadDeadline(time.Now().Add(admission.ProgressTimeout))
+	hello, err := s.negotiate()
+	if err != nil {
+		return err
+	}
+	_, secured := s.socket.(*tls.Conn)
+	if from, ok := s.socket.RemoteAddr().(*net.TCPAddr); !secured && (!ok || !from.IP.IsLoopback()) {
+		return refuse(stateNotAuthorized, "a token may leave its machine only under TLS: connect with sslmode=verify-full")
+	}
+	var extensions []string
+	for name := range hello.Parameters {
+		if strings.HasPrefix(name, "_pq_.") {
+			extensions = append(extensions, name)
+			delete(hello.Parameters, name)
+		}
+	}
+	if hello.ProtocolVersion != pgproto3.ProtocolVersion30 || extensions != nil {
+		s.send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions})
+	}
+	s.input = bufio.NewReader(s.socket)
+	if err := s.authenticate(hello.Parameters["user"]); err != nil {
+		return err
+	}
+	if err := s.settings.start(hello.Parameters); err != nil {
+		return err
+	}
+	s.send(&pgproto3.AuthenticationOk{})
+	for _, name := range reportedSettings {
+		s.send(&pgproto3.ParameterStatus{Name: name, Value: s.settings.get(strings.ToLower(name))})
+	}
+	rand.Read(s.key[:])
+	s.key[0] &= 0x7f // clients take a process ID to be positive
+	s.sessions.Store(s.key, s)
+	s.send(&pgproto3.BackendKeyData{ProcessID: binary.BigEndian.Uint32(s.key[:]), SecretKey: s.key[4:]})
+	s.ready()
+	return nil
+}
+
+// negotiate answers what may come before the startup message. It reads no byte beyond
+// each packet, so nothing that was sent in the clear can pass for a message under TLS.
+func (s *session) negotiate() (*pgproto3.StartupMessage, error) {
+	for range 3 { // a client may ask for Kerberos, and then for TLS
+		size, err := readSize(s.socket, maxStartupBytes)
+		if err != nil || size < 4 {
+			return nil, refuse(stateProtocol, "this port speaks PostgreSQL's protocol, and expected a startup message")
+		}
+		packet := make([]byte, size)
+		if _, err := io.ReadFull(s.socket, packet); err != nil {
+			return nil, errGone
+		}
+		_, secured := s.socket.(*tls.Conn)
+		switch code := binary.BigEndian.Uint32(packet); {
+		case code == cancelCode:
+			s.cancel(packet[4:])
+			return nil, errGone
+		case code == tlsCode && s.TLS != nil && !secured:
+			s.output = append(s.output, 'S')
+			s.flush()
+			s.socket = tls.Server(s.socket, s.TLS)
+		case code == tlsCode || code == kerberosCode:
+			s.output = append(s.output, 'N')
+			s.flush()
+		default:
+			var hello pgproto3.StartupMessage
+			if hello.Decode(packet) != nil {
+				return nil, errMalformed
+			}
+			return &hello, nil
+		}
+	}
+	return nil, errMalformed
+}
+
+// cancel interrupts the job of the session that has a key, if it is running one.
+func (s *Server) cancel(key []byte) {
+	if len(key) != len(cancelKey{}) {
+		return
+	}
+	if found, ok := s.sessions.Load(cancelKey(key)); ok {
+		if interrupt := found.(*session).interrupt.Load(); interrupt != nil {
+			(*interrupt)()
+		}
+	}
+}
+
+func (s *session) authenticate(name string) error {
+	s.send(&pgproto3.AuthenticationCleartextPassword{})
+	s.flush()
+	kind, err := s.input.ReadByte()
+	if err != nil || kind != 'p' {
+		return errGone
+	}
+	size, err := readSize(s.input, maxStartupBytes)
+	if err != nil {
+		return err
+	}
+	var password pgproto3.PasswordMessage
+	if err := s.readBody(&password, size); err != nil {
+		return err
+	}
+	s.token = password.Password
+	if err := s.enter(); err != nil {
+		return err
+	}
+	if s.user.Name != name {
+		return refuse(stateBadPassword, "this token is not that of the user %.80q: give your own name as the user", name)
+	}
+	return nil
+}

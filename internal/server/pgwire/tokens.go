@@ -1,0 +1,181 @@
+package pgwire
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"ration/internal/query/syntax"
+)
+
+// tokens is a statement, or a part of one. A parameter's value is always one token of text, so it can never be read as SQL.
+type tokens []syntax.Token
+
+// tokenBytes is the size of a syntax.Token without its text.
+const tokenBytes = 24
+
+func word(text string) syntax.Token {
+	return syntax.Token{Kind: syntax.WordToken, Spaced: true, Text: text}
+}
+
+func literal(text string) syntax.Token {
+	return syntax.Token{Kind: syntax.TextToken, Spaced: true, Text: text}
+}
+
+func symbol(text string) syntax.Token { return syntax.Token{Text: text} }
+
+// at returns an empty symbol for a place outside t.
+func (t tokens) at(i int) syntax.Token {
+	if i < 0 || i >= len(t) {
+		return syntax.Token{}
+	}
+	return t[i]
+}
+
+// cut returns what follows some keywords or symbols, or else all of t and false.
+func (t tokens) cut(prefix ...string) (tokens, bool) {
+	for i, text := range prefix {
+		if !t.at(i).Is(text) {
+			return t, false
+		}
+	}
+	return t[len(prefix):], true
+}
+
+// afterCasts skips such as ::integer and ::text[].
+func (t tokens) afterCasts() tokens {
+	for t.at(0).Is("::") && t.at(1).Kind == syntax.WordToken {
+		t, _ = t[2:].cut("[", "]")
+	}
+	return t
+}
+
+func (t tokens) String() string {
+	var sql strings.Builder
+	for i, token := range t {
+		if token.Spaced && i > 0 {
+			sql.WriteByte(' ')
+		}
+		sql.WriteString(token.String())
+	}
+	return sql.String()
+}
+
+func (t tokens) bytes() (size int) {
+	for _, token := range t {
+		size += tokenBytes + len(token.Text)
+	}
+	return size
+}
+
+func isName(token syntax.Token) bool {
+	return token.Kind == syntax.WordToken || token.Kind == syntax.QuotedNameToken
+}
+
+// split returns the statements of a text, without the empty ones.
+func split(sql string) (statements []tokens, err error) {
+	all, err := syntax.Tokens(sql)
+	for len(all) > 0 {
+		end := slices.IndexFunc(all, func(token syntax.Token) bool { return token.Is(";") })
+		if end < 0 {
+			return append(statements, all), nil
+		}
+		if end > 0 {
+			statements = append(statements, all[:end])
+		}
+		all = all[end+1:]
+	}
+	return statements, err
+}
+
+// forPlanner respells what drivers write and the planner does not read: the schema public, a cast count of rows, and arrays.
+func forPlanner(sql tokens) tokens {
+	plain := make(tokens, 0, len(sql))
+	for len(sql) > 0 {
+		first, previous := sql[0], plain.at(len(plain)-1)
+		if isName(first) && first.Text == "public" && sql.at(1).Is(".") && len(sql) > 2 && (previous.Is("from") || sql.at(3).Is(".")) {
+			plain, sql = append(plain, syntax.Token{Kind: sql[2].Kind, Spaced: true, Text: sql[2].Text}), sql[3:]
+		} else if count, ok := rowCount(previous, first); ok {
+			plain, sql = append(plain, count), sql[1:].afterCasts()
+		} else if list, rest := membership(sql); list != nil {
+			plain, sql = append(plain, list...), rest
+		} else {
+			plain, sql = append(plain, first), sql[1:]
+		}
+	}
+	return plain
+}
+
+var midnight = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[ T]00:00:00(?:Z|\+00|\+00:00)$`)
+
+// midnightsAsDates is for drivers such as pgx, which write a date as its midnight in UTC.
+func midnightsAsDates(sql tokens) (dated tokens) {
+	for _, token := range sql {
+		if match := midnight.FindStringSubmatch(token.Text); match != nil && token.Kind == syntax.TextToken {
+			dated = append(dated, word("date"), literal(match[1]))
+		} else {
+			dated = append(dated, token)
+		}
+	}
+	return dated
+}
+
+func rowCount(clause, count syntax.Token) (syntax.Token, bool) {
+	switch {
+	case !clause.Is("limit") && !clause.Is("offset"):
+		return count, false
+	case count.Is("null") && clause.Is("limit"):
+		return count, true
+	case count.Is("null"):
+		count.Text = "0"
+	case count.Kind != syntax.TextToken:
+		return count, false
+	}
+	return syntax.Token{Kind: syntax.NumberToken, Spaced: true, Text: count.Text}, count.Text != "" && strings.Trim(count.Text, "0123456789") == ""
+}
+
+// membership turns "= ANY (array)" into "IN (list)", and "<> ALL (array)" into "NOT IN (list)".
+// It returns nil if sql starts with neither.
+func membership(sql tokens) (test, rest tokens) {
+	rest, isAny := sql.cut("=", "any", "(")
+	if !isAny {
+		var isAll bool
+		if rest, isAll = sql.cut("<>", "all", "("); !isAll {
+			return nil, nil
+		}
+		test = tokens{word("not")}
+	}
+	var list tokens
+	if inside, ok := rest.cut("array", "["); ok {
+		end := slices.IndexFunc(inside, func(token syntax.Token) bool { return token.Is("]") || token.Is("[") })
+		if !inside.at(end).Is("]") {
+			return nil, nil
+		}
+		list, rest = inside[:end], inside[end+1:]
+	} else if elements, ok := arrayElements(rest.at(0)); ok {
+		var cast tokens
+		if rest = rest[1:]; rest.at(0).Is("::") && rest.at(2).Is("[") && rest.at(3).Is("]") && len(rest[1].Text) <= maxNameBytes {
+			cast, rest = rest[:2], rest[4:]
+		}
+		for i, element := range elements {
+			if i > 0 {
+				list = append(list, symbol(","))
+			}
+			list = append(append(list, element), cast...)
+		}
+	} else {
+		return nil, nil
+	}
+	rest, closed := rest.cut(")")
+	if !closed {
+		return nil, nil
+	}
+	if test = append(test, word("in"), symbol("(")); len(list) > 0 {
+		return append(append(test, list...), symbol(")")), rest
+	}
+	// IN takes no empty list. A test against NULL is always NULL, which IS NULL makes true and IS NOT NULL false.
+	if test = append(test, word("null"), symbol(")"), word("is")); isAny {
+		test = append(test, word("not"))
+	}
+	return append(test, word("null"), syntax.Token{Spaced: true}), rest
+}

@@ -1,0 +1,43 @@
+# A second door, for PostgreSQL's clients
+
+## The problem
+
+psql hung and `pandas.read_sql` failed. The protocol is plumbing, which `pgproto3` does. The hard part is that its clients cannot name a job, and they repeat
+queries freely: pools retry, and a notebook prints a result before collecting it. Over HTTP, the ID is what makes a retry free.
+
+## Naming a job
+
+| Option | Fault |
+|---|---|
+| A random ID, and rely on reuse | Pays twice where the steward has turned reuse off. |
+| A hash of the request | A refused or cancelled ID stays so for ever, and a new load never gives a new answer. |
+| A hash of the request and the data's version | This was the plan. But a job that waits is charged on the data as of its charge. After a load its retry has another ID, and both pay for the same data. |
+| **A series of IDs for each request** | Costs lookups, about 2 log₂ n for a request with n earlier jobs. |
+
+The first three were rejected on paper. In a series, a request runs under the first ID whose job is not *obsolete*. A job is obsolete once it has ended uncharged, or was charged on older data than its days now have.
+
+1. Both facts are final, and a node that is behind can only fail to see them.
+2. A node uses an ID only after seeing that the previous one is obsolete. So a series has at most one job that can still be charged.
+3. A later job is charged on newer data than any earlier one that paid. So a series pays at most once for each version.
+4. The IDs are bound to the request, so they have one home, and a partition cannot accept one twice.
+
+A node confirms its catalog before it repeats a stored answer, or it could give one from before a load. The series adds no way to see rows: each step is an ordinary job of that analyst.
+
+With no cost set, the request is `reuse_only` at the least power of ten that it can pay, which nearly any earlier answer beats.
+
+## Parameters
+
+A value becomes one quoted token, made by the planner's own lexer. So a job's stored request, its receipt and its reuse stay plain SQL, and no format changed.
+
+## The catalog
+
+psql's `\d NAME` sends ten queries, with joins, unions and subqueries. Evaluating them needs a second SQL engine. Guessing from table names would answer an unknown query with
+a false empty result. So `catalog.sql` holds the queries as PostgreSQL 18 logged them, and a query must match one in all but its values. The price is that a client's new version may need new entries.
+
+## Ports
+
+A third port for each local node would push 50 nodes past 100 ports. Beyond 16 nodes, and for added nodes, the protocol takes the HTTP port's number on 127.0.0.2.
+
+## Not tried
+
+R's drivers. Neither RPostgres nor RPostgreSQL could be installed from conda-forge. Only the text of dbplyr's `WHERE (0 = 1)` query is tested.

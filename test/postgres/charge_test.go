@@ -1,0 +1,109 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
+)
+
+func TestAQueryPaysOnceForEachVersionOfItsDays(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Shards: 2}, schema.Immediate)
+	f.Run("dataset", "policy", "visits", "--reuse", "off")
+	first, second := f.connect(1, "SET ration.rho = 0.001"), f.connect(2, "SET ration.error = 5; SET ration.rho TO '1e-3'")
+	_, err := first.Prepare(t.Context(), "described", count)
+	clustertest.Must(t, err)
+	f.expectSpent("0")
+	answer := f.number(first, count)
+	f.awaitNotice("Charged rho 0.001 on each day from 2024-01-01 to 2024-01-07: job pg-")
+	if again := f.number(second, "/* printed */ select count(*)\n"+week+";"); again != answer {
+		t.Errorf("got %d and then %d", answer, again)
+	}
+	f.awaitNotice("Charged rho 0: job pg-")
+	f.expectSpent("0.001")
+
+	for load := 2; load <= 6; load++ {
+		more := visits
+		more.Rows *= load
+		f.LoadMore("visits", more)
+		newer := f.number(second, count)
+		if newer < answer+3000 || f.number(first, count) != newer {
+			t.Errorf("after load %d the count went from %d to %d", load, answer, newer)
+		}
+		answer = newer
+		f.expectSpent(fmt.Sprint("0.00", load))
+	}
+}
+
+func TestANodeThatDiesInMidQueryCausesNoSecondCharge(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{}, schema.Immediate)
+	f.Run("dataset", "policy", "visits", "--reuse", "off")
+	var script string
+	for i := range 200 {
+		script += fmt.Sprintf("SELECT COUNT(*) AS n%d %s;", i, week)
+	}
+	doomed, ended := f.connect(1, "SET ration.rho = 0.001"), make(chan error)
+	go func() { _, err := doomed.Exec(t.Context(), script); ended <- err }()
+	f.awaitNotice("Charged")
+	f.Kill(1)
+	t.Log("the script ended with:", <-ended)
+	survivor := f.connect(2, "SET ration.rho = 0.001")
+	clustertest.Await(t, func() error { _, err := survivor.Exec(t.Context(), script); return err })
+	f.expectSpent("0.2")
+}
+
+func TestWithNoCostOnlyFreeAnswersAreGiven(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "")
+	f.expect(c, count, "55000")
+	f.expect(c, "SET ration.rho = 1; RESET ration.rho;"+count, "55000")
+	f.expect(c, "BEGIN; SET LOCAL ration.rho = 1; SAVEPOINT a; ROLLBACK TO a; COMMIT;"+count, "55000")
+	f.expect(c, "SET ration.roh = 1", "42704")
+	f.expect(c, "SET ration.rho = 'NaN'", "22023")
+	f.expect(c, "SELECT * FROM visits LIMIT 10", "42501")
+	f.expect(c, "SELECT * FROM pg_catalog.pg_proc", "0A000")
+	f.expect(c, `SELECT * FROM "visits" AS "q01" WHERE (0 = 1)`, "")
+	f.expectSpent("0")
+	if paid := f.number(f.connect(1, "SET ration.rho = 0.001"), count); f.number(c, count) != paid {
+		t.Error("the free answer is not the one that was paid for")
+	}
+	f.expectSpent("0.001")
+}
+
+func TestACancelledQueryPaysNothingAndCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
+	c, ended := f.connect(1, "SET ration.rho = 8000"), make(chan error)
+	sendAndSeeItWait := func() {
+		for len(f.notices) > 0 {
+			<-f.notices
+		}
+		go func() { _, err := c.Exec(t.Context(), count); ended <- err }()
+		select {
+		case err := <-ended:
+			t.Fatal("the query did not wait:", err)
+		case notice := <-f.notices:
+			if !strings.Contains(notice, "waits") {
+				t.Fatal("the query did not wait:", notice)
+			}
+			t.Log(notice)
+		}
+	}
+	sendAndSeeItWait()
+	clustertest.Must(t, c.PgConn().CancelRequest(t.Context()))
+	if err := <-ended; stateOf(err) != "57014" {
+		t.Fatal("the query was not cancelled:", err)
+	}
+	f.expect(c, "SET LOCAL statement_timeout = '50ms';"+count, "57014")
+	f.expect(c, "SET LOCAL ration.patience = 0;"+count, "53400")
+	f.expectSpent("0")
+	sendAndSeeItWait()
+	clustertest.Must(t, f.Admin.UnlockEarly(t.Context(), "visits", f.days, 1))
+	clustertest.Must(t, <-ended)
+	f.expectSpent("8000")
+}
