@@ -1,6 +1,8 @@
 package policysim
 
 import (
+	"errors"
+
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/lab/workload"
@@ -19,7 +21,7 @@ type request struct {
 	ask  privacy.Ask
 }
 
-// price is what a request would be charged. Its Claim has no analyst.
+// price is what a request would be charged. Its Claim has no analyst, and no cost if the planner refuses it.
 type price struct {
 	budget.Claim
 	timeCost privacy.Rho
@@ -67,6 +69,9 @@ func (p *pricer) price(job workload.Job) (price, error) {
 		return price{}, err
 	}
 	plan, err := query.Prepare(statement, p.table, asked.days, asked.ask)
+	if _, refused := errors.AsType[*query.Error](err); refused {
+		return price{Claim: budget.Claim{Days: asked.days}}, nil
+	}
 	if err != nil {
 		return price{}, err
 	}

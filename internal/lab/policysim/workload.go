@@ -90,8 +90,10 @@ func (w *Workload) blocks() int {
 	return w.Header.Newest(w.Jobs[len(w.Jobs)-1].At) + 1
 }
 
-// possible reports whether all of a job's blocks exist when it arrives.
-func (w *Workload) possible(job *Job) bool { return int(job.Days.Last) <= w.Header.Newest(job.At) }
+// possible reports whether a job has a price, and all of its blocks exist when it arrives.
+func (w *Workload) possible(job *Job) bool {
+	return job.Cost > 0 && int(job.Days.Last) <= w.Header.Newest(job.At)
+}
 
 func (w *Workload) scored(job *Job) bool { return job.At >= w.Header.Warmup }
 
