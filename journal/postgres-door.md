@@ -38,6 +38,18 @@ a false empty result. So `catalog.sql` holds the queries as PostgreSQL 18 logged
 
 A third port for each local node would push 50 nodes past 100 ports. Beyond 16 nodes, and for added nodes, the protocol takes the HTTP port's number on 127.0.0.2.
 
-## Not tried
+## Printing and then collecting
 
-R's drivers. Neither RPostgres nor RPostgreSQL could be installed from conda-forge. Only the text of dbplyr's `WHERE (0 = 1)` query is tested.
+A wrong guess was that these send the same query. dbplyr 2.6 prints with `LIMIT 21`, and the first version paid twice for each such pipeline. Now the job is the query without its last `LIMIT`, and the
+session cuts the rows. That is not done for [picked rows](picked-rows.md) whose intervals are shown or promised, since the whole answer's would be too narrow for them.
+
+R was tried with Debian's RPostgreSQL. Neither that nor RPostgres could be installed from conda-forge, so CI skips the test.
+
+## Speed
+
+`BenchmarkDoors` sends new paid jobs through each door in turn, 1,500 each, to three nodes. This is one run, on a machine with three times as much work as cores, which hides small differences.
+
+| Mean, in ms | HTTP | Simple query | Extended query, in binary |
+|---|---|---|---|
+| A count by sex | 6.35 | 6.08 | 5.93 |
+| A count by age | 6.48 | 6.00 | 6.07 |

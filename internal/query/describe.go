@@ -40,3 +40,6 @@ func ColumnsOf(table *schema.Schema) []Column {
 	}
 	return columns
 }
+
+// PicksRows reports whether noisy values decide which rows the answer has, so that its intervals are widened.
+func (p *Plan) PicksRows() bool { return p.hasPickedIntervals() }

@@ -38,6 +38,22 @@ func TestAQueryPaysOnceForEachVersionOfItsDays(t *testing.T) {
 	}
 }
 
+func TestPrintingAndThenCollectingPaysOnce(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.Run("dataset", "policy", "visits", "--reuse", "off")
+	c, sorted := f.connect(1, "SET ration.rho = 1;"+count+"LIMIT 0"), count+"GROUP BY age ORDER BY 1 DESC"
+	for _, sql := range []string{count + "GROUP BY age", sorted} {
+		if tag, err := c.Exec(t.Context(), sql+" LIMIT 21"); tag.RowsAffected() != 21 {
+			t.Error(tag, err)
+		}
+		f.expect(c, sql, "")
+	}
+	f.expectSpent("2")
+	f.expect(c, "SET ration.intervals = on;"+sorted+" LIMIT 21", "")
+	f.awaitNotice("the intervals are widened")
+}
+
 func TestANodeThatDiesInMidQueryCausesNoSecondCharge(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{}, schema.Immediate)

@@ -42,6 +42,9 @@ func TestClients(t *testing.T) {
 			}
 		}
 	})
+	t.Run("dbplyr", func(t *testing.T) {
+		run(t, exec.Command("Rscript", "-e", "library(dbplyr); library(RPostgreSQL)"), "testdata/pipelines.R")
+	})
 	t.Run("pandas", func(t *testing.T) {
 		run(t, exec.Command("python3", "-c", "import pandas, sqlalchemy, psycopg2"), "testdata/frames.py")
 	})

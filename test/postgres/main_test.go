@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -119,6 +120,12 @@ func (f *fixture) expectSpent(want string) {
 }
 
 func (f *fixture) awaitNotice(part string) {
-	for !strings.Contains(<-f.notices, part) {
+	f.t.Helper()
+	for notice := ""; !strings.Contains(notice, part); {
+		select {
+		case notice = <-f.notices:
+		case <-time.After(clustertest.Patience):
+			f.t.Fatalf("no notice has %q", part)
+		}
 	}
 }

@@ -31,7 +31,7 @@ func (t token) appendCanonical(canonical []byte) []byte {
 
 // lex splits sql into tokens, the last of which is an end.
 func lex(sql string) []token {
-	checkEncoding(sql)
+	checkText(sql)
 	tokens, lower := make([]token, 0, len(sql)/3+2), lowerASCII(sql)
 	for at := skipSpace(sql, 0); at < len(sql); at = skipSpace(sql, at) {
 		next := token{offset: at}
@@ -60,7 +60,10 @@ func lex(sql string) []token {
 	return append(tokens, token{kind: end, offset: len(sql)})
 }
 
-func checkEncoding(sql string) {
+func checkText(sql string) {
+	if len(sql) > MaxBytes {
+		Refuse(TooLong, Nowhere, "the query has %d bytes and the limit is %d: shorten its lists with LIKE or BETWEEN", len(sql), MaxBytes)
+	}
 	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
 		Refuse(BadSyntax, Nowhere, "the query must be UTF-8 text without zero bytes")
 	}

@@ -9,9 +9,6 @@ import (
 // Parse reads one SELECT statement. Its error is an *Error.
 func Parse(sql string) (statement *Select, err error) {
 	defer Catch(sql, &err)
-	if len(sql) > MaxBytes {
-		Refuse(TooLong, Nowhere, "the query has %d bytes and the limit is %d: shorten its lists with LIKE or BETWEEN", len(sql), MaxBytes)
-	}
 	p := parser{tokens: lex(sql)}
 	statement = p.statement()
 	statement.SQL = sql

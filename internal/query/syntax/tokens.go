@@ -45,7 +45,7 @@ func (t Token) String() string {
 // Tokens splits what a PostgreSQL client sends. Its error is an *Error.
 func Tokens(sql string) (tokens []Token, err error) {
 	defer Catch(sql, &err)
-	checkEncoding(sql)
+	checkText(sql)
 	lower := lowerASCII(sql)
 	for at, start := 0, skipSpace(sql, 0); start < len(sql); start = skipSpace(sql, at) {
 		next := Token{Spaced: start > at}

@@ -157,6 +157,7 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 	for _, dataset := range slices.SortedFunc(slices.Values(view.Datasets()), byName) {
 		oid := strconv.Itoa(firstTableOID + int(dataset.ID))
 		table := facts{"nspname": "public", "relname": dataset.Schema.Name, "relkind": "r", "relpersistence": "p", "oid": oid, "attrelid": oid}
+		table["schemaname"], table["tablename"] = table["nspname"], table["relname"]
 		if subject == "tables" {
 			all = append(all, table)
 			continue

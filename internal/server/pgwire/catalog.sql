@@ -1,4 +1,4 @@
--- The queries about the catalog that psql 18, SQLAlchemy 2.0, psycopg and psycopg2 send, as a PostgreSQL server logged them.
+-- The queries about the catalog that psql 18, SQLAlchemy 2.0, psycopg, psycopg2 and RPostgreSQL send, as a PostgreSQL server logged them.
 -- Their values are only examples.
 --
 -- The line before each says what it gets a row for, and then each column's name, type and cell. A cell
@@ -137,3 +137,12 @@ SELECT pg_class.relname, pg_constraint.conname, CASE WHEN (pg_constraint.oid IS 
 
 -- rows: tables | relname:text:$relname
 SELECT pg_class.relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = pg_class.relnamespace WHERE pg_class.relkind = ANY (ARRAY['r', 'p']) AND pg_class.relpersistence = 't' AND pg_table_is_visible(pg_class.oid) AND pg_namespace.nspname != 'pg_catalog';
+
+-- rows: tables | tablename:text:$relname
+select tablename from pg_tables where schemaname !='information_schema' and schemaname !='pg_catalog';
+
+-- rows: tables | tablename:text:$relname
+select tablename from pg_tables where schemaname !='information_schema' and schemaname !='pg_catalog' and schemaname='public' and tablename='visits';
+
+-- rows: columns | attname:text:$attname
+select a.attname from pg_attribute a, pg_class c, pg_tables t, pg_namespace nsp where a.attrelid = c.oid and c.relname = tablename and c.relnamespace = nsp.oid and a.attnum > 0 and nspname = current_schema() and schemaname = nspname and tablename = 'visits';

@@ -56,13 +56,12 @@ func (s *session) commandOf(sql tokens) (command, error) {
 		return s.catalogCommand(sql)
 	}
 	sql = forPlanner(sql)
-	text := sql.String()
-	if match := columnsProbe.FindStringSubmatch(text); match != nil {
+	if match := columnsProbe.FindStringSubmatch(sql.String()); match != nil {
 		return s.probeCommand(match[1])
 	}
-	job, err := s.jobCommand(text)
+	job, err := s.jobCommand(questionOf(sql))
 	if fault, ok := errors.AsType[*query.Error](err); ok && fault.Code == syntax.WrongType {
-		return s.jobCommand(midnightsAsDates(sql).String())
+		return s.jobCommand(questionOf(midnightsAsDates(sql)))
 	}
 	return job, err
 }

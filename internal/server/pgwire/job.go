@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,24 +21,28 @@ const waitStep = 5 * time.Second
 var errNoCost = refuse(stateNotReady, "no cost is set, and no earlier answer makes this query free: "+
 	"first say what it may cost, as in SET ration.rho = 0.001, or set ration.epsilon or ration.error")
 
-func (s *session) jobCommand(sql string) (command, error) {
-	described, err := s.Describe(s.request.ctx, sql)
+func (s *session) jobCommand(q question) (command, error) {
+	described, err := s.Describe(s.request.ctx, q.sql)
 	if err != nil {
 		return command{}, err
 	}
-	job, withIntervals := command{tag: selectTag}, isOn(s.settings.get("ration.intervals"))
+	job := command{tag: selectTag}
+	q.withIntervals = isOn(s.settings.get("ration.intervals"))
 	for _, c := range described {
 		job.columns = append(job.columns, column{c.Name, oids[c.Type]})
-		if withIntervals && c.HasInterval {
+		if q.withIntervals && c.HasInterval {
 			job.columns = append(job.columns, column{c.Name + "_low", pgtype.NumericOID}, column{c.Name + "_high", pgtype.NumericOID})
 		}
 	}
 	job.run = func() ([]row, error) {
-		outcome, err := s.runJob(sql)
+		if q.limit == 0 {
+			return nil, nil
+		}
+		outcome, err := s.runJob(q)
 		if err != nil {
 			return nil, err
 		}
-		return s.rowsOf(outcome, described, withIntervals)
+		return s.rowsOf(outcome, described, q)
 	}
 	return job, nil
 }
@@ -60,24 +65,33 @@ func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 		return request, err
 	}
 	request.ReuseOnly = true
-	request = s.Jobs.AtLeastCost(s.request.ctx, request)
-	// A quote stores nothing, so a tool that browses leaves no trail of refused jobs.
+	return s.Jobs.AtLeastCost(s.request.ctx, request), nil
+}
+
+// checkFree asks for a quote. That stores nothing, so a tool that browses leaves no trail of refused jobs.
+func (s *session) checkFree(request apitypes.JobRequest) error {
 	quote, err := s.Jobs.Quote(s.request.ctx, s.user, request)
 	if err == nil && !quote.Reused {
 		err = errNoCost
 	}
-	return request, err
+	return err
 }
 
 // runJob returns an answered job, or an error.
-func (s *session) runJob(sql string) (pipeline.Outcome, error) {
+func (s *session) runJob(q question) (pipeline.Outcome, error) {
 	wanted, interrupt := context.WithCancel(context.Background())
 	defer interrupt()
 	s.interrupt.Store(&interrupt)
 	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {
 		defer time.AfterFunc(timeout, interrupt).Stop()
 	}
-	request, err := s.requestOf(sql)
+	request, err := s.requestOf(q.sql)
+	if err == nil {
+		request.SQL, err = s.sqlToRun(request, q)
+	}
+	if err == nil && request.ReuseOnly {
+		err = s.checkFree(request)
+	}
 	if err != nil {
 		return pipeline.Outcome{}, err
 	}
@@ -136,7 +150,7 @@ func (s *session) await(wanted context.Context, id string) (pipeline.Outcome, er
 }
 
 // rowsOf sends an answer's notices, and returns its rows. Numbers keep their digits.
-func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, withIntervals bool) ([]row, error) {
+func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q question) ([]row, error) {
 	var answer struct {
 		Rows    [][]cell
 		Partial []int
@@ -146,18 +160,19 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, withI
 	var err error
 	const byteTime = 10 * time.Nanosecond
 	ended := s.Admission.Cores.Compute(s.request.ctx, byteTime*time.Duration(len(outcome.Answer)), func() {
-		if err = json.Unmarshal(outcome.Answer, &answer); err == nil && withIntervals {
+		if err = json.Unmarshal(outcome.Answer, &answer); err == nil && q.withIntervals {
 			err = json.Unmarshal(outcome.Answer, &bounds)
 		}
 	})
 	if err := errors.Join(ended, err); err != nil {
 		return nil, err
 	}
+	answer.Rows = answer.Rows[:min(q.limit, len(answer.Rows))]
 	rows := make([]row, len(answer.Rows))
 	for i, cells := range answer.Rows {
 		rows[i] = make(row, 0, len(cells))
 		for j, value := range cells {
-			if rows[i] = append(rows[i], value); withIntervals && columns[j].HasInterval {
+			if rows[i] = append(rows[i], value); q.withIntervals && columns[j].HasInterval {
 				rows[i] = append(rows[i], bounds.Intervals[i][j][0], bounds.Intervals[i][j][1])
 			}
 		}
@@ -173,8 +188,8 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, withI
 	for _, note := range answer.Notes {
 		s.notice("%s", note)
 	}
-	if answer.Partial != nil {
-		s.notice("%d of the rows are of a period that is only partly in the range.", len(answer.Partial))
+	if partial, _ := slices.BinarySearch(answer.Partial, len(rows)); partial > 0 {
+		s.notice("%d of the rows are of a period that is only partly in the range.", partial)
 	}
 	return rows, nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/query/syntax"
-	"ration/internal/server/door"
 )
 
 // casts names the planner's type for each that a parameter may have. A text has none, so it can also stand for a date.
@@ -30,7 +29,7 @@ func parameterTypes(sql tokens, types []uint32) ([]uint32, error) {
 	for _, token := range sql {
 		if token.Kind == syntax.ParameterToken {
 			number, err := strconv.ParseUint(token.Text, 10, 16)
-			if err != nil || number == 0 {
+			if err != nil || number == 0 || int(number) > max(len(sql), len(types)) {
 				return nil, refuse(stateNoParameter, "there is no parameter %.20s", token)
 			}
 			types = append(types, make([]uint32, max(0, int(number)-len(types)))...)
@@ -55,8 +54,8 @@ func (s *statement) with(values [][]byte, formats []int16) (tokens, error) {
 		}
 		number, _ := strconv.Atoi(token.Text) // parameterTypes has checked it
 		sql = append(sql, literals[number-1]...)
-		if size += len(literals[number-1][0].Text); size > door.MaxRequestBytes {
-			return nil, refuse(stateTooLarge, "with its parameters, the query is over the limit of %d KiB", door.MaxRequestBytes>>10)
+		if size += len(literals[number-1][0].Text); size > syntax.MaxBytes {
+			return nil, refuse(stateTooLarge, "with its parameters, the query is over the limit of %d KiB", syntax.MaxBytes>>10)
 		}
 	}
 	return sql, nil

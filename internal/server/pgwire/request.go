@@ -61,7 +61,8 @@ func (s *session) admitMessage(size int) error {
 		}
 	}
 	s.request.messages++
-	return s.request.Receiving(s.request.ctx, int64(size))
+	// Each byte may become a token.
+	return cmp.Or(s.request.Receiving(s.request.ctx, int64(size)), s.Admission.Grow(s.request.ctx, int64(tokenBytes*size)))
 }
 
 func (s *session) admitStatement() error {

@@ -11,6 +11,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/query"
 	"ration/internal/query/syntax"
 )
 
@@ -94,10 +95,16 @@ func firstFailing(passing int, test func(int) (bool, error)) (int, error) {
 func (s *Service) AtLeastCost(ctx context.Context, request apitypes.JobRequest) apitypes.JobRequest {
 	for exponent := -12; exponent <= 0; exponent++ {
 		request.Rho = json.Number(fmt.Sprint("1e", exponent))
-		_, _, err := s.plan(ctx, s.Catalog.View(), request)
+		_, err := s.Plan(ctx, request)
 		if !apitypes.HasCode(err, syntax.CostTooLow) && !apitypes.HasCode(err, syntax.BadCost) {
 			break
 		}
 	}
 	return request
+}
+
+// Plan returns a request's plan, free of charge.
+func (s *Service) Plan(ctx context.Context, request apitypes.JobRequest) (*query.Plan, error) {
+	plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+	return plan, err
 }

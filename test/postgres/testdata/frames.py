@@ -15,8 +15,8 @@ for driver in filter(importlib.util.find_spec, ("psycopg", "psycopg2")):
         pool_pre_ping=True,
     )
     sql = sqlalchemy.text(
-        "SELECT sex, COUNT(*) AS n, AVG(cost) AS cost FROM visits "
-        "WHERE visit_date BETWEEN :first AND :last AND sex = ANY(:sexes) AND age >= :age AND cost > :cost GROUP BY sex"
+        "SELECT sex, COUNT(*) AS n, AVG(cost) AS cost FROM visits WHERE visit_date BETWEEN :first AND :last "
+        "AND sex = ANY(:sexes) AND age >= :age AND cost > :cost GROUP BY sex"
     )
     frame = pandas.read_sql(
         sql, engine, params={"first": FIRST, "last": LAST, "sexes": ["F", "M"], "age": 18, "cost": 0.5}

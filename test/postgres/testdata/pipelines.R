@@ -1,0 +1,26 @@
+# Reads visits with DBI and dbplyr. The PG variables name the node and the analyst.
+library(dplyr, warn.conflicts = FALSE)
+
+connection <- DBI::dbConnect(RPostgreSQL::PostgreSQL(),
+  host = Sys.getenv("PGHOST"), port = Sys.getenv("PGPORT"), dbname = "ration",
+  user = Sys.getenv("PGUSER"), password = Sys.getenv("PGPASSWORD")
+)
+stopifnot(
+  identical(DBI::dbListTables(connection), "visits"),
+  isTRUE(DBI::dbExistsTable(connection, "visits")),
+  isFALSE(DBI::dbExistsTable(connection, "labs")),
+  "age" %in% DBI::dbListFields(connection, "visits")
+)
+DBI::dbExecute(connection, "SET ration.rho = 0.001")
+week <- tbl(connection, "visits") |> filter(between(visit_date, "2024-01-01", "2024-01-07"))
+for (pipeline in list(
+  week |> count(sex),
+  week |> count(age, sort = TRUE),
+  week |> summarise(cost = mean(cost, na.rm = TRUE)),
+  week |> group_by(sex) |> summarise(patients = n_distinct(patient_id)),
+  week |> filter(sex %in% c("F", "M"), age > 65) |> count(visit_date),
+  week |> count(sex) |> filter(n > 1000)
+)) {
+  printed <- as.data.frame(head(pipeline, 21))
+  stopifnot(nrow(printed) > 0, all.equal(printed, head(as.data.frame(pipeline), 21))) # a second charge would draw other noise
+}
