@@ -511,6 +511,7 @@ class Ledger:
         # A restore may forget charges and holds, and writes off at least what they cost.
         self.restored_at: dict[tuple[int, int], int] = {}  # catalog versions, by shard and number
         self.written_off: Counter[int] = Counter()
+        self.exhausted: set[int] = set()  # days whose write-off may have stopped at the cap
         self.forgotten, self.forgotten_count = Totals(folds), 0
         self.homeless = Totals(folds)  # what other shards show of attempts that their home forgot
 
@@ -604,7 +605,7 @@ class Ledger:
     def check_write_offs(self) -> None:
         """Require each day's write-off to pay for what was forgotten there, and never to fall."""
         for day, unpaid in (self.forgotten.by_day() - self.homeless.by_day() - self.written_off).items():
-            if day not in self.unseen:
+            if day not in self.unseen and day not in self.exhausted:
                 lacking = f"{to_date(day)} lacks {to_rho(unpaid)} of what the jobs cost that a restore forgot"
                 self.fail("missing_charge", lacking)
         for day in self.earlier.written_off - self.written_off if self.earlier else ():
@@ -831,6 +832,8 @@ class Ledger:
             self.fail("over_cap", f"{line['day']} is over what it has unlocked, or over its cap")
         if shard.kept:
             self.written_off[day] = to_units(line.get("written_off", "0"))
+        if spent >= self.cap.day_units:
+            self.exhausted.add(day)
         shard.blocks[day] = spent - self.written_off[day], held
 
     def end(self, line: Json, digest: bytes) -> None:

@@ -92,10 +92,11 @@ func (v *verifier) countForgotten(seen *sealSoFar, use sealUse) {
 }
 
 // checkWriteOffs requires each day's write-off to pay for what was forgotten there, and never to fall.
+// A write-off stops at the cap, so on a day with nothing left, checkSpend alone bounds the forgotten jobs.
 func (v *verifier) checkWriteOffs() {
 	forgotten, homeless := v.restores.forgotten.byDay(), v.restores.homeless.byDay()
 	for _, d := range slices.Sorted(maps.Keys(forgotten)) {
-		if unpaid := max(0, forgotten[d]-homeless[d]) - v.writtenOff[d]; unpaid > 0 && !v.unseen.days[d] {
+		if unpaid := max(0, forgotten[d]-homeless[d]) - v.writtenOff[d]; unpaid > 0 && !v.unseen.days[d] && v.restores.stated[d] < v.schema.DayCap() {
 			v.fail(CodeMissingCharge, "%s lacks %s of what the jobs cost that a restore forgot", d, unpaid)
 		}
 	}

@@ -97,3 +97,16 @@ func TestAWriteOffCountsAsSpentAndNeverFalls(t *testing.T) {
 	b.writtenOff[2]--
 	verifyBoth(t, evidence{export: b.export(), earlier: earlier}, CodeRolledBack)
 }
+
+// Two jobs of 0.1 on different values come to 0.15, and on one value to 0.2.
+func TestAWriteOffThatReachesTheCapIsCheckedAgainstTheCap(t *testing.T) {
+	for value, codes := range map[uint32][]string{2: nil, 1: {CodeOverCap}} {
+		b := newBooks(t, privacy.Cap{Rho: 3 * tenthRho / 2})
+		b.answerOnValue("kept", 1)
+		b.answerOnValue("forgotten", value)
+		for shard := range shardCount {
+			b.restore(shard, 1, tenthRho/2)
+		}
+		verifyBoth(t, evidence{export: b.export(), answers: b.answers}, codes...)
+	}
+}

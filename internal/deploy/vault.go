@@ -13,6 +13,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/server/node"
+	"ration/internal/server/restore"
 	"ration/internal/vault"
 )
 
@@ -52,12 +53,26 @@ func (f *Folder) confirmVault(given vault.Config) error {
 	switch stored, err := f.Vault(); {
 	case err != nil || given.URL == "":
 		return err
+	case stored.URL == "" && f.hasShippedTo(given):
+		// The folder is a backup from before the vault. Naming the vault keeps its nodes from spending, and lets them be restored.
 	case stored.URL == "": // it is attached once the cluster runs
 		return f.checkVaultPlace(given)
 	case stored.URL != given.URL:
 		return fmt.Errorf("the cluster in %s has the vault %s: leave --vault out, or if that vault has moved, correct each node's %s", f.Dir, stored.URL, node.VaultFile)
 	}
 	return f.UpdateVault(given)
+}
+
+// hasShippedTo reports whether a store has a record that this cluster's key opens.
+func (f *Folder) hasShippedTo(config vault.Config) bool {
+	store, err := vault.Open(config, f.secrets.ReceiptKey)
+	if err != nil {
+		return false // attaching says why
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+	defer cancel()
+	record, _ := restore.Source{Store: store}.Read(ctx, catalog.Group) // likewise
+	return record.Record != nil
 }
 
 // writeVault gives a new node's configuration folder the vault that the others have.

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"ration/client"
 	"ration/internal/day"
-	"ration/internal/deploy"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 	"ration/internal/vault/vaulttest"
@@ -119,22 +117,7 @@ func TestAVaultAttachedLaterRestoresWhatCameBefore(t *testing.T) {
 	// The old machines live on and reach the vault, but the order is not theirs.
 	old := clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(cluster.Dir)})
 	each(nodes, func(id int) { must(t, os.RemoveAll(cluster.Node(id).Dir)) })
-	up := func() (stop func() string) {
-		manifest := filepath.Join(cluster.Dir, deploy.ManifestFile)
-		must(t, os.RemoveAll(manifest))
-		var said strings.Builder
-		command := cluster.Command("up", "--dir", cluster.Dir, "--vault", "file://"+folder, "--restore")
-		command.Stderr, command.Cancel = &said, func() error { return command.Process.Signal(os.Interrupt) }
-		must(t, command.Start())
-		await(t, func() error {
-			_, err := os.Stat(manifest)
-			return err
-		})
-		return func() string {
-			must(t, errors.Join(command.Cancel(), command.Wait()))
-			return said.String()
-		}
-	}
+	up := func() (stop func() string) { return runUp(t, cluster, "--vault", "file://"+folder, "--restore") }
 	up()()
 	awaitProblem(t, old.Admin, "a restore has replaced it")
 	stop := up()

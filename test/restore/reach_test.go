@@ -1,10 +1,12 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"ration/client"
@@ -33,23 +35,38 @@ func TestANodeThatAloneLosesTheVaultHandsItsGroupsOver(t *testing.T) {
 	cluster.Run("user", "add", "newcomer", "--role", "analyst")
 }
 
-func TestUpSaysThatItServesOnlyOnceANewVaultHasEverything(t *testing.T) {
-	t.Parallel()
-	cluster, w := start(t, clustertest.Options{Nodes: 1})
-	w.mustAnswer(cluster, loaded, smallCost)
-	cluster.Kill(1)
+// runUp returns once "ration up" says that the cluster serves. Stopping it returns its standard error.
+func runUp(t *testing.T, cluster *clustertest.Cluster, flags ...string) (stop func() string) {
 	manifest := filepath.Join(cluster.Dir, deploy.ManifestFile)
 	must(t, os.RemoveAll(manifest))
-	command := cluster.Command("up", "--dir", cluster.Dir, "--vault", "file://"+t.TempDir())
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	var said strings.Builder
+	command := cluster.Command(append([]string{"up", "--dir", cluster.Dir}, flags...)...)
+	command.Stderr, command.Cancel = &said, func() error { return command.Process.Signal(os.Interrupt) }
 	must(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
 	await(t, func() error {
 		_, err := os.Stat(manifest)
 		return err
 	})
-	if status, err := cluster.Admin.Status(t.Context()); err != nil || status.Vault.Backfilling {
-		t.Fatalf("the vault is %+v, %v", status.Vault, err)
+	return func() string {
+		must(t, errors.Join(command.Cancel(), command.Wait()))
+		return said.String()
 	}
-	cluster.Run("vault", "drill", "--config", cluster.ConfigDir(1))
+}
+
+func TestUpFillsANewVaultAndRestoresAFolderFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Nodes: 1})
+	w.mustAnswer(cluster, loaded, smallCost)
+	cluster.Kill(1)
+	url := "file://" + t.TempDir()
+	stop := runUp(t, cluster, "--vault", url)
+	if status, err := cluster.Admin.Status(t.Context()); err != nil || status.Vault.Backfilling {
+		t.Errorf("the vault is %+v, %v", status.Vault, err)
+	}
+	w.mustAnswer(cluster, loaded, largeCost)
+	stop()
+
+	must(t, errors.Join(os.RemoveAll(cluster.Node(1).Dir), os.Remove(filepath.Join(cluster.ConfigDir(1), node.VaultFile))))
+	defer runUp(t, cluster, "--vault", url, "--restore")()
+	w.checkOldIDs(cluster.Admin)
 }

@@ -15,12 +15,19 @@ type Restart struct {
 	Spent, Total privacy.Rho
 }
 
-// Restarts yields each loaded day at its ceiling, or at what it has in use if that is more.
-func (b *Book) Restarts(ceilings []byte) iter.Seq[Restart] {
+// Restarts yields each loaded day at its ceiling, or at what it has in use if that is more. The book's open holds
+// count at their whole cost, since a restore forgets their slices and their analysts.
+func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 	return func(yield func(Restart) bool) {
 		for r, ceilings := range b.ceilingsIn(ceilings) {
 			for i, ceiling := range ceilings {
-				if r.versions[i] != 0 && !yield(Restart{r.day(i), r.used[i] - r.held[i], max(ceiling, r.used[i])}) {
+				total := max(ceiling, r.used[i]) - r.held[i]
+				for _, hold := range holds {
+					if hold.Days.Contains(r.day(i)) {
+						total = min(b.cap, total+hold.Cost)
+					}
+				}
+				if r.versions[i] != 0 && !yield(Restart{r.day(i), r.used[i] - r.held[i], total}) {
 					return
 				}
 			}

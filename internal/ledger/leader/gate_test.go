@@ -10,6 +10,7 @@ import (
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/shipping"
+	"ration/internal/slicing"
 )
 
 // testVault is one shard's record. Unless the vault is down, each turn ships all that is applied.
@@ -234,5 +235,24 @@ func TestAShardDecidesNoAttemptOfAnotherEpoch(t *testing.T) {
 	}
 	if got := c.ask(2, &pb.Request{Kind: &pb.Request_Inquire{Inquire: later}}).Outcome; got != pb.Outcome_OUTCOME_UNKNOWN {
 		t.Errorf("the old home says %v", got)
+	}
+}
+
+// The hold fits under another value's counter, so it hardly raises the day's spend. Its job may have been answered all the same.
+func TestARestoreWritesOffASlicedHoldAtItsWholeCost(t *testing.T) {
+	c := newVaultedCluster(t, 2, &pb.Allowance{Limited: true})
+	onValue := func(value uint32, claim *pb.Claim) {
+		claim.Slice, claim.SlicedCost = []byte(slicing.New(1, slicing.Range{First: value, Last: value})), claim.Cost-1
+	}
+	narrow, wide := newJob("narrow", 0, 0, 100), newJob("wide", 0, day.RunDays, 30)
+	onValue(1, narrow.Claim)
+	onValue(2, wide.Claim)
+	c.wantSeed(c.submit(narrow), true)
+	c.lose = func(_ int, request *pb.Request) bool { return resolves(request) }
+	c.wantSeed(c.submit(wide), true)
+	c.wantBalance(0, 0, 1, 100)
+	c.members[0].restore()
+	if block := c.block(0); block.Spent != 130 || block.WrittenOff != 30 {
+		t.Errorf("the day has %+v, want 130 spent with 30 written off", block)
 	}
 }

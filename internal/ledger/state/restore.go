@@ -16,13 +16,22 @@ import (
 // restartsOf lists how a restore would leave a dataset's days. With no ceilings it leaves each at its cap.
 func (s *Shard) restartsOf(dataset uint32, ceilings []byte) []budget.Restart {
 	book := s.datasets[dataset].book
-	restarts := slices.Collect(book.Restarts(ceilingsOf(pb.Decode[pb.Ceilings](ceilings), dataset)))
+	restarts := slices.Collect(book.Restarts(ceilingsOf(pb.Decode[pb.Ceilings](ceilings), dataset), s.heldClaims(dataset)))
 	if len(ceilings) == 0 {
 		for i := range restarts {
 			restarts[i].Total = book.Cap()
 		}
 	}
 	return restarts
+}
+
+func (s *Shard) heldClaims(dataset uint32) (claims []budget.Claim) {
+	for _, hold := range s.OpenHolds() {
+		if hold.Claim.Dataset == dataset {
+			claims = append(claims, hold.Budget())
+		}
+	}
+	return claims
 }
 
 // WriteOffs lists the days on which Restore would write something off.
@@ -42,10 +51,8 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 	s.epoch, s.format, s.readableFormat = epoch, max(s.format, FormatV4), max(s.readableFormat, FormatV4)
 	for _, id := range s.DatasetIDs() {
 		d, restarts := s.datasets[id], s.restartsOf(id, ceilings)
-		for _, hold := range s.OpenHolds() {
-			if hold.Claim.Dataset == id {
-				d.book.Refund(hold.Budget())
-			}
+		for _, claim := range s.heldClaims(id) {
+			d.book.Refund(claim)
 		}
 		d.book.WriteOff(restarts)
 		d.restores = append(d.restores, d.charges.length)

@@ -93,7 +93,7 @@ func (s Source) Await(ctx context.Context, groups []replica.GroupID) error {
 		case <-time.After(awaitInterval):
 		case <-ctx.Done():
 			return errors.Join(fmt.Errorf("the restore of %s is ordered, and no node has finished it: start the nodes, and read their logs. "+
-				"If a node stopped in the middle of it, repeat this command, which writes nothing more off", catalog.GroupName(groups[0])), err)
+				"If a node stopped in the middle of it, repeat this command for the groups that have no leader", catalog.GroupName(groups[0])), err)
 		}
 	}
 	return nil
