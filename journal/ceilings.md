@@ -19,7 +19,7 @@ An **outage** starts when the vault has been silent for a second. A day's **expo
 3. So take the record over which a restore swaps. If all that ever leaves the old group is shipped in it, a day has lost at most what it had in use at the head. Otherwise take the last
    unshipped claim that left. The exposure then counted every claim that has left, and by 1 it was within this record's ceiling. The restore starts the day at the greater of the two amounts, with no counters.
    Nothing here needs the old group to stop.
-4. **An analyst's limit holds too.** The unshipped claims and the dropped holds add up to at most what is written off, since exposure counts them whole. That amount counts against everybody's limit.
+4. **An analyst's limit holds too.** The unshipped claims and the dropped holds add up to at most what is written off, since exposure counts the first whole, and [the restore the second](vault-check.md#a-sliced-hold-is-written-off-whole). That amount counts against everybody's limit.
 5. **No hold of an answered job is refunded.** A refund needs an abort from the attempt's home, or a permanent no from one of its shards. Only the epoch that the attempt names gives either,
    and that one group is also the only one that could commit or say yes. Any other epoch repeats what its log has, or says "unknown". A restored home says "committed" of an old attempt with
    no outcome, which can only cost budget.

@@ -13,3 +13,49 @@ committed the newer head, so it can never commit it. Only a record that the lead
 An outage was judged by the leader alone. One node with a broken mount therefore stopped all loads and changes for as long as it led the catalog, and with no allowance, all of its shards' jobs.
 Followers now say whether they reach the vault. A leader that has been worse off for five seconds hands over, and a node without the vault is not preferred.
 Counting such a node as slow would have been less code. But in a common outage all would count as slow, and a leader that really is slow could not hand over.
+
+## A sliced hold is written off whole
+
+A restore drops a shard's holds, and wrote off only what they had added to the day. A sliced hold under another value's counter adds almost nothing. The cap was safe. But the
+hold's analyst got its cost back against their limit, and both verifiers rejected the honest export, because the home had a charge that no write-off paid for.
+Killing all nodes under sliced jobs, with no allowance, showed that on the third try.
+
+A day now restarts at the greater of its ceiling and its use, less what is held, plus the whole cost of each hold, up to the cap. That is never less than before, so the
+argument for the cap stands. The cap can cut a write-off short, so on a day with nothing left the verifiers check only that all jobs fit under the cap.
+
+## Smaller faults
+
+| Seen | Now |
+|---|---|
+| A living old cluster claimed the order that was meant for the new machines. | The order names its node. |
+| `up --restore` refused a backup that was put back, and a restore that had been killed. | It restores unless every group serves. |
+| `up --vault` on a stored cluster said that it served while the vault had no rows yet. Emptying the disks then lost everything. | It waits for the copy. |
+| A folder from before the vault could not be restored with `up --vault`. | A vault that has this cluster's record is noted before the nodes start. |
+| After a restore that closely followed an outage, 282 of 1,200 retries got 503 at once. | A retry waits while its answer is computed again. |
+| A restored cluster said for a minute that answers had lost every copy. | The catalog's leader looks again once they are old enough to be compared. |
+
+## What was run
+
+Three nodes and three shards, unless a row says otherwise. Clients recorded every reply, for sliced, wide, reused and waiting jobs on a paced and an immediate dataset of 100 days.
+Released cost was added up for each day and value, over all copies of the cluster. Up to 1,200 old IDs were retried after a restore, and their decoded replies compared.
+
+| Promise | Tried with | Result |
+|---|---|---|
+| No day passes its cap | An old majority without the vault, and then with it; the whole folder put back, with and without `--restore` | Held |
+| | A fenced copy that restarts in an outage | Broken, and mended |
+| With no allowance, a rollback in an outage spends nothing | The folder put back, and left for over four minutes | Held, though no leader was ever elected, so the gate was not reached |
+| Old IDs give old answers | Two disks lost, then all; up to five restores in a row; restores killed at five moments; MinIO and a folder | Held |
+| Confirmed loads and revocations hold, and new days can be used | The same; a revocation in an outage, with every node restarted | Held |
+| Both verifiers accept, with all answers and `--earlier` | After restores, with and without forgotten answers | Broken by sliced holds, and mended |
+| Jobs run through a long outage | MinIO paused for 329 seconds, with six single restarts and one of all nodes | Held. The slowest job took 10 seconds. |
+| A paused leader stops nobody | 36 pauses under load, on a folder | Held |
+| One node without the vault stops nobody | Its URL changed to an absent folder | Broken, and mended |
+| Attaching loses nothing | During loads; to a folder of 0.3.0 | Held once the copy had ended |
+| A fenced cluster deletes no needed block | A reload on the new side, then a drill | Held |
+| A vault that is renamed or emptied is an outage | Then `rebuild --lost`, a drill and a restore | Held |
+| A dead shard restarts without a vault | Six nodes, four shards, two of them dead | Held |
+| Analysts' limits across a restore; a store that ignores conditions; lost replies; growth to seven nodes; a boot; speed | | Not checked here |
+| A restore against a busy leader over a slow vault; old machines that meet a half-restored cluster; recovered charges on top of a write-off | | Not checked |
+
+A revoked user's waiting job was not charged in the one outage in which that was tried, though nothing in the code prevents it.
+A node that can read the vault and not write it passes its own check, so by the code it keeps its groups. That was not tried.
