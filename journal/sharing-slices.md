@@ -35,6 +35,13 @@ questions, and one analyst cannot cast two.
   first query on a new dataset runs as it did.
 - **The insurance for modest jobs is not the gap.** With a tenth of it, no workload gained over 0.1, and two blocks were exhausted.
 
+## Checks
+
+[The manual](../docs/scheduler.md#jobs-with-a-slice) has the figures for a new seed. `exploring` at 30,000 jobs a day misses its target of 10%, and `reporting` is 2 and 4 points under the model.
+
+Few jobs in these traces are modest after the warm-up. So I added 120 newcomers to five of them, each with one modest job on a whole year, and all that were scored ran within 5 minutes.
+A busy intruder is stopped by their own rate of jobs, so I also tried sparse ones, who send one large job on one value every day or every four. The worst cost the others 0.6 points of `reporting`.
+
 ## What an analyst has asked
 
 Accounts add up what was asked, to tell which jobs are modest. Doing that by the rule for slices would take another set of counters for each analyst, which refused jobs would fill. So only the base of an ask

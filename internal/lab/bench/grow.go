@@ -100,6 +100,11 @@ func (r *replay) writeOutcomes() error {
 		}
 		if o.answered() && jobs[key].GrantedAt == nil {
 			jobs[key].GrantedAt = new(o.At + o.took.Seconds())
+			var got struct{ Reused bool }
+			if err := json.Unmarshal(o.reply.Body, &got); err != nil {
+				return err
+			}
+			jobs[key].Reused = got.Reused
 		}
 	}
 	encoder := json.NewEncoder(r.Outcomes)

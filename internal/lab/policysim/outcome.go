@@ -57,7 +57,7 @@ func (w *Workload) ReadOutcome(in io.Reader) (Outcome, error) {
 			return Outcome{}, fmt.Errorf("outcome %d does not belong to job %q of this trace", index+1, w.Jobs[index].ID)
 		}
 		if line.GrantedAt != nil {
-			outcome.GrantedAt[index] = *line.GrantedAt
+			outcome.GrantedAt[index], outcome.Reused[index] = *line.GrantedAt, line.Reused
 		}
 	}
 	return outcome, nil

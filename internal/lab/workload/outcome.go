@@ -6,4 +6,6 @@ type Outcome struct {
 	ID string `json:"id"`
 	// GrantedAt is in seconds, and nil for a job that was not answered.
 	GrantedAt *float64 `json:"granted_at"`
+	// Reused says that the answer was free. Only a replay on a cluster writes it.
+	Reused bool `json:"reused,omitempty"`
 }
