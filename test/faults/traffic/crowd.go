@@ -52,7 +52,7 @@ func NewCrowd(ctx context.Context, s *Session) (*Crowd, error) {
 
 func (c *Crowd) newEra(ctx context.Context, unlock string) error {
 	first := firstDay + rand.N[client.Day](threeYears)
-	era, err := c.NewDataset(ctx, (1000+rand.N[client.Rho](2000))*record.LeastCost, unlock, client.Range{First: first, Last: first + eraDays - 1})
+	era, err := c.NewDataset(ctx, (650+rand.N[client.Rho](1350))*record.LeastCost, unlock, client.Range{First: first, Last: first + eraDays - 1})
 	if err == nil {
 		c.era.Store(era)
 	}
