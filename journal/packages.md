@@ -34,6 +34,9 @@ The second costs a template, and a disruption budget whose `minAvailable` must f
 A Secret is read-only, so by default the mark would lie beside the data, and go back with it in a snapshot of that volume. It gets its own volume. A read-only
 configuration also cannot keep the note that refuses a second `--found`. A mark that survives still refuses it, and the manual warns of the rest.
 
+`ration user recover` left its request in the configuration folder, so it could not work in a pod. It now uses `data_dir` if that folder is read-only. The mark's folder was the other
+choice, but an operator may put that where other users can write.
+
 There is no liveness probe. A node exits when it cannot go on, and systemd does not probe it either. A probe could only add a way to kill a node that is waiting or slow.
 
 ## Checks

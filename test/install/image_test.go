@@ -3,6 +3,7 @@ package install
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"fmt"
 	"io"
@@ -60,6 +61,13 @@ func testImageInPods(t *testing.T, file string) {
 		c.ration(t, "user", "add", "ada", "--role", "analyst")
 	})
 	step("ARestartNeedsNoOrder", c.expectAda)
+	step("ALostTokenIsReplacedDespiteTheReadOnlySecret", func(t *testing.T) {
+		c.ration(t, "status", "--wait", clustertest.Patience.String())
+		var admin struct{ Token string }
+		clustertest.Must(t, json.Unmarshal([]byte(run(t, c.pods[0].command("user", "recover", "--config", "/etc/ration", "--json"))), &admin))
+		c.environment = append(c.environment, "RATION_TOKEN="+admin.Token)
+		c.expectAda(t)
+	})
 	for _, pod := range c.pods {
 		stored, _ := filepath.Glob(filepath.Join(pod.root, "var/lib/ration*/*")) // the pattern is well formed
 		for _, path := range stored {

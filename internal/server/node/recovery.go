@@ -15,20 +15,31 @@ import (
 )
 
 // A cluster whose operators have lost their tokens is opened from a node's machine. Whoever
-// can write to a node's configuration has its keys already, so this lets nobody else in.
+// can write to a node's configuration has its keys already, and whoever can write to its data
+// can already change its ledger and its catalog. So this lets nobody else in.
 const (
 	// recoveryPrefix, and then the SHA-256 of a new token for admin, names an empty file until the node has issued it.
 	recoveryPrefix   = "recovery."
 	recoveryInterval = time.Second
 )
 
+// recoveryFolder is where the command leaves its file for the node: the configuration folder,
+// or data_dir if the configuration is read-only, as a Kubernetes Secret is.
+func recoveryFolder(configDir, dataDir string) string {
+	if isWritable(configDir) {
+		return configDir
+	}
+	return dataDir
+}
+
 // RecoverAdmin has the running node of a configuration folder issue a token to admin.
 func RecoverAdmin(ctx context.Context, dir string) (token string, err error) {
-	if _, err := readIdentity(dir); err != nil {
+	disks, err := readDisks(dir)
+	if err != nil {
 		return "", err
 	}
 	token = apitypes.NewTokenText()
-	path := filepath.Join(dir, fmt.Sprintf("%s%x", recoveryPrefix, sha256.Sum256([]byte(token))))
+	path := filepath.Join(recoveryFolder(dir, disks.config.DataDir), fmt.Sprintf("%s%x", recoveryPrefix, sha256.Sum256([]byte(token))))
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return "", err
 	}
@@ -41,13 +52,14 @@ func RecoverAdmin(ctx context.Context, dir string) (token string, err error) {
 	return "", errors.Join(errors.New("no token was issued: the node must be running, and reach a majority of the catalog"), os.Remove(path))
 }
 
-func (n *node) followRecoveryFile(ctx context.Context, dir string) {
+func (n *node) followRecoveryFile(ctx context.Context, configDir string) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(recoveryInterval):
 		}
+		dir := recoveryFolder(configDir, n.config.DataDir)
 		files, _ := os.ReadDir(dir) // after an error the command gives up, and says so
 		for _, file := range files {
 			encoded, asked := strings.CutPrefix(file.Name(), recoveryPrefix)
