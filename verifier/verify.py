@@ -503,6 +503,7 @@ class Ledger:
         # Days whose charges the export admits that it lacks. They count as spent to the cap.
         self.unseen: set[int] = set()
         self.absent: list[int] = []
+        self.may_lack_changes = False  # its node may have been cut off from the catalog
         # Of the jobs whose home is absent: what the answers cost, and what the other shards show.
         self.unseen_released, self.unseen_shown = Totals(folds), Totals(folds)
         # What those answers alone have spent, and their costs on the base that no other shard has charged.
@@ -534,6 +535,7 @@ class Ledger:
                     self.change(line, text)
                 elif kind == "absent" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
                     self.absent.append(len(self.shards))
+                    self.may_lack_changes = True
                     self.hide_days(len(self.shards))
                     self.open_shard(Mark(), 0)
                 elif kind == "shard" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
@@ -615,6 +617,7 @@ class Ledger:
     def begin(self, header: Json) -> None:
         self.key, self.dataset = bytes.fromhex(header["public_key"]), str(header["dataset"])
         self.shard_count, self.taken = int(header["shards"]), str(header["taken"])
+        self.may_lack_changes = "catalog" in header
         decode_point(self.key)
         self.keys = {0: self.key}  # by the catalog version from which each is in force
         self.newest_key = self.key
@@ -841,7 +844,7 @@ class Ledger:
         signature = base64.b64decode(line["signature"], validate=True)
         if line["sha256"] != digest.hex() or not is_signed(self.newest_key, statement, signature):
             self.fail("bad_signature", "the export was changed, or is not signed with its newest key")
-        if self.earlier and not self.absent:  # a node that misses shards may miss changes too
+        if self.earlier and not self.may_lack_changes:
             self.check_extends(self.changes, self.earlier.changes, "the catalog", at_end=True)
         for shard in self.shards:
             if shard.number not in self.absent:
@@ -1272,11 +1275,11 @@ def audit(options: argparse.Namespace) -> Json:
 def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterator[str]:
     if ledger.absent:
         yield f"shards {ledger.absent} are absent from the export, so their days count as spent to the cap"
-        if ledger.earlier and ledger.changes.length < ledger.earlier.changes.length:
-            yield (
-                "the catalog is shorter than the earlier export's. Its node may have been cut off: "
-                "check a whole export for a rollback"
-            )
+    if ledger.may_lack_changes and ledger.earlier and ledger.changes.length < ledger.earlier.changes.length:
+        yield (
+            "the catalog is shorter than the earlier export's. Its node may have been cut off: "
+            "export again later to check for a rollback"
+        )
     if ledger.earlier and ledger.earlier.absent:
         yield (
             f"shards {ledger.earlier.absent} are absent from the earlier export, so nothing shows that they "

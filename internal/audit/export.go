@@ -56,7 +56,9 @@ type Export struct {
 	FirstKey ed25519.PublicKey
 	// Changes is the whole catalog, read after the shards.
 	Changes []apitypes.Change
-	Shards  []Shard
+	// CatalogUnconfirmed is set if the node could not reach a majority of the catalog, so Changes may lack the newest.
+	CatalogUnconfirmed bool
+	Shards             []Shard
 }
 
 // Shard is one shard's state at one moment.
@@ -87,8 +89,12 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 	digest := sha256.New()
 	// The buffer keeps its first error, which the check of each charge and Flush report.
 	out := bufio.NewWriterSize(io.MultiWriter(digest, w), 256<<10)
-	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"}`+"\n",
-		FormatV4, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339))
+	unconfirmed := ""
+	if e.CatalogUnconfirmed {
+		unconfirmed = `,"catalog":"unconfirmed"`
+	}
+	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"%s}`+"\n",
+		FormatV4, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339), unconfirmed)
 	for _, change := range e.Changes {
 		text, err := json.Marshal(change)
 		if err != nil {

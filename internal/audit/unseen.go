@@ -13,6 +13,7 @@ import (
 type unseen struct {
 	days                  map[day.Day]bool
 	absent, absentEarlier []int // shards
+	catalogUnconfirmed    bool
 	// Of the jobs whose home is absent: what the answers cost, and what the other shards show.
 	released, shown totals
 	// The same jobs' costs on the base: of the answers, and of what the other shards have charged.
@@ -101,8 +102,8 @@ func (v *verifier) listNotSeen(options Options) {
 	if len(v.unseen.absent) > 0 {
 		note("shards %v are absent from the export, so their days count as spent to the cap", v.unseen.absent)
 	}
-	if v.catalogIsShorter() && len(v.unseen.absent) > 0 {
-		note("the catalog is shorter than the earlier export's. Its node may have been cut off: check a whole export for a rollback")
+	if v.catalogIsShorter() && v.unseen.mayLackChanges() {
+		note("the catalog is shorter than the earlier export's. Its node may have been cut off: export again later to check for a rollback")
 	}
 	if v.earlier != nil && len(v.unseen.absentEarlier) > 0 {
 		note("shards %v are absent from the earlier export, so nothing shows that they were not rolled back: give an older one too, in another run", v.unseen.absentEarlier)
@@ -120,8 +121,10 @@ func (v *verifier) listNotSeen(options Options) {
 	}
 }
 
-// catalogIsShorter reports whether the export has fewer changes than the earlier one. That is no proof of
-// a rollback if shards are absent, since a node that cannot reach them may not reach the catalog either.
+// mayLackChanges reports whether the export's node may have been cut off from the catalog. Before format 4, only an absent shard shows that.
+func (u *unseen) mayLackChanges() bool { return u.catalogUnconfirmed || len(u.absent) > 0 }
+
+// catalogIsShorter reports whether the export has fewer changes than the earlier one.
 func (v *verifier) catalogIsShorter() bool {
 	return v.earlier != nil && v.changes.length < v.earlier.changes.length
 }

@@ -97,11 +97,18 @@ func TestAJobWithAnAbsentHomeHasOneAnswer(t *testing.T) {
 func TestAPartialExportWithAShorterCatalogIsNoRollback(t *testing.T) {
 	b := usualBooks(t)
 	whole, partial := b.export(), b.exportWithout(0)
+	var unconfirmed strings.Builder
+	cutOff := b.build()
+	cutOff.CatalogUnconfirmed = true
+	must(t, cutOff.Write(&unconfirmed, b.key))
 	later := b.changes[len(b.changes)-1]
 	later.Version++
 	b.changes = append(b.changes, later)
 	if report := verifyBoth(t, evidence{export: partial, earlier: b.export(), answers: b.answers}); len(report.NotSeen) != 2 {
 		t.Errorf("not seen: %q", report.NotSeen)
+	}
+	if report := verifyBoth(t, evidence{export: unconfirmed.String(), earlier: b.export(), answers: b.answers}); len(report.NotSeen) != 1 {
+		t.Errorf("not seen, with every shard: %q", report.NotSeen)
 	}
 	verifyBoth(t, evidence{export: whole, earlier: b.export()}, CodeRolledBack)
 }

@@ -159,6 +159,7 @@ type otherLine struct {
 	dataset, taken, signature      string
 	hash                           [sha256.Size]byte
 	head                           mark
+	catalogUnconfirmed             bool
 	block                          budget.Block
 }
 
@@ -170,6 +171,7 @@ func parseLine(reader *canonical.Reader, text []byte) line {
 		l.charge, l.err = readCharge(object)
 	case "header":
 		l.other = &otherLine{format: get("format").Whole(32), dataset: get("dataset").Text(), shards: get("shards").Whole(16), hash: get("public_key").Hash(), taken: get("taken").Text()}
+		l.other.catalogUnconfirmed = get("catalog").Present()
 	case "shard":
 		l.other = &otherLine{shard: get("shard").Whole(16), settled: get("settled").Whole(64), head: mark{get("charges").Whole(64), get("chain").Hash()}}
 	case "absent":
@@ -252,7 +254,7 @@ func (v *verifier) begin(header *otherLine) error {
 		return fmt.Errorf("it names no shards")
 	}
 	v.key, v.dataset, v.shards = header.hash[:], header.dataset, int(header.shards)
-	v.keys = receipt.Keys{{Public: v.key}}
+	v.keys, v.unseen.catalogUnconfirmed = receipt.Keys{{Public: v.key}}, header.catalogUnconfirmed
 	v.report.Dataset, v.report.Taken, v.report.PublicKey, v.report.Shards = v.dataset, header.taken, hex.EncodeToString(v.key), v.shards
 	if e := v.earlier; e != nil && (!e.key.Equal(v.key) || e.dataset != v.dataset || len(e.heads) != v.shards) {
 		v.fail(CodeBadEarlier, "the earlier export is of another cluster or dataset")
@@ -269,7 +271,7 @@ func (v *verifier) end(end *otherLine) {
 	if !signed || !bytes.Equal(digest, end.hash[:]) {
 		v.fail(CodeBadSignature, "the export was changed after it was signed, or is not signed with its newest key")
 	}
-	if v.catalogIsShorter() && len(v.unseen.absent) == 0 {
+	if v.catalogIsShorter() && !v.unseen.mayLackChanges() {
 		v.fail(CodeRolledBack, "the catalog has %d changes, and had %d in the earlier export", v.changes.length, v.earlier.changes.length)
 	}
 	v.closeJobs()

@@ -39,7 +39,8 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 	}
 	// A silent shard's first load may be what this node's copy of the catalog lacks.
 	anySilent := slices.ContainsFunc(states, func(state client.ShardState) bool { return state.Err != nil })
-	mayLackLoads := anySilent && s.catalog.Recheck(ctx, "load") != nil
+	export.CatalogUnconfirmed = s.catalog.Recheck(ctx, "load") != nil
+	mayLackLoads := anySilent && export.CatalogUnconfirmed
 	view := s.catalog.View()
 	export.Changes = s.catalog.Changes(0)
 	for index, state := range states {
