@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"ration/internal/column"
-	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
 
@@ -21,18 +20,20 @@ func (p *planner) refuseImpossible() {
 			}
 			syntax.Refuse(syntax.NoRows, p.tree.Where.Offset, "%s", message)
 		}
-		mayHaveRows := func(a aggregate) bool {
-			rows := p.condition(a.filter)
-			if a.argument != nil && a.argument.Op == expr.Case {
-				rows = p.rowsWithValue(&a, rows)
-			}
-			return rows == everyRow || p.mayPass(p.where, rows)
-		}
 		// An aggregate of a value that the schema lacks is answered, with a note that names the value.
-		if len(p.notesOf) == 0 && !slices.ContainsFunc(p.aggregates, mayHaveRows) {
+		if len(p.notesOf) == 0 && !slices.ContainsFunc(p.aggregates, p.mayHaveRows) {
 			syntax.Refuse(syntax.NoRows, p.aggregates[0].offset, "no row can pass the conditions of any aggregate, %s", instead)
 		}
 	})
+}
+
+// mayHaveRows reports whether some row could add to an aggregate, given that some row can pass WHERE.
+func (p *planner) mayHaveRows(a aggregate) bool {
+	if a.kind == summed && a.low == 0 && a.high == 0 { // as in SUM(CASE WHEN ... THEN 1 ELSE 0 END), if no row can take the 1
+		return false
+	}
+	rows := p.rowsWithValue(&a, p.condition(a.filter))
+	return rows == everyRow || p.mayPass(p.where, rows)
 }
 
 // mayPass reports whether some row could pass all of the filters. It tries each arm of each OR in turn.

@@ -26,6 +26,12 @@ func TestAQueryThatNoRowCanAddToIsRefused(t *testing.T) {
 		"COUNT(*) FILTER (WHERE sex = 'F') FROM visits WHERE sex = 'M'":           true,
 		"COUNT(CASE WHEN sex = 'F' AND sex = 'M' THEN 1 END) FROM visits":         true,
 		"COUNT(*) FILTER (WHERE sex = 'F'), COUNT(*) FROM visits WHERE sex = 'M'": false,
+
+		"SUM(CASE WHEN sex = 'F' AND sex = 'M' THEN 1 ELSE 0 END) FROM visits": true,
+		"SUM((age < 5)::int) FROM visits WHERE age > 65":                       true,
+		"SUM((age < 5)::int) FROM visits WHERE age > 3":                        false,
+		"COUNT(age), AVG(age), MEDIAN(age) FROM visits WHERE age IS NULL":      true,
+		"SUM(COALESCE(age, 1)) FROM visits WHERE age IS NULL":                  false,
 	} {
 		_, err := Prepare(must(Parse("SELECT "+tail)), clinic, clinicDays, hugeRho)
 		if isImpossible(err) != impossible || err != nil && !impossible {

@@ -98,6 +98,12 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 		"WHERE EXTRACT(month FROM visit_date) = 1 GROUP BY date_trunc('week', visit_date)":                                                         {0},
 		"GROUP BY visit_date - date_trunc('month', visit_date)::date":                                                                              nil,
 
+		"WHERE visit_date BETWEEN '2027-01-01' AND '2027-01-05' GROUP BY visit_date + LEAST(stay, 2)":                          {0, 1, 5, 6},
+		"WHERE visit_date BETWEEN '2027-01-04' AND '2027-01-31' GROUP BY date_trunc('week', visit_date + 7 * (stay > 5)::int)": {0, 4},
+		"WHERE visit_date BETWEEN '2027-01-01' AND '2027-01-31' AND stay = 0 GROUP BY date_trunc('month', visit_date + stay)":  nil,
+		"GROUP BY EXTRACT(dow FROM visit_date + LEAST(stay, 2))":                                                               nil,
+		"GROUP BY CASE WHEN stay > 5 THEN visit_date ELSE DATE '2020-01-01' END":                                               nil,
+
 		"WHERE visit_date BETWEEN '2026-12-21' AND '2027-01-31' AND CASE WHEN visit_date = '2027-01-18' THEN 'holiday' " +
 			"WHEN EXTRACT(isodow FROM visit_date) > 5 THEN 'weekend' ELSE 'open' END = 'open' GROUP BY date_trunc('week', visit_date)": nil,
 	} {

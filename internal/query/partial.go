@@ -20,7 +20,9 @@ import (
 const (
 	// longestPeriodDays bounds a period on each side of an end of the range. A longer run, such as all days after a date, is no period.
 	longestPeriodDays = 5 * 366
-	maxPartialSteps   = 4 * maxSteps
+	// calendarDays is the 28 years after which dates have the same weekdays again.
+	calendarDays    = 28*365 + 7
+	maxPartialSteps = 4 * maxSteps
 
 	mayBePartialNote = "Rows near either end of the range may be partial, even if they are not marked: the keys have too many cases to tell."
 )
@@ -131,9 +133,92 @@ func (s *periodSearch) run(keys []*expr.Node) {
 			columnParts = append(columnParts, part)
 		}
 	}
-	s.forEachCase(columnParts, func() {
+	s.forEachWantedCase(columnParts, func() {
 		s.markEnd(firstEnd, s.Days.First, -1)
 		s.markEnd(lastEnd, s.Days.Last, 1)
+	})
+	for _, part := range s.parts {
+		if shiftsDate(part) {
+			s.markOverlap(part, columnParts, firstEnd, s.Days.First, -1)
+			s.markOverlap(part, columnParts, lastEnd, s.Days.Last, 1)
+		}
+	}
+}
+
+// shiftsDate reports whether n is a date of which several arguments vary, as in visit_date + stay.
+func shiftsDate(n *expr.Node) bool {
+	varying := slices.DeleteFunc(slices.Clone(n.Args), func(arg *expr.Node) bool { return arg.Op == expr.Constant })
+	return n.Type == expr.Date && n.Reads == expr.ManyVariables && len(varying) > 1
+}
+
+// forEachWantedCase is forEachCase, less the cases that WHERE rules out on every day.
+func (s *periodSearch) forEachWantedCase(parts []*expr.Node, visit func()) {
+	if s.condition == nil || parts == nil {
+		s.forEachCase(parts, visit)
+		return
+	}
+	tests := slices.DeleteFunc(singleParts(s.condition), func(test *expr.Node) bool {
+		return !slices.ContainsFunc(parts, func(part *expr.Node) bool { return part.Reads == test.Reads })
+	})
+	ranges := s.unknownRow()
+	s.forEachCase(slices.Concat(parts, tests), func() {
+		for _, part := range parts {
+			ranges[part.Reads] = expr.Only(s.values[part.Reads])
+		}
+		if s.spend(s.condition, s.condition.Size); s.condition.Bound(ranges).Truths()&expr.True != 0 {
+			visit()
+		}
+	})
+}
+
+// unknownRow returns a range for each variable that allows it any value.
+func (s *periodSearch) unknownRow() []expr.Range {
+	return slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, s.firstSlot())
+}
+
+// markOverlap marks the rows whose shifted date a day outside the range also reaches, by another shift. For example, the
+// first days of visit_date + stay lack the long stays that began before the range, though no run of days is cut.
+func (s *periodSearch) markOverlap(date *expr.Node, columnParts []*expr.Node, end ends, edge, outwards day.Day) {
+	// place grows outwards. It is NaN for a NULL date, so that every comparison fails.
+	place := func(d day.Day) float64 {
+		if value := s.on(d, date); !value.IsNull() {
+			return value.Float() * float64(outwards)
+		}
+		return math.NaN()
+	}
+	forEachMovingCase := func(visit func()) {
+		s.forEachWantedCase(columnParts, func() {
+			if place(edge+outwards) < place(edge+outwards*calendarDays) {
+				visit()
+			}
+		})
+	}
+	innermost, outermost := math.Inf(1), math.Inf(-1)
+	forEachMovingCase(func() {
+		reached := place(edge + outwards)
+		innermost, outermost = min(innermost, reached), max(outermost, reached)
+	})
+	if innermost >= outermost { // every row is shifted alike
+		return
+	}
+	rowAndDate, missing := append(slices.Clone(s.keys), date), map[string]bool{}
+	forEachMovingCase(func() {
+		for d := edge + outwards; place(d) < outermost; d += outwards {
+			missing[s.nameOn(d, rowAndDate)] = true
+		}
+	})
+	forEachMovingCase(func() {
+		for d := edge; s.Days.Contains(d) && place(d) >= innermost; d -= outwards {
+			name := s.nameOn(d, rowAndDate)
+			if !missing[name] {
+				continue
+			}
+			delete(missing, name)
+			// A row that comes back with the calendar, as a weekday does, is no period.
+			if row := s.nameOn(d, s.keys); row != s.nameOn(d+outwards*calendarDays, s.keys) {
+				s.rows.names[row], s.cut = true, s.cut|end
+			}
+		}
 	})
 }
 
@@ -301,7 +386,7 @@ func (s *periodSearch) wantedDays(cut period) func(day.Day) bool {
 		}
 		return n.Rewrite(atEdge)
 	})
-	ranges := slices.Repeat([]expr.Range{{HasValue: true, HasNull: true}}, s.firstSlot())
+	ranges := s.unknownRow()
 	return func(d day.Day) bool {
 		s.spend(pattern, pattern.Size)
 		ranges[dayVariable] = expr.Only(expr.Whole(int64(d)))

@@ -56,19 +56,27 @@ func (p *planner) picksRows() bool {
 }
 
 // payForPicking takes a plan that is priced for an error, and lowers its noise until the widened intervals
-// are as narrow as the ordinary ones were. It returns the ask that gives this noise.
+// are as narrow as the ordinary ones were. It returns the narrowest error that it asked for.
 func (p *planner) payForPicking(ask privacy.Ask, calibrate func(privacy.Ask)) privacy.Ask {
-	const mostTries = 64
+	const mostTries = 128
 	promised, quotientError := p.Noises, p.quotientError
 	target, _ := ask.Error.Float64() // which pricing has checked
+	byCost := false
 	for range mostTries {
-		shrink := 1.0
+		shrink, widest := 1.0, 0
 		for i, noise := range p.Noises {
-			shrink = min(shrink, (promised[i].HalfWidth95()+1)/(math.Floor(p.aggregates[0].margin(noise))+1))
+			if needed := (promised[i].HalfWidth95() + 1) / (math.Floor(p.aggregates[0].margin(noise)) + 1); needed < shrink {
+				shrink, widest = needed, i
+			}
 		}
 		if shrink == 1 {
 			p.quotientError = quotientError
 			return ask
+		}
+		// No error buys less noise than that whose ordinary half-width is 0, so from there on the cost is raised.
+		if byCost = byCost || p.Noises[widest].HalfWidth95() == 0; byCost {
+			calibrate(privacy.Ask{Rho: json.Number((p.Cost + p.Cost/8).String())})
+			continue
 		}
 		target *= min(shrink, 0.998) // a half-width falls in whole steps, which a smaller change may take long to reach
 		ask.Error = json.Number(strconv.FormatFloat(target, 'g', 12, 64))

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -80,8 +81,8 @@ func TestOnlyPickedRowsAreWidenedAndMarked(t *testing.T) {
 			t.Errorf("%s: the notes are %q", tail, got)
 		}
 		older := must(PrepareBeside030(must(Parse("SELECT "+tail)), clinic, clinicDays, ask))
-		if (older.Fingerprint == plan.Fingerprint) != (want == "") || older.Sampler() != 2 || (older.QuoteNotes() == nil) != (want == "") {
-			t.Errorf("%s: an answer of sampler %d is reused wrongly, or not at all; its quote says %q", tail, older.Sampler(), older.QuoteNotes())
+		if (older.Fingerprint == plan.Fingerprint) != (want == "") || older.Sampler() != 2 || older.IsOutdated() == (want == "") {
+			t.Errorf("%s: an answer of sampler %d is reused wrongly, or not at all", tail, older.Sampler())
 		}
 	}
 }
@@ -93,6 +94,19 @@ func TestAnErrorHoldsForPickedMeans(t *testing.T) {
 	for r, row := range got.Rows {
 		if mean, ends := row[0].(float64), got.Intervals[r][0]; max(*ends[1]-mean, mean-*ends[0]) > 20 || *plan.Errors()[0].Error != 20 {
 			t.Errorf("%v is from %v to %v", mean, *ends[0], *ends[1])
+		}
+	}
+}
+
+func TestATinyErrorHoldsForPickedRows(t *testing.T) {
+	for _, items := range []string{"COUNT(*)", "COUNT(*), SUM(stay)"} {
+		for _, asked := range []json.Number{"1e-9", "0.4", "1", "1.5", "2"} {
+			plan := must(prepare("SELECT "+items+" FROM visits GROUP BY age, sex, stay ORDER BY 1 LIMIT 5", clinic, clinicDays, privacy.Ask{Error: asked}))
+			for _, column := range plan.Errors() {
+				if *column.Error > must(asked.Float64()) {
+					t.Errorf("%s within %s: the error of %s is %v", items, asked, column.Column, *column.Error)
+				}
+			}
 		}
 	}
 }

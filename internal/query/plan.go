@@ -283,14 +283,8 @@ func (p *planner) plan() {
 	p.weigh()
 }
 
-// QuoteNotes returns the Notes, and a warning if the answer would be better once every node is upgraded.
-func (p *Plan) QuoteNotes() []string {
-	if !p.rules.Outdated() {
-		return p.Notes
-	}
-	return append(slices.Clone(p.Notes), "Until every node is upgraded, this query gets the intervals and the marks of release 0.3.0. "+
-		"Those intervals are too narrow for rows that noisy values pick, and partial periods may be marked wrongly.")
-}
+// IsOutdated reports whether a later sampler than the plan's mends its answer. No new job may run under such a plan.
+func (p *Plan) IsOutdated() bool { return p.rules.Outdated() }
 
 // ColumnError is the accuracy of a noisy column.
 type ColumnError struct {

@@ -42,6 +42,7 @@ func TestAnAnswerIsReusedWhenItIsAsAccurateHoweverItsCostWasGiven(t *testing.T) 
 	for _, items := range []string{
 		"COUNT(*)", "SUM(cost)", "COUNT(*), COUNT(age)", "COUNT(*), SUM(fever), SUM(cost)", "AVG(age)", "SUM(age), AVG(age), AVG(cost)",
 		"100.0 * COUNT(age) / COUNT(*)", "COUNT(*) + COUNT(age) + COUNT(cost) + COUNT(change) + SUM(stay)", "MEDIAN(cost), STDDEV(age)",
+		"AVG(age), AVG((age > 65)::int)",
 	} {
 		plans := map[privacy.Ask]*Plan{}
 		for _, ask := range asks {

@@ -12,28 +12,28 @@ import (
 // ErrOutdated says that a waiting job cannot be answered rightly for the price that an earlier release gave it.
 var ErrOutdated = errors.New("the job was priced under rules that are wrong for it")
 
-// SamplerForWaiting returns the sampler to charge a job under that an older sampler priced, and that still waits.
-// newest is the newest sampler that every node has. If the error is ErrOutdated or a refusal, the job must end uncharged.
-func SamplerForWaiting(statement *Statement, table *schema.Schema, ask privacy.Ask, priced Charge, newest uint32) (uint32, error) {
-	today, err := planThen(newest, statement, table, priced.Days, func(*planner) {})
-	if err != nil {
-		return 0, err
+// ReplanWaiting takes a job that an older sampler priced, and that still waits. It returns the sampler to charge the job
+// under, and the plan that its request would get today, whose Searches and Fingerprint are to replace the job's.
+// If the error is ErrOutdated or a refusal, the job must end uncharged.
+func ReplanWaiting(statement *Statement, table *schema.Schema, ask privacy.Ask, priced Charge) (sampler uint32, today *Plan, err error) {
+	if today, err = Prepare(statement, table, priced.Days, ask); err != nil {
+		return 0, nil, err
 	}
 	priced.Waited = priced.Sampler == expr.Sampler010
 	older, err := PrepareCharged(statement, table, priced)
 	if err == nil && older.rules.Has(today.rules.Oldest()) {
-		return priced.Sampler, nil
+		return priced.Sampler, today, nil
 	}
 	var mended *Plan
 	if err == nil {
-		priced.Sampler, priced.Waited = newest, false
+		priced.Sampler, priced.Waited = Sampler, false
 		mended, err = PrepareCharged(statement, table, priced)
 	}
 	if errors.Is(err, errOtherNoise) ||
 		err == nil && (!slices.EqualFunc(mended.aggregates, older.aggregates, sameNoise) || mended.hasPickedIntervals() && ask.Error != "") {
-		return 0, ErrOutdated
+		return 0, nil, ErrOutdated
 	}
-	return newest, err
+	return Sampler, today, err
 }
 
 // sameNoise reports whether two aggregates read the same statistics in the same units, so that one's noise fits the other.

@@ -9,22 +9,21 @@ import (
 func TestAWaitingJobGetsARightSamplerOrNone(t *testing.T) {
 	const top = "COUNT(*) FROM visits GROUP BY age ORDER BY 1 DESC LIMIT 5"
 	for _, c := range []struct {
-		tail                 string
-		ask                  privacy.Ask
-		priced, newest, want uint32
+		tail         string
+		ask          privacy.Ask
+		priced, want uint32
 	}{
-		{"COUNT(*) FROM visits", hugeRho, 1, 3, 1},
-		{"COUNT(*) FROM visits GROUP BY date_trunc('week', visit_date)", hugeRho, 2, 3, 2},
-		{"COUNT(*) FROM visits GROUP BY date_trunc('month', visit_date + stay)", hugeRho, 2, 3, 3},
-		{top, hugeRho, 1, 3, 3},
-		{top, hugeRho, 2, 3, 3},
-		{top, hugeRho, 2, 2, 2},
-		{top, privacy.Ask{Error: "10"}, 2, 3, 0},
-		{"COUNT(*) FROM visits WHERE age * 0.33333333333333333333 < 1", hugeRho, 1, 2, 0},
-		{"SUM(CASE WHEN readmitted THEN cost ELSE 500 END) FROM visits WHERE NOT readmitted", hugeRho, 1, 3, 0},
+		{"COUNT(*) FROM visits", hugeRho, 1, 1},
+		{"COUNT(*) FROM visits GROUP BY date_trunc('week', visit_date)", hugeRho, 2, 2},
+		{"COUNT(*) FROM visits GROUP BY date_trunc('month', visit_date + stay)", hugeRho, 2, 3},
+		{top, hugeRho, 1, 3},
+		{top, hugeRho, 2, 3},
+		{top, privacy.Ask{Error: "10"}, 2, 0},
+		{"COUNT(*) FROM visits WHERE age * 0.33333333333333333333 < 1", hugeRho, 1, 0},
+		{"SUM(CASE WHEN readmitted THEN cost ELSE 500 END) FROM visits WHERE NOT readmitted", hugeRho, 1, 0},
 	} {
 		plan := planOfSampler(c.priced, "SELECT "+c.tail)
-		got, err := SamplerForWaiting(must(Parse("SELECT "+c.tail)), clinic, c.ask, Charge{Sampler: c.priced, Days: plan.Days, Noises: plan.Noises}, c.newest)
+		got, _, err := ReplanWaiting(must(Parse("SELECT "+c.tail)), clinic, c.ask, Charge{Sampler: c.priced, Days: plan.Days, Noises: plan.Noises})
 		if got != c.want || (err != nil) != (c.want == 0) {
 			t.Errorf("%v: got sampler %d, %v", c, got, err)
 		}

@@ -106,6 +106,7 @@ type Obstacle struct {
 	Verdict     *budget.Verdict
 	Unreachable []uint32 // shards
 	NoData      bool     // no copy of some of its days is within reach
+	Outdated    bool     // it waited through an upgrade, and cannot be answered rightly for its price
 }
 
 // Head identifies all of one shard's charges on one dataset up to a point.
@@ -149,18 +150,21 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 	if len(r.Searches) > 0 {
 		scales = pb.NewScales(r.Scales)
 	}
-	var searches []*pb.Search
+	return &pb.Job{
+		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt, UntilMillis: max(0, user.Until.UnixMilli()),
+		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
+		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
+		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user),
+	}
+}
+
+func (r *Request) searchMessages() (searches []*pb.Search) {
 	for _, search := range r.Searches {
 		if r.Reuse {
 			searches = append(searches, &pb.Search{Fingerprints: search.Fingerprints, Limits: pb.NewScales(search.Limits)})
 		}
 	}
-	return &pb.Job{
-		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt, UntilMillis: max(0, user.Until.UnixMilli()),
-		Fingerprint: r.Fingerprint, Searches: searches, Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
-		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
-		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user),
-	}
+	return searches
 }
 
 func (r *Request) key() *pb.JobKey { return &pb.JobKey{Analyst: uint32(r.Claim.Analyst), Id: r.ID} }
@@ -210,7 +214,7 @@ func storedIn(release *pb.Release) *StoredAnswer {
 }
 
 func obstacleOf(obstacle *pb.Obstacle) Obstacle {
-	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData()}
+	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData(), obstacle.GetOutdated()}
 }
 
 func releaseOf(paid *pb.Record) *Release {

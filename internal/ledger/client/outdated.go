@@ -5,7 +5,7 @@ import "ration/internal/ledger/internal/pb"
 // Replanner is what a Worker also does if it can plan queries. See leader.Replanner.
 type Replanner interface {
 	IsOutdated(sampler uint32) bool
-	SamplerFor(job Request) (uint32, bool)
+	Replan(job *Request) bool
 }
 
 func (e *environment) IsOutdated(sampler uint32) bool {
@@ -13,10 +13,11 @@ func (e *environment) IsOutdated(sampler uint32) bool {
 	return plans && replanner.IsOutdated(sampler)
 }
 
-// SamplerFor leaves a job as it is while the node has no Worker. Pin then lets no job be charged.
-func (e *environment) SamplerFor(job *pb.Job) (uint32, bool) {
-	if replanner, plans := e.client.worker().(Replanner); plans {
-		return replanner.SamplerFor(requestOf(job))
-	}
-	return job.Sampler, true
+// Replan keeps a job waiting while the node has no Worker.
+func (e *environment) Replan(job *pb.Job) bool {
+	request := requestOf(job)
+	replanner, plans := e.client.worker().(Replanner)
+	right := !plans || replanner.Replan(&request)
+	job.Sampler, job.Fingerprint, job.Searches = request.Sampler, request.Fingerprint, request.searchMessages()
+	return right
 }

@@ -1,19 +1,22 @@
 package leader
 
 import (
+	"bytes"
+
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )
 
-// A job can wait through an upgrade that mends its query. So before the home charges a waiting job of an older
-// sampler, it has the job planned again. The job then runs under a sampler that is right for it, or is cancelled.
+// A job can wait through an upgrade that mends its query. So before the home charges a waiting job of an older sampler,
+// or gives it a stored answer, it has the job planned again. The job then gets an answer that is right, or is cancelled.
 
 // Replanner is what an Env also does if its node can plan queries.
 type Replanner interface {
 	// IsOutdated reports, without blocking, whether the node has a later sampler than this.
 	IsOutdated(sampler uint32) bool
-	// SamplerFor returns the sampler to charge a waiting job under, or false if none is right for it. It may block.
-	SamplerFor(job *pb.Job) (uint32, bool)
+	// Replan gives a waiting job the sampler, the fingerprint and the searches that are right for it, or reports that no
+	// sampler is. It leaves the job without a fingerprint if it cannot tell yet. It may block.
+	Replan(job *pb.Job) bool
 }
 
 // maxReplanBatches is how many batches a Replanner has at once. The field busy keeps it so.
@@ -28,7 +31,7 @@ type replanning struct {
 // startWaiting is start for a job that has waited.
 func (l *leader) startWaiting(a *attempt, job *pb.Job) {
 	replanner, plans := l.env.(Replanner)
-	if a.probe || !plans || !replanner.IsOutdated(job.Sampler) {
+	if l.isPast(job.UntilMillis) || !plans || !replanner.IsOutdated(job.Sampler) {
 		l.start(a, job)
 		return
 	}
@@ -47,7 +50,7 @@ func (l *leader) replanBatch(replanner Replanner) {
 		jobs, right := make([]*pb.Job, len(batch)), make([]bool, len(batch))
 		for i, a := range batch {
 			jobs[i] = pb.Decode[pb.Job](a.encoded)
-			jobs[i].Sampler, right[i] = replanner.SamplerFor(jobs[i])
+			right[i] = replanner.Replan(jobs[i])
 		}
 		finished <- func() {
 			for i, a := range batch {
@@ -60,17 +63,21 @@ func (l *leader) replanBatch(replanner Replanner) {
 	})
 }
 
-// resume starts an attempt with its job's new sampler, which a charge stores with the job. If no sampler is right, it cancels the job.
+// resume starts an attempt on the replanned job, which the log then puts in the stored one's place. If no sampler is right, it cancels the job.
 func (l *leader) resume(a *attempt, job *pb.Job, right bool) {
 	end := func() {
 		a.block()
 		l.endAttempt(a, state.Result{})
 	}
+	stored, upgraded := pb.Decode[pb.Job](a.encoded), l.WriteFormat() >= state.FormatV4
 	switch {
+	case !upgraded && right && job.Sampler == stored.Sampler && bytes.Equal(job.Fingerprint, stored.Fingerprint):
+		l.start(a, stored)
+	case !upgraded || right && job.Fingerprint == nil:
+		end() // it waits until the shard has heard that every node is upgraded, and this node can plan it
 	case !right:
+		l.noteOn(a.key).obstacle = &pb.Obstacle{Outdated: true}
 		l.proposeEnd(a.key, pb.State_STATE_CANCELLED, end)
-	case l.WriteFormat() < state.FormatV4 && job.Sampler != pb.Decode[pb.Job](a.encoded).Sampler:
-		end() // it waits until the shard has heard that every node is upgraded
 	default:
 		a.encoded = pb.Encode(job)
 		l.start(a, job)

@@ -13,7 +13,11 @@ const mendable, unmendable, mended = 101, 102, 103
 
 func (m *member) IsOutdated(sampler uint32) bool { return sampler == mendable || sampler == unmendable }
 
-func (m *member) SamplerFor(job *pb.Job) (uint32, bool) { return mended, job.Sampler == mendable }
+func (m *member) Replan(job *pb.Job) bool {
+	right := job.Sampler == mendable
+	job.Sampler, job.Fingerprint = mended, []byte("mended")
+	return right
+}
 
 func TestAJobThatWaitedThroughAnUpgradeIsMendedOrEndsUncharged(t *testing.T) {
 	c := newCluster(t, 2, locked())
@@ -23,14 +27,39 @@ func TestAJobThatWaitedThroughAnUpgradeIsMendedOrEndsUncharged(t *testing.T) {
 	c.wantState(c.submit(dropped), pb.State_STATE_WAITING)
 	c.unlockEarly(1_000_000)
 	c.run(10 * time.Second)
-	c.wantState(c.lookup(dropped), pb.State_STATE_CANCELLED)
-	c.wantBalance(41, 50, 0, 0)
 	c.wantState(c.lookup(kept), pb.State_STATE_WAITING)
 
 	c.catalog.CatalogVersion++
 	c.catalog.ReadableFormat = state.FormatV4
 	c.run(10 * time.Second)
+	c.wantState(c.lookup(dropped), pb.State_STATE_CANCELLED)
+	c.wantBalance(41, 50, 0, 0)
+	if record := c.members[c.homeOf(dropped)].machine.Record(1, dropped.Id); !record.Obstacle.GetOutdated() {
+		t.Errorf("the cancelled record does not say why: %v", record)
+	}
 	if record := c.members[c.homeOf(kept)].machine.Record(1, kept.Id); record.State != pb.State_STATE_ANSWERED || record.Job.Sampler != mended {
 		t.Errorf("the record is %v", record)
 	}
+}
+
+func TestAMendedJobTakesNoOldAnswerAndGivesItsOwnFree(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	wrong, first, second := newJob("wrong", 0, 6, 300), newJob("first", 0, 6, 300), newJob("second", 0, 6, 300)
+	for _, job := range []*pb.Job{first, second} {
+		job.Sampler, job.Fingerprint, job.Reuse = mendable, wrong.Fingerprint, true
+		c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	}
+	c.submit(wrong)
+	c.unlockEarly(1_000_000)
+	c.run(time.Minute)
+	c.wantState(c.lookup(wrong), pb.State_STATE_ANSWERED)
+	c.wantState(c.lookup(first), pb.State_STATE_WAITING)
+
+	c.catalog.CatalogVersion++
+	c.catalog.ReadableFormat = state.FormatV4
+	c.run(time.Minute)
+	repeat := newJob("repeat", 0, 6, 300)
+	repeat.Fingerprint, repeat.Reuse = []byte("mended"), true
+	c.wantState(c.submit(repeat), pb.State_STATE_REUSED)
+	c.wantBalance(0, 6, 0, 600)
 }

@@ -49,6 +49,8 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Record: s.finishRevoked(&pb.Record{Job: job, SubmittedMillis: s.nowMillis})}
 	case arrives:
 		record = &pb.Record{Job: job, SubmittedMillis: s.nowMillis}
+	case s.format >= FormatV4: // an upgrade may have mended the job's query while it waited
+		record.Job.Sampler, record.Job.Fingerprint, record.Job.Searches = job.Sampler, job.Fingerprint, job.Searches
 	}
 	if s.reuse(record, decide.Readable) {
 		return Result{Record: s.finish(record, pb.State_STATE_REUSED)}
@@ -108,9 +110,6 @@ func pinOf(decide *pb.Decide) *pb.Pin {
 // pin fixes all that decides the answer of a job that has just been charged.
 func (s *Shard) pin(pending *pb.Record, decide *pb.Decide, onBase bool) *UnfinishedJob {
 	job, d := pending.Job, s.datasets[pending.Job.Claim.Dataset]
-	if s.format >= FormatV4 {
-		job.Sampler = decide.Job.Sampler // which is a later one if an upgrade has mended the job's query while it waited
-	}
 	version, history := s.DataVersion(job.Claim), pinOf(decide).History
 	var seal []byte
 	if job.Plan == nil { // it arrived in an earlier format
@@ -144,6 +143,7 @@ func (s *Shard) end(end *pb.End) []byte {
 		return stored
 	case s.IsRevoked(end.Analyst, record.Job.RevokedAt) || s.hasOutlivedToken(record.Job):
 		return s.finishRevoked(record)
+	case s.format >= FormatV4 && record.Job.Searches == nil: // its old fingerprint may name an answer that an upgrade has mended
 	case end.State == pb.State_STATE_EXPIRED && s.reuse(record, nil):
 		return s.finish(record, pb.State_STATE_REUSED)
 	}

@@ -131,6 +131,9 @@ func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request a
 		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
 			"No data is loaded for %s. %s Ask for loaded days only.", missing, loaded), plan, view.Version}
 	}
+	if plan.IsOutdated() {
+		return prepared{}, errUpgrading
+	}
 	return prepared{plan, dataset, version}, nil
 }
 
@@ -149,10 +152,7 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 // request returns the job as its home is to store it.
 func (p prepared) request(user *catalog.User, id string, request apitypes.JobRequest) *client.Request {
 	identity, plan := identityOf(request), p.Hash()
-	fingerprint, searches := p.Fingerprint[:], make([]client.Search, len(p.Searches))
-	for i, search := range p.Searches {
-		searches[i] = client.Search(search)
-	}
+	fingerprint, searches := p.Fingerprint[:], searchesOf(p.Plan)
 	if len(searches) > 0 {
 		fingerprint = searches[0].Fingerprints[0]
 	}
@@ -163,6 +163,14 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
 		Fingerprint: fingerprint, NoiseSize: ledger.NoiseSize(p.Noises), Searches: searches, Scales: privacy.ScalesOf(p.Noises),
 	}
+}
+
+func searchesOf(plan *query.Plan) []client.Search {
+	searches := make([]client.Search, len(plan.Searches))
+	for i, search := range plan.Searches {
+		searches[i] = client.Search(search)
+	}
+	return searches
 }
 
 // replan returns the plan of a charged job, with the noise that it was priced for.

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -23,6 +24,18 @@ func TestAJobPaysForALongJitterOnlyOnceEveryNodeGivesIt(t *testing.T) {
 		f.must(err)
 		if got := finished.Scan.Jitter; got < p.Scan.Jitter || release == catalog.Release040 && got != p.Scan.Jitter {
 			t.Errorf("under release %d another node gives it %v for %v", release, got, p.Scan.Jitter)
+		}
+	}
+}
+
+func TestNoNewJobGetsAnAnswerThatTheUpgradeWillMend(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	request.SQL = "SELECT COUNT(*) FROM visits HAVING COUNT(*) > 5"
+	for release, want := range map[catalog.Release]error{catalog.Release030: errUpgrading, catalog.Release040: nil} {
+		view := *f.catalog.View()
+		view.Release = release
+		if _, err := f.nodes[0].prepareWith(t.Context(), &view, request); !errors.Is(err, want) {
+			t.Errorf("under release %d: got %v", release, err)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 		return apitypes.Quote{}, err
 	}
 	defer end()
-	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.QuoteNotes(), Errors: columnErrors(p.Errors())}
+	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
 	claim := p.claim(user)
 	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request))
 	if err != nil {

@@ -864,7 +864,9 @@ type Obstacle struct {
 	// No copy of some of its days is within reach, so it could not be finished.
 	NoData bool `protobuf:"varint,3,opt,name=no_data,json=noData,proto3" json:"no_data,omitempty"`
 	// It may be free, and no node has yet said whether the answer that it would reuse can be read.
-	Unchecked     bool `protobuf:"varint,4,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked bool `protobuf:"varint,4,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// An earlier release priced it, and no sampler can answer it rightly for that price.
+	Outdated      bool `protobuf:"varint,90,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +925,13 @@ func (x *Obstacle) GetNoData() bool {
 func (x *Obstacle) GetUnchecked() bool {
 	if x != nil {
 		return x.Unchecked
+	}
+	return false
+}
+
+func (x *Obstacle) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
 	}
 	return false
 }
@@ -3855,12 +3864,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	" \x01(\rR\vanswerBytes\x12%\n" +
 	"\x0echarged_millis\x18\v \x01(\x03R\rchargedMillis\x12!\n" +
 	"\fdata_history\x18\r \x01(\x06R\vdataHistory\x12#\n" +
-	"\ranswer_stripe\x18\f \x01(\rR\fanswerStripe\"\x95\x01\n" +
+	"\ranswer_stripe\x18\f \x01(\rR\fanswerStripe\"\xb1\x01\n" +
 	"\bObstacle\x120\n" +
 	"\averdict\x18\x01 \x01(\v2\x16.ration.budget.VerdictR\averdict\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\rR\vunreachable\x12\x17\n" +
 	"\ano_data\x18\x03 \x01(\bR\x06noData\x12\x1c\n" +
-	"\tunchecked\x18\x04 \x01(\bR\tunchecked\"\x87\x03\n" +
+	"\tunchecked\x18\x04 \x01(\bR\tunchecked\x12\x1a\n" +
+	"\boutdated\x18Z \x01(\bR\boutdated\"\x87\x03\n" +
 	"\x06Record\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x12)\n" +

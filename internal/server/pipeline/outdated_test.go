@@ -1,0 +1,30 @@
+package pipeline
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"ration/internal/query"
+)
+
+func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	request.SQL = "SELECT COUNT(*) FROM visits HAVING COUNT(*) > 5"
+	view := *f.catalog.View()
+	view.Release--
+	plan, dataset, err := f.nodes[0].plan(t.Context(), &view, request)
+	f.must(err)
+	job := prepared{Plan: plan, dataset: dataset}.request(f.user, "job", request)
+	if !(worker{f.nodes[0]}).Replan(job) || job.Sampler != query.Sampler {
+		t.Fatalf("the job has sampler %d", job.Sampler)
+	}
+	repeat, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), request)
+	f.must(err)
+	isSought := func(fingerprint []byte) bool {
+		return slices.ContainsFunc(repeat.Searches[1].Fingerprints, func(other []byte) bool { return bytes.Equal(other, fingerprint) })
+	}
+	if !isSought(job.Fingerprint) || isSought(plan.Fingerprint[:]) {
+		t.Error("a repeat would miss the mended answer, or take the old one")
+	}
+}
