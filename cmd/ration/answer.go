@@ -38,7 +38,7 @@ func wantsCSV(command *cobra.Command) bool {
 
 // printJob prints an answer or the reason for a wait. A job that ended without
 // an answer is an error.
-func printJob(command *cobra.Command, job *client.Job) error {
+func printJob(command *cobra.Command, cluster *client.Client, job *client.Job) error {
 	switch {
 	case job.State.Status() == http.StatusGone:
 		return client.Reply{Status: http.StatusGone, Body: job.Raw}.Err()
@@ -48,10 +48,10 @@ func printJob(command *cobra.Command, job *client.Job) error {
 	case job.State == client.Waiting:
 		return printResult(command, job.Raw, func(w io.Writer) { printWaiting(w, job) })
 	case wantsCSV(command):
-		printAnswerNotes(command.ErrOrStderr(), job)
+		printAnswerNotes(command.ErrOrStderr(), job, priceOf(command.Context(), cluster, job))
 		return writeAnswerCSV(command.OutOrStdout(), job)
 	default:
-		return printResult(command, job.Raw, func(w io.Writer) { printAnswer(w, job) })
+		return printResult(command, job.Raw, func(w io.Writer) { printAnswer(w, job, priceOf(command.Context(), cluster, job)) })
 	}
 }
 
@@ -60,7 +60,7 @@ func printWaiting(w io.Writer, job *client.Job) {
 }
 
 // printAnswer writes an answer as a table, with error bars if it has just one noisy column.
-func printAnswer(w io.Writer, job *client.Job) {
+func printAnswer(w io.Writer, job *client.Job, price *client.Price) {
 	rows := make([][]string, len(job.Rows))
 	for r := range rows {
 		rows[r] = make([]string, len(job.Columns))
@@ -100,7 +100,7 @@ func printAnswer(w io.Writer, job *client.Job) {
 	for _, mark := range marks {
 		fmt.Fprintln(w, mark.sign, mark.meaning)
 	}
-	printAnswerNotes(w, job)
+	printAnswerNotes(w, job, price)
 }
 
 // rowMark is a warning about some rows. A table shows it as a sign, and CSV as a column.
@@ -117,7 +117,8 @@ func marksOf(job *client.Job) []rowMark {
 	}, func(mark rowMark) bool { return len(mark.rows) == 0 })
 }
 
-func printAnswerNotes(w io.Writer, job *client.Job) {
+// printAnswerNotes writes what goes under an answer. The price may be nil.
+func printAnswerNotes(w io.Writer, job *client.Job, price *client.Price) {
 	for _, note := range job.Notes {
 		fmt.Fprintln(w, "Note:", printable(note))
 	}
@@ -127,6 +128,9 @@ func printAnswerNotes(w io.Writer, job *client.Job) {
 		fmt.Fprintf(w, "Job %s reused an earlier release, free.\n", job.ID)
 	case job.Charged > 0 && job.From != nil && job.To != nil:
 		fmt.Fprintf(w, "Job %s cost %s.\n", job.ID, describeCharge(job.Charged, *job.From, *job.To))
+	}
+	if price != nil {
+		fmt.Fprintf(w, "That is %s, charged on %s.\n", describeParts(*price), describeSlice(price.Slice))
 	}
 }
 

@@ -23,7 +23,7 @@ func TestAnswerTable(t *testing.T) {
 		"columns": ["week", "n"], "partial": [1],
 		"rows": [["W\u001b[1", 340], ["W2", 50]], "intervals": [[null, [290, 390]], [null, [0, 100]]]}`)
 	var got strings.Builder
-	printAnswer(&got, job)
+	printAnswer(&got, job, nil)
 	const want = `week  n
 W [1  340 ± 50                               ├────●────┤
 W2 *   50 ± 50  ├────●────┤
@@ -93,7 +93,7 @@ func TestRowsThatMayBeEmptyAreMarked(t *testing.T) {
 	job := parseJob(t, `{"columns": ["code"], "rows": [["a"], ["b"], ["c"], ["d"]], "intervals": [[null], [null], [null], [null]],
 		"notes": ["Rows that may be empty, counted from 1: 1, 3-4."]}`)
 	var table, file strings.Builder
-	if printAnswer(&table, job); !strings.Contains(table.String(), "c ?") || strings.Contains(table.String(), "b ?") {
+	if printAnswer(&table, job, nil); !strings.Contains(table.String(), "c ?") || strings.Contains(table.String(), "b ?") {
 		t.Errorf("the table is\n%s", &table)
 	}
 	if err := writeAnswerCSV(&file, job); err != nil || file.String() != "code,may_be_empty\na,true\nb,false\nc,true\nd,true\n" {

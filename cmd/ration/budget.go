@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -26,14 +28,37 @@ func addRangeFlags(command *cobra.Command) func() client.Range {
 
 func newBudget() *cobra.Command {
 	command := &cobra.Command{Use: "budget DATASET", Short: "Show each day's budget, and your own spend", Args: cobra.ExactArgs(1)}
+	command.Long = command.Short + ". Stewards and auditors also see the budget by slice."
 	days := addRangeFlags(command)
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		balances, err := cluster.Budget(command.Context(), args[0], days())
 		if err != nil {
 			return err
 		}
-		return printResult(command, balances, func(w io.Writer) { printBudget(w, balances) })
+		sliced, err := slicesIfShown(command.Context(), cluster, args[0], days())
+		if err != nil {
+			return err
+		}
+		both := struct {
+			client.Budget
+			Slices *client.SliceBudget `json:"slices,omitempty"`
+		}{balances, sliced}
+		return printResult(command, both, func(w io.Writer) {
+			printBudget(w, balances)
+			if sliced != nil && sliced.FullestDay != nil {
+				printSlices(w, *sliced)
+			}
+		})
 	})
+}
+
+// slicesIfShown returns nil if the caller may not see the budget by slice, or if the cluster's release has no slices yet.
+func slicesIfShown(ctx context.Context, cluster *client.Client, dataset string, days client.Range) (*client.SliceBudget, error) {
+	sliced, err := cluster.Slices(ctx, dataset, days)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Retryable() {
+		return nil, nil
+	}
+	return &sliced, err
 }
 
 // printBudget gives one line to each run of days with the same balance.
@@ -63,7 +88,8 @@ func printBudget(w io.Writer, balances client.Budget) {
 	if writtenOff > 0 {
 		fmt.Fprintf(w, "Up to %s of a day's spend was written off by a restore. That counts against every analyst's limit.\n", writtenOff)
 	}
-	fmt.Fprintln(w, `A job on these days runs now if it costs no more than is open to you on each. That includes what you may draw ahead on locked budget.`)
+	fmt.Fprintln(w, `A job on these days runs now if it costs no more than is open to you on each. That includes what you may draw ahead on locked budget.
+A job about some values of a column can have more room, which "ration quote" shows.`)
 }
 
 func newUsage() *cobra.Command {

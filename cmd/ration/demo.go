@@ -66,7 +66,7 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := printJob(command, answer); err != nil {
+			if err := printJob(command, cluster, answer); err != nil {
 				return err
 			}
 			advice := command.OutOrStdout()

@@ -83,7 +83,7 @@ func newJobsGet() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printJob(command, job)
+		return printJob(command, cluster, job)
 	})
 }
 
@@ -96,7 +96,7 @@ func newJobsCancel() *cobra.Command {
 		}
 		if job.State == client.Answered {
 			fmt.Fprintln(command.ErrOrStderr(), "Too late to cancel: the job was answered.")
-			return printJob(command, job)
+			return printJob(command, cluster, job)
 		}
 		return printResult(command, job.Raw, func(w io.Writer) {
 			switch {

@@ -94,7 +94,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			if err != nil {
 				return withHints(err, request.SQL)
 			}
-			return printJob(command, answer)
+			return printJob(command, cluster, answer)
 		}
 		if !command.Flags().Changed("id") {
 			id = client.NewIDFor(request)
@@ -109,7 +109,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			answer, err = cluster.Run(command.Context(), id, request, waitReporter(command, cluster, request))
 		}
 		if err == nil {
-			err = printJob(command, answer)
+			err = printJob(command, cluster, answer)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Retryable() {
 			switch {
@@ -179,10 +179,17 @@ func pointAt(sql string, position int) string {
 
 func describeOffer(offer *client.Offer) string {
 	var text string
-	if offer != nil && offer.Rho > 0 {
-		text += fmt.Sprintf("These days can pay up to --rho %s now.\n", offer.Rho)
+	switch {
+	case offer == nil:
+		return ""
+	case offer.Error != "":
+		text = fmt.Sprintf("These days can pay for --error %s now.\n", offer.Error)
+	case offer.Epsilon != "":
+		text = fmt.Sprintf("These days can pay up to --epsilon %s now.\n", offer.Epsilon)
+	case offer.Rho > 0:
+		text = fmt.Sprintf("These days can pay up to --rho %s now.\n", offer.Rho)
 	}
-	if offer != nil && offer.From != nil && offer.To != nil {
+	if offer.From != nil && offer.To != nil {
 		text += fmt.Sprintf("This cost would run now with --from %s --to %s.\n", offer.From, offer.To)
 	}
 	return text
@@ -212,6 +219,10 @@ func newQuote() *cobra.Command {
 
 func printQuote(w io.Writer, quote client.Quote) {
 	var rows [][]string
+	if price := quote.Price; price.Cap > 0 { // a node of release 0.3.0 gives none
+		open := fmt.Sprintf("up to ρ = %s for you now, on these days and rows", quote.Available)
+		rows = [][]string{{"", describeParts(price)}, {"Slice", describeSlice(price.Slice)}, {"Open", open}}
+	}
 	for _, column := range quote.Errors {
 		accuracy := "depends on the size of each group"
 		if column.Error != nil {
@@ -229,6 +240,9 @@ func printQuote(w io.Writer, quote client.Quote) {
 	}
 	if quote.Reason != nil {
 		rows = append(rows, []string{"Why", quote.Reason.Message})
+	}
+	if quote.Hint != "" {
+		rows = append(rows, []string{"Hint", quote.Hint})
 	}
 	for _, note := range quote.Notes {
 		rows = append(rows, []string{"Note", note})

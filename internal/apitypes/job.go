@@ -117,9 +117,11 @@ type Job struct {
 
 // Offer says what would run now in place of a job that doesn't fit.
 type Offer struct {
-	Rho  privacy.Rho `json:"rho,omitempty" doc:"Largest cost that would run now over the same days."`
-	From *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
-	To   *day.Day    `json:"to,omitempty"`
+	Rho     privacy.Rho `json:"rho,omitempty" doc:"Largest cost that would run now over the same days."`
+	Error   json.Number `json:"error,omitempty" doc:"For a request in error: the smallest, to three digits, that would run now over the same days."`
+	Epsilon json.Number `json:"epsilon,omitempty" doc:"For a request in epsilon: the largest, to three digits, that would run now over the same days."`
+	From    *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
+	To      *day.Day    `json:"to,omitempty"`
 }
 
 // JobSummary is a job without its answer. If its State is Unavailable then only ID and Reason
@@ -157,6 +159,9 @@ type Quote struct {
 	Cost         privacy.Rho   `json:"cost" doc:"ρ that each block would be charged."`
 	From         day.Day       `json:"from" doc:"First day that would pay."`
 	To           day.Day       `json:"to" doc:"Last day that would pay."`
+	Price        Price         `json:"price"`
+	Available    privacy.Rho   `json:"available" doc:"The largest cost that is open to the caller now on these days, on the job's slice if it has one."`
+	Hint         string        `json:"hint,omitempty" doc:"How to get more for the same cost."`
 	Errors       []ColumnError `json:"errors"`
 	Notes        []string      `json:"notes,omitempty"`
 	Reused       bool          `json:"reused,omitempty" doc:"An earlier release would answer it, so it would be free. Cost is then the price of a new one."`

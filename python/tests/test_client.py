@@ -29,6 +29,20 @@ def test_error_bounds_the_intervals_and_the_quote_gives_the_charge(client: ratio
     assert frame.attrs["id"] == job.id
 
 
+def test_a_price_names_its_slice_and_an_offer_is_in_the_unit_asked(client: ration.Client) -> None:
+    sql = "SELECT COUNT(*) FROM scarce WHERE sex = 'F' AND visit_date = '2026-12-13'"
+    offer = client.quote(sql, error=1).offer
+    assert offer is not None
+    assert offer.error is not None
+    quote = client.quote(sql, error=50)
+    price = client.price(client.run(sql, error=50).id)
+    assert price.slice is not None
+    assert (price.cost, price.slice.column, price.slice.values) == (quote.cost, "sex", "F")
+    assert price.part_of_cap == pytest.approx(float(price.cost / price.cap))
+    assert "GROUP BY sex" in str(quote.hint)
+    assert (client.budget("scarce")["written_off"] == 0).all()
+
+
 def test_the_range_comes_from_where(client: ration.Client) -> None:
     sql = "SELECT COUNT(*) FROM visits WHERE visit_date >= '2026-12-03' AND visit_date < '2026-12-05'"
     client.query(sql, rho=Decimal("0.25"), reuse=False)

@@ -44,10 +44,19 @@ func LoadedDays(dataset *catalog.Dataset) day.Range {
 	return day.Range{First: spans[0].Days.First, Last: dataset.Newest}
 }
 
+// ShowsCounters reports whether quotes and offers may go by the counters of slices. The room on a slice tells how
+// much others have asked about it, and a steward who restricts reuse wants analysts' interests kept from each other.
+func ShowsCounters(dataset *catalog.Dataset) bool {
+	return dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE
+}
+
 // readBook joins the shards' balances for days, with one user's spend. After an
 // error the book has the days of the shards that answered.
-func (c *Client) readBook(ctx context.Context, user *catalog.User, read *pb.Read, patience patience) (*budget.Book, []*pb.Reply, error) {
+func (c *Client) readBook(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, read *pb.Read, patience patience) (*budget.Book, []*pb.Reply, error) {
 	read.Analysts = []uint32{user.ID}
+	if !ShowsCounters(dataset) {
+		read.Columns = nil
+	}
 	request := readRequest(read)
 	request.Bearer = bearerOf(user)
 	replies, err := c.askEach(ctx, ledger.ShardsOf(ledger.Days(read.First, read.Last), c.Shards()), patience, request)
@@ -64,8 +73,8 @@ type Prospect struct {
 	Verdict *budget.Verdict
 	// Open is how many times its cost its days would take from its analyst.
 	Open int
-	// Share is its analyst's equal share of one day.
-	Share privacy.Rho
+	// Available is the largest cost that its days would take from its analyst, on its slice.
+	Available privacy.Rho
 }
 
 // Check says what would become of a user's request, and changes nothing.
@@ -76,12 +85,12 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 	if request.Reuse && request.Fingerprint != nil {
 		read.Reuse = request.message(user)
 	}
-	book, replies, err := c.readBook(ctx, user, read, required)
+	book, replies, err := c.readBook(ctx, user, dataset, read, required)
 	if err != nil {
 		return Prospect{}, err
 	}
 	book.UnlockForArrival(claim.Days)
-	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim), Share: book.Share(claim.Analyst)}
+	prospect := Prospect{Verdict: book.Check(claim), Open: book.HowMany(claim), Available: book.LargestCost(claim)}
 	for _, reply := range replies {
 		pb.NoteDoubt(prospect.Verdict, dataset.ID, reply.GetHolds())
 		prospect.Reusable = prospect.Reusable || reply.GetReusable() != nil
@@ -95,7 +104,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 // Settled returns the balances of days, with one user's spend. They include the charge of
 // every answer released before the call.
 func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (*budget.Book, error) {
-	book, _, err := c.readBook(ctx, user, readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED), required)
+	book, _, err := c.readBook(ctx, user, dataset, readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED), required)
 	return book, err
 }
 
@@ -104,8 +113,13 @@ func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catal
 func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, columns []*budget.Outline) *budget.Book {
 	read := readOf(dataset, LoadedDays(dataset), pb.Freshness_FRESHNESS_LOOSE)
 	read.Columns = columns
-	book, _, _ := c.readBook(ctx, user, read, optional)
+	book, _, _ := c.readBook(ctx, user, dataset, read, optional)
 	return book
+}
+
+// settle waits until the shards of some days have the charge of every answer released before the call, and returns their balances.
+func (c *Client) settle(ctx context.Context, dataset *catalog.Dataset, days day.Range) ([]*pb.Reply, error) {
+	return c.askEach(ctx, ledger.ShardsOf(days, c.Shards()), required, readRequest(readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED)))
 }
 
 // A read of at most analystsPerRead, with spendsPerRead days between them on one
@@ -123,7 +137,7 @@ type Usage struct {
 // charge of every answer released before the call.
 func (c *Client) Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range, analysts []uint32) (map[uint32]Usage, error) {
 	shards := ledger.ShardsOf(days, c.Shards())
-	if _, err := c.askEach(ctx, shards, required, readRequest(readOf(dataset, days, pb.Freshness_FRESHNESS_SETTLED))); err != nil {
+	if _, err := c.settle(ctx, dataset, days); err != nil {
 		return nil, err
 	}
 	sums := map[uint32]Usage{}

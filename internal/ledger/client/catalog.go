@@ -13,6 +13,7 @@ import (
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
+	"ration/internal/privacy"
 )
 
 // ErrOtherData means that this node's catalog does not have the loads that a charge pins, though
@@ -37,6 +38,19 @@ func PinnedData(view *catalog.View, datasetID uint32, days day.Range, pin Pin) (
 	return dataset, nil
 }
 
+// settingsOf returns a dataset's settings as the shards are given them: with the analysts who share its budget.
+func settingsOf(view *catalog.View, dataset *catalog.Dataset) *budget.Settings {
+	settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
+	settings.Analysts = uint32(view.Analysts)
+	maps.DeleteFunc(settings.Weights, func(id, _ uint32) bool { return !view.IsActiveAnalyst(id) })
+	return settings
+}
+
+// EqualShare returns an analyst's equal share of a day's cap, without asking a shard.
+func EqualShare(view *catalog.View, dataset *catalog.Dataset, analyst budget.Analyst) privacy.Rho {
+	return budget.Assemble(&budget.Snapshot{Cap: int64(dataset.Schema.DayCap()), Settings: settingsOf(view, dataset)}).Share(analyst)
+}
+
 // changesAfter returns what a shard must log to get from a catalog version to a view, or nil.
 func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {
@@ -56,12 +70,9 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 		configure.Fork, after = &pb.Fork{After: view.Forks.Common, Through: view.Forks.Healed}, 0
 	}
 	for _, dataset := range view.Datasets() {
-		settings := proto.CloneOf(cmp.Or(dataset.Settings, &budget.Settings{}))
-		settings.Analysts = uint32(view.Analysts)
-		maps.DeleteFunc(settings.Weights, func(id, _ uint32) bool { return !view.IsActiveAnalyst(id) })
 		change := &pb.DatasetChange{
 			Id: dataset.ID, Cap: int64(dataset.Schema.DayCap()), Newest: int32(dataset.Newest),
-			Settings: pb.EncodeOrdered(settings), SettingsVersion: dataset.SettingsVersion,
+			Settings: pb.EncodeOrdered(settingsOf(view, dataset)), SettingsVersion: dataset.SettingsVersion,
 		}
 		if !slices.Contains(view.Forks.ClosedDatasets, dataset.ID) { // without a load, nothing is charged
 			change.Changes = dayChanges(dataset, after)

@@ -45,6 +45,12 @@ func TestPages(t *testing.T) {
 			})
 			clustertest.Must(t, err)
 		}
+		for _, condition := range []string{"facility IN ('F01%[1]d', 'F10%[1]d')", "age BETWEEN 1%[1]d AND 2%[1]d"}[:2-i%2] {
+			_, err := member.Query(t.Context(), client.JobRequest{
+				SQL: "SELECT COUNT(*) FROM visits WHERE " + fmt.Sprintf(condition, i), From: days.First, To: days.First + 300, Rho: json.Number(fmt.Sprint("0.01", i)),
+			})
+			clustertest.Must(t, err)
+		}
 	}
 
 	b := openTab(t, chromium, cluster.Node(1).URL)
@@ -64,6 +70,7 @@ func TestPages(t *testing.T) {
 
 	b.signIn(addUser("privacy-office", "auditor"))
 	b.expect("#budget", "2024-01-01 to 2026-12-31", "surveillance", "The first runs out", "Unlocked and free")
+	b.expect("#slices", "The base", "facility", "F014, F104", "14 to 20")
 	b.screenshot("budget")
 	checkDaysInView(b)
 	report, err := audit.Verify(strings.NewReader(b.download("#audit", "visits-audit.jsonl")), audit.Options{})
@@ -135,7 +142,7 @@ func checkAnswers(b *tab) {
 
 	b.set("#sql", "SELECT payer, COUNT(*) AS visits FROM visits GROUP BY payer")
 	b.run()
-	b.expect("#answer", "95% interval", "medicare", markup, "Charged ρ = ")
+	b.expect("#answer", "95% interval", "medicare", markup, "Charged ρ = ", "of your share", "charged on all rows")
 	b.do(chromedp.WaitVisible(chromedp.CSS("#answer canvas")))
 	b.expect("#price", "free: an earlier release")
 	b.screenshot("bars")
@@ -150,6 +157,7 @@ func checkAnswers(b *tab) {
 	b.set("#amount", "15")
 	b.run()
 	b.expect("#answer .u-legend", "Day", "child", "senior")
+	b.expect("#price", "visit_type emergency", "of a day's cap", "GROUP BY visit_type")
 	b.screenshot("query")
 
 	for name, c := range map[string]struct{ sql, want string }{

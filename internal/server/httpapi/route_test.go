@@ -21,6 +21,7 @@ var access = map[string]string{
 	"GET /v1/jobs/{id}":    "analyst",
 	"DELETE /v1/jobs/{id}": "analyst",
 	"GET /v1/jobs":         "analyst",
+	"GET /v1/prices/{id}":  "analyst",
 	"POST /v1/quote":       "analyst",
 	"POST /v1/dry-run":     "analyst",
 
@@ -31,6 +32,7 @@ var access = map[string]string{
 	"GET /v1/datasets":                 everyone,
 	"GET /v1/datasets/{name}":          everyone,
 	"GET /v1/datasets/{name}/budget":   everyone,
+	"GET /v1/datasets/{name}/slices":   "steward auditor",
 	"GET /v1/datasets/{name}/usage":    "steward auditor",
 	"GET /v1/datasets/{name}/forecast": "steward auditor",
 	"GET /v1/datasets/{name}/policy":   "steward auditor",

@@ -30,6 +30,7 @@ type Jobs interface {
 	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
 	List(ctx context.Context, user *catalog.User, waitingOn *day.Range, before string, limit int) (apitypes.JobList, error)
 	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)
+	Price(ctx context.Context, user *catalog.User, id string) (apitypes.Price, error)
 	Stranded(ctx context.Context) (apitypes.StrandedJobs, error)
 	Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error)
 }
@@ -38,6 +39,7 @@ type Jobs interface {
 type Accounts interface {
 	Budget(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (apitypes.Budget, error)
 	Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.Usage, error)
+	Slices(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.SliceBudget, error)
 	Holds(ctx context.Context) (apitypes.Holds, error)
 	Export(ctx context.Context, dataset *catalog.Dataset, partial bool, w io.Writer) error
 	FreeJobPage(ctx context.Context, dataset *catalog.Dataset, shard int, after string) (apitypes.FreeJobs, error)
@@ -77,6 +79,7 @@ func New(config Config) *Server {
 	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI()}
 	s.addJobRoutes()
 	s.addDatasetRoutes()
+	s.addPriceRoutes()
 	s.addPolicyRoutes()
 	s.addCatalogRoute()
 	s.addUserRoutes()

@@ -83,6 +83,14 @@ func (j *recordingJobs) Usage(context.Context, *catalog.Dataset, day.Range) (api
 	return apitypes.Usage{}, j.err
 }
 
+func (j *recordingJobs) Price(context.Context, *catalog.User, string) (apitypes.Price, error) {
+	return apitypes.Price{}, j.err
+}
+
+func (j *recordingJobs) Slices(context.Context, *catalog.Dataset, day.Range) (apitypes.SliceBudget, error) {
+	return apitypes.SliceBudget{Columns: []apitypes.ColumnBudget{}}, j.err
+}
+
 func (j *recordingJobs) Stranded(context.Context) (list apitypes.StrandedJobs, _ error) {
 	return list, nil
 }

@@ -6,10 +6,9 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/day"
 	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
-	"ration/internal/privacy"
+	"ration/internal/query"
 )
 
 // offer returns what would run now in place of a request, or nil. The ledger goes by the claim alone, so
@@ -19,28 +18,55 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 	if offer == nil {
 		return nil
 	}
-	// paying returns the days that would pay for another request, which WHERE may narrow, if it costs no more than most.
-	paying := func(other apitypes.JobRequest, most privacy.Rho) (first, last *day.Day) {
-		plan, _, err := s.plan(ctx, s.Catalog.View(), other)
-		if err != nil || plan.Cost > most {
-			return nil, nil
-		}
-		return new(plan.Days.First), new(plan.Days.Last)
-	}
 	if offer.Rho > 0 {
-		cheaper := apitypes.JobRequest{SQL: request.SQL, From: request.From, To: request.To, Rho: json.Number(offer.Rho.String())}
-		if first, _ := paying(cheaper, offer.Rho); first == nil {
-			offer.Rho = 0
-		}
+		s.offerLessAccuracy(ctx, offer, claim, request)
 	}
 	if offer.From != nil {
 		request.From, request.To = *offer.From, *offer.To
-		offer.From, offer.To = paying(request, claim.Cost)
+		offer.From, offer.To = nil, nil
+		if plan := s.planWithin(ctx, request, claim); plan != nil { // its WHERE may narrow the days
+			offer.From, offer.To = new(plan.Days.First), new(plan.Days.Last)
+		}
 	}
 	if offer.Rho == 0 && offer.From == nil {
 		return nil
 	}
 	return offer
+}
+
+// planWithin returns a request's plan if it costs no more than a claim that fits, both in all and on the base. Otherwise it returns nil.
+func (s *Service) planWithin(ctx context.Context, request apitypes.JobRequest, fits budget.Claim) *query.Plan {
+	plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+	if err != nil || plan.Cost > fits.Cost || plan.Cost-plan.Sliced().Cost > fits.Cost-fits.Sliced.Cost {
+		return nil
+	}
+	return plan
+}
+
+// offerLessAccuracy puts an offer's Rho in the unit of the request too. It withdraws a Rho that the query cannot run for.
+func (s *Service) offerLessAccuracy(ctx context.Context, offer *apitypes.Offer, claim budget.Claim, request apitypes.JobRequest) {
+	fits := claim.Cheaper(offer.Rho)
+	inRho := apitypes.JobRequest{SQL: request.SQL, From: request.From, To: request.To, Rho: json.Number(offer.Rho.String())}
+	if s.planWithin(ctx, inRho, fits) == nil {
+		offer.Rho = 0
+		return
+	}
+	// convert tries amounts in a field of the request.
+	convert := func(field *json.Number, direction int) json.Number {
+		if *field == "" {
+			return ""
+		}
+		*field = nearestAffordable(*field, direction, float64(claim.Cost)/float64(fits.Cost), func(amount json.Number) bool {
+			*field = amount
+			plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+			return err == nil && plan.Cost > fits.Cost
+		})
+		if s.planWithin(ctx, request, fits) == nil {
+			return ""
+		}
+		return *field
+	}
+	offer.Error, offer.Epsilon = convert(&request.Error, largerIsCheaper), convert(&request.Epsilon, smallerIsCheaper)
 }
 
 // offerIfIdle makes an offer, unless reading every shard for it would have to wait.

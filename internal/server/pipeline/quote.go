@@ -29,7 +29,8 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	if err != nil {
 		return quote, err
 	}
-	quote.Reused = prospect.Reusable
+	quote.Reused, quote.Available = prospect.Reusable, prospect.Available
+	s.describePrice(ctx, &quote, p, user, request)
 	if prospect.Stored != nil {
 		_, err := s.readAnswer(ctx, *prospect.Stored, time.Time{})
 		if err != nil && !errors.Is(err, errNoAnswer) {

@@ -2,17 +2,19 @@
 
 from ration.client import Client, new_id
 from ration.errors import NotAnsweredError, RationError, RefusedError, UnavailableError
-from ration.replies import Job, Offer, Quote, Reason
+from ration.replies import Job, Offer, Price, Quote, Reason, Slice
 
 __all__ = [
     "Client",
     "Job",
     "NotAnsweredError",
     "Offer",
+    "Price",
     "Quote",
     "RationError",
     "Reason",
     "RefusedError",
+    "Slice",
     "UnavailableError",
     "new_id",
 ]

@@ -20,7 +20,7 @@ import pandas as pd
 
 from ration.errors import RefusedError
 from ration.nodes import Delivery, Nodes
-from ration.replies import Job, Quote, parse
+from ration.replies import Job, Price, Quote, parse
 
 _log = logging.getLogger("ration")
 
@@ -145,6 +145,10 @@ class Client:
         """Tells what a job would cost and when it would run. It is free."""
         return Quote.of(parse(self._nodes.send("POST", "/v1/quote", _encode(sql, terms))))
 
+    def price(self, id: str) -> Price:
+        """Gives the price of one of your jobs as a part of your share and of the cap, with its slice."""
+        return Price.of(parse(self._nodes.send("GET", f"/v1/prices/{quote(id, safe='')}")))
+
     def dry_run(self, sql: str, **terms: Unpack[Terms]) -> pd.DataFrame:
         """Runs a job on dummy data, to show the shape of its answer. It is free."""
         return Job.of(self._nodes.send("POST", "/v1/dry-run", _encode(sql, terms))).frame()
@@ -169,16 +173,33 @@ class Client:
         """Returns each loaded day's balance in rho.
 
         mine is your spend, available is the most that a job of yours could cost now,
-        and attrs has the equal_share.
+        written_off is the part of spent that restores added, and attrs has the equal_share.
         """
-        query = urlencode({name: _day(day) for name, day in [("from", start), ("to", end)] if day})
-        reply = json.loads(self._nodes.send("GET", f"/v1/datasets/{quote(dataset, safe='')}/budget?{query}"))
+        reply = self._read_days(dataset, "budget", start, end)
         frame = pd.DataFrame(
-            reply["blocks"], columns=["day", "cap", "unlocked", "held", "spent", "mine", "available"]
+            reply["blocks"],
+            columns=["day", "cap", "unlocked", "held", "spent", "mine", "available", "written_off"],
         )
-        frame = frame.set_index(pd.to_datetime(frame.pop("day"))).astype(float)
+        frame = frame.set_index(pd.to_datetime(frame.pop("day"))).astype(float).fillna({"written_off": 0})
         frame.attrs = {"equal_share": reply["equal_share"]}
         return frame
+
+    def slices(self, dataset: str, start: Day | None = None, end: Day | None = None) -> pd.DataFrame:
+        """Returns each column's fullest values, for a steward or an auditor.
+
+        largest is the most rho that their counters have on one day. attrs has the cap, the
+        fullest_day, the base, and as counters each column's largest counter.
+        """
+        reply = self._read_days(dataset, "slices", start, end)
+        columns = reply.pop("columns")
+        rows = [{"column": column["column"]} | values for column in columns for values in column["fullest"]]
+        frame = pd.DataFrame(rows, columns=["column", "values", "largest"])
+        frame.attrs = {**reply, "counters": {column["column"]: column["counter"] for column in columns}}
+        return frame
+
+    def _read_days(self, dataset: str, part: str, start: Day | None, end: Day | None) -> Any:
+        query = urlencode({name: _day(day) for name, day in [("from", start), ("to", end)] if day})
+        return json.loads(self._nodes.send("GET", f"/v1/datasets/{quote(dataset, safe='')}/{part}?{query}"))
 
 
 @contextlib.contextmanager

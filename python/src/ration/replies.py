@@ -51,18 +51,59 @@ class Reason:
 
 @dataclass(frozen=True)
 class Offer:
-    """What would run now: at most rho over the same days, or the same cost from start to end."""
+    """What would run now: at most rho over the same days, or the same cost from start to end.
+
+    A request in error or epsilon is also offered one of those, which costs no more than rho.
+    """
 
     rho: Decimal | None
     start: date | None
     end: date | None
+    error: Decimal | None = None
+    epsilon: Decimal | None = None
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Offer | None:
         if (offer := reply.get("offer")) is None:
             return None
-        rho = Decimal(offer["rho"]) if "rho" in offer else None
-        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")))
+        rho, error, epsilon = (
+            Decimal(offer[unit]) if unit in offer else None for unit in ["rho", "error", "epsilon"]
+        )
+        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")), error, epsilon)
+
+
+@dataclass(frozen=True)
+class Slice:
+    """The values of one column on which a job is charged, and the part of its cost that is on them only."""
+
+    column: str
+    values: str
+    cost: Decimal
+
+
+@dataclass(frozen=True)
+class Price:
+    """A job's cost on each day, as a fraction of a day's cap and of your equal share of that."""
+
+    cost: Decimal
+    cap: Decimal
+    share: Decimal
+    part_of_cap: float
+    part_of_share: float
+    slice: Slice | None
+    """None if the whole cost is charged on all rows."""
+
+    @staticmethod
+    def of(price: dict[str, Any]) -> Price:
+        sliced = price.get("slice")
+        return Price(
+            cost=Decimal(price["cost"]),
+            cap=Decimal(price["cap"]),
+            share=Decimal(price["share"]),
+            part_of_cap=float(price["part_of_cap"]),
+            part_of_share=float(price["part_of_share"]),
+            slice=Slice(sliced["column"], sliced["values"], Decimal(sliced["cost"])) if sliced else None,
+        )
 
 
 def _errors(columns: list[dict[str, Any]]) -> dict[str, float | None]:
@@ -98,6 +139,12 @@ class Quote:
     notes: list[str]
     reason: Reason | None
     offer: Offer | None
+    price: Price | None
+    """None only from a node that has yet to be upgraded to 0.4.0, like available."""
+    available: Decimal | None
+    """The largest cost that is open to you now on these days, on the job's slice if it has one."""
+    hint: str | None
+    """How to get more for the same cost."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Quote:
@@ -113,6 +160,9 @@ class Quote:
             notes=reply.get("notes", []),
             reason=Reason.of(reply),
             offer=Offer.of(reply),
+            price=Price.of(reply["price"]) if "price" in reply else None,
+            available=Decimal(reply["available"]) if "available" in reply else None,
+            hint=reply.get("hint"),
         )
 
 

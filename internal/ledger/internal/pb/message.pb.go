@@ -358,6 +358,7 @@ type Request struct {
 	//	*Request_Read
 	//	*Request_Charges
 	//	*Request_Usage
+	//	*Request_Makeup
 	//	*Request_Nudge
 	//	*Request_Survey
 	//	*Request_Unlock
@@ -608,6 +609,15 @@ func (x *Request) GetUsage() *ReadUsage {
 	return nil
 }
 
+func (x *Request) GetMakeup() *ReadMakeup {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Makeup); ok {
+			return x.Makeup
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNudge() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Nudge); ok {
@@ -753,6 +763,10 @@ type Request_Usage struct {
 	Usage *ReadUsage `protobuf:"bytes,27,opt,name=usage,proto3,oneof"`
 }
 
+type Request_Makeup struct {
+	Makeup *ReadMakeup `protobuf:"bytes,44,opt,name=makeup,proto3,oneof"`
+}
+
 type Request_Nudge struct {
 	// Scheduling.
 	Nudge uint32 `protobuf:"varint,15,opt,name=nudge,proto3,oneof"`
@@ -816,6 +830,8 @@ func (*Request_Read) isRequest_Kind() {}
 func (*Request_Charges) isRequest_Kind() {}
 
 func (*Request_Usage) isRequest_Kind() {}
+
+func (*Request_Makeup) isRequest_Kind() {}
 
 func (*Request_Nudge) isRequest_Kind() {}
 
@@ -1663,6 +1679,154 @@ func (x *Usage) GetDays() uint32 {
 	return 0
 }
 
+// ReadMakeup asks what the held and spent budget of a range is made of. Release 0.3.0 gives no reply.
+type ReadMakeup struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	First   int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last    int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	// How many columns the dataset has.
+	Columns uint32 `protobuf:"varint,4,opt,name=columns,proto3" json:"columns,omitempty"`
+	// If set, the reply has only the highest peaks of the column with this number.
+	FullestOf     uint32 `protobuf:"varint,5,opt,name=fullest_of,json=fullestOf,proto3" json:"fullest_of,omitempty"`
+	MostPeaks     uint32 `protobuf:"varint,6,opt,name=most_peaks,json=mostPeaks,proto3" json:"most_peaks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadMakeup) Reset() {
+	*x = ReadMakeup{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadMakeup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadMakeup) ProtoMessage() {}
+
+func (x *ReadMakeup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadMakeup.ProtoReflect.Descriptor instead.
+func (*ReadMakeup) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadMakeup) GetDataset() uint32 {
+	if x != nil {
+		return x.Dataset
+	}
+	return 0
+}
+
+func (x *ReadMakeup) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ReadMakeup) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *ReadMakeup) GetColumns() uint32 {
+	if x != nil {
+		return x.Columns
+	}
+	return 0
+}
+
+func (x *ReadMakeup) GetFullestOf() uint32 {
+	if x != nil {
+		return x.FullestOf
+	}
+	return 0
+}
+
+func (x *ReadMakeup) GetMostPeaks() uint32 {
+	if x != nil {
+		return x.MostPeaks
+	}
+	return 0
+}
+
+// See budget.Makeup and slicing.Peak.
+type Makeup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FullestDay    int32                  `protobuf:"zigzag32,1,opt,name=fullest_day,json=fullestDay,proto3" json:"fullest_day,omitempty"`
+	Levels        []*Makeup_Level        `protobuf:"bytes,2,rep,name=levels,proto3" json:"levels,omitempty"`
+	Peaks         []*Makeup_Peak         `protobuf:"bytes,3,rep,name=peaks,proto3" json:"peaks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Makeup) Reset() {
+	*x = Makeup{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Makeup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Makeup) ProtoMessage() {}
+
+func (x *Makeup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Makeup.ProtoReflect.Descriptor instead.
+func (*Makeup) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Makeup) GetFullestDay() int32 {
+	if x != nil {
+		return x.FullestDay
+	}
+	return 0
+}
+
+func (x *Makeup) GetLevels() []*Makeup_Level {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
+func (x *Makeup) GetPeaks() []*Makeup_Peak {
+	if x != nil {
+		return x.Peaks
+	}
+	return nil
+}
+
 type ReadCharges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -1673,7 +1837,7 @@ type ReadCharges struct {
 
 func (x *ReadCharges) Reset() {
 	*x = ReadCharges{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1849,7 @@ func (x *ReadCharges) String() string {
 func (*ReadCharges) ProtoMessage() {}
 
 func (x *ReadCharges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1862,7 @@ func (x *ReadCharges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCharges.ProtoReflect.Descriptor instead.
 func (*ReadCharges) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadCharges) GetDataset() uint32 {
@@ -1728,7 +1892,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1904,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1917,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Survey) GetDataset() uint32 {
@@ -1807,7 +1971,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1983,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1996,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grant) GetDataset() uint32 {
@@ -1895,6 +2059,7 @@ type Reply struct {
 	// The listings of a round whose IDs name other requests, by position. listings has those requests.
 	Conflicts []uint32      `protobuf:"varint,19,rep,packed,name=conflicts,proto3" json:"conflicts,omitempty"`
 	Usage     []*Usage      `protobuf:"bytes,20,rep,name=usage,proto3" json:"usage,omitempty"`
+	Makeup    *Makeup       `protobuf:"bytes,44,opt,name=makeup,proto3" json:"makeup,omitempty"`
 	Stuck     []*Unfinished `protobuf:"bytes,21,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	// For each of pages, the marks of its charges' answers.
 	Marks [][]byte `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
@@ -1914,7 +2079,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2091,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2104,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -2075,6 +2240,13 @@ func (x *Reply) GetUsage() []*Usage {
 	return nil
 }
 
+func (x *Reply) GetMakeup() *Makeup {
+	if x != nil {
+		return x.Makeup
+	}
+	return nil
+}
+
 func (x *Reply) GetStuck() []*Unfinished {
 	if x != nil {
 		return x.Stuck
@@ -2142,7 +2314,7 @@ type ReadFreeJobs struct {
 
 func (x *ReadFreeJobs) Reset() {
 	*x = ReadFreeJobs{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2326,7 @@ func (x *ReadFreeJobs) String() string {
 func (*ReadFreeJobs) ProtoMessage() {}
 
 func (x *ReadFreeJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2339,7 @@ func (x *ReadFreeJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFreeJobs.ProtoReflect.Descriptor instead.
 func (*ReadFreeJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadFreeJobs) GetDataset() uint32 {
@@ -2195,7 +2367,7 @@ type FreeJobs struct {
 
 func (x *FreeJobs) Reset() {
 	*x = FreeJobs{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2379,7 @@ func (x *FreeJobs) String() string {
 func (*FreeJobs) ProtoMessage() {}
 
 func (x *FreeJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2392,7 @@ func (x *FreeJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeJobs.ProtoReflect.Descriptor instead.
 func (*FreeJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FreeJobs) GetJobs() []*JobKey {
@@ -2252,7 +2424,7 @@ type RecordCursor struct {
 
 func (x *RecordCursor) Reset() {
 	*x = RecordCursor{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2436,7 @@ func (x *RecordCursor) String() string {
 func (*RecordCursor) ProtoMessage() {}
 
 func (x *RecordCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2449,7 @@ func (x *RecordCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
 func (*RecordCursor) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordCursor) GetTerm() uint64 {
@@ -2312,7 +2484,7 @@ type ListedAnswers_Tally struct {
 
 func (x *ListedAnswers_Tally) Reset() {
 	*x = ListedAnswers_Tally{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2496,7 @@ func (x *ListedAnswers_Tally) String() string {
 func (*ListedAnswers_Tally) ProtoMessage() {}
 
 func (x *ListedAnswers_Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,6 +2533,118 @@ func (x *ListedAnswers_Tally) GetSum() uint64 {
 	return 0
 }
 
+type Makeup_Level struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OnFullestDay  int64                  `protobuf:"varint,1,opt,name=on_fullest_day,json=onFullestDay,proto3" json:"on_fullest_day,omitempty"`
+	Largest       int64                  `protobuf:"varint,2,opt,name=largest,proto3" json:"largest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Makeup_Level) Reset() {
+	*x = Makeup_Level{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Makeup_Level) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Makeup_Level) ProtoMessage() {}
+
+func (x *Makeup_Level) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Makeup_Level.ProtoReflect.Descriptor instead.
+func (*Makeup_Level) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *Makeup_Level) GetOnFullestDay() int64 {
+	if x != nil {
+		return x.OnFullestDay
+	}
+	return 0
+}
+
+func (x *Makeup_Level) GetLargest() int64 {
+	if x != nil {
+		return x.Largest
+	}
+	return 0
+}
+
+type Makeup_Peak struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Makeup_Peak) Reset() {
+	*x = Makeup_Peak{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Makeup_Peak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Makeup_Peak) ProtoMessage() {}
+
+func (x *Makeup_Peak) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Makeup_Peak.ProtoReflect.Descriptor instead.
+func (*Makeup_Peak) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15, 1}
+}
+
+func (x *Makeup_Peak) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Makeup_Peak) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Makeup_Peak) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 var File_internal_ledger_internal_pb_message_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
@@ -2379,7 +2663,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xc8\t\n" +
+	"\x06_shard\"\xfd\t\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x18\n" +
@@ -2403,7 +2687,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05fence\x18\f \x01(\v2\x16.ration.ledger.AttemptH\x00R\x05fence\x12)\n" +
 	"\x04read\x18\r \x01(\v2\x13.ration.ledger.ReadH\x00R\x04read\x126\n" +
 	"\acharges\x18\x0e \x01(\v2\x1a.ration.ledger.ReadChargesH\x00R\acharges\x120\n" +
-	"\x05usage\x18\x1b \x01(\v2\x18.ration.ledger.ReadUsageH\x00R\x05usage\x12\x16\n" +
+	"\x05usage\x18\x1b \x01(\v2\x18.ration.ledger.ReadUsageH\x00R\x05usage\x123\n" +
+	"\x06makeup\x18, \x01(\v2\x19.ration.ledger.ReadMakeupH\x00R\x06makeup\x12\x16\n" +
 	"\x05nudge\x18\x0f \x01(\rH\x00R\x05nudge\x12/\n" +
 	"\x06survey\x18\x10 \x01(\v2\x15.ration.ledger.SurveyH\x00R\x06survey\x12/\n" +
 	"\x06unlock\x18\x11 \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12,\n" +
@@ -2482,7 +2767,29 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x18\n" +
 	"\alargest\x18\x02 \x01(\x03R\alargest\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x01R\x05total\x12\x12\n" +
-	"\x04days\x18\x04 \x01(\rR\x04days\";\n" +
+	"\x04days\x18\x04 \x01(\rR\x04days\"\xa8\x01\n" +
+	"\n" +
+	"ReadMakeup\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x18\n" +
+	"\acolumns\x18\x04 \x01(\rR\acolumns\x12\x1d\n" +
+	"\n" +
+	"fullest_of\x18\x05 \x01(\rR\tfullestOf\x12\x1d\n" +
+	"\n" +
+	"most_peaks\x18\x06 \x01(\rR\tmostPeaks\"\xa3\x02\n" +
+	"\x06Makeup\x12\x1f\n" +
+	"\vfullest_day\x18\x01 \x01(\x11R\n" +
+	"fullestDay\x123\n" +
+	"\x06levels\x18\x02 \x03(\v2\x1b.ration.ledger.Makeup.LevelR\x06levels\x120\n" +
+	"\x05peaks\x18\x03 \x03(\v2\x1a.ration.ledger.Makeup.PeakR\x05peaks\x1aG\n" +
+	"\x05Level\x12$\n" +
+	"\x0eon_fullest_day\x18\x01 \x01(\x03R\fonFullestDay\x12\x18\n" +
+	"\alargest\x18\x02 \x01(\x03R\alargest\x1aH\n" +
+	"\x04Peak\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\";\n" +
 	"\vReadCharges\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\"\x8f\x01\n" +
@@ -2496,7 +2803,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xa9\b\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xd8\b\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -2516,7 +2823,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x10 \x01(\x04R\x0ecatalogVersion\x122\n" +
 	"\brefusals\x18\x12 \x03(\v2\x16.ration.ledger.RefusalR\brefusals\x12\x1c\n" +
 	"\tconflicts\x18\x13 \x03(\rR\tconflicts\x12*\n" +
-	"\x05usage\x18\x14 \x03(\v2\x14.ration.ledger.UsageR\x05usage\x12/\n" +
+	"\x05usage\x18\x14 \x03(\v2\x14.ration.ledger.UsageR\x05usage\x12-\n" +
+	"\x06makeup\x18, \x01(\v2\x15.ration.ledger.MakeupR\x06makeup\x12/\n" +
 	"\x05stuck\x18\x15 \x03(\v2\x19.ration.ledger.UnfinishedR\x05stuck\x12\x14\n" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
@@ -2564,7 +2872,7 @@ func file_internal_ledger_internal_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(Freshness)(0),              // 0: ration.ledger.Freshness
 	(Status)(0),                 // 1: ration.ledger.Status
@@ -2583,93 +2891,101 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*ListedAnswers)(nil),       // 14: ration.ledger.ListedAnswers
 	(*ReadUsage)(nil),           // 15: ration.ledger.ReadUsage
 	(*Usage)(nil),               // 16: ration.ledger.Usage
-	(*ReadCharges)(nil),         // 17: ration.ledger.ReadCharges
-	(*Survey)(nil),              // 18: ration.ledger.Survey
-	(*Grant)(nil),               // 19: ration.ledger.Grant
-	(*Reply)(nil),               // 20: ration.ledger.Reply
-	(*ReadFreeJobs)(nil),        // 21: ration.ledger.ReadFreeJobs
-	(*FreeJobs)(nil),            // 22: ration.ledger.FreeJobs
-	(*RecordCursor)(nil),        // 23: ration.ledger.RecordCursor
-	(*ListedAnswers_Tally)(nil), // 24: ration.ledger.ListedAnswers.Tally
-	(*JobKey)(nil),              // 25: ration.ledger.JobKey
-	(*Release)(nil),             // 26: ration.ledger.Release
-	(*Attempt)(nil),             // 27: ration.ledger.Attempt
-	(*Unlock)(nil),              // 28: ration.ledger.Unlock
-	(*Recover)(nil),             // 29: ration.ledger.Recover
-	(*Claim)(nil),               // 30: ration.ledger.Claim
-	(*Listing)(nil),             // 31: ration.ledger.Listing
-	(*Resolve)(nil),             // 32: ration.ledger.Resolve
-	(*budget.Verdict)(nil),      // 33: ration.budget.Verdict
-	(*Job)(nil),                 // 34: ration.ledger.Job
-	(*budget.Outline)(nil),      // 35: ration.budget.Outline
-	(*Obstacle)(nil),            // 36: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 37: ration.budget.Snapshot
-	(*Hold)(nil),                // 38: ration.ledger.Hold
-	(*Head)(nil),                // 39: ration.ledger.Head
-	(*Waiter)(nil),              // 40: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 41: ration.scheduler.Report
-	(*Unfinished)(nil),          // 42: ration.ledger.Unfinished
+	(*ReadMakeup)(nil),          // 17: ration.ledger.ReadMakeup
+	(*Makeup)(nil),              // 18: ration.ledger.Makeup
+	(*ReadCharges)(nil),         // 19: ration.ledger.ReadCharges
+	(*Survey)(nil),              // 20: ration.ledger.Survey
+	(*Grant)(nil),               // 21: ration.ledger.Grant
+	(*Reply)(nil),               // 22: ration.ledger.Reply
+	(*ReadFreeJobs)(nil),        // 23: ration.ledger.ReadFreeJobs
+	(*FreeJobs)(nil),            // 24: ration.ledger.FreeJobs
+	(*RecordCursor)(nil),        // 25: ration.ledger.RecordCursor
+	(*ListedAnswers_Tally)(nil), // 26: ration.ledger.ListedAnswers.Tally
+	(*Makeup_Level)(nil),        // 27: ration.ledger.Makeup.Level
+	(*Makeup_Peak)(nil),         // 28: ration.ledger.Makeup.Peak
+	(*JobKey)(nil),              // 29: ration.ledger.JobKey
+	(*Release)(nil),             // 30: ration.ledger.Release
+	(*Attempt)(nil),             // 31: ration.ledger.Attempt
+	(*Unlock)(nil),              // 32: ration.ledger.Unlock
+	(*Recover)(nil),             // 33: ration.ledger.Recover
+	(*Claim)(nil),               // 34: ration.ledger.Claim
+	(*Listing)(nil),             // 35: ration.ledger.Listing
+	(*Resolve)(nil),             // 36: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 37: ration.budget.Verdict
+	(*Job)(nil),                 // 38: ration.ledger.Job
+	(*budget.Outline)(nil),      // 39: ration.budget.Outline
+	(*Obstacle)(nil),            // 40: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 41: ration.budget.Snapshot
+	(*Hold)(nil),                // 42: ration.ledger.Hold
+	(*Head)(nil),                // 43: ration.ledger.Head
+	(*Waiter)(nil),              // 44: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 45: ration.scheduler.Report
+	(*Unfinished)(nil),          // 46: ration.ledger.Unfinished
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
-	20, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
-	20, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
+	22, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
+	22, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
 	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
 	7,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	25, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	25, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	25, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	25, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	25, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	26, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
-	25, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	29, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	29, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	29, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	29, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	29, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	30, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
+	29, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
 	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
 	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	27, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	27, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	31, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	31, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
 	12, // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	17, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	19, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
 	15, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
-	18, // 19: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	28, // 20: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	19, // 21: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	29, // 22: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	30, // 23: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
-	11, // 24: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	31, // 25: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	32, // 26: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	33, // 27: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	27, // 28: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	30, // 29: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 30: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	34, // 31: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	13, // 32: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	21, // 33: ration.ledger.Read.free_jobs:type_name -> ration.ledger.ReadFreeJobs
-	35, // 34: ration.ledger.Read.columns:type_name -> ration.budget.Outline
-	24, // 35: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	1,  // 36: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	36, // 37: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	31, // 38: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 39: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	37, // 40: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	38, // 41: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	39, // 42: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	40, // 43: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	41, // 44: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 45: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 46: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	42, // 47: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	26, // 48: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	14, // 49: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	22, // 50: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
-	23, // 51: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
-	25, // 52: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
-	23, // 53: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	17, // 19: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
+	20, // 20: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	32, // 21: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	21, // 22: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	33, // 23: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	34, // 24: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	11, // 25: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	35, // 26: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	36, // 27: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	37, // 28: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	31, // 29: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	34, // 30: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 31: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	38, // 32: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	13, // 33: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
+	23, // 34: ration.ledger.Read.free_jobs:type_name -> ration.ledger.ReadFreeJobs
+	39, // 35: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	26, // 36: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	27, // 37: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
+	28, // 38: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
+	1,  // 39: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	40, // 40: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	35, // 41: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 42: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	41, // 43: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	42, // 44: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	43, // 45: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	44, // 46: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	45, // 47: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 48: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 49: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	18, // 50: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
+	46, // 51: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	30, // 52: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	14, // 53: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	24, // 54: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
+	25, // 55: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
+	29, // 56: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
+	25, // 57: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -2702,6 +3018,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Read)(nil),
 		(*Request_Charges)(nil),
 		(*Request_Usage)(nil),
+		(*Request_Makeup)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Survey)(nil),
 		(*Request_Unlock)(nil),
@@ -2714,7 +3031,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_message_proto_rawDesc), len(file_internal_ledger_internal_pb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import { badge, button, download, el, fill, notice, select, table } from "./dom.
 import { count, dayCount, estimate, number, range, rho } from "./format.js";
 import { linksToOthers } from "./nodes.js";
 import { plot } from "./plot.js";
+import { paidPrice } from "./price.js";
 import { askLedger, cancelJob, retryMillis } from "./verdict.js";
 import { recall } from "./work.js";
 
@@ -105,7 +106,7 @@ export function answerCard(job, dummy) {
     picture,
     answerTable(job, measures),
     job.rows.length > mostRows && el("p.muted.small", `The first ${number(mostRows)} of ${count(job.rows.length, "row")}. The CSV has them all.`),
-    !dummy && el("p.muted.small", `${cost}. Protected unit: ${job.unit}. Job `, el("a", { href: `#/jobs/${encodeURIComponent(job.id)}` }, job.id)));
+    !dummy && el("p.muted.small", `${cost}. `, !job.reused && paidPrice(job.id), `Protected unit: ${job.unit}. Job `, el("a", { href: `#/jobs/${encodeURIComponent(job.id)}` }, job.id)));
 }
 
 // mayBeEmpty returns the indexes of the rows that a note lists, as in "Rows that may be empty, counted from 1: 3, 7-25."

@@ -4,6 +4,7 @@ import { get, listDatasets, send } from "./api.js";
 import { axis, chart, color, dayAxis, daySeries } from "./chart.js";
 import { badge, button, card, download, el, figure, fill, meter, refill, select, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, duration, moment, number, percent, range, rho, rough, secondsOf } from "./format.js";
+import { slicesCard } from "./price.js";
 import { stewardCards } from "./steward.js";
 
 const mostRows = 200;
@@ -48,6 +49,7 @@ export async function budgetPage({ user, argument, signal }) {
       figures(blocks, schema, user.is("analyst") && share),
       card("Each day's budget", blocksChart(blocks, zoomTo), daysTable(blocks),
         el("p.muted.small", "Under the default policy, a job within its analyst's fair share can draw ahead on locked budget. Drag to look at fewer days.")),
+      oversees && slicesCard(path, days, current),
       oversees && el("div.halves", usageCard(usage, blocks[0].cap, days), forecastCard(forecast)));
   }
   const refresh = () => read().catch(showFailure(view));

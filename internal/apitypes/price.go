@@ -1,0 +1,51 @@
+package apitypes
+
+import (
+	"ration/internal/day"
+	"ration/internal/privacy"
+)
+
+// Price puts a cost in terms that a person can judge.
+type Price struct {
+	Cost        privacy.Rho `json:"cost" doc:"ρ on each day."`
+	Cap         privacy.Rho `json:"cap" doc:"A day's cap."`
+	Share       privacy.Rho `json:"share" doc:"The caller's equal share of a day's cap, under today's analysts and weights."`
+	PartOfCap   float64     `json:"part_of_cap" doc:"cost over cap."`
+	PartOfShare float64     `json:"part_of_share" doc:"cost over share. It can be above 1."`
+	Slice       *Slice      `json:"slice,omitempty" doc:"Absent if the whole cost is charged on all rows."`
+}
+
+// Slice names the values of one column on which a job is charged.
+type Slice struct {
+	Column string      `json:"column"`
+	Values string      `json:"values" doc:"For people, such as: F001, F003 to F007. A range follows the order in which the schema declares the values."`
+	Cost   privacy.Rho `json:"cost" doc:"The part of the cost that is charged on these values only. The rest pays for running time, on all rows."`
+}
+
+// SliceBudget says what the held and spent budget of a range of days is made of.
+// On each day it is the base plus the largest counter of each column.
+type SliceBudget struct {
+	Cap        privacy.Rho    `json:"cap" doc:"A day's cap."`
+	FullestDay *day.Day       `json:"fullest_day,omitempty" doc:"The latest of the days with the most held and spent. Absent if no day is loaded."`
+	Base       Level          `json:"base" doc:"What is charged on all rows."`
+	Columns    []ColumnBudget `json:"columns" doc:"The columns that have a counter above 0, largest first."`
+}
+
+// Level is an amount that differs from day to day.
+type Level struct {
+	OnFullestDay privacy.Rho `json:"on_fullest_day"`
+	Largest      privacy.Rho `json:"largest" doc:"The most on any one day of the range."`
+}
+
+// ColumnBudget describes the counters of one column.
+type ColumnBudget struct {
+	Column  string        `json:"column"`
+	Counter Level         `json:"counter" doc:"The column's largest counter."`
+	Fullest []ValueBudget `json:"fullest" doc:"Up to ten sets of values, fullest first. No value that is left out is fuller than the last."`
+}
+
+// ValueBudget is a set of values whose counters reach the same height.
+type ValueBudget struct {
+	Values  string      `json:"values" doc:"For people, such as: F001, F003 to F007."`
+	Largest privacy.Rho `json:"largest" doc:"The most that each of these counters has on any one day of the range."`
+}

@@ -1,0 +1,21 @@
+package budget
+
+import (
+	"sort"
+
+	"ration/internal/privacy"
+)
+
+// LargestCost returns the most that a claim could cost and still fit, with the same analyst, days and slice.
+// A dearer claim is taken to put the same fraction on the base, which is no less than a dearer job would.
+func (b *Book) LargestCost(claim Claim) privacy.Rho {
+	return privacy.Rho(sort.Search(int(b.cap), func(fitting int) bool {
+		cost := privacy.Rho(fitting + 1)
+		if cost <= claim.Cost {
+			return !b.Fits(claim.Cheaper(cost))
+		}
+		dearer := claim
+		dearer.Cost, dearer.Sliced.Cost = cost, scale(cost, int64(claim.Sliced.Cost), int64(claim.Cost))
+		return !b.Fits(dearer)
+	}))
+}

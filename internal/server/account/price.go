@@ -1,0 +1,43 @@
+package account
+
+import (
+	"strings"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/ledger/budget"
+	"ration/internal/ledger/client"
+	"ration/internal/schema"
+	"ration/internal/slicing"
+)
+
+// Price describes a claim's cost to its analyst. It reads no balance, so it tells nothing of other jobs.
+func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim) apitypes.Price {
+	price := apitypes.Price{Cost: claim.Cost, Cap: dataset.Schema.DayCap()}
+	price.Share = client.EqualShare(s.catalog.View(), dataset, claim.Analyst)
+	price.PartOfCap = float64(price.Cost) / float64(max(1, price.Cap))
+	price.PartOfShare = float64(price.Cost) / float64(max(1, price.Share))
+	if slice := claim.Sliced.Slice; slice != "" {
+		column := &dataset.Schema.Columns[slice.Column()-1]
+		price.Slice = &apitypes.Slice{Column: column.Name, Values: valuesInWords(column, slice.Ranges()), Cost: claim.Sliced.Cost}
+	}
+	return price
+}
+
+// valuesInWords spells ascending ranges of a slice's values, as in "F001, F003 to F007, NULL".
+func valuesInWords(column *schema.Column, ranges []slicing.Range) string {
+	var words, null []string
+	for _, r := range ranges {
+		if r.First == 0 {
+			r.First, null = 1, []string{"NULL"}
+		}
+		if r.Last > r.First+1 {
+			words = append(words, column.ValueInWords(r.First-1)+" to "+column.ValueInWords(r.Last-1))
+			continue
+		}
+		for value := r.First; value <= r.Last; value++ {
+			words = append(words, column.ValueInWords(value-1))
+		}
+	}
+	return strings.Join(append(words, null...), ", ")
+}

@@ -1,0 +1,49 @@
+package account
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/client"
+)
+
+// mostTiers is how many sets of values are listed for one column.
+const mostTiers = 10
+
+// Slices returns the budget of a range by slice. That shows what analysts ask about, so it is not for analysts.
+func (s *Service) Slices(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.SliceBudget, error) {
+	shown := apitypes.SliceBudget{Cap: dataset.Schema.DayCap(), Columns: []apitypes.ColumnBudget{}}
+	if days = days.Intersect(client.LoadedDays(dataset)); days.Len() == 0 {
+		return shown, nil
+	}
+	read := s.Makeup
+	if !s.catalog.View().Allows(catalog.Release040) {
+		read = s.MakeupBeside030
+	}
+	makeup, err := read(ctx, dataset, days)
+	if err != nil || len(makeup.Levels) == 0 {
+		return shown, err
+	}
+	shown.FullestDay, shown.Base = &makeup.FullestDay, apitypes.Level(makeup.Levels[0])
+	for index, level := range makeup.Levels[1:] {
+		if level.Largest == 0 {
+			continue
+		}
+		tiers, err := s.Fullest(ctx, dataset, days, uint32(index+1))
+		if err != nil {
+			return shown, err
+		}
+		declared := &dataset.Schema.Columns[index]
+		column := apitypes.ColumnBudget{Column: declared.Name, Counter: apitypes.Level(level), Fullest: []apitypes.ValueBudget{}}
+		for _, tier := range tiers[:min(len(tiers), mostTiers)] {
+			column.Fullest = append(column.Fullest, apitypes.ValueBudget{Values: valuesInWords(declared, tier.Values), Largest: tier.Amount})
+		}
+		shown.Columns = append(shown.Columns, column)
+	}
+	slices.SortStableFunc(shown.Columns, func(a, b apitypes.ColumnBudget) int { return cmp.Compare(b.Counter.Largest, a.Counter.Largest) })
+	return shown, nil
+}

@@ -1,0 +1,35 @@
+// Prices and slices in words, and the budget by slice.
+
+import { get } from "./api.js";
+import { card, el, fill, meter, showFailure, table } from "./dom.js";
+import { percent, range, rho } from "./format.js";
+
+export const describeParts = (price) => `${percent(price.part_of_share)} of your share and ${percent(price.part_of_cap)} of a day's cap`;
+export const describeSlice = ({ slice }) => (slice ? [el("code", slice.column), ` ${slice.values}`] : "all rows");
+
+// paidPrice returns a sentence that appears once the job's price has been read. An answer is of use without it, so a failure is not shown.
+export function paidPrice(id) {
+  const sentence = el("span");
+  get(`/v1/prices/${encodeURIComponent(id)}`).then((price) => fill(sentence, `That is ${describeParts(price)}, charged on `, describeSlice(price), ". "), () => {});
+  return sentence;
+}
+
+// slicesCard reads by itself, so that the rest of the page does not wait for many columns' counters.
+export function slicesCard(path, days, signal) {
+  const content = el("div.stack", { id: "slices" }, el("p.muted", "Reading…"));
+  get(`${path}/slices?${new URLSearchParams(days)}`, signal, 60).then((budget) => fill(content, describeSlices(budget)), showFailure(content));
+  return card(`By slice, ${range(days)}`, content);
+}
+
+function describeSlices({ cap, fullest_day: fullestDay, base, columns }) {
+  if (columns.length === 0) return el("p.muted", "No slice has a counter on these days, so whatever they have spent is on the base.");
+  const part = (amount) => el("span", { title: `ρ = ${rho(amount)}` }, percent(amount / cap));
+  const row = (name, level, values) => [name, part(level.on_fullest_day), part(level.largest), meter(level.largest / cap), values];
+  const fullest = (column) => column.fullest.map(({ values, largest }) => el("div", `${values} `, el("span.muted", part(largest))));
+  return [
+    table(["Charged on", [`On ${fullestDay}`, "number"], ["Most on a day", "number"], "", ["Fullest values", "wide"]],
+      [row("The base", base, el("span.muted", "all rows")), ...columns.map((column) => row(el("code", column.column), column.counter, fullest(column)))]),
+    el("p.muted.small", `As parts of a day's cap. A day has held and spent its base plus each column's largest counter, and ${fullestDay} is the fullest day. `
+      + "A job about a value that is less full raises a day's spend only by the price of its running time."),
+  ];
+}

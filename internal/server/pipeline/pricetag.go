@@ -1,0 +1,52 @@
+package pipeline
+
+import (
+	"context"
+	"fmt"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/ledger/client"
+	"ration/internal/query"
+	"ration/internal/server/admission"
+)
+
+// Price describes the cost that one of a user's jobs asked for. It is no part of the job's own
+// reply, because that must be the same on every retry, and a share changes as analysts come and go.
+func (s *Service) Price(ctx context.Context, user *catalog.User, id string) (apitypes.Price, error) {
+	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
+	if err != nil {
+		return apitypes.Price{}, err
+	}
+	if stored.Unsent {
+		return apitypes.Price{}, client.ErrUnknownJob
+	}
+	dataset, err := s.datasetOf(ctx, &stored.Request)
+	if err != nil {
+		return apitypes.Price{}, err
+	}
+	return s.Accounts.Price(dataset, stored.Claim), nil
+}
+
+const hiddenCountersNote = "Analysts of this dataset are not shown what others have asked about, so this quote assumes that no value is fuller than those of its slice. " +
+	"The job may have more room than the quote says."
+
+// describePrice adds to a quote what helps a person to judge its cost.
+func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) {
+	quote.Price = s.Accounts.Price(p.dataset, p.claim(user))
+	if quote.Price.Slice != nil && !client.ShowsCounters(p.dataset) {
+		quote.Notes = append([]string{hiddenCountersNote}, quote.Notes...)
+	}
+	column := p.ColumnOfOneValue()
+	if column == nil {
+		return
+	}
+	_ = s.Admission.Plan(ctx, func(planning *admission.Planning) error { // a quote is of use without its hint
+		statement, err := query.ParseSharing(request.SQL, planning)
+		if err == nil && p.CostsTheSameGroupedBy(column.Name, statement, askOf(request)) {
+			quote.Hint = fmt.Sprintf("All %d values of %s would cost about the same as this one, at the same accuracy: use GROUP BY %[2]s in place of the condition on it.",
+				column.Size(), column.Name)
+		}
+		return err
+	})
+}
