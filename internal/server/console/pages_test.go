@@ -72,6 +72,8 @@ func TestPages(t *testing.T) {
 	b.expect("#budget", "2024-01-01 to 2026-12-31", "surveillance", "The first runs out", "Unlocked and free")
 	b.expect("#slices", "The base", "facility", "F014, F104", "14 to 20")
 	b.screenshot("budget")
+	b.click("#slices p")
+	b.screenshot("slices")
 	checkDaysInView(b)
 	report, err := audit.Verify(strings.NewReader(b.download("#audit", "visits-audit.jsonl")), audit.Options{})
 	if clustertest.Must(t, err); !report.Valid || report.Jobs < 30 {
