@@ -7,7 +7,7 @@ charge, and the refusals name different room. In the control, Ann's job is about
 from lab import CONTROL, Cluster, verdict
 from steps import COUNT, DAY, charged, visits
 
-cluster = Cluster(nodes=1)
+cluster = Cluster()
 visits(cluster)
 cluster.cli("dataset", "policy", "visits", "--reuse", "own")
 ann, bob = cluster.user("ann"), cluster.user("bob")
