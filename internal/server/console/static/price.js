@@ -4,8 +4,12 @@ import { get } from "./api.js";
 import { card, el, fill, meter, showFailure, table } from "./dom.js";
 import { percent, range, rho } from "./format.js";
 
-export const describeParts = (price) => `${percent(price.part_of_share)} of your share and ${percent(price.part_of_cap)} of a day's cap`;
-export const describeSlice = ({ slice }) => (slice ? [el("code", slice.column), ` ${slice.values}`] : "all rows");
+const describeParts = (price) => `${percent(price.part_of_share)} of your share and ${percent(price.part_of_cap)} of a day's cap`;
+const describeSlice = ({ slice }) => (slice ? [el("code", slice.column), ` ${slice.values}`] : "all rows");
+
+// A node of release 0.3.0, behind the same balancer, gives a quote without a price.
+export const priceFacts = ({ price, available }) =>
+  (price ? [["That is", describeParts(price)], ["Slice", describeSlice(price)], ["Open", `up to ρ = ${rho(available)} for you now`]] : []);
 
 // paidPrice returns a sentence that appears once the job's price has been read. An answer is of use without it, so a failure is not shown.
 export function paidPrice(id) {

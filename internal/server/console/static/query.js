@@ -6,7 +6,7 @@ import { badge, button, card, el, facts, fill, notice, showFailure, table } from
 import { count, dateOf, daySeconds, exact, number, range, rho, secondsOf } from "./format.js";
 import { blame, mistakeIn } from "./mistakes.js";
 import { numberField, readNumber } from "./numbers.js";
-import { describeParts, describeSlice } from "./price.js";
+import { priceFacts } from "./price.js";
 import { sameBody, standingOf, withdraw } from "./replace.js";
 import { askLedger, cancelJob } from "./verdict.js";
 import { recall, remember, seen } from "./work.js";
@@ -272,12 +272,10 @@ function describeQuote(quote, edit) {
   return [
     facts([
       ["Cost", quote.reused ? `free: an earlier release answers it. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
-      ["That is", describeParts(quote.price)],
+      ...priceFacts(quote),
       ["Days", range(quote)],
-      ["Slice", describeSlice(quote.price)],
       ["Error", errors],
       ["Wait", quote.runs_now ? badge("good", "runs now") : badge("warn", "not now")],
-      ["Open", `up to ρ = ${rho(quote.available)} for you now`],
       ...(quote.more_like_this > 0 && !quote.reused ? [["Left", `about ${number(quote.more_like_this)} more like this one`]] : []),
     ]),
     quote.runs_now && !quote.reused && quote.more_like_this === 0 && notice("warn", "This takes most or all of what is open to you on these days now. Another job like it would not run."),
