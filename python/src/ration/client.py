@@ -18,6 +18,7 @@ from urllib.parse import quote, urlencode
 
 import pandas as pd
 
+from ration.catalog import Dataset, columns_frame, datasets_frame, tables_frame
 from ration.errors import RefusedError
 from ration.nodes import Delivery, Nodes
 from ration.replies import Job, Price, Quote, parse
@@ -168,6 +169,24 @@ class Client:
             jobs, columns=["id", "submitted", "state", "charged", "from", "to", "sql", "reason"]
         )
         return frame.assign(submitted=pd.to_datetime(frame["submitted"], format="ISO8601", utc=True))
+
+    def datasets(self) -> pd.DataFrame:
+        """Lists the datasets, with the first, the last and the number of their loaded days. It is free."""
+        return datasets_frame(self._datasets())
+
+    def tables(self, dataset: str | None = None) -> pd.DataFrame:
+        """Lists the tables of one dataset, or of all. It is free."""
+        return tables_frame(self._datasets() if dataset is None else [self._dataset(dataset)])
+
+    def columns(self, table: str) -> pd.DataFrame:
+        """Lists a table's columns, with the bounds or the values that its steward declared. It is free."""
+        return columns_frame(self._dataset(table))
+
+    def _datasets(self) -> list[Dataset]:
+        return list(json.loads(self._nodes.send("GET", "/v1/datasets"))["datasets"] or [])
+
+    def _dataset(self, name: str) -> Dataset:
+        return dict(json.loads(self._nodes.send("GET", f"/v1/datasets/{quote(name, safe='')}")))
 
     def budget(self, dataset: str, start: Day | None = None, end: Day | None = None) -> pd.DataFrame:
         """Returns each loaded day's balance in rho.

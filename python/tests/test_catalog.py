@@ -1,0 +1,35 @@
+from __future__ import annotations
+
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from conftest import SCHEMA, Cluster
+
+import ration
+
+
+def test_an_analyst_lists_datasets_tables_and_columns(
+    client: ration.Client, cluster: Cluster, tmp_path: Path
+) -> None:
+    schema = SCHEMA.format(name="unloaded", cap=1, unlock="paced")
+    schema += "  change: {type: decimal, min: -2.5, max: 0, places: 2, nullable: true}\n"
+    (tmp_path / "schema.yaml").write_text(schema)
+    cluster.run("dataset", "create", tmp_path / "schema.yaml")
+
+    datasets = client.datasets().set_index("dataset")
+    assert list(datasets.loc["visits"]) == [pd.Timestamp("2026-12-01"), pd.Timestamp("2026-12-14"), 14]
+    assert datasets.loc["unloaded", "days"] == 0
+    assert pd.isna(datasets.loc["unloaded", "first_day"])
+
+    assert list(client.tables()["table"]) == list(datasets.index)
+    assert client.tables("visits").to_numpy().tolist() == [["visits", "visits", "patient_id", "visit_date"]]
+
+    columns = client.columns("unloaded").set_index("column")
+    assert list(columns.index) == ["patient_id", "visit_date", "age", "sex", "change"]
+    assert list(columns.loc["age", "type":"max"]) == ["integer", False, 0, 110]
+    assert list(columns.loc["change", "type":"max"]) == ["decimal", True, -2.5, 0]
+    assert columns.loc["sex", "values"] == ["F", "M", "X"]
+
+    with pytest.raises(ration.RationError, match="nothing"):
+        client.columns("nothing")
