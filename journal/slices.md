@@ -53,8 +53,9 @@ when a day's rows are all alike before the load and all alike after it. Half of 
 The proof held, for each kind of measure, both kinds of noise and both units. An append keeps every stored row, and is refused on a lost day. Only a replacement restores such a day, and that folds it.
 
 **On real processes.** Twenty analysts sent random counts, distinct counts, means, medians and variances to four shards, while days were appended and replaced and nodes were killed. A separate
-script worked out each day's spend from the receipts and from its own list of loads. It agreed to the last digit with the budget API, with four analysts' own spend, and with both verifiers. Quotes and refusals
-agreed with it at the last digit of a day's room. On sampled days it also worked out what each of 504 possible rows lost, from the queries' conditions and the noises. None lost more than the day's spend.
+script worked out each day's spend from the receipts and from its own list of loads. It agreed to the last digit with the budget API, with four analysts' own spend, and with both verifiers. So did 544 jobs
+at or below the edge of a day's room, and all but two of their quotes. Those two came in one round, on an overloaded machine, and did not recur: one found no majority, and one promised room for 10⁻¹² too much.
+On sampled days it also worked out what each of 504 possible rows lost, from the queries' conditions and the noises. None lost more than the day's spend.
 
 **In the simulation.** Its model counts each answer against the rows that the answer pins. It caught a planted bug for each race above within three seeds. It also found a real one, in one seed of fifteen: a scheduling
 pass read the counters, then replaced the balances with newer ones, and stopped its node on a negative hold. Both now come from one reply.
