@@ -52,16 +52,39 @@ func TestPrintingAndThenCollectingPaysOnce(t *testing.T) {
 	f.expectSpent("2")
 	f.expect(c, "SET ration.intervals = on;"+sorted+" LIMIT 21", "")
 	f.awaitNotice("the intervals are widened")
+
+	f.Run("dataset", "policy", "visits", "--reuse", "anyone")
+	f.Run("query", count+"GROUP BY sex LIMIT 2", "--rho", "1")
+	f.expect(c, count+"GROUP BY sex LIMIT 2", "")
+	f.expectSpent("4")
+}
+
+func manyCounts(queries int) (script string) {
+	for i := range queries {
+		script += fmt.Sprintf("SELECT COUNT(*) AS n%d %s;", i, week)
+	}
+	return script
+}
+
+func TestACancelStopsTheRestOfAScriptAndNothingLater(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c, ended := f.connect(1, "SET ration.rho = 0.001"), make(chan error)
+	go func() { _, err := c.Exec(t.Context(), manyCounts(650)); ended <- err }()
+	f.awaitNotice("Charged")
+	clustertest.Must(t, c.PgConn().CancelRequest(t.Context()))
+	if err := <-ended; stateOf(err) != "57014" || f.spent().Float64() > 0.6495 {
+		t.Fatalf("spent %v, and got %v", f.spent(), err)
+	}
+	clustertest.Must(t, c.PgConn().CancelRequest(t.Context()))
+	f.expect(c, count, "")
 }
 
 func TestANodeThatDiesInMidQueryCausesNoSecondCharge(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{}, schema.Immediate)
 	f.Run("dataset", "policy", "visits", "--reuse", "off")
-	var script string
-	for i := range 200 {
-		script += fmt.Sprintf("SELECT COUNT(*) AS n%d %s;", i, week)
-	}
+	script := manyCounts(200)
 	doomed, ended := f.connect(1, "SET ration.rho = 0.001"), make(chan error)
 	go func() { _, err := doomed.Exec(t.Context(), script); ended <- err }()
 	f.awaitNotice("Charged")

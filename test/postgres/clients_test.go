@@ -68,6 +68,7 @@ func TestParametersMeanWhatLiteralsDo(t *testing.T) {
 		{"sex IN ('M', $1)", `F') OR TRUE OR sex IN ('\`, "sex = 'M'"},
 		{"sex = ANY($1)", []string{"M", `X","F`, "NULL"}, "sex = 'M'"},
 		{"age <> ALL($1)", []int{30, 31}, "age NOT IN (30, 31)"},
+		{"age = ANY($1::int4[]::int[])", []int{30, 31}, "age = ANY(ARRAY[mod(70, 40), 30.6]::int[])"},
 		{"(age = ANY($1) OR sex = 'M')", []int{}, "sex = 'M'"},
 		{"age <> ALL($1)AND sex = 'M'", []int{}, "sex = 'M'"},
 		{"sex = 'M' LIMIT $1", 1, "sex = 'M'"},

@@ -79,9 +79,8 @@ func (s *session) checkFree(request apitypes.JobRequest) error {
 
 // runJob returns an answered job, or an error.
 func (s *session) runJob(q question) (pipeline.Outcome, error) {
-	wanted, interrupt := context.WithCancel(context.Background())
+	wanted, interrupt := context.WithCancel(s.wanted)
 	defer interrupt()
-	s.interrupt.Store(&interrupt)
 	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {
 		defer time.AfterFunc(timeout, interrupt).Stop()
 	}
@@ -94,6 +93,9 @@ func (s *session) runJob(q question) (pipeline.Outcome, error) {
 	}
 	if err != nil {
 		return pipeline.Outcome{}, err
+	}
+	if s.wanted.Err() != nil {
+		return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled before it became a job, and paid nothing")
 	}
 	// An interrupt waits for this step. Otherwise the job might be queued, and later charged, after its cancellation.
 	outcome, err := s.Jobs.SubmitUnnamed(s.request.ctx, s.user, request)

@@ -31,6 +31,9 @@ func (s *session) sqlToRun(request apitypes.JobRequest, q question) (string, err
 	if q.whole == q.sql {
 		return q.sql, nil
 	}
+	if err := s.checkFree(request); !errors.Is(err, errNoCost) {
+		return q.sql, err // an earlier answer to the query as it is written will do
+	}
 	limited, err := s.Jobs.Plan(s.request.ctx, request)
 	if err != nil {
 		return "", err

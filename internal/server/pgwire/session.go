@@ -33,6 +33,7 @@ type session struct {
 	request   *request      // nil while the session is idle
 	key       cancelKey
 	interrupt atomic.Pointer[context.CancelFunc]
+	wanted    context.Context // ended by interrupt; nil from ReadyForQuery until the next message
 
 	settings      settings
 	statements    map[string]*statement
@@ -52,6 +53,11 @@ func (s *session) serveMessage() error {
 		return errGone
 	}
 	_ = s.socket.SetReadDeadline(time.Now().Add(2 * admission.ProgressTimeout))
+	if s.wanted == nil {
+		interrupt := new(context.CancelFunc)
+		s.wanted, *interrupt = context.WithCancel(context.Background())
+		s.interrupt.Store(interrupt)
+	}
 	message, answer := s.handlerOf(kind)
 	if message == nil {
 		return errMalformed
@@ -166,7 +172,7 @@ func (s *session) flush() {
 // ready tells the client that it may send its next query.
 func (s *session) ready() {
 	status := byte('T')
-	if s.skipping = false; !s.inTransaction {
+	if s.skipping, s.wanted = false, nil; !s.inTransaction {
 		status = 'I'
 		s.settings.local = nil
 		dropAll(s.portals)

@@ -99,7 +99,7 @@ func (s *session) negotiate() (*pgproto3.StartupMessage, error) {
 	return nil, errMalformed
 }
 
-// cancel interrupts the job of the session that has a key, if it is running one.
+// cancel stops the waiting job of the session that has a key, and the jobs that were sent together with it.
 func (s *Server) cancel(key []byte) {
 	if len(key) != len(cancelKey{}) {
 		return

@@ -134,6 +134,30 @@ func rowCount(clause, count syntax.Token) (syntax.Token, bool) {
 	return syntax.Token{Kind: syntax.NumberToken, Spaced: true, Text: count.Text}, count.Text != "" && strings.Trim(count.Text, "0123456789") == ""
 }
 
+// cutArray reads ARRAY[...] or an array's literal, and returns its elements and what follows it.
+func cutArray(sql tokens) (elements []tokens, rest tokens, ok bool) {
+	inside, ok := sql.cut("array", "[")
+	if !ok {
+		literals, ok := arrayElements(sql.at(0))
+		return slices.Collect(slices.Chunk(literals, 1)), sql[min(1, len(sql)):], ok
+	}
+	for i, start, depth := 0, 0, 0; i < len(inside) && !inside[i].Is("["); i++ {
+		switch token := inside[i]; {
+		case token.Is("("):
+			depth++
+		case token.Is(")"):
+			depth--
+		case token.Is(",") && depth == 0:
+			elements, start = append(elements, inside[start:i]), i+1
+		case token.Is("]") && i == 0:
+			return nil, inside[1:], true
+		case token.Is("]"):
+			return append(elements, inside[start:i]), inside[i+1:], true
+		}
+	}
+	return nil, nil, false
+}
+
 // membership turns "= ANY (array)" into "IN (list)", and "<> ALL (array)" into "NOT IN (list)".
 // It returns nil if sql starts with neither.
 func membership(sql tokens) (test, rest tokens) {
@@ -145,26 +169,25 @@ func membership(sql tokens) (test, rest tokens) {
 		}
 		test = tokens{word("not")}
 	}
-	var list tokens
-	if inside, ok := rest.cut("array", "["); ok {
-		end := slices.IndexFunc(inside, func(token syntax.Token) bool { return token.Is("]") || token.Is("[") })
-		if !inside.at(end).Is("]") {
-			return nil, nil
-		}
-		list, rest = inside[:end], inside[end+1:]
-	} else if elements, ok := arrayElements(rest.at(0)); ok {
-		var cast tokens
-		if rest = rest[1:]; rest.at(0).Is("::") && rest.at(2).Is("[") && rest.at(3).Is("]") && len(rest[1].Text) <= maxNameBytes {
-			cast, rest = rest[:2], rest[4:]
-		}
-		for i, element := range elements {
-			if i > 0 {
-				list = append(list, symbol(","))
-			}
-			list = append(append(list, element), cast...)
-		}
-	} else {
+	elements, rest, ok := cutArray(rest)
+	if !ok {
 		return nil, nil
+	}
+	const mostCasts = 2 // the driver's and the analyst's
+	var casts, list tokens
+	for range mostCasts {
+		if rest.at(0).Is("::") && rest.at(2).Is("[") && rest.at(3).Is("]") && len(rest[1].Text) <= maxNameBytes {
+			casts, rest = append(casts, rest[:2]...), rest[4:]
+		}
+	}
+	for i, element := range elements {
+		if i > 0 {
+			list = append(list, symbol(","))
+		}
+		if len(element) > 1 && casts != nil {
+			element = slices.Concat(tokens{symbol("(")}, element, tokens{symbol(")")})
+		}
+		list = append(append(list, element...), casts...)
 	}
 	rest, closed := rest.cut(")")
 	if !closed {
