@@ -16,6 +16,9 @@ an integer division, bins of ten days, and a year beside a winter. They marked a
 
 A period is a run of days on which some part of a key keeps its value. The planner finds runs by evaluating the parts, once for each case of the other columns in the keys.
 
+Cases that `WHERE` rules out are skipped. A row can also have its inside days in one case and its outside days in another, as the first days of `visit_date + stay` do. So a shifted date
+that is reached from both sides of an end marks its row too.
+
 ## What the rule cannot know
 
 Some runs are no periods to a reader, and each of these is one small function in `query/partial.go`: a run that goes on for over five years, a value that returns each week, a

@@ -34,5 +34,5 @@ the fields. So the mark is a note of a fixed form, which the clients turn into a
 A waiting job has released nothing, so it can change its sampler. The home plans it again just before the charge, off its loop, and the charge stores the sampler that is right.
 If the job would now be refused, or its noise no longer fits, the home cancels it. Deciding this when the answer is computed, as 0.3.0 did, is too late: the job has paid by then.
 
-A first trial on real processes still gave such a job the old sampler: it came to fit before the catalog knew that every node was upgraded, which takes about 10 seconds. So for 30 seconds after its start, a node
-waits for that before it settles for sampler 2.
+A first trial on real processes still gave such a job the old sampler: it came to fit before the catalog knew that every node was upgraded, which takes about 10 seconds. A wait of 30 seconds mended only that window.
+Now such a job waits until its shard has heard of the upgrade, and a new one gets 503. See [the trial](trial-of-queries.md).

@@ -30,6 +30,15 @@ for (port in sample(20000:30000, 50)) {
   silent <- tryCatch(suppressWarnings(serverSocket(port)), error = function(failure) NULL)
   if (!is.null(silent)) break
 }
-job <- list2env(list(id = "silent", body = "{}", token = "none", ca_file = "", sent = 0))
-stopifnot(grepl("no reply within", ration_attempt(paste0("http://127.0.0.1:", port), job, 0, 0.1)$reason$message))
+attempt <- ration_attempt
+said <- character()
+ration_attempt <- function(...) {
+  reply <- attempt(...)
+  said <<- c(said, reply$reason$message)
+  reply
+}
+ration_memory$url <- NULL
+answer <- ask(error = 50, urls = c(paste0("http://127.0.0.1:", port), Sys.getenv("RATION_URL")))
+stopifnot(nrow(answer) == 3, grepl("no reply within 2 seconds", said[1]))
+ration_attempt <- attempt
 close(silent)

@@ -53,7 +53,10 @@ type TimePrice struct {
 
 // BriefPrice returns a price that never pays for a jitter above 64 µs. Release 0.3.0 had no other.
 func (e Exposure) BriefPrice() TimePrice {
-	return TimePrice{exposure: e, parts: timeParts, least: e.costAt(briefJitter), most: e.costAt(leastJitter), shortest: leastJitter}
+	// most is rounded exactly as that release did. If the same offer bought a hair less noise, its stored answer would not be reused.
+	const span = Rho(briefJitter/leastJitter) * Rho(briefJitter/leastJitter)
+	least := e.costAt(briefJitter)
+	return TimePrice{exposure: e, parts: timeParts, least: least, most: span * min(least, MaxRho/span), shortest: leastJitter}
 }
 
 // Price returns the price of time under a cap. Its Part is never above BriefPrice's.

@@ -1,12 +1,15 @@
 package query
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 // answers applies the ledger's rule for reuse.
@@ -64,6 +67,24 @@ func TestAnAnswerIsReusedWhenItIsAsAccurateHoweverItsCostWasGiven(t *testing.T) 
 				if reused := answers(paid, asked); reused && !within(1+1e-9) || !reused && (first == second || better && !slices.Contains(wanted, 0)) {
 					t.Errorf("%s: reuse of %+v for %+v is %v, with the widths %v and %v", items, first, second, reused, given, wanted)
 				}
+			}
+		}
+	}
+}
+
+// The noises in this file were priced by release 0.3.0 itself.
+func TestARequestThatRelease030AnsweredStaysFree(t *testing.T) {
+	strict := *clinic
+	strict.Cap = privacy.Cap{Rho: 50 * privacy.One}
+	for line := range bytes.Lines(must(os.ReadFile("testdata/sampler-2.jsonl"))) {
+		var pinned pinnedAnswer
+		if err := json.Unmarshal(line, &pinned); err != nil {
+			t.Fatal(err)
+		}
+		for _, table := range []*schema.Schema{clinic, &strict} {
+			plan, err := Prepare(must(Parse(pinned.SQL)), table, clinicDays, pinned.Ask)
+			if err == nil && !privacy.ScalesOf(pinned.Noises).Within(plan.Searches[1].Limits) {
+				t.Errorf("%s for %v: %v is not within %v", pinned.SQL, pinned.Ask, pinned.Noises, plan.Searches[1].Limits)
 			}
 		}
 	}

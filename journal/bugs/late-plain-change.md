@@ -6,7 +6,7 @@
 
 **Cause.** Nothing can tell such a copy, on an open connection, from a new request.
 
-**Open.** [The rule for late changes](../late-changes.md) covers requests that name themselves, and drops others if their caller has hung up. No node can do more while it takes plain requests. In one run the request for 5 is made first,
+**Mended** where the newer change names `change` and `seen`, as those of the command, the console and the Go client do. Between two plain changes it cannot be. [The rule for late changes](../late-changes.md) covers requests that name themselves, and drops others if their caller has hung up. No node can do more while it takes plain requests. In one run the request for 5 is made first,
 and held up. In another it is made after the limit of 0 is confirmed. The node gets the same bytes at the same time in both, and by 0.2.0's manual must apply the second.
 
 | Not built | Why |
@@ -14,4 +14,4 @@ and held up. In another it is made after the limit of 0 is confirmed. The node g
 | Require `change` and `seen` | It closes the bug, and stops every change by 0.2.0's command, Go client and documented requests. |
 | Refuse a plain change for a minute after another to the same thing | A script's second change would fail, and a longer delay would still pass. |
 
-**Test.** `test/known/cases/late-plain-change.py`, which is expected to fail.
+**Test.** `TestAPlainChangeNeverOverwritesAGuardedOne`.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,9 @@ func checkArchive(t *testing.T, path string) {
 	checkBalances(t, analyst, old)
 	checkNewJobs(t, analyst, old)
 	checkAWaitingJobRuns(t, cluster.Admin, old)
+	if receipts := cluster.Run("audit", "receipts", "visits"); !strings.Contains(receipts, `-reused"`) {
+		t.Error("the auditor is not shown the old release's free job")
+	}
 
 	in := func(name string) string { return filepath.Join(cluster.Dir, name) }
 	for dataset, flags := range map[string][]string{"visits": {"--earlier", in(exportFile)}, "scarce": nil} {
