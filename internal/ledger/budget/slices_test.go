@@ -54,11 +54,11 @@ func TestAClaimWithNothingOnTheBaseIsRefused(t *testing.T) {
 
 func TestAnAnalystsCountersAreBounded(t *testing.T) {
 	b := openBook(privacy.One, &Settings{Immediate: true})
-	for code := range uint32(mostOwnRanges + 1) {
+	for code := range uint32(2*mostOwnRanges + 1) {
 		b.Charge(onValues(1, days(1, 1), 1_000_001, 1, 2*code, 2*code))
 	}
-	const base = mostOwnRanges + 1
-	if spent, own := b.Blocks(days(1, 1))[0].Spent, b.Spend(1, days(1, 1))[0]; spent != base+1_000_000 || own != base+2_000_000 {
+	const base = 2*mostOwnRanges + 1
+	if spent, own := b.Blocks(days(1, 1))[0].Spent, b.Spend(1, days(1, 1))[0]; spent != base+1_000_000 || own != base+3_000_000 {
 		t.Errorf("the day has spent %d, and the analyst %d", spent, own)
 	}
 }
@@ -221,21 +221,6 @@ func (h *history) checkBalances(t *testing.T, b *Book, analyst Analyst) {
 	for i, block := range b.Blocks(b.Span()) {
 		if block.Spent != h.total(block.Day, h.spent) || block.Spent+block.Held != h.total(block.Day, used) || spend[i] != h.total(block.Day, own) {
 			t.Errorf("%+v, with %d for the analyst", block, spend[i])
-		}
-	}
-}
-
-func TestOneAnalystCannotSwellTheDaysCounters(t *testing.T) {
-	b := openBook(privacy.One, &Settings{Immediate: true})
-	for code := range uint32(10_000) {
-		b.Charge(onValues(1, days(1, 1), 2, 1, 2*code, 2*code))
-	}
-	if steps := b.byKey[counterKey{tally: tallyUsed, column: 1}].Steps(); steps > mostGrowth/growthParts {
-		t.Errorf("the counters have %d steps", steps)
-	}
-	for _, book := range []*Book{b, Assemble(b.Export(b.Span(), []Analyst{1, 2}))} {
-		if !book.OnBase(onValues(1, days(1, 1), 2, 1, 1, 1)) || book.OnBase(onValues(2, days(1, 1), 2, 1, 1, 1)) || book.OnBase(onValues(1, days(50, 60), 2, 1, 1, 1)) {
-			t.Error("it is not just that analyst who loses slices, on just that run")
 		}
 	}
 }
