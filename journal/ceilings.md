@@ -44,3 +44,23 @@ Ceilings ride on every swap, so they are millionths of the cap, rounded down to 
 - A new leader in an outage does not know which of its unfinished jobs were shipped. It holds back those on days that are beyond their ceilings.
 - Sliced jobs count whole in an outage, so they can wait for the vault although they fit the unlocked budget.
 - Listings, cancellations and refusals leave in an outage whatever the allowance, since they release nothing. A restore may forget those.
+
+## Sliced jobs in a long outage
+
+Counting claims whole breaks promise 5 under the default allowance. Four jobs at 0.3 of the cap, each about another age, use little more than 0.3 of it.
+In an outage [the fourth waits](../test/known/cases/sliced-jobs-wait-in-outage.py). This is not mended, and none of the rules below has been through the model.
+
+The cap does not need whole claims: a restore starts the day at its ceiling with no counters, so the day's sliced use only has to stay under that.
+Step 4 needs them. One analyst's job can hide under another's counter, and so add more to their own spend than to the day's.
+
+| Rule | Mends | Gives up |
+|---|---|---|
+| Skip the count where the ceiling is the cap, since a restore leaves nothing there | Days that are fully unlocked | Nothing known, but paced days still wait |
+| Count claims whole only for analysts with a limit | Datasets with no limits | Limited analysts still fill the ceiling, so they and others can wait. A limit that is set after the restore misses what its analyst spent in the outage. |
+| Under the default allowance, count sliced use alone, and let a restore charge the day's whole total to every limit | All | After a restore, a limited analyst also bears what others had spent, and not only the write-off |
+
+The last seems right. No analyst has spent more of a day than the day's total, so step 4 would follow from step 3. Its price falls only after a restore, which under the default
+allowance already takes all unlocked budget. The first is a safe step towards it.
+
+The last two also weaken the audit. A write-off would no longer pay for the forgotten jobs taken alone. The verifiers could check only that all jobs from before the restore fit
+under the day's total, as they now do on a day with nothing left.

@@ -47,7 +47,11 @@ With an existing DIR, the cluster comes back as it was.`,
 			manifest := filepath.Join(options.Dir, deploy.ManifestFile)
 			// The token stays out of the output, which is often kept as a log.
 			err = printResult(command, map[string]any{"urls": cluster.URLs(), "manifest": manifest}, func(w io.Writer) {
-				fmt.Fprintf(w, "The cluster is serving. Ctrl-C stops it. In another terminal:\n\n%s  ration status\n", exports(cluster, manifest))
+				state := "serving"
+				if cluster.Degraded != nil {
+					state = "running, but needs repair"
+				}
+				fmt.Fprintf(w, "The cluster is %s. Ctrl-C stops it. In another terminal:\n\n%s  ration status\n", state, exports(cluster, manifest))
 			})
 			if err == nil {
 				supervise(command, cluster)

@@ -68,8 +68,9 @@ type MemberStatus struct {
 
 // Readiness is the reply of a node that serves clients.
 type Readiness struct {
-	Node       uint32 `json:"node"`
-	Leaderless int    `json:"leaderless" doc:"Raft groups placed on this node whose leader it does not know."`
+	Node         uint32 `json:"node"`
+	Leaderless   int    `json:"leaderless" doc:"Raft groups placed on this node whose leader it does not know, or that it has led for too short a time to have read the vault."`
+	NeedsRestore bool   `json:"needs_restore,omitempty" doc:"Some group on this node will not serve until it is restored from the vault."`
 }
 
 // NewNode describes a node to add. Sending it again adds nothing.

@@ -3,6 +3,7 @@ package deploy
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -51,6 +52,9 @@ func (p *Process) Start(ctx context.Context) (*exec.Cmd, error) {
 	return command, nil
 }
 
+// ErrNeedsRestore means that waiting will not make a cluster serve.
+var ErrNeedsRestore = errors.New(`the nodes' disks are older than the vault, or lost: "ration up --restore" mends that, and "ration restore" first shows what it writes off`)
+
 // CheckServing returns why the node is not yet ready, or lacks a leader.
 func (p *Process) CheckServing(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -72,6 +76,8 @@ func (p *Process) CheckServing(ctx context.Context) error {
 	switch err := json.NewDecoder(response.Body).Decode(&reply); {
 	case err != nil || response.StatusCode != http.StatusOK:
 		return fmt.Errorf("node %d is not ready: %s", p.ID, reply.Reason.Message)
+	case reply.NeedsRestore:
+		return ErrNeedsRestore
 	case reply.Leaderless > 0:
 		return fmt.Errorf("node %d knows no leader for %d of its groups", p.ID, reply.Leaderless)
 	}

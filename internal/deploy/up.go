@@ -93,10 +93,10 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	if err := c.await(ctx); err != nil {
+	if err := c.await(ctx, options.Restore != nil); err != nil {
 		return nil, err
 	}
-	if options.Prepare != nil {
+	if options.Prepare != nil && !errors.Is(c.Degraded, ErrNeedsRestore) {
 		if err := options.Prepare(c); err != nil {
 			return nil, err
 		}
@@ -157,8 +157,9 @@ func (c *Cluster) start(folder *Folder, binary string) error {
 	return nil
 }
 
-// await returns once every node is ready and knows the leaders of its groups.
-func (c *Cluster) await(ctx context.Context) error {
+// await returns once every node is ready and knows the leaders of its groups, or one needs a restore.
+// Just after a restore, a node that says so has only yet to join the new groups.
+func (c *Cluster) await(ctx context.Context, restored bool) error {
 	giveUp := time.Now().Add(patience)
 	for i := 0; i < len(c.Nodes); {
 		err := c.Nodes[i].CheckServing(ctx)
@@ -166,7 +167,7 @@ func (c *Cluster) await(ctx context.Context) error {
 			i++
 			continue
 		}
-		if time.Now().After(giveUp) {
+		if time.Now().After(giveUp) || errors.Is(err, ErrNeedsRestore) && !restored {
 			c.Degraded = err
 			return nil
 		}

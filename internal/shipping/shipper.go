@@ -64,12 +64,15 @@ type Status struct {
 	Group Group
 	// Serial is that of the latest record that the replica has heard of.
 	Serial uint64
+	// FenceLogged is true if a leader has logged that it is Fenced, which its followers can see too.
+	FenceLogged bool
 
 	// The rest is set only by a leader.
 	Leading    bool
 	LagEntries uint64        // by how many Raft entries the vault's head is behind
 	Waiting    time.Duration // for the vault, without any progress
 	Outage     bool
+	Checking   bool   // it has just begun to lead, and will soon know whether it is fenced
 	Fenced     bool   // the vault has a history that this group lacks, so the group decides nothing
 	Fault      string // why the group is fenced, or the last call failed
 }
@@ -126,7 +129,7 @@ func (s *Shipper) Follow() {
 }
 
 func (s *Shipper) reportAsFollower() {
-	s.Env.Report(Status{Group: s.Group, Serial: s.history.Noted.GetSerial()})
+	s.Env.Report(Status{Group: s.Group, Serial: s.history.Noted.GetSerial(), FenceLogged: s.history.Fence != ""})
 }
 
 // Fenced reports whether the leader has found that the vault belongs to another history.
@@ -352,10 +355,11 @@ func (l *leader) status() Status {
 	last := cmp.Or(l.shipped, l.history.Noted)
 	status := Status{
 		Group: l.Group, Serial: last.GetSerial(), Leading: true, Outage: l.outage, Fenced: l.Fenced(), Fault: cmp.Or(l.fence, l.fault, l.uploadFault),
-		LagEntries: l.history.Applied.GetIndex() - last.GetHead().GetIndex(),
+		LagEntries: l.history.Applied.GetIndex() - last.GetHead().GetIndex(), FenceLogged: l.history.Fence != "",
 	}
 	if !l.waitingSince.IsZero() {
 		status.Waiting = l.now.Sub(l.waitingSince).Abs()
 	}
+	status.Checking = l.unchecked && status.Waiting < OutageAfter
 	return status
 }

@@ -3,10 +3,12 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"ration/client"
@@ -35,7 +37,36 @@ func TestANodeThatAloneLosesTheVaultHandsItsGroupsOver(t *testing.T) {
 	cluster.Run("user", "add", "newcomer", "--role", "analyst")
 }
 
-// runUp returns once "ration up" says that the cluster serves. Stopping it returns its standard error.
+func TestANodeThatCannotWriteToTheVaultHandsItsGroupsOver(t *testing.T) {
+	t.Parallel()
+	// Permissions do not bind root. So the read-only folder links to the vault's files, and has no folder for drafts.
+	readOnly := t.TempDir()
+	url := "file://" + filepath.Join(readOnly, "vault")
+	cluster, w := start(t, clustertest.Options{Shards: 3, Vault: url, Allowance: "none"})
+	for _, name := range []string{"label", "groups", "blocks", "answers"} {
+		must(t, os.Symlink(filepath.Join("vault", name), filepath.Join(readOnly, name)))
+	}
+	must(t, os.WriteFile(filepath.Join(readOnly, ".drafts"), nil, 0o600))
+	config := cluster.ConfigDir(int(cluster.AwaitHealthy().Catalog.Leader))
+	must(t, node.UpdateVaultConfig(config, vault.Config{URL: "file://" + readOnly}))
+	await(t, func() error {
+		cluster.Run("user", "add", fmt.Sprint("user", rand.Uint64()), "--role", "analyst", "--retry-for", clustertest.Patience.String())
+		if status, err := cluster.Admin.Status(t.Context()); err != nil || len(status.Vault.OutOfReach) == 0 {
+			return fmt.Errorf("no node says that it cannot write (%v)", err)
+		}
+		return nil
+	})
+	await(t, func() error {
+		if !w.try(cluster, loaded, smallCost) {
+			return errors.New("jobs wait for the vault")
+		}
+		return nil
+	})
+	must(t, node.UpdateVaultConfig(config, vault.Config{URL: url}))
+	cluster.AwaitHealthy()
+}
+
+// runUp returns once "ration up" has written its manifest. Stopping it returns its standard error.
 func runUp(t *testing.T, cluster *clustertest.Cluster, flags ...string) (stop func() string) {
 	manifest := filepath.Join(cluster.Dir, deploy.ManifestFile)
 	must(t, os.RemoveAll(manifest))
@@ -69,4 +100,56 @@ func TestUpFillsANewVaultAndRestoresAFolderFromBeforeIt(t *testing.T) {
 	must(t, errors.Join(os.RemoveAll(cluster.Node(1).Dir), os.Remove(filepath.Join(cluster.ConfigDir(1), node.VaultFile))))
 	defer runUp(t, cluster, "--vault", url, "--restore")()
 	w.checkOldIDs(cluster.Admin)
+}
+
+func TestUpOnABackupSaysThatItNeedsARestore(t *testing.T) {
+	t.Parallel()
+	// A node whose machine remembers a later log sets its replicas aside. Otherwise the vault fences them.
+	for _, backup := range []struct{ beforeVault, withMemory bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", backup), func(t *testing.T) {
+			t.Parallel()
+			cluster, w := start(t, clustertest.Options{})
+			each(nodes, cluster.Kill)
+			url := "file://" + t.TempDir()
+			if !backup.beforeVault {
+				runUp(t, cluster, "--vault", url)()
+			}
+			putBack := []func(){backUp(t, filepath.Join(cluster.Dir, "data")), backUp(t, filepath.Join(cluster.Dir, "config"))}
+			if backup.withMemory {
+				each(nodes, func(id int) { putBack = append(putBack, clustertest.CopyMemory(t, cluster.ConfigDir(id))) })
+			}
+			stop := runUp(t, cluster, "--vault", url)
+			w.mustAnswer(cluster, loaded, largeCost)
+			if said := stop(); strings.Contains(said, "--restore") {
+				t.Errorf("on sound disks, up said %q", said)
+			}
+			for _, step := range putBack {
+				step()
+			}
+			stop = runUp(t, cluster, "--vault", url)
+			awaitProblem(t, cluster.Admin, `see "ration restore"`)
+			if backup.withMemory && !backup.beforeVault {
+				w.checkRetriesNeedARestore(cluster)
+			}
+			if said := stop(); !strings.Contains(said, deploy.ErrNeedsRestore.Error()) {
+				t.Errorf("on a backup, up said %q", said)
+			}
+		})
+	}
+}
+
+func (w *witness) checkRetriesNeedARestore(cluster *clustertest.Cluster) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, node := range nodes {
+		impatient, err := client.New(client.Config{URLs: []string{cluster.Node(node).URL}, Token: cluster.AdminToken, RetryFor: -1})
+		must(w.t, err)
+		for id, old := range w.answers {
+			asking.Go(func() {
+				if reply, err := impatient.SubmitRaw(w.t.Context(), id, old.request, 0); !strings.Contains(string(reply.Body), "needs_restore") {
+					w.t.Errorf("node %d says of a fenced shard's job: %s, %v", node, reply.Body, err)
+				}
+			})
+		}
+	}
 }

@@ -39,7 +39,7 @@ func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardSt
 	states := make([]ShardState, len(replies))
 	for i, reply := range replies {
 		if reply == nil {
-			states[i].Err = cmp.Or(context.Cause(ctx), errNoMajority(i))
+			states[i].Err = cmp.Or(context.Cause(ctx), c.errSilent(i))
 			continue
 		}
 		states[i] = ShardState{
@@ -99,7 +99,7 @@ func (c *Client) chargesAfter(ctx context.Context, dataset *catalog.Dataset, sha
 			return charges[had:], nil
 		}
 	}
-	return nil, errNoMajority(shard)
+	return nil, c.errSilent(shard)
 }
 
 func addMarks(page []ledger.Charge, marks []byte) {

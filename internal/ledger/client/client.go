@@ -48,6 +48,8 @@ type Signal interface {
 type Client struct {
 	// Frozen, if it is set before any call, lists the shards that have lost most of their disks.
 	Frozen func(context.Context) []int
+	// Fenced, likewise, reports whether a shard is known to be silent because the vault has a later history.
+	Fenced func(shard int) bool
 	// MemoryBytes, if it is set before any Machine is made, is the memory that the node may use.
 	MemoryBytes int64
 

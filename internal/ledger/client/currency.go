@@ -19,7 +19,7 @@ import (
 func (c *Client) LoggedCatalog(ctx context.Context, user *catalog.User, days day.Range) (uint64, error) {
 	version, silent, err := c.askForCatalog(ctx, user, ledger.ShardsOf(days, c.Shards()))
 	if lacking := c.withoutFrozen(ctx, silent); len(lacking) > 0 {
-		return 0, errNoMajority(lacking[0])
+		return 0, c.errSilent(lacking[0])
 	}
 	return version, err
 }
@@ -31,7 +31,7 @@ func (c *Client) CheckToken(ctx context.Context, user *catalog.User) error {
 		return err
 	}
 	if lacking := c.withoutFrozen(ctx, silent); len(lacking) > 0 {
-		return errNoMajority(lacking[0])
+		return c.errSilent(lacking[0])
 	}
 	return nil
 }

@@ -26,8 +26,13 @@ var (
 	errTimeUp = errors.New("no reply came in time")
 )
 
-// errNoMajority is how a call fails whose shard does not answer.
-func errNoMajority(shard int) error {
+// errSilent is how a call fails whose shard does not answer.
+func (c *Client) errSilent(shard int) error {
+	if c.Fenced != nil && c.Fenced(shard) {
+		return apitypes.Errorf(http.StatusServiceUnavailable, "needs_restore",
+			"Ledger shard %d decides nothing, because its disks are older than the vault. An operator must restore it. "+
+				"Retry with the same ID after that, or through the restored cluster if there is one already.", shard)
+	}
 	return apitypes.Errorf(http.StatusServiceUnavailable, "no_majority",
 		"This node cannot reach a majority of the replicas of ledger shard %d. "+
 			"Retry with the same ID, through another node if you can. If this lasts, tell an operator: the shard may need repair.", shard)

@@ -30,7 +30,7 @@ func (c *Client) Stuck(ctx context.Context) (jobs []Stuck, err error) {
 		}
 	}
 	if lacking := c.withoutFrozen(ctx, silent); len(lacking) > 0 {
-		err = errNoMajority(lacking[0])
+		err = c.errSilent(lacking[0])
 	}
 	return jobs, err
 }

@@ -57,7 +57,7 @@ func (c *Client) sweepCalls(shard int, now time.Duration) {
 	for _, due := range calls {
 		switch {
 		case due.failed:
-			due.end(nil, errNoMajority(shard))
+			due.end(nil, c.errSilent(shard))
 		case due.direct:
 			c.relays.SendDirectly(shard, due.message)
 		default:

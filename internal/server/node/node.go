@@ -173,7 +173,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		MayFound: n.mayFound,
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
 		Vault:    func(ctx context.Context) shipping.Files { return restore.Files(ctx, n.vault) },
-		HasVault: n.vault.Named, LacksVault: n.vault.Unreached,
+		HasVault: n.vault.Named, LacksVault: n.vault.cannotShip,
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
 	if n.catalog.View().Version == 1 && !n.mayFound() {
@@ -184,7 +184,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	var stopCalls func()
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
 	defer stopCalls()
-	n.ledger.Frozen, n.ledger.MemoryBytes = n.frozenShards, size.MemoryBytes
+	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.frozenShards, n.shardIsFenced, size.MemoryBytes
 	n.accounts = account.New(n.catalog, n.ledger)
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,

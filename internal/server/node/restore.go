@@ -158,6 +158,13 @@ func (r *restorer) isFenced() bool {
 	})
 }
 
+// shardIsFenced can tell only of a shard that this node has a replica of.
+func (n *node) shardIsFenced(shard int) bool {
+	return slices.ContainsFunc(n.host.Shipping(), func(status shipping.Status) bool {
+		return status.FenceLogged && status.Group == shipping.Group(catalog.ShardGroup(shard))
+	})
+}
+
 func (r *restorer) look(ctx context.Context) (err error) {
 	record, _ := r.restores.Read(ctx, r.group) // the status reports an outage
 	if stage := record.GetStage(); r.isFenced() && (stage == shipping.Stage_STAGE_ORDERED || stage == shipping.Stage_STAGE_CLAIMED) {

@@ -11,6 +11,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
 	"ration/internal/server/admission"
 	"ration/internal/server/httpapi"
 )
@@ -135,7 +136,16 @@ func (n *node) Readiness() (apitypes.Readiness, error) {
 		for _, member := range members {
 			if member == n.transport.Self() && n.host.Leader(group) == 0 {
 				readiness.Leaderless++
+				readiness.NeedsRestore = readiness.NeedsRestore || n.isFrozen(group) && n.vault.Named()
 			}
+		}
+	}
+	for _, status := range n.host.Shipping() {
+		justElected := !status.Leading && n.vault.Named() && n.host.Leader(replica.GroupID(status.Group)) == n.transport.Self()
+		if justElected || status.Checking {
+			readiness.Leaderless++
+		} else if status.Fenced {
+			readiness.NeedsRestore = true
 		}
 	}
 	return readiness, nil

@@ -190,7 +190,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		switch {
 		case group.Leader == 0 && frozen(view, id, reports):
 			// It never moves again, and what is left of it is the last record of its spend.
-			found.addOn(memberNodes(group), replicas, "%s has no leader, and is frozen: it has lost the disks of too many replicas", catalog.GroupName(id))
+			found.addOn(memberNodes(group), replicas, "%s has no leader, and is frozen: it has lost the disks of too many replicas%s", catalog.GroupName(id), restoreAdvice(view, reports))
 		case fault != "":
 			found.add(replicas, "%s %s", catalog.GroupName(id), fault)
 		}

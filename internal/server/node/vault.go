@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/durable"
+	"ration/internal/shipping"
 	"ration/internal/vault"
 )
 
@@ -86,6 +88,8 @@ type vaultLink struct {
 	opened    atomic.Pointer[openedVault]
 	outage    atomic.Pointer[vaultOutage] // nil if the last check passed
 	reached   atomic.Bool                 // by the last check, or there was no vault to reach
+	// unwritable is set while the vault can be read, and refuses this node's writes.
+	unwritable atomic.Pointer[vaultOutage]
 }
 
 type openedVault struct {
@@ -123,6 +127,8 @@ func (l *vaultLink) Outage() error {
 
 // Unreached is true in an outage, and also until the node has checked its vault for the first time.
 func (l *vaultLink) Unreached() bool { return !l.reached.Load() }
+
+func (l *vaultLink) cannotShip() bool { return l.Unreached() || l.unwritable.Load() != nil }
 
 func (l *vaultLink) attached() *catalog.Vault {
 	if c := l.catalog.Load(); c != nil {
@@ -178,6 +184,7 @@ func (n *node) watchVault(ctx context.Context) {
 	})
 	for {
 		n.checkVault(ctx)
+		n.checkVaultWrites(ctx)
 		select {
 		case <-time.After(max(time.Second, time.Duration(len(n.catalog.View().Nodes))*vaultCheckSpacing)):
 		case <-ctx.Done():
@@ -206,6 +213,24 @@ func (n *node) checkVault(ctx context.Context) {
 		n.vault.outage.Store(&vaultOutage{began, err})
 	default:
 		n.vault.outage.Store(&vaultOutage{outage.since, err})
+	}
+}
+
+// checkVaultWrites finds a vault that is read-only or full, which passes checkVault. It writes only from
+// when one of this node's groups fails to ship, until a write succeeds.
+func (n *node) checkVaultWrites(ctx context.Context) {
+	failed := n.vault.unwritable.Load()
+	inOutage := func(group shipping.Status) bool { return group.Outage && !group.Fenced }
+	if n.vault.Unreached() || failed == nil && !slices.ContainsFunc(n.host.Shipping(), inOutage) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+	defer cancel()
+	since := cmp.Or(failed, &vaultOutage{since: time.Now()}).since
+	if err := n.vault.Put(ctx, "probes/write", nil); err != nil {
+		n.vault.unwritable.Store(&vaultOutage{since, err})
+	} else {
+		n.vault.unwritable.Store(nil)
 	}
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,15 +27,23 @@ type vaultReport struct {
 func (n *node) reportVault() (r vaultReport) {
 	for _, group := range n.host.Shipping() {
 		r.LagEntries, r.Lag = r.LagEntries+group.LagEntries, max(r.Lag, group.Waiting)
-		if group.Outage && !group.Fenced { // a vault that is full or read-only passes the node's checks
+		if group.Outage && !group.Fenced {
 			r.Fault, r.Outage = cmp.Or(group.Fault, "it does not answer"), max(r.Outage, group.Waiting)
 		}
 	}
-	if outage := n.vault.outage.Load(); outage != nil {
+	if outage := cmp.Or(n.vault.outage.Load(), n.vault.unwritable.Load()); outage != nil {
 		r.Fault, r.Outage = outage.cause.Error(), time.Since(outage.since)
 	}
 	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Load().Unvaulted
 	return r
+}
+
+// restoreAdvice ends the sentence about a frozen group. A node sets a disk aside if it sees that it is a backup.
+func restoreAdvice(view *catalog.View, reports []report) string {
+	if view.Vault == nil && !slices.ContainsFunc(reports, func(r report) bool { return r.Vault.Unknown }) {
+		return ""
+	}
+	return `, or they are older than the vault: see "ration restore"`
 }
 
 // summarizeVault joins the reports, and adds their problems. It returns nil if there is no vault.

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// orderAttempts outlast a living leader that swaps the same record all the time.
-	orderAttempts = 200
+	// orderPatience is how long an order competes with a living leader that swaps the same record all the time.
+	orderPatience = 30 * time.Second
 	awaitInterval = 200 * time.Millisecond
 )
 
@@ -65,7 +65,7 @@ func (s Source) Order(ctx context.Context, groups []replica.GroupID) error {
 }
 
 func (s Source) order(ctx context.Context, group replica.GroupID) error {
-	for range orderAttempts {
+	for began := time.Now(); time.Since(began) < orderPatience; {
 		record, err := s.Read(ctx, group)
 		if err != nil || record.Record == nil {
 			return cmp.Or(err, shipping.ErrNoLog)
@@ -75,7 +75,7 @@ func (s Source) order(ctx context.Context, group replica.GroupID) error {
 			return err
 		}
 	}
-	return errors.New("its old leader is alive, and keeps changing the record: stop the old nodes, or take their access to the vault away")
+	return errors.New("its old leader is alive, and keeps changing the record: stop the old nodes or their jobs, or take their access to the vault away, and repeat this command")
 }
 
 // Await returns once the new leader of each group that was ordered has written to the vault.
