@@ -14,8 +14,10 @@ import (
 	"ration/client"
 	"ration/internal/deploy"
 	"ration/internal/server/node"
+	"ration/internal/shipping"
 	"ration/internal/testing/clustertest"
 	"ration/internal/vault"
+	"ration/internal/vault/vaulttest"
 )
 
 func TestANodeThatAloneLosesTheVaultHandsItsGroupsOver(t *testing.T) {
@@ -64,6 +66,17 @@ func TestANodeThatCannotWriteToTheVaultHandsItsGroupsOver(t *testing.T) {
 	})
 	must(t, node.UpdateVaultConfig(config, vault.Config{URL: url}))
 	cluster.AwaitHealthy()
+}
+
+func TestARestoreEndsOverAVaultSoSlowThatEachWriteIsAnOutage(t *testing.T) {
+	t.Parallel()
+	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
+	cluster, w := start(t, clustertest.Options{Nodes: 1, Vault: vaulttest.URL(proxy.Address, "")})
+	w.mustAnswer(cluster, loaded, smallCost)
+	loseDisks(t, cluster, 1)
+	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.OutageAfter * 3 / 2})
+	cluster.Run("restore", "--config", cluster.ConfigDir(1), "--all", "--yes", "--wait", clustertest.Patience.String())
+	w.checkOldIDs(cluster.Admin)
 }
 
 // runUp returns once "ration up" has written its manifest. Stopping it returns its standard error.

@@ -204,7 +204,12 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 		if r.host.Lineage() == 0 || !r.host.Reachable(catalog.Group) {
 			return nil
 		}
-		if _, err := r.catalog.ConfirmShipped(ctx); err != nil {
+		// This reads the record and does not wait for a write, which a slow vault would never confirm in time.
+		running, err := r.restores.Read(ctx, catalog.Group)
+		if running.Record == nil || running.Stage != shipping.Stage_STAGE_RUNNING || shipping.Epoch(running.Epoch) != r.catalog.View().EpochOf(catalog.Group) {
+			return err
+		}
+		if err := r.catalog.Confirm(ctx); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,8 @@ import (
 
 // Conditions say how a Proxy misbehaves. The zero value passes everything on.
 type Conditions struct {
-	// Delay is added to each round trip.
-	Delay time.Duration
+	// Delay is added to each round trip, and WriteDelay to those that change a file.
+	Delay, WriteDelay time.Duration
 	// Cut closes the connection of each request. Silent leaves it open and unanswered until the
 	// conditions change. Neither passes the request on.
 	Cut, Silent bool
@@ -75,6 +75,7 @@ func (p *Proxy) serve(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	if r.Method == http.MethodPut || r.Method == http.MethodDelete {
+		time.Sleep(conditions.WriteDelay)
 		if count := p.Writes.Add(1); conditions.LoseEvery > 0 && count%conditions.LoseEvery == 0 {
 			p.forward.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
