@@ -15,5 +15,7 @@ dependencies:
   - pip
   - setuptools>=77
   - r-base=4.5
+  - r-dbplyr
+  - r-odbc
   - r-httr2
   - r-jsonlite

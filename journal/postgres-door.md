@@ -43,7 +43,7 @@ A third port for each local node would push 50 nodes past 100 ports. Beyond 16 n
 A wrong guess was that these send the same query. dbplyr 2.6 prints with `LIMIT 21`, and the first version paid twice for each such pipeline. Now the job is the query without its last `LIMIT`, and the
 session cuts the rows. That is not done for [picked rows](picked-rows.md) whose intervals are shown or promised, since the whole answer's would be too narrow for them.
 
-R was tried with Debian's RPostgreSQL. Neither that nor RPostgres could be installed from conda-forge, so CI skips the test.
+R was tried with Debian's RPostgreSQL. Neither that nor RPostgres could be installed from conda-forge, so CI connects over ODBC. The door was also [tried as analysts use it](postgres-trial.md).
 
 ## Speed
 

@@ -35,6 +35,7 @@ func TestClients(t *testing.T) {
 	}
 	t.Run("psql", func(t *testing.T) {
 		output := run(t, exec.Command("psql", "--version"), "-X", "-v", "ON_ERROR_STOP=1", "-c", `\d`, "-c", `\dt public.v*`, "-c", `\d visits`,
+			"-c", `\d+`, "-c", `\d+ visits`, "-c", `\dv`,
 			"-c", "SET ration.error = 10; SET ration.intervals = on", "-c", count)
 		for _, want := range []string{"public | visits | table", "age | integer", "NOTICE: Charged rho", "count | count_low | count_high"} {
 			if !strings.Contains(output, want) {
@@ -43,7 +44,7 @@ func TestClients(t *testing.T) {
 		}
 	})
 	t.Run("dbplyr", func(t *testing.T) {
-		run(t, exec.Command("Rscript", "-e", "library(dbplyr); library(RPostgreSQL)"), "testdata/pipelines.R")
+		run(t, exec.Command("Rscript", "-e", `library(dbplyr); library(odbc); Sys.glob("/usr/lib/*/odbc/psqlodbcw.so")[[1]]`), "testdata/pipelines.R")
 	})
 	t.Run("pandas", func(t *testing.T) {
 		run(t, exec.Command("python3", "-c", "import pandas, sqlalchemy, psycopg2"), "testdata/frames.py")

@@ -49,13 +49,13 @@ var catalogQueries = sync.OnceValue(func() map[string]catalogQuery {
 
 // isAboutServer reports whether a SELECT reads PostgreSQL's catalog, or no table at all.
 func isAboutServer(sql tokens) bool {
-	hasFrom := false
-	for i, token := range sql {
-		if table := sql.at(i + 1); token.Is("from") {
-			if hasFrom = true; isName(table) && (strings.HasPrefix(table.Text, "pg_") || table.Text == "information_schema") {
-				return true
-			}
+	hasFrom, tableIsNext := false, false
+	for _, token := range sql {
+		if tableIsNext && isName(token) && (strings.HasPrefix(token.Text, "pg_") || token.Text == "information_schema") {
+			return true
 		}
+		hasFrom = hasFrom || token.Is("from")
+		tableIsNext = token.Is("from") || token.Is("join") || tableIsNext && token.Is("(")
 	}
 	return !hasFrom && sql[0].Is("select")
 }
@@ -105,6 +105,9 @@ func (s *session) catalogCommand(sql tokens) (command, error) {
 		if err == nil {
 			found, err = matching(found, plain)
 		}
+		if known.subject == "exists" {
+			found = []facts{{"exists": strconv.FormatBool(len(found) > 0)[:1]}}
+		}
 		for _, facts := range found {
 			rows = append(rows, known.rowOf(facts))
 		}
@@ -146,6 +149,11 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 			err = refuse(stateUnsupported, "Ration has no catalog of types")
 		}
 		return nil, err
+	case "types":
+		for _, oid := range slices.Compact(slices.Sorted(maps.Values(oids))) {
+			all = append(all, typeFacts(oid))
+		}
+		return all, nil
 	case "server":
 		return []facts{{"nspname": "public", "user": s.user.Name, "version": "PostgreSQL " + serverVersion + " (Ration)"}}, nil
 	}
@@ -157,17 +165,27 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 	for _, dataset := range slices.SortedFunc(slices.Values(view.Datasets()), byName) {
 		oid := strconv.Itoa(firstTableOID + int(dataset.ID))
 		table := facts{"nspname": "public", "relname": dataset.Schema.Name, "relkind": "r", "relpersistence": "p", "oid": oid, "attrelid": oid}
-		table["schemaname"], table["tablename"] = table["nspname"], table["relname"]
+		table["schemaname"], table["tablename"], table["table_name"] = table["nspname"], table["relname"], table["relname"]
 		if subject == "tables" {
 			all = append(all, table)
 			continue
 		}
-		for _, c := range query.ColumnsOf(dataset.Schema) {
-			table["attname"], table["type"] = c.Name, c.Type.String()
+		for i, c := range query.ColumnsOf(dataset.Schema) {
+			kind := typeFacts(oids[c.Type])
+			table["attname"], table["attnum"], table["type"] = c.Name, strconv.Itoa(i+1), c.Type.String()
+			table["atttypid"], table["typname"] = kind["oid"], kind["typname"]
 			all = append(all, maps.Clone(table))
 		}
 	}
 	return all, nil
+}
+
+// typeFacts describes a type that a result's column can have.
+func typeFacts(oid uint32) facts {
+	types := codecs.Get().(*pgtype.Map)
+	defer codecs.Put(types)
+	known, _ := types.TypeForOID(oid)
+	return facts{"oid": strconv.Itoa(int(oid)), "typname": known.Name}
 }
 
 // matching applies a known query's comparisons of a fact with values, such as relname = 'visits'.
@@ -186,16 +204,23 @@ func matching(all []facts, sql tokens) ([]facts, error) {
 	return all, nil
 }
 
+// likeWildcards turns a pattern of LIKE into a regular expression, once regexp.QuoteMeta has doubled its backslashes.
+var likeWildcards = strings.NewReplacer(`\\\\`, `\\`, `\\%`, "%", `\\_`, "_", `\\`, "", "%", ".*", "_", ".")
+
 // comparison reads an operator and its values. If sql starts with anything else, every fact passes.
 func comparison(sql tokens) (func(fact string) bool, error) {
 	const maxPatternBytes = 256
-	for _, operator := range []string{"= any ( array [", "in (", "=", "<>", "!~", "operator ( ~ )"} {
+	for _, operator := range []string{"= any ( array [", "in (", "=", "<>", "!~", "operator ( ~ )", "like"} {
 		rest, ok := sql.cut(strings.Fields(operator)...)
 		if !ok || !isValue(rest.at(0)) {
 			continue
 		}
-		if strings.Contains(operator, "~") {
-			pattern, err := regexp.Compile(rest[0].Text[:min(len(rest[0].Text), maxPatternBytes)])
+		if operator == "like" || strings.Contains(operator, "~") {
+			text := rest[0].Text[:min(len(rest[0].Text), maxPatternBytes)]
+			if operator == "like" {
+				text = "^" + likeWildcards.Replace(regexp.QuoteMeta(text)) + "$"
+			}
+			pattern, err := regexp.Compile(text)
 			if err != nil || len(rest[0].Text) > maxPatternBytes {
 				return nil, refuse(stateBadValue, "the pattern %.80q is malformed or too long", rest[0].Text)
 			}

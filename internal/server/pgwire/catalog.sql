@@ -1,4 +1,4 @@
--- The queries about the catalog that psql 18, SQLAlchemy 2.0 and 2.1, psycopg, psycopg2 and RPostgreSQL send, as a PostgreSQL server logged them.
+-- The queries about the catalog that psql 18, SQLAlchemy 2.0 and 2.1, psycopg, psycopg2, RPostgreSQL, RPostgres and psqlODBC send.
 -- Their values are only examples.
 --
 -- The line before each says what it gets a row for, and then each column's name, type and cell. A cell
@@ -6,6 +6,8 @@
 --   server   once
 --   tables   each dataset that it matches
 --   columns  each column of those datasets
+--   types    each type of column that it matches
+--   exists   once, to say whether it matches a dataset
 --   none     nothing, since it asks for what no dataset has: keys, indexes, policies, domains and the like
 --   hstore   nothing, if it asks whether that extension's type exists
 
@@ -188,3 +190,42 @@ SELECT pg_class.relname, pg_constraint.conname, CASE WHEN (pg_constraint.oid IS 
 
 -- rows: tables | oid:oid:$oid | relname:text:$relname | reloptions:text:NULL | relhasoids:text:NULL | access_method_name:text:NULL | tablespace_name:text:NULL | parent_table_names:text:NULL
 SELECT pg_class.oid, pg_class.relname, pg_class.reloptions, NULL AS relhasoids, CASE WHEN (pg_am.amname IS NOT NULL AND pg_am.amname != current_setting('default_table_access_method')) THEN pg_am.amname ELSE NULL END AS access_method_name, pg_tablespace.spcname AS tablespace_name, inherits.parent_table_names FROM pg_class LEFT OUTER JOIN pg_am ON pg_class.relam = pg_am.oid LEFT OUTER JOIN (SELECT pg_inherits.inhrelid AS inhrelid, array_agg(pg_class.relname ORDER BY pg_inherits.inhseqno) AS parent_table_names FROM pg_inherits JOIN pg_class ON pg_inherits.inhparent = pg_class.oid GROUP BY pg_inherits.inhrelid) AS inherits ON pg_class.oid = inherits.inhrelid LEFT OUTER JOIN pg_tablespace ON pg_tablespace.oid = pg_class.reltablespace JOIN pg_namespace ON pg_namespace.oid = pg_class.relnamespace WHERE pg_class.relkind = ANY (ARRAY['r', 'p', 'f', 'v', 'm']) AND pg_namespace.nspname = 'public' AND pg_class.relname IN ('visits');
+
+-- rows: types | oid:oid:$oid | typname:text:$typname
+SELECT oid, typname FROM pg_type;
+
+-- rows: types | oid:oid:$oid | typbasetype:oid:0
+select oid, typbasetype from pg_type where typname = 'lo';
+
+-- rows: tables | table_schema:text:$nspname | table_name:text:$relname
+SELECT table_schema, table_name FROM information_schema.tables WHERE TRUE AND (table_schema = ANY(current_schemas(true))) AND (table_schema <> 'pg_catalog') ORDER BY table_type, table_name;
+
+-- rows: exists | exists:bool:$exists
+SELECT EXISTS (SELECT table_schema, table_name FROM information_schema.tables WHERE TRUE AND (table_schema = ANY(current_schemas(true))) AND (table_schema <> 'pg_catalog') AND table_name = 'visits');
+
+-- rows: columns | column_name:text:$attname
+SELECT column_name FROM (SELECT *, rank() OVER (ORDER BY nr) AS rnr FROM (SELECT nr, schemas[nr] AS table_schema FROM (SELECT *, generate_subscripts(schemas, 1) AS nr FROM (SELECT current_schemas(true) AS schemas) t) tt WHERE schemas[nr] <> 'pg_catalog') ttt INNER JOIN INFORMATION_SCHEMA.columns USING (table_schema) WHERE table_name = 'visits') tttt WHERE rnr = 1 ORDER BY ordinal_position;
+
+-- rows: tables | Schema:text:$nspname | Name:text:$relname | Type:text:table | Owner:text:ration
+SELECT n.nspname as "Schema", c.relname as "Name", CASE c.relkind WHEN 'r' THEN 'table' WHEN 'v' THEN 'view' WHEN 'm' THEN 'materialized view' WHEN 'i' THEN 'index' WHEN 'S' THEN 'sequence' WHEN 't' THEN 'TOAST table' WHEN 'f' THEN 'foreign table' WHEN 'p' THEN 'partitioned table' WHEN 'I' THEN 'partitioned index' END as "Type", pg_get_userbyid(c.relowner) as "Owner" FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('v','') AND n.nspname <> 'pg_catalog' AND n.nspname !~ '^pg_toast' AND n.nspname <> 'information_schema' AND pg_table_is_visible(c.oid) ORDER BY 1,2;
+
+-- rows: tables | Schema:text:$nspname | Name:text:$relname | Type:text:table | Owner:text:ration | Persistence:text:permanent | Access method:text:NULL | Size:text:NULL | Description:text:NULL
+SELECT n.nspname as "Schema", c.relname as "Name", CASE c.relkind WHEN 'r' THEN 'table' WHEN 'v' THEN 'view' WHEN 'm' THEN 'materialized view' WHEN 'i' THEN 'index' WHEN 'S' THEN 'sequence' WHEN 't' THEN 'TOAST table' WHEN 'f' THEN 'foreign table' WHEN 'p' THEN 'partitioned table' WHEN 'I' THEN 'partitioned index' END as "Type", pg_get_userbyid(c.relowner) as "Owner", CASE c.relpersistence WHEN 'p' THEN 'permanent' WHEN 't' THEN 'temporary' WHEN 'u' THEN 'unlogged' END as "Persistence", am.amname as "Access method", pg_size_pretty(pg_table_size(c.oid)) as "Size", obj_description(c.oid, 'pg_class') as "Description" FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_am am ON am.oid = c.relam WHERE c.relkind IN ('r','p','') AND n.nspname <> 'pg_catalog' AND n.nspname !~ '^pg_toast' AND n.nspname <> 'information_schema' AND pg_table_is_visible(c.oid) ORDER BY 1,2;
+
+-- rows: tables | relchecks:int2:0 | relkind:text:r | relhasindex:bool:f | relhasrules:bool:f | relhastriggers:bool:f | relrowsecurity:bool:f | relforcerowsecurity:bool:f | relhasoids:bool:f | relispartition:bool:f | ?column?:text: | reltablespace:oid:0 | reloftype:text: | relpersistence:text:p | relreplident:text:d | amname:text:NULL
+SELECT c.relchecks, c.relkind, c.relhasindex, c.relhasrules, c.relhastriggers, c.relrowsecurity, c.relforcerowsecurity, false AS relhasoids, c.relispartition, array_to_string(c.reloptions || array(select 'toast.' || x from unnest(tc.reloptions) x), ', ') , c.reltablespace, CASE WHEN c.reloftype = 0 THEN '' ELSE c.reloftype::regtype::text END, c.relpersistence, c.relreplident, am.amname FROM pg_class c LEFT JOIN pg_class tc ON (c.reltoastrelid = tc.oid) LEFT JOIN pg_am am ON (c.relam = am.oid) WHERE c.oid = '16385';
+
+-- rows: columns | attname:text:$attname | format_type:text:$type | pg_get_expr:text:NULL | attnotnull:bool:f | attcollation:text:NULL | attidentity:text: | attgenerated:text: | attstorage:text:p | attcompression:text: | attstattarget:int2:NULL | col_description:text:NULL
+select a.attname, format_type(a.atttypid, a.atttypmod), (select pg_get_expr(d.adbin, d.adrelid, true) from pg_attrdef d where d.adrelid = a.attrelid and d.adnum = a.attnum and a.atthasdef), a.attnotnull, (select c.collname from pg_collation c, pg_type t where c.oid = a.attcollation and t.oid = a.atttypid and a.attcollation <> t.typcollation) as attcollation, a.attidentity, a.attgenerated, a.attstorage, a.attcompression as attcompression, case when a.attstattarget=-1 then null else a.attstattarget end as attstattarget, col_description(a.attrelid, a.attnum) from pg_attribute a where a.attrelid = '16385' and a.attnum > 0 and not a.attisdropped order by a.attnum;
+
+-- rows: none | conname:text:NULL | attname:text:NULL | connoinherit:bool:NULL | conislocal:bool:NULL | ?column?:bool:NULL | convalidated:bool:NULL
+select c.conname, a.attname, c.connoinherit, c.conislocal, c.coninhcount <> 0, c.convalidated from pg_constraint c join pg_attribute a on (a.attrelid = c.conrelid and a.attnum = c.conkey[1]) where c.contype = 'n' and c.conrelid = '16385'::pg_catalog.regclass order by a.attnum;
+
+-- rows: tables | relname:text:$relname | nspname:text:$nspname | relkind:text:$relkind
+select relname, nspname, relkind from pg_class c, pg_namespace n where relkind in ('r', 'v', 'm', 'f', 'p') and nspname like 'public' and relname like 'visits' and nspname not in ('pg_catalog', 'information_schema', 'pg_toast', 'pg_temp_1') and n.oid = relnamespace order by nspname, relname;
+
+-- rows: columns | nspname:text:$nspname | relname:text:$relname | attname:text:$attname | atttypid:oid:$atttypid | typname:text:$typname | attnum:int2:$attnum | attlen:int2:-1 | atttypmod:int4:-1 | attnotnull:bool:f | relhasrules:bool:f | relkind:text:$relkind | oid:oid:$oid | pg_get_expr:text:NULL | case:oid:0 | typtypmod:int4:-1 | ?column?:int4:0 | attidentity:text: | relhassubclass:bool:f
+select n.nspname, c.relname, a.attname, a.atttypid, t.typname, a.attnum, a.attlen, a.atttypmod, a.attnotnull, c.relhasrules, c.relkind, c.oid, pg_get_expr(d.adbin, d.adrelid), case t.typtype when 'd' then t.typbasetype else 0 end, t.typtypmod, 0, attidentity, c.relhassubclass from (((pg_class c inner join pg_namespace n on n.oid = c.relnamespace and c.relname like 'visits' and n.nspname like 'public') inner join pg_attribute a on (not a.attisdropped) and a.attnum > 0 and a.attrelid = c.oid) inner join pg_type t on t.oid = a.atttypid) left outer join pg_attrdef d on a.atthasdef and d.adrelid = a.attrelid and d.adnum = a.attnum order by n.nspname, c.relname, attnum;
+
+-- rows: server | nspname:text:$nspname
+SELECT pg_namespace.nspname FROM pg_namespace WHERE pg_namespace.nspname NOT LIKE 'pg_%' ORDER BY pg_namespace.nspname;

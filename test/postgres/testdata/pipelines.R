@@ -1,9 +1,10 @@
-# Reads visits with DBI and dbplyr. The PG variables name the node and the analyst.
+# Reads visits with DBI and dbplyr, over ODBC. The PG variables name the node and the analyst.
 library(dplyr, warn.conflicts = FALSE)
 
-connection <- DBI::dbConnect(RPostgreSQL::PostgreSQL(),
-  host = Sys.getenv("PGHOST"), port = Sys.getenv("PGPORT"), dbname = "ration",
-  user = Sys.getenv("PGUSER"), password = Sys.getenv("PGPASSWORD")
+connection <- DBI::dbConnect(odbc::odbc(),
+  driver = Sys.glob("/usr/lib/*/odbc/psqlodbcw.so"),
+  server = Sys.getenv("PGHOST"), port = Sys.getenv("PGPORT"), database = "ration",
+  uid = Sys.getenv("PGUSER"), pwd = Sys.getenv("PGPASSWORD")
 )
 stopifnot(
   identical(DBI::dbListTables(connection), "visits"),
