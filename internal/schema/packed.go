@@ -8,7 +8,7 @@ import (
 
 // Limits on the values of all of a schema's categories together.
 const (
-	maxPackedBytes   = 7 << 20  // with each list counted once; a request may have 8 MiB
+	maxPackedBytes   = 8 << 20  // with each list counted once, which is all that a request may have
 	maxUnpackedBytes = 64 << 20 // with a list counted for each of its columns, as replies have them
 )
 
