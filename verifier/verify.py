@@ -352,10 +352,14 @@ class Totals:
                 steps[day] -= largest
                 largest = max(accumulate(map(values.__getitem__, sorted(values))))
                 steps[day] += largest
-        sums: Counter[int] = Counter()
-        for day in range(min(steps, default=0), max(steps, default=0)):
-            sums[day] = sums[day - 1] + steps[day]
-        return +sums
+        return running_sums(steps)
+
+
+def running_sums(steps: Counter[int]) -> Counter[int]:
+    sums: Counter[int] = Counter()
+    for day in range(min(steps, default=0), max(steps, default=0)):
+        sums[day] = sums[day - 1] + steps[day]
+    return +sums
 
 
 # Sorting on disk.
@@ -512,6 +516,7 @@ class Ledger:
         # A restore may forget charges and holds, and writes off at least what they cost.
         self.restored_at: dict[tuple[int, int], int] = {}  # catalog versions, by shard and number
         self.written_off: Counter[int] = Counter()
+        self.on_slices: Counter[int] = Counter()  # forgotten jobs may have lain under these counters
         self.exhausted: set[int] = set()  # days whose write-off may have stopped at the cap
         self.forgotten, self.forgotten_count = Totals(folds), 0
         self.homeless = Totals(folds)  # what other shards show of attempts that their home forgot
@@ -606,7 +611,8 @@ class Ledger:
 
     def check_write_offs(self) -> None:
         """Require each day's write-off to pay for what was forgotten there, and never to fall."""
-        for day, unpaid in (self.forgotten.by_day() - self.homeless.by_day() - self.written_off).items():
+        covered = self.homeless.by_day() + self.written_off + self.on_slices
+        for day, unpaid in (self.forgotten.by_day() - covered).items():
             if day not in self.unseen and day not in self.exhausted:
                 lacking = f"{to_date(day)} lacks {to_rho(unpaid)} of what the jobs cost that a restore forgot"
                 self.fail("missing_charge", lacking)
@@ -893,6 +899,9 @@ class Ledger:
             self.check_extends(shard.at, self.earlier.shards[shard.number].head, name, at_end=True)
         spent = shard.spent.by_day()
         held = shard.used.by_day() - spent
+        for day, amount in (spent - running_sums(shard.spent.steps)).items():
+            if self.shard_of(day) == shard.number:
+                self.on_slices[day] = amount
         for day in sorted({*spent, *held, *shard.blocks}):
             if self.shard_of(day) == shard.number and shard.blocks.get(day) != (spent[day], held[day]):
                 self.fail("wrong_total", f"the balance of {to_date(day)} is not what its charges come to")

@@ -23,13 +23,14 @@ type restores struct {
 	// homeless is what other shards have charged or hold for attempts that a restored home has forgotten.
 	homeless totals
 	stated   map[day.Day]privacy.Rho // each block's spend, by its own line
+	onSlices map[day.Day]privacy.Rho // the part of that which is counters
 }
 
 // restoreName is a shard's first restore, or its second, and so on.
 type restoreName struct{ shard, number int }
 
 func newRestores() restores {
-	return restores{map[restoreName]uint64{}, totals{}, meter{}, totals{}, map[day.Day]privacy.Rho{}}
+	return restores{map[restoreName]uint64{}, totals{}, meter{}, totals{}, map[day.Day]privacy.Rho{}, map[day.Day]privacy.Rho{}}
 }
 
 // mayBeForgotten reports whether a restore of its home may have come after a receipt's charge, and not kept it.
@@ -92,11 +93,12 @@ func (v *verifier) countForgotten(seen *sealSoFar, use sealUse) {
 }
 
 // checkWriteOffs requires each day's write-off to pay for what was forgotten there, and never to fall.
+// Forgotten jobs may also have lain under the day's counters, and raised no total.
 // A write-off stops at the cap, so on a day with nothing left, checkSpend alone bounds the forgotten jobs.
 func (v *verifier) checkWriteOffs() {
 	forgotten, homeless := v.restores.forgotten.byDay(), v.restores.homeless.byDay()
 	for _, d := range slices.Sorted(maps.Keys(forgotten)) {
-		if unpaid := max(0, forgotten[d]-homeless[d]) - v.writtenOff[d]; unpaid > 0 && !v.unseen.days[d] && v.restores.stated[d] < v.schema.DayCap() {
+		if unpaid := max(0, forgotten[d]-homeless[d]-v.restores.onSlices[d]) - v.writtenOff[d]; unpaid > 0 && !v.unseen.days[d] && v.restores.stated[d] < v.schema.DayCap() {
 			v.fail(CodeMissingCharge, "%s lacks %s of what the jobs cost that a restore forgot", d, unpaid)
 		}
 	}

@@ -56,6 +56,11 @@ func TestAWriteOffPaysForWhatARestoreForgets(t *testing.T) {
 			b.restore(1, len(b.logs[1]), tenthRho)
 			b.answerOnValue("after", 2)
 		}},
+		"a forgotten job lies under another's counter": {forgotten: 1, play: func(b *books) {
+			b.answerOnValue("kept", 1)
+			b.answerOnValue("forgotten", 2)
+			b.restore(2, 3, tenthRho/2)
+		}},
 		"too little is written off": {codes: []string{CodeMissingCharge}, forgotten: 1, play: func(b *books) { b.restore(2, 1, 2*tenthRho-1) }},
 		"too little is written off for a part": {codes: []string{CodeMissingCharge}, play: func(b *books) {
 			kept := len(b.logs[0])

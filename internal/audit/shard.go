@@ -15,14 +15,15 @@ type shardLog struct {
 	settled     uint64
 	at          mark
 	spent, held totals
-	meter       meter // of the charges and then the holds, so held is what the holds would add to spent
+	base        totals // the part of spent that is on no slice
+	meter       meter  // of the charges and then the holds, so held is what the holds would add to spent
 	blocks      map[day.Day]budget.Block
 	encoded     []byte
 	foldedAt    uint64 // the length of the log when a restore last cleared the meter
 }
 
 func (v *verifier) openShard(head mark, settled uint64) {
-	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, held: totals{}, meter: meter{}, blocks: map[day.Day]budget.Block{}}
+	v.shard = &shardLog{index: len(v.heads), settled: settled, spent: totals{}, base: totals{}, held: totals{}, meter: meter{}, blocks: map[day.Day]budget.Block{}}
 	v.heads = append(v.heads, head)
 }
 
@@ -42,6 +43,7 @@ func (v *verifier) charge(charge ledger.Charge) {
 		return
 	}
 	v.count(charge, s.spent)
+	s.base.add(charge.Days, charge.Cost-charge.Sliced.Cost)
 	v.addCharge(charge)
 }
 
@@ -133,10 +135,13 @@ func (v *verifier) closeShard() {
 	if v.earlier != nil && s.at.length < v.earlier.heads[s.index].length && !v.lostEarlierHead(s.index) {
 		v.fail(CodeRolledBack, "shard %d has %d charges, and had %d in the earlier export", s.index, s.at.length, v.earlier.heads[s.index].length)
 	}
-	spent, held := s.spent.byDay(), s.held.byDay()
+	spent, held, base := s.spent.byDay(), s.held.byDay(), s.base.byDay()
 	days := slices.Concat(slices.Collect(maps.Keys(spent)), slices.Collect(maps.Keys(held)), slices.Collect(maps.Keys(s.blocks)))
 	slices.Sort(days)
 	for _, d := range slices.Compact(days) {
+		if d.Run().Shard(v.shards) == s.index {
+			v.restores.onSlices[d] = spent[d] - base[d]
+		}
 		if block := s.blocks[d]; d.Run().Shard(v.shards) == s.index && (block.Spent-v.writtenOff[d] != spent[d] || block.Held != held[d]) {
 			v.fail(CodeWrongTotal, "%s shows %s spent and %s held, but its charges come to %s and its holds to %s", d, block.Spent, block.Held, spent[d], held[d])
 		}

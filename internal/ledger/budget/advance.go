@@ -120,7 +120,7 @@ func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 			room = max(room, min(t.entitlement(r, i, mine, own.asked[i]), t.ceiling(r.unlocked[i])-used, t.loan-lent))
 		}
 	}
-	return r.inOutage(i, min(room, t.cap-used, t.limit-r.writtenOff[i]-mine))
+	return r.inOutage(i, min(room, t.cap-used, t.limit-r.againstLimits[i]-mine), t.saved)
 }
 
 // ceiling returns how much of a block may be in use once the level has let a

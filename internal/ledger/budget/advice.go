@@ -50,7 +50,7 @@ func (b *Book) HowMany(claim Claim) int {
 
 // spare returns what a block has unlocked, and neither in use nor proposed.
 func (r *run) spare(i int) privacy.Rho {
-	return r.inOutage(i, r.unlocked[i]-r.used[i]-r.proposed[i])
+	return r.inOutage(i, r.unlocked[i]-r.used[i]-r.proposed[i], nil)
 }
 
 // plainlyFits reports whether room would take the claim on a run even if the analyst had

@@ -1285,7 +1285,9 @@ type RunState struct {
 	Savings        []int64 `protobuf:"varint,52,rep,packed,name=savings,proto3" json:"savings,omitempty"`
 	EarlierSavings []int64 `protobuf:"varint,53,rep,packed,name=earlier_savings,json=earlierSavings,proto3" json:"earlier_savings,omitempty"`
 	// Never in a checkpoint.
-	Outage        bool `protobuf:"varint,54,opt,name=outage,proto3" json:"outage,omitempty"`
+	Outage        bool    `protobuf:"varint,54,opt,name=outage,proto3" json:"outage,omitempty"`
+	AgainstLimits []int64 `protobuf:"varint,43,rep,packed,name=against_limits,json=againstLimits,proto3" json:"against_limits,omitempty"`
+	CountsWhole   bool    `protobuf:"varint,44,opt,name=counts_whole,json=countsWhole,proto3" json:"counts_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,6 +1423,20 @@ func (x *RunState) GetEarlierSavings() []int64 {
 func (x *RunState) GetOutage() bool {
 	if x != nil {
 		return x.Outage
+	}
+	return false
+}
+
+func (x *RunState) GetAgainstLimits() []int64 {
+	if x != nil {
+		return x.AgainstLimits
+	}
+	return nil
+}
+
+func (x *RunState) GetCountsWhole() bool {
+	if x != nil {
+		return x.CountsWhole
 	}
 	return false
 }
@@ -1613,7 +1629,7 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\x86\x03\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xd0\x03\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1630,7 +1646,9 @@ const file_internal_ledger_budget_budget_proto_rawDesc = "" +
 	"\bceilings\x183 \x03(\x03R\bceilings\x12\x18\n" +
 	"\asavings\x184 \x03(\x03R\asavings\x12'\n" +
 	"\x0fearlier_savings\x185 \x03(\x03R\x0eearlierSavings\x12\x16\n" +
-	"\x06outage\x186 \x01(\bR\x06outage\"\x91\x01\n" +
+	"\x06outage\x186 \x01(\bR\x06outage\x12%\n" +
+	"\x0eagainst_limits\x18+ \x03(\x03R\ragainstLimits\x12!\n" +
+	"\fcounts_whole\x18, \x01(\bR\vcountsWhole\"\x91\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"ration/internal/day"
@@ -110,5 +111,25 @@ func BenchmarkCeilings(b *testing.B) {
 func BenchmarkUnderCeilings(b *testing.B) {
 	for book := pacedBook(); b.Loop(); {
 		book.UnderCeilings(day.Range{First: tenYears.Last - 3*365, Last: tenYears.Last})
+	}
+}
+
+func TestTheDefaultAllowanceCountsClaimsByTheirSlices(t *testing.T) {
+	b := openBook(1000, &Settings{Policy: PolicyDPFT, Limits: map[uint32]int64{2: 320}})
+	b.UnlockEarly(b.Span(), million*3/10)
+	b.ChangeAllowance(Allowance{})
+	b.Charge(onValues(1, days(0, 0), 281, 1, 1, 1))
+	ceilings, shipped := b.Ceilings(nil), restart(t, b, map[string][]byte{})
+	b.SetOutage(true)
+	for value := range uint32(5) {
+		if verdict := b.Grant(onValues(2, days(0, 0), 281, 1, value+2, value+2)); verdict != nil || !b.UnderCeilings(days(0, 0)) {
+			t.Fatalf("the outage holds back a claim that fits what is unlocked: %v", verdict)
+		}
+	}
+	// The restore writes off only 39, and forgets that analyst 2 has spent 285 of their 320.
+	shipped.UseVault(Allowance{})
+	shipped.WriteOff(slices.Collect(shipped.Restarts(ceilings, nil)))
+	if verdict := shipped.Bar(unsliced(2, days(0, 0), 36)); verdict.GetObstacle() != Obstacle_OBSTACLE_OVER_LIMIT {
+		t.Errorf("after the restore they can pass their limit: %v", verdict)
 	}
 }

@@ -21,7 +21,7 @@ func (b *Book) Bar(claim Claim) *Verdict {
 	}
 	limit, saved, savedOwn := b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
 	return b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
-		return min(b.cap-r.less(saved, i, r.used[i]), limit-r.writtenOff[i]-r.less(savedOwn, i, own.used[i])), estimate{}
+		return min(b.cap-r.less(saved, i, r.used[i]), limit-r.againstLimits[i]-r.less(savedOwn, i, own.used[i])), estimate{}
 	})
 }
 
@@ -63,7 +63,7 @@ func (b *Book) allows(claim Claim) bool {
 	accounts, saved := b.accountsOf(claim.Analyst), b.saving(tally(claim.Analyst), claim)
 	for _, r := range runs {
 		counted := accounts.on(r).used
-		for i, lost := range r.writtenOff {
+		for i, lost := range r.againstLimits {
 			counted[i] += lost
 		}
 		if claim.Cost > limit-r.mostInTheWay(saved, claim.Days, &counted) {
@@ -125,7 +125,7 @@ func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (priv
 	for _, r := range b.overlapping(claim.Days) {
 		own := accounts.on(r)
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
-			unspent, mine := b.cap-r.less(saved, i, r.used[i]-r.held[i]), r.less(savedOwn, i, own.used[i])+r.writtenOff[i]
+			unspent, mine := b.cap-r.less(saved, i, r.used[i]-r.held[i]), r.less(savedOwn, i, own.used[i])+r.againstLimits[i]
 			free, start := room(r, i, own)
 			switch {
 			case claim.Cost <= 0 || !claim.wellFormed() || claim.Cost > unspent:

@@ -5,11 +5,12 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/slicing"
 )
 
 // In an outage of the vault, a day's exposure must stay within its logged ceiling. Exposure is what the day
-// has in use, with every claim that the vault may lack counted at its whole cost. A sliced claim of 5 that
-// raised its day's total by 2 has saved 3, so exposure is what is in use plus the savings of such claims.
+// has in use. Under a limited allowance, every claim that the vault may lack counts at its whole cost. A sliced
+// claim of 5 that raised its day's total by 2 has saved 3, so exposure then includes the savings of such claims.
 
 // vaulted is the part of a run that only a vault or a restore fills.
 type vaulted struct {
@@ -17,7 +18,8 @@ type vaulted struct {
 	// savings are those of the present period, and of the one before: see StartSavingsPeriod.
 	savings, earlierSavings amounts
 	writtenOff              amounts // the part of what is spent that restores added
-	outage                  bool    // see SetOutage
+	againstLimits           amounts // the most that any one analyst can have spent, of what restores have forgotten
+	outage, countsWhole     bool    // see SetOutage
 }
 
 // headroom returns how much a day's exposure may still rise.
@@ -25,17 +27,22 @@ func (r *run) headroom(i int) privacy.Rho {
 	return r.ceilings[i] - r.used[i] - r.savings[i] - r.earlierSavings[i]
 }
 
-// inOutage limits some room for a claim to what could leave the shard at once.
-func (r *run) inOutage(i int, room privacy.Rho) privacy.Rho {
+// inOutage limits some room for a claim to what could leave the shard at once. saved is what its slice saves.
+func (r *run) inOutage(i int, room privacy.Rho, saved slicing.Profile) privacy.Rho {
 	if !r.outage {
 		return room
 	}
-	return min(room, r.headroom(i)-r.proposed[i])
+	if r.countsWhole {
+		saved = nil
+	}
+	return min(room, r.headroom(i)-r.less(saved, i, r.proposed[i]))
 }
+
+func (b *Book) countsWhole() bool { return b.allowance != nil && b.allowance.Limited }
 
 // addSavings stops at the cap, where no headroom is left anyway.
 func (b *Book) addSavings(days day.Range, saved privacy.Rho) {
-	if b.allowance == nil {
+	if !b.countsWhole() {
 		return
 	}
 	for r, i := range b.loadedDays(days) {
@@ -73,14 +80,15 @@ func (b *Book) UnderCeilings(days day.Range) bool {
 // Like a proposal, an outage is no part of the replicated state.
 func (b *Book) SetOutage(outage bool) {
 	for _, r := range b.runs {
-		r.outage = outage
+		r.outage, r.countsWhole = outage, b.countsWhole()
 	}
 }
 
 // awaitsVault reports whether an outage is in a claim's way.
 func (b *Book) awaitsVault(claim Claim) bool {
+	saved := b.saving(tallyUsed, claim)
 	for r, i := range b.loadedDays(claim.Days) {
-		if r.inOutage(i, claim.Cost) < claim.Cost {
+		if r.inOutage(i, claim.Cost, saved) < claim.Cost {
 			return true
 		}
 	}
@@ -100,7 +108,7 @@ func (b *Book) shown(r *run) *RunState {
 		return r.state()
 	}
 	state := r.stored()
-	state.Outage = true
+	state.Outage, state.CountsWhole = true, r.countsWhole
 	if b.allowance != nil && !b.allowance.Limited {
 		for i, ceiling := range r.ceilings {
 			state.Unlocked[i] = min(state.Unlocked[i], int64(ceiling))
@@ -110,5 +118,8 @@ func (b *Book) shown(r *run) *RunState {
 }
 
 func vaultedIn(state *RunState) vaulted {
-	return vaulted{toAmounts(state.Ceilings), toAmounts(state.Savings), toAmounts(state.EarlierSavings), toAmounts(state.WrittenOff), state.Outage}
+	return vaulted{
+		ceilings: toAmounts(state.Ceilings), savings: toAmounts(state.Savings), earlierSavings: toAmounts(state.EarlierSavings),
+		writtenOff: toAmounts(state.WrittenOff), againstLimits: toAmounts(state.AgainstLimits), outage: state.Outage, countsWhole: state.CountsWhole,
+	}
 }

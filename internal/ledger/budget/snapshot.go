@@ -206,7 +206,7 @@ func (r *run) state() *RunState {
 	return &RunState{
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
-		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), Growth: r.growth,
+		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), AgainstLimits: r.againstLimits.listIfAny(), Growth: r.growth,
 	}
 }
 

@@ -36,16 +36,28 @@ func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 }
 
 // WriteOff makes each day's total its base, with no counters. Every hold must have been refunded.
-// Nobody knows who spent what is written off, so it counts against every analyst's limit.
+// Nobody knows who spent what is written off, so it counts against every analyst's limit. So do the largest
+// counters, since forgotten jobs on other values may have lain under them, and raised no total.
 func (b *Book) WriteOff(restarts []Restart) {
+	for key, column := range b.byKey {
+		if key.tally != tallySpent || b.allowance != nil && b.allowance.None() {
+			continue
+		}
+		for days, largest := range column.Largest().Stretches() {
+			for r, i := range b.loadedDays(days) {
+				r.againstLimits[i] += largest
+			}
+		}
+	}
 	for _, restart := range restarts {
 		for r, i := range b.loadedDays(day.Range{First: restart.Day, Last: restart.Day}) {
 			lost := max(0, restart.Total-r.used[i])
 			r.used[i], r.writtenOff[i] = r.used[i]+lost, r.writtenOff[i]+lost
+			r.againstLimits[i] += lost
 		}
 	}
 	for _, r := range b.runs {
-		r.vaulted, r.changed = vaulted{writtenOff: r.writtenOff}, true
+		r.vaulted, r.changed = vaulted{writtenOff: r.writtenOff, againstLimits: r.againstLimits}, true
 	}
 	b.clearCounters(slicing.AllDays, func(counterKey) bool { return true })
 }

@@ -179,7 +179,7 @@ var plantedVaultBugs = map[string][]patch{
 		{"ledger/budget/ceilings.go", "b.partOfCap(parts[i]) < r.ceilings[i]", "false"},
 	},
 	"the default ceiling ignores what is unlocked": {{"ledger/budget/ceilings.go", "max(balance, r.unlocked[i])", "balance"}},
-	"a write-off counts against no limit":          {{"ledger/budget/writeoff.go", "r.writtenOff[i]+lost", "0"}},
+	"a write-off counts against no limit":          {{"ledger/budget/writeoff.go", "r.writtenOff[i]+lost\n\t\t\tr.againstLimits[i] += lost", "0"}},
 	"a restored home aborts an old attempt": {{
 		"ledger/leader/attempt.go", "outcome = pb.Outcome_OUTCOME_COMMITTED", "outcome = pb.Outcome_OUTCOME_ABORTED",
 	}},
@@ -245,10 +245,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			running <- struct{}{}
 			defer func() { <-running }()
 			run := "-run=^TestSeeds$"
-			if plantedVaultBugs[name] != nil {
+			switch {
+			case plantedVaultBugs[name] != nil:
 				run = "-run=^TestVaultSeeds$"
-			} else if plantedSliceBugs[name] != nil {
+			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
+			case name == "empty disks found a group again":
+				run = "-run=^TestEmptiedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
 				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000"}

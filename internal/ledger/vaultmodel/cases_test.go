@@ -23,6 +23,7 @@ func TestTheRulesAreSafe(t *testing.T) {
 	}
 	check(t, "kept days", safe, catalog{})
 	check(t, "slices", safe, sliced{cap: 3, allowance: 2})
+	check(t, "slices under the default allowance", safe, sliced{cap: 3, allowance: 1, byDefault: true})
 }
 
 func TestTheKnownLimitsAreReal(t *testing.T) {
@@ -64,6 +65,8 @@ func TestPlantedMistakesAreCaught(t *testing.T) {
 	check(t, "yes skips the gate", over, holds{outages: true, bug: "yes skips the gate"})
 	check(t, "abort skips the vault", refund, holds{rollback: true, bug: "abort skips the vault"})
 	check(t, "catalog is not fenced", kept, catalog{"not fenced"})
+	const hidden = "a limit ignores what can hide under a counter"
+	check(t, hidden, limit, sliced{cap: 3, allowance: 1, byDefault: true, bug: hidden})
 	for _, bug := range []string{"unshipped claims count by their slices", "savings forgotten before they are shipped"} {
 		check(t, bug, limit, sliced{cap: 3, allowance: 2, bug: bug})
 	}

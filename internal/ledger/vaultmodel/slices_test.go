@@ -4,6 +4,7 @@ package vaultmodel
 // shard is restored once, and its old group lives on in an outage. A swap and its reply are separate steps.
 type sliced struct {
 	cap, allowance uint8
+	byDefault      bool // under the default allowance, claims count by their slices
 	bug            string
 }
 
@@ -60,7 +61,7 @@ func (m sliced) next(s slicedState, step func(string, int, slicedState)) {
 	do("logs the ceiling", 0)
 
 	exposure, leaving := s.logged.log.spend(), s.heard.log
-	if m.bug != "unshipped claims count by their slices" {
+	if !m.byDefault && m.bug != "unshipped claims count by their slices" {
 		exposure += s.savings + s.earlierSavings
 	}
 	if exposure <= s.logged.ceiling {
@@ -74,10 +75,19 @@ func (m sliced) next(s slicedState, step func(string, int, slicedState)) {
 
 func (m sliced) broken(s slicedState) string {
 	old, fresh := s.released[0], s.released[1]
+	var forgotten tally
+	for part, shipped := range s.vault.log {
+		forgotten[part] = max(old[part], shipped) - shipped
+	}
+	againstLimits := s.writtenOff
+	if m.bug != "a limit ignores what can hide under a counter" {
+		againstLimits += max(s.vault.log[1], s.vault.log[2])
+	}
 	switch {
 	case tally{old[0] + fresh[0], old[1] + fresh[1], old[2] + fresh[2]}.spend() > m.cap:
 		return "over cap"
-	case s.restored && old.whole() > s.vault.log.whole()+s.writtenOff:
+	case s.restored && forgotten.spend() > againstLimits,
+		s.restored && !m.byDefault && old.whole() > s.vault.log.whole()+s.writtenOff:
 		return "over limit" // all the forgotten charges may be one analyst's, and raise their spend in full
 	}
 	return ""
