@@ -58,3 +58,29 @@ Released cost was added up for each day and value, over all copies of the cluste
 | Recovered charges on top of a write-off | | Not checked |
 
 A revoked user's waiting job was not charged in the one outage in which that was tried, though nothing in the code prevents it.
+
+## A second check
+
+The fixes above were read again and tried again, and none broke. This check then tried what the first had left out. No run passed a cap or a limit.
+
+| Tried | Result |
+|---|---|
+| A fenced copy restarted in an outage; one node without the vault; seven restores after kills under sliced jobs, with the default allowance | Held, and both verifiers accepted the restores |
+| A limit of 0.4, through five restores, two of them after outages | Held. The analyst got 0.386 with no allowance, and 0.188 with one of 0.05. |
+| A rollback in an outage with no allowance, in a copied folder so that leaders were elected | Held. Jobs were told to wait within 10 seconds, and none was answered, also after a node was killed. |
+| Two old machines meet a new one that has only the catalog and shard 0, with and without the vault | Held. Both exit, so their sound shards must be restored too. |
+| A read-only vault folder on one node | Mended |
+| A restore over a vault with 1.2 s round trips | Broken, and mended. It takes 47 s. Just after it, 9 of 60 retries got `finishing`. |
+| A restore against busy leaders, with 150 ms round trips | It cannot win. Repeating it afterwards was broken, and is mended. |
+
+| Seen | Now |
+|---|---|
+| If the catalog's last change was its own restore, the nodes refused every further one as "a copy". So repeating a command that had stopped half way left all groups fenced. | A node may be as far as an order that the vault itself has. Simply counting all orders would let a real copy pass after enough repeats. |
+| A shard's restore waited for a shipped write of the catalog. Where each write takes over a second, each is an outage, and 200 s were not enough. | It reads in the catalog's record that this node's epoch runs. |
+| An order lost to a busy leader 200 times, in silence, for 149 s. | It says why after 30 s. |
+| A node that could only read the vault passed its own check, and so kept its groups. | Once one of its groups fails to ship, it tries a write each second, and counts as lacking the vault until one succeeds. Reads and deletions go on, or a full vault would never be cleaned. |
+| On a backup, `up` waited a minute, or for ever if the backup was from before the vault. | A node's readiness says if a group is fenced, or frozen with a vault. `up` then stops waiting, and names `--restore`. |
+| A fenced shard's jobs got `no_majority`. | Nodes with a replica see the logged fence, and say `needs_restore`. That still takes 10 seconds. |
+
+Three things remain. A vault whose writes all take over a second confirms no change to the catalog. A shard that was restored a moment before an outage
+serves only after it, because the catalog has yet to record its epoch. And on a day with nothing left, the verifiers cannot tell a job that a restore forgot from one that an export left out.

@@ -79,15 +79,17 @@ func (r Replayer) View() *View { return r.view }
 
 // Learn continues the node's copy with a history from the vault. It stops short of the restores at
 // that history's end, which take effect only once a node has founded the group that they name.
-// It returns the version that it stopped at.
-func (c *Catalog) Learn(from Replayer) (version uint64) {
-	entries := storedEntries(from.store)
+// It returns the version that it stopped at, and the version of each of those restores.
+func (c *Catalog) Learn(from Replayer) (version uint64, restores map[shipping.Epoch]uint64) {
+	entries, restores := storedEntries(from.store), map[shipping.Epoch]uint64{}
 	for len(entries) > 0 {
-		if last := decodeEntry(entries[len(entries)-1]).GetRestore(); last == nil || replica.GroupID(last.Group) != Group {
+		last := decodeEntry(entries[len(entries)-1]).GetRestore()
+		if last == nil || replica.GroupID(last.Group) != Group {
 			break
 		}
+		restores[shipping.Epoch(last.Epoch)] = uint64(1 + len(entries))
 		entries = entries[:len(entries)-1]
 	}
 	c.accept(entries)
-	return uint64(1 + len(entries))
+	return uint64(1 + len(entries)), restores
 }

@@ -188,3 +188,16 @@ func TestAGrownClusterIsRestoredWhileItLivesAndWithoutItsFirstNode(t *testing.T)
 	w.checkCaps(cluster, 0.95)
 	w.checkAudit(cluster)
 }
+
+func TestARestoreThatStoppedAfterTheCatalogCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Vault: "file://" + t.TempDir(), Allowance: "none"})
+	w.mustAnswer(cluster, loaded, largeCost)
+	loseDisks(t, cluster, nodes...)
+	restore(cluster, "--catalog")
+	restore(cluster, "--catalog")
+	restore(cluster, "--all")
+	w.checkOldIDs(cluster.Admin)
+	w.spendAll(cluster)
+	w.checkCaps(cluster, 0.99)
+}

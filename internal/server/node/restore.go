@@ -134,6 +134,8 @@ type restorer struct {
 	ordered        uint64    // the epoch of the last order that it has seen
 	orderedAt      time.Time // when it first saw that
 	catalogVersion uint64    // that the vault had before that order, if the group is the catalog
+	// laterRestores are the versions after that one. Each is an order for the catalog, which a node has if it was carried out.
+	laterRestores map[shipping.Epoch]uint64
 
 	nonce   uint64            // of this node's claim to that order, until it is known to have won
 	claimed *shipping.Reading // set from when this node wins the claim until it has founded the group
@@ -192,7 +194,7 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 			if err != nil {
 				return err
 			}
-			r.catalogVersion = r.catalog.Learn(replayed)
+			r.catalogVersion, r.laterRestores = r.catalog.Learn(replayed)
 		}
 		r.ordered, r.orderedAt, r.nonce = record.Epoch, time.Now(), max(1, rand.Uint64())
 	}
@@ -251,7 +253,7 @@ func (r *restorer) findRefusal(ctx context.Context, view *catalog.View, reports 
 	}
 	serials := map[shipping.Group]uint64{} // as read after the reports were made
 	for i, said := range reports {
-		if r.group == catalog.Group && said.Node.CatalogVersion > r.catalogVersion {
+		if r.group == catalog.Group && said.Node.CatalogVersion > max(r.catalogVersion, r.laterRestores[said.CatalogEpoch]) {
 			return fmt.Sprintf("node %d has a later catalog", i+1), nil
 		}
 		for _, seen := range said.Shipping {

@@ -33,6 +33,8 @@ type report struct {
 	Replicas []replica.Status
 	Disk     uint64 // that the replicas are on
 	Lineage  uint64
+	// CatalogEpoch is as of Node.CatalogVersion.
+	CatalogEpoch shipping.Epoch
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
@@ -52,10 +54,10 @@ type report struct {
 func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
 
 func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
-	blocks := n.store.Status()
+	blocks, view := n.store.Status(), n.catalog.View()
 	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
-		CatalogVersion: n.catalog.View().Version, BlocksMissing: blocks.Missing,
+		CatalogVersion: view.Version, BlocksMissing: blocks.Missing,
 	}}
 	r.Rollbacks, r.Node.Release = n.host.Rollbacks(), uint32(catalog.ThisRelease)
 	slow, outpaced := n.host.Slowness()
@@ -66,7 +68,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		r.Node.CertificateEnds = certificate.Leaf.NotAfter
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
-	r.Disk = n.host.Disk()
+	r.Disk, r.CatalogEpoch = n.host.Disk(), view.EpochOf(catalog.Group)
 	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
 	r.Node.AnswersMissing = r.Answers.Missing
