@@ -75,6 +75,8 @@ var plantedBugs = map[string][]patch{
 	}},
 	"empty disks found a group again": {{
 		"cluster/replica/raftlog/open.go", "Original: mark == Mark{}", "Original: true",
+	}, {
+		"cluster/replica/raftlog/mark.go", " && len(l.otherDisks) == 0", "", // which would nearly always stop it too
 	}},
 	"reinstalled machines found their groups again": {{
 		"cluster/replica/core/founding.go", " || disks[n.Self-1] != n.Log.Mark().Disk", "",
@@ -250,8 +252,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestVaultSeeds$"
 			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
-			case name == "empty disks found a group again":
-				run = "-run=^TestEmptiedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
 				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000"}
