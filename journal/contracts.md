@@ -95,7 +95,8 @@ attached, and the allowance, are in the catalog, and reach each shard through it
    ledger's oldest pin has passed it.
 6. **The catalog** has the root of the manifest as of some version, and the loads since. A merge moves that root on, changes no row, and so folds nothing and changes no day's version. A day's version and history are kept by day, so nothing on a job's path walks loads.
 7. **What is public:** each load's table, source, days and kind, and the buckets. The number of buckets follows from the number of nodes and from noisy sizes only.
-8. **A scan** goes to one holder of each bucket, which has all rows of its patients. Its partial result is integers that add up across buckets, distinct counts too, so results merge in any order and no row leaves a node.
+8. **Time.** A segment must also meet [the seven needs](paying-once-for-size.md#what-the-segment-format-needs) of the price of time. Without them, long cohort queries are refused.
+9. **A scan** goes to one holder of each bucket, which has all rows of its patients. Its partial result is integers that add up across buckets, distinct counts too, so results merge in any order and no row leaves a node.
 
 ## Typed results
 

@@ -1,0 +1,124 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the code as it was when the decision was made, and the [manual](../README.md#the-manual) describes it
+as it is. Start with [what is open](open-work.md) and [the contracts between the parts](contracts.md). [bugs](bugs) has a note for each bug that was fixed before 0.4.0.
+
+## Privacy and prices
+
+- [Accounting: one integer, and floats that can only err the safe way](accounting.md)
+- [Drawing exact noise fast, in time that hides the draw](noise-sampler.md)
+- [Pricing a whole patient on daily blocks](patient-price.md)
+- [Limiting a patient's days](days-per-year.md)
+- [Charging before the noise](charge-first.md)
+- [Paying for a scan's time](scan-time.md)
+- [Making time cheap](price-of-time.md)
+- [Paying once for a segment's size](paying-once-for-size.md)
+- [Slices](slices.md)
+- [Means, variances and percentiles from noisy integers](derived-statistics.md)
+- [Intervals for rows that noise picks](picked-rows.md)
+
+## The ledger and the scheduler
+
+- [The book of budget](budget-book.md)
+- [Committing a job across shards](commit-protocol.md)
+- [One ledger shard against forty](shards.md)
+- [The default scheduling policy](scheduler-policy.md)
+- [Sharing what slices free](sharing-slices.md)
+- [When a change binds](binding.md)
+- [One seed, one input, one scan](leases.md)
+- [Why two sides of a partition can both use an ID](one-id-two-sides.md)
+- [Who gets a free answer, and how that is recorded](free-answers.md)
+- [An archive for keys that come in no order](archive.md)
+- [Does the cluster still stop at ten million jobs?](long-history.md)
+- [Auditing a ledger that does not hold still](audit.md)
+- [Rotating the receipt key, and renewing certificates](key-rotation.md)
+
+## The vault
+
+- [Ceilings: what a shard may release before the vault has it](ceilings.md)
+- [Shipping logs to the vault, and restoring from it](shipping.md)
+- [Rows and answers in the vault](vault-files.md)
+- [The vault, checked on real processes](vault-check.md)
+
+## Queries and scans
+
+- [Planning SQL over declared domains](query-planner.md)
+- [One rule for partial periods](partial-periods.md)
+- [Mending answers whose bytes are promised](revised-plans.md)
+- [Column layout and the scan engine](column-layout.md)
+- [Counting distinct patients without telling which rows matched](distinct-patients.md)
+- [Totals, shared scans and faster kernels](scan-speed.md)
+- [Waiting less for memory](scan-memory.md)
+- [Sending scans to holders that have room](scan-routing.md)
+
+## Loading
+
+- [Loading: code on the steward's machine, publish in one step](loading.md)
+- [Reading files: on all cores, and without guessing](reading-files.md)
+- [Files: declaring in place of guessing](declaring-files.md)
+- [One patient, several spellings](patient-ids.md)
+- [One form of ID for each dataset](one-form-of-id.md)
+- [Telling rounded IDs from sound ones](rounded-ids.md)
+- [Timestamps that stand for dates](midnights.md)
+- [When a load may take stored rows away](replacing-rows.md)
+- [A public bound on what loading loses](bound-on-losses.md)
+- [The catalog alone decides a load, once](deciding-a-load.md)
+
+## The cluster and its disks
+
+- [The catalog: a log on every node](catalog.md)
+- [A change applies once, and never over a later one](late-changes.md)
+- [Whose word a request needs](stale-copies.md)
+- [The Raft log: our own segments, and Pebble only for state](raft-log.md)
+- [Where blocks live, and how a job reaches them](data-placement.md)
+- [Where answers are stored](answer-store.md)
+- [Placing replicas, and knowing when a node can go](membership.md)
+- [Founding a cluster once](founding.md)
+- [Empty disks, founding, and the list of answers](disks.md)
+- [Lost and old disks](lost-disks.md)
+- [A data folder names its owner](disk-owner.md)
+- [A node that has joined begins no second mark file](late-marks.md)
+- [Removing a node without taking the last copy](last-copies.md)
+- [Full disks, and data from a later release](full-disks.md)
+- [A rollback or a reboot](rollback-or-reboot.md)
+- [A rollback that is proven afterwards](proven-rollback.md)
+- [Two losses that no node can repair](what-no-node-can-know.md)
+- [Running two releases, or refusing to](version-gate.md)
+- [Time to health after a restart](restart-time.md)
+
+## Load and faults
+
+- [Admission and overload](overload.md)
+- [One window in place of many controls](window.md)
+- [Heavy and light users on one node](neighbours.md)
+- [The hot leader's one core](hot-leader.md)
+- [Direct forwarding against batching relays](relays.md)
+- [Fewer packets, and a quicker failover](frames.md)
+- [Failover and the transport](failover.md)
+- [A leader that is alive and useless](slow-leader.md)
+- [Judging a node by the work that it finishes](judging-nodes.md)
+- [What a job costs the node that takes it](job-cost.md)
+- [What HTTP costs a job, and how a client gets past a silent node](http.md)
+- [Many new connections at once](new-connections.md)
+- [Many jobs in one request](batches.md)
+
+## The front doors
+
+- [The console's job IDs follow from the question](console-job-ids.md)
+- [The console pays once, and forgets its user](console-state.md)
+- [Prices that people can read](readable-prices.md)
+- [A second door, for PostgreSQL's clients](postgres-door.md)
+- [Trying the PostgreSQL door as analysts would](postgres-trial.md)
+- [A package, an image and Kubernetes](packages.md)
+
+## Tests and measurements
+
+- [The baseline, and measuring against it and the peers](baseline.md)
+- [The simulator: how much is real, and whether it has teeth](simulation.md)
+- [Fault testing on real processes](fault-testing.md)
+- [A record of clients' requests, checked against the promises](record-check.md)
+- [Checking release 0.3 from outside](outside-check.md)
+- [What the fixes after 0.2.0 cost in speed](cost-of-fixes.md)
+- [What was kept of the work after 0.2.0](unreleased-work.md)
+- [A trial of sampler 3, reuse and guards on real processes](trial-of-queries.md)
+- [Trying the new rules for disks and slow nodes, and the upgrade from 0.3.0](trying-disks-and-upgrades.md)
