@@ -56,6 +56,10 @@ func TestCondemnedDiskStaysRefusedAndItsSuccessorIsNotOriginal(t *testing.T) {
 	if next := open(t, fs); next.Original() || next.Mark().Disk == l.Mark().Disk {
 		t.Error("a second disk passes for the first")
 	}
+	must(t, fs.Remove("/mark"))
+	if open(t, fs).Original() {
+		t.Error("a second disk passes for the first once the mark file is lost")
+	}
 }
 
 func TestLatestFork(t *testing.T) {

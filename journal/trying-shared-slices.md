@@ -1,0 +1,39 @@
+# Trying the scheduler's slices on real processes
+
+A second person tried [the sharing of slices](sharing-slices.md) on three nodes with three or four shards, under (10, 10⁻⁷), 24 days a year and the default policy.
+
+| Trial | Result |
+|---|---|
+| 899 analysts each ask five questions of a new dataset, from five templates | 3,609 of 4,495 were answered at once, of which 450 paid. 898 analysts had an answer. |
+| Then 40 newcomers each ask for 99% of a share, half of them on three years | All ran at once. |
+| Promise 5 | Minutes later, no quote for one of the 886 waiting jobs said that it would run. |
+| Offers in `error`, `rho` and days | All 274 ran. |
+| `more_like_this`, followed for up to 40 jobs | All 103 were true. |
+| One analyst asks for 24% of a week's cap | The job waits. After one at 9.9%, others' ordinary jobs ran. |
+| 3,000 jobs on many ranges, most charged on the base, with six crashes; then every disk lost under load, and a restore | Both verifiers accepted the ledger, before and after. |
+
+## A busy analyst lost slices
+
+The bound on the counters' memory took an account's slices away for good after 3,972 codes, or on the twentieth morning of asking about 200 facilities.
+
+| Option | Why, or why not |
+|---|---|
+| Raise the limit for all jobs | About 900 jobs with 64 ranges could then add two million steps over three years (calculated). |
+| Do not count jobs on one value against their analyst | One account could fill a run, and end everybody's slices there. |
+| **Raise the limit only for jobs on one value** | Chosen. Each adds two steps, so reaching the limit takes 26,000 paid jobs on each run. That leaves four fifths of the run to others. |
+
+One token then asked for 20,000 three-year patient counts within ± 500, on 7,193 Zipf-distributed codes. All were answered, none went on the base, and they took 0.3% of the cap.
+Jobs on ranges or lists of values still have the lower limit.
+
+## Not mended
+
+- **A first estimate in a rush is too early.** 899 analysts each sent four jobs in a dataset's first hour. At 3 to 20 shares a job, 59 of the 134 who were told of four hours or less ran within five.
+  At 0.3 to 2.4 shares, none of the 596 who were told of ten hours or less ran in thirty, because modest jobs that came later took the days to 77% of the cap. An hour on, reading such a job no longer promised that.
+- **Three accounts can take a day's whole advance.** The next job of five shares was told to wait an hour. A modest one ran.
+
+## A second reading of changed tests
+
+- The fault test with disjoint slices is as strict as before. Spend must still match to the last digit, and a refusal must now be justified by the job's slice. One run of each version had
+  1,178 and 1,174 replies of `budget_exhausted`, and 1 and 4 days spent to the cap. `starved` still judges by a job's whole cost, so it misses a job that fits only by its slice.
+- `TestAnAnalystsCountersAreBounded` had been cut to one fold, which could not show that the count of ranges starts again. It has two again.
+- The planted second founding now removes two guards, and seed 57 catches it. Removing only the first guard failed no test in the replica packages, so one was added.
