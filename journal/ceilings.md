@@ -8,7 +8,7 @@ Waiting for the vault always would mend that, and break the promise that a job n
 ## The terms
 
 The **head** is the last entry that the vault has. A day's **ceiling** is an amount in the same record. The **logged ceiling** is the shard's own copy of it, in its Raft log.
-An **outage** starts when the vault has been silent for a second. A day's **exposure** is its held plus spent, with every unshipped claim at its whole cost.
+An **outage** starts when the vault has been silent for a second. A day's **exposure** is its held plus spent. Under a limited allowance, every unshipped claim counts at its whole cost.
 
 ## The argument
 
@@ -19,7 +19,7 @@ An **outage** starts when the vault has been silent for a second. A day's **expo
 3. So take the record over which a restore swaps. If all that ever leaves the old group is shipped in it, a day has lost at most what it had in use at the head. Otherwise take the last
    unshipped claim that left. The exposure then counted every claim that has left, and by 1 it was within this record's ceiling. The restore starts the day at the greater of the two amounts, with no counters.
    Nothing here needs the old group to stop.
-4. **An analyst's limit holds too.** The unshipped claims and the dropped holds add up to at most what is written off, since exposure counts the first whole, and [the restore the second](vault-check.md#a-sliced-hold-is-written-off-whole). That amount counts against everybody's limit.
+4. **An analyst's limit holds too.** The unshipped claims and the dropped holds add up to at most what is written off, since exposure counts the first whole, and [the restore the second](vault-check.md#a-sliced-hold-is-written-off-whole). That amount counts against everybody's limit. The default allowance needs [one more term](#sliced-jobs-in-a-long-outage).
 5. **No hold of an answered job is refunded.** A refund needs an abort from the attempt's home, or a permanent no from one of its shards. Only the epoch that the attempt names gives either,
    and that one group is also the only one that could commit or say yes. Any other epoch repeats what its log has, or says "unknown". A restored home says "committed" of an old attempt with
    no outcome, which can only cost budget.
@@ -42,13 +42,13 @@ Ceilings ride on every swap, so they are millionths of the cap, rounded down to 
 
 - A job that is charged in the second before an outage is noticed, beyond a ceiling, gets `finishing` until the vault is back.
 - A new leader in an outage does not know which of its unfinished jobs were shipped. It holds back those on days that are beyond their ceilings.
-- Sliced jobs count whole in an outage, so they can wait for the vault although they fit the unlocked budget.
+- Under a limited allowance, sliced jobs count whole in an outage, so they can wait for the vault although they fit the unlocked budget.
 - Listings, cancellations and refusals leave in an outage whatever the allowance, since they release nothing. A restore may forget those.
 
 ## Sliced jobs in a long outage
 
-Counting claims whole breaks promise 5 under the default allowance. Four jobs at 0.3 of the cap, each about another age, use little more than 0.3 of it.
-In an outage [the fourth waits](../test/known/cases/sliced-jobs-wait-in-outage.py). This is not mended, and none of the rules below has been through the model.
+Counting claims whole broke promise 5 under the default allowance. Four jobs at 0.3 of the cap, each about another age, use little more than 0.3 of it.
+In an outage the fourth waited.
 
 The cap does not need whole claims: a restore starts the day at its ceiling with no counters, so the day's sliced use only has to stay under that.
 Step 4 needs them. One analyst's job can hide under another's counter, and so add more to their own spend than to the day's.
@@ -59,8 +59,8 @@ Step 4 needs them. One analyst's job can hide under another's counter, and so ad
 | Count claims whole only for analysts with a limit | Datasets with no limits | Limited analysts still fill the ceiling, so they and others can wait. A limit that is set after the restore misses what its analyst spent in the outage. |
 | Under the default allowance, count sliced use alone, and let a restore charge the day's whole total to every limit | All | After a restore, a limited analyst also bears what others had spent, and not only the write-off |
 
-The last seems right. No analyst has spent more of a day than the day's total, so step 4 would follow from step 3. Its price falls only after a restore, which under the default
-allowance already takes all unlocked budget. The first is a safe step towards it.
+The last was chosen, in a tighter form. The part of a day's spend that is on no slice, its *base*, lies under every job. So one analyst's forgotten jobs cost at most the
+restarted total less the base at the head. That is the write-off plus the day's largest counters, and a restore counts both against every limit.
+It does so under a limited allowance too, which an unshipped entry may have changed to the default. With none, the ceiling is 0 and nothing unshipped has left.
 
-The last two also weaken the audit. A write-off would no longer pay for the forgotten jobs taken alone. The verifiers could check only that all jobs from before the restore fit
-under the day's total, as they now do on a day with nothing left.
+The audit is weaker by the same amount: forgotten jobs may cost as much as the write-off plus the day's spend on slices.

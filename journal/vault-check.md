@@ -69,6 +69,7 @@ The fixes above were read again and tried again, and none broke. This check then
 | A limit of 0.4, through five restores, two of them after outages | Held. The analyst got 0.386 with no allowance, and 0.188 with one of 0.05. |
 | A rollback in an outage with no allowance, in a copied folder so that leaders were elected | Held. Jobs were told to wait within 10 seconds, and none was answered, also after a node was killed. |
 | Two old machines meet a new one that has only the catalog and shard 0, with and without the vault | Held. Both exit, so their sound shards must be restored too. |
+| [Sliced jobs in an outage](ceilings.md#sliced-jobs-in-a-long-outage), by two analysts of whom one has a limit, and then a restore | Held in three runs, and both verifiers accepted them. On the paced dataset, jobs waited once their advances reached the ceiling. |
 | A read-only vault folder on one node | Mended |
 | A restore over a vault with 1.2 s round trips | Broken, and mended. It takes 47 s. Just after it, 9 of 60 retries got `finishing`. |
 | A restore against busy leaders, with 150 ms round trips | It cannot win. Repeating it afterwards was broken, and is mended. |

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/deploy"
@@ -77,6 +79,21 @@ func TestARestoreEndsOverAVaultSoSlowThatEachWriteIsAnOutage(t *testing.T) {
 	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.OutageAfter * 3 / 2})
 	cluster.Run("restore", "--config", cluster.ConfigDir(1), "--all", "--yes", "--wait", clustertest.Patience.String())
 	w.checkOldIDs(cluster.Admin)
+}
+
+func TestSlicedJobsThatFitRunThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	folder := filepath.Join(t.TempDir(), "vault")
+	cluster, _ := start(t, clustertest.Options{Nodes: 1, Vault: "file://" + folder})
+	cluster.AwaitHealthy()
+	must(t, os.Rename(folder, folder+".away"))
+	awaitProblem(t, cluster.Admin, "have not reached the vault")
+	for age := range 8 { // at their whole cost these are 2.4 caps
+		request := client.JobRequest{SQL: fmt.Sprint("SELECT COUNT(*) FROM visits WHERE age = ", 30+age), From: early.First, To: early.Last, Rho: "0.3"}
+		if reply, err := cluster.Admin.SubmitRaw(t.Context(), client.NewID(), request, time.Minute); reply.Status != http.StatusOK {
+			t.Fatalf("job %d got %s, %v", age, reply.Body, err)
+		}
+	}
 }
 
 // runUp returns once "ration up" has written its manifest. Stopping it returns its standard error.
