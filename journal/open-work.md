@@ -49,7 +49,7 @@ Open:
 - A restored group lives on one disk for a moment. Losing that disk takes a second restore, and a second write-off.
 - Charges that are recovered after a rollback may count on top of a write-off. Not tested.
 - Packs of answers are never merged. Neither NFS nor a public S3 service was tried.
-- Sliced seed 1081 of the simulation once objected to a dropped block after a restart with no vault. The cause is not known.
+- Sliced seed 1081 of the simulation fails, beyond the seeds that CI runs. Its model wants the rows of an unfinished job to be kept, though a restart with no vault has forgotten that job, as documented. The model is not corrected yet.
 
 ## What a cap buys
 
