@@ -24,6 +24,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One ledger shard against forty](shards.md)
 - [The default scheduling policy](scheduler-policy.md)
 - [Sharing what slices free](sharing-slices.md)
+- [Trying the scheduler's slices on real processes](trying-shared-slices.md)
 - [When a change binds](binding.md)
 - [One seed, one input, one scan](leases.md)
 - [Why two sides of a partition can both use an ID](one-id-two-sides.md)
@@ -122,4 +123,3 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [What was kept of the work after 0.2.0](unreleased-work.md)
 - [A trial of sampler 3, reuse and guards on real processes](trial-of-queries.md)
 - [Trying the new rules for disks and slow nodes, and the upgrade from 0.3.0](trying-disks-and-upgrades.md)
-- [Trying the scheduler's slices on real processes](trying-shared-slices.md)

@@ -69,6 +69,13 @@ One trace was also replayed on a live cluster, which answered 55.6% where the si
 | Exact losses under slices; slices in the simulation, the fault test and both verifiers | Reached |
 | Modest jobs; intruders; older traces | Reached in the simulator: all ran; at most 0.6 points; unchanged |
 | Prices that people can read | Reached, but for what concerns shared tables |
+| A stated wait can be trusted | **Missed** in a dataset's first hour: [in one rush 59 of 134 ran about when they were told, and in another none of 596](trying-shared-slices.md) |
+
+Open:
+
+- An analyst's jobs on ranges or lists of values lose their slices for good after about 4,000 on a run of days.
+- Three accounts together can take a day's whole advance.
+- No test in CI covers `on_base`. The fault test's `starved` misses a job that fits only by its slice.
 
 ## PostgreSQL's protocol, and packages
 

@@ -177,7 +177,9 @@ func TestClientsBehindGatewaysAndProxies(t *testing.T) {
 				once:    newGateway(t, node, 2, http.StatusServiceUnavailable, finishing),
 			} {
 				expectAnswer(t, arguments, "RATION_URL="+g.URL, token, retries)
-				if asked := g.asked(); len(asked) < 3 || len(slices.Compact(asked)) != 1 {
+				// The command also reads what its answer cost.
+				asked := slices.DeleteFunc(g.asked(), func(path string) bool { return strings.HasPrefix(path, "/v1/prices/") })
+				if len(asked) < 3 || len(slices.Compact(asked)) != 1 {
 					t.Errorf("with %s, asked for %q", retries, g.asked())
 				}
 			}
