@@ -38,7 +38,7 @@ Open, with no test yet:
 |---|---|
 | Most disks, then all, are lost; a restore; the old majority lives on | Reached on real processes with MinIO. The simulation restores shards, but not the catalog or every disk at once. |
 | Backups, rollbacks and a reinstall spend nothing twice | Reached: see [the check](vault-check.md) |
-| Promise 5 through an outage of five minutes | Reached, over 329 s. Sliced jobs broke it until [they were counted by their slices](ceilings.md). That rule has had under half an hour of testing. |
+| Promise 5 through an outage of five minutes | Reached, over 329 s. Sliced jobs broke it until [they were counted by their slices](ceilings.md). That rule has had a second reader and three live runs, but under half an hour in all. |
 | Planted mistakes are caught | Reached: nine |
 | Three nodes grow to seven with five replicas, and lose two disks | Reached |
 | At most 10% of the peak; two round trips a shard; a restore in five minutes | [Reached](../docs/performance.md#a-vault): no cost seen; one to two; 22 s. The peak with a distant vault is not measured. |
@@ -46,6 +46,8 @@ Open, with no test yet:
 Open:
 
 - In an outage, shards hear of a revocation only once it is shipped, so that user's waiting jobs may still be charged. Every other change of the catalog waits too, a node's replacement included.
+- In an outage, paced jobs wait once their advances reach the ceiling, which is 2% of the cap above what is unlocked or used.
+- A vault whose every write takes over a second confirms no change of the catalog. Restores that are interrupted or repeated while the nodes run need more testing. [The check](vault-check.md) lists smaller findings.
 - A restored group lives on one disk for a moment. Losing that disk takes a second restore, and a second write-off.
 - Charges that are recovered after a rollback may count on top of a write-off. Not tested.
 - Packs of answers are never merged. Neither NFS nor a public S3 service was tried.
