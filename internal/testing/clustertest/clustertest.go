@@ -265,10 +265,16 @@ func (c *Cluster) Restart(id int) {
 	Must(c.t, err)
 }
 
-// Signal sends a signal, such as SIGSTOP or SIGCONT, to a running node.
+// Signal sends a signal, such as SIGSTOP or SIGCONT, to a running node. It waits for a stop to take effect.
 func (c *Cluster) Signal(id int, signal syscall.Signal) {
 	c.t.Helper()
-	Must(c.t, c.processes[id].command.Process.Signal(signal))
+	process := c.processes[id].command.Process
+	Must(c.t, process.Signal(signal))
+	if signal == syscall.SIGSTOP {
+		// On a busy machine, a node's threads run on for a moment, which is enough to accept a request.
+		_, err := syscall.Wait4(process.Pid, nil, syscall.WUNTRACED, nil)
+		Must(c.t, err)
+	}
 }
 
 // Wait waits for a node's process to end, and returns its exit code.
