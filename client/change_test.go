@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/internal/admission/admissiontest"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/lab/synth"
-	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/httpapi"
 )
 

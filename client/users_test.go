@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/internal/admission/admissiontest"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
-	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/httpapi"
 )
 

@@ -22,9 +22,9 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/audit"
 	"ration/internal/audit/receipt"
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 )

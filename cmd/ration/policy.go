@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ration/client"
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/privacy"
 )
 

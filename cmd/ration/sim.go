@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ration/internal/budget"
 	"ration/internal/lab/policysim"
 	"ration/internal/lab/workload"
-	"ration/internal/ledger/budget"
 )
 
 func init() { register(groupMeasure, simCommand) }

@@ -31,9 +31,9 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
+	"ration/internal/budget"
 	"ration/internal/canonical"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 )
 
 // The formats of an export.

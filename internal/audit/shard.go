@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 )
 
 // shardLog is the shard whose lines are being read.

@@ -12,10 +12,10 @@ import (
 	"io"
 
 	"ration/internal/audit/receipt"
+	"ration/internal/budget"
 	"ration/internal/canonical"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

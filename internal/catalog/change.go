@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 )
 

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sort"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 )
 

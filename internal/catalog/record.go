@@ -7,10 +7,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/shipping"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 	"ration/internal/shipping"
 )

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/budget"
 	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/slicing"

@@ -9,4 +9,4 @@ product had a smaller hole: the end of the check was shown at once, and what it 
 
 **Fix:** The check counts as ended after a round that began when it was over. The test waits for that, as an operator does.
 
-**Test:** `TestHarmedDiskIsRepaired` in `internal/server/answerstore`, which shows it at once if the three seconds are set to none.
+**Test:** `TestHarmedDiskIsRepaired` in `internal/store/answerstore`, which shows it at once if the three seconds are set to none.

@@ -15,4 +15,4 @@ And nothing is written while `folder.N` is not in place, since every name in ano
 
 **Cost.** Three `stat` calls for each sync, which [does not show](../cost-of-fixes.md). A node whose folder is away refuses answers until it is back. If its index then misses a table, the store opens again on what is there, as it always did.
 
-**Tests.** `internal/server/answerstore/displaced_test.go`. The testers' scripts for a deleted, a replaced and a returned file pass on a cluster.
+**Tests.** `internal/store/answerstore/displaced_test.go`. The testers' scripts for a deleted, a replaced and a returned file pass on a cluster.

@@ -9,7 +9,7 @@ promised both.
 
 **Fix:** Both rules are those of 0.2.0 again.
 
-**Test:** `TestWhatALevelAllows` in `internal/ledger/budget`, as released.
+**Test:** `TestWhatALevelAllows` in `internal/budget`, as released.
 
 **Cost:** With `own-ask-counted-twice`, up to one point of the average analyst's jobs on the simulated workloads.
 

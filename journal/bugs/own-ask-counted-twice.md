@@ -10,7 +10,7 @@ held it.
 **Fix:** An analyst who has asked a block for no more than a share may have a share of it. The rule no longer depends on whether the job has been
 counted.
 
-**Test:** `TestAWaitingJobDoesNotCountAgainstItself` in `internal/ledger/budget`.
+**Test:** `TestAWaitingJobDoesNotCountAgainstItself` in `internal/budget`.
 
 **Cost:** An analyst whose earlier jobs expired may draw a little more, and never over a share. On the 22 simulated workloads all modest jobs still
 run, and the average analyst's unanswered jobs move by at most one point.

@@ -8,6 +8,6 @@
 
 **Fix:** The check has the two minutes of a transfer. A node that is down still ends its call at once, and one that is not needed gets two seconds.
 
-**Test:** `TestALoadIsConfirmedBySlowNodes` in `internal/server/blockstore`.
+**Test:** `TestALoadIsConfirmedBySlowNodes` in `internal/store/blockstore`.
 
 **Cost:** With a hung disk and a day really missing, the refusal takes two minutes.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/client"
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/privacy"
 	"ration/internal/query"
 )

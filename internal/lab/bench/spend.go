@@ -2,8 +2,8 @@ package bench
 
 import (
 	"ration/client"
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/slicing"
 )

@@ -3,7 +3,7 @@ package policysim
 import (
 	"golang.org/x/sync/errgroup"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 )
 
 // Entry is one policy's result on a workload.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/budget"
 	"ration/internal/lab/workload"
-	"ration/internal/ledger/budget"
 )
 
 func generate(t *testing.T, name string, options workload.Options) *Workload {

@@ -1,8 +1,8 @@
 package policysim
 
 import (
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/slicing"
 )

@@ -3,10 +3,10 @@ package policysim
 import (
 	"errors"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/lab/workload"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"

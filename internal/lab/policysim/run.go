@@ -3,8 +3,8 @@ package policysim
 import (
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
 )

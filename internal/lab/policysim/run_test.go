@@ -3,9 +3,9 @@ package policysim
 import (
 	"testing"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/lab/workload"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

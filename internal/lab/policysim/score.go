@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/lab/workload"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

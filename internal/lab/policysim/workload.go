@@ -8,9 +8,9 @@ import (
 	"iter"
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/lab/workload"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

@@ -7,9 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
-	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 )
 

@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/privacy"
 )

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

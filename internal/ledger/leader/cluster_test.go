@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/privacy"
 )

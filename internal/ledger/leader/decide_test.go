@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/kv"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/shipping"
 	"ration/internal/slicing"

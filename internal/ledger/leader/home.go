@@ -4,9 +4,9 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 	"ration/internal/privacy"

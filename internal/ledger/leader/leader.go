@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

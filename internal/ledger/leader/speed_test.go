@@ -16,11 +16,11 @@ import (
 	"github.com/minio/minlz"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"ration/internal/budget"
 	"ration/internal/cluster/replica/core"
 	"ration/internal/cluster/replica/store"
 	"ration/internal/day"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

@@ -1,7 +1,7 @@
 package leader
 
 import (
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )

@@ -1,7 +1,7 @@
 package scheduler
 
 import (
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 )
 
 // maxAsks bounds what one home reports for one step.

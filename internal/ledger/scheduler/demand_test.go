@@ -3,7 +3,7 @@ package scheduler
 import (
 	"testing"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 )
 
 func TestSampleIsBoundedAndKeepsProportions(t *testing.T) {

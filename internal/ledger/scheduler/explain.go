@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

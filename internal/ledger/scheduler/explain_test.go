@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

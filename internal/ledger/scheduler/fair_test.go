@@ -3,8 +3,8 @@ package scheduler
 import (
 	"testing"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 )
 
 const (

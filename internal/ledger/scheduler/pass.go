@@ -10,7 +10,7 @@ import (
 	"iter"
 	"slices"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 )
 
 // Job is a claim that waits for budget.

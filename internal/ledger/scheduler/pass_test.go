@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/slicing"
 )

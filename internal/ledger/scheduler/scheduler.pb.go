@@ -9,7 +9,7 @@ package scheduler
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	budget "ration/internal/ledger/budget"
+	budget "ration/internal/budget"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -250,7 +250,7 @@ var File_internal_ledger_scheduler_scheduler_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_scheduler_scheduler_proto_rawDesc = "" +
 	"\n" +
-	")internal/ledger/scheduler/scheduler.proto\x12\x10ration.scheduler\x1a#internal/ledger/budget/budget.proto\"0\n" +
+	")internal/ledger/scheduler/scheduler.proto\x12\x10ration.scheduler\x1a\x1cinternal/budget/budget.proto\"0\n" +
 	"\x06Report\x12&\n" +
 	"\x04asks\x18\x01 \x03(\v2\x12.ration.budget.AskR\x04asks\"\x84\x02\n" +
 	"\bForecast\x12\x16\n" +

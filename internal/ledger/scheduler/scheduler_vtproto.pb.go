@@ -10,7 +10,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	budget "ration/internal/ledger/budget"
+	budget "ration/internal/budget"
 )
 
 const (

@@ -1,8 +1,8 @@
 package scheduler
 
 import (
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 )
 

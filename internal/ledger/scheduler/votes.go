@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/slicing"
 )
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/privacy"
 	"ration/internal/schema"

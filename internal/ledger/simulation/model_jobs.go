@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/internal/pb"
 )

@@ -169,7 +169,7 @@ var plantedBugs = map[string][]patch{
 
 // plantedVaultBugs show only in runs with a vault.
 var plantedVaultBugs = map[string][]patch{
-	"a restore starts at the shipped spend": {{"ledger/budget/writeoff.go", "max(ceiling, r.used[i])", "max(0*ceiling, r.used[i])"}},
+	"a restore starts at the shipped spend": {{"budget/writeoff.go", "max(ceiling, r.used[i])", "max(0*ceiling, r.used[i])"}},
 	"a seed skips the ceiling":              {{"ledger/leader/gate.go", "(e.covered || l.isCovered(e.job.Claim))", "true"}},
 	"a lease skips the gate":                {{"ledger/leader/finisher.go", "l.seedMayLeave(e, shipped)", "true"}},
 	"a yes skips the ceiling":               {{"ledger/leader/vote.go", "if !shipped {", "if false {"}},
@@ -177,11 +177,11 @@ var plantedVaultBugs = map[string][]patch{
 		"ledger/leader/gate.go", "	hasSavings :=", "l.vaultCeilings = l.Ceilings(l.vaultCeilings)\nhasSavings :=",
 	}},
 	"a ceiling falls in the vault alone": {
-		{"ledger/budget/ceilings.go", "first || wanted < r.ceilings[i]", "first"},
-		{"ledger/budget/ceilings.go", "b.partOfCap(parts[i]) < r.ceilings[i]", "false"},
+		{"budget/ceilings.go", "first || wanted < r.ceilings[i]", "first"},
+		{"budget/ceilings.go", "b.partOfCap(parts[i]) < r.ceilings[i]", "false"},
 	},
-	"the default ceiling ignores what is unlocked": {{"ledger/budget/ceilings.go", "max(balance, r.unlocked[i])", "balance"}},
-	"a write-off counts against no limit":          {{"ledger/budget/writeoff.go", "r.writtenOff[i]+lost\n\t\t\tr.againstLimits[i] += lost", "0"}},
+	"the default ceiling ignores what is unlocked": {{"budget/ceilings.go", "max(balance, r.unlocked[i])", "balance"}},
+	"a write-off counts against no limit":          {{"budget/writeoff.go", "r.writtenOff[i]+lost\n\t\t\tr.againstLimits[i] += lost", "0"}},
 	"a restored home aborts an old attempt": {{
 		"ledger/leader/attempt.go", "outcome = pb.Outcome_OUTCOME_COMMITTED", "outcome = pb.Outcome_OUTCOME_ABORTED",
 	}},
@@ -193,7 +193,7 @@ var plantedSliceBugs = map[string][]patch{
 	"a home charges for rows that it folded after the holds": {{
 		"ledger/state/decide.go", "s.isOutdated(job.Claim.At(decide.HeldVersion))", "false",
 	}},
-	"a fold keeps no counters for its open holds": {{"ledger/budget/slices.go", "if slices.ContainsFunc(b.slicedHolds, f.cameDuring) {", "if false {"}},
+	"a fold keeps no counters for its open holds": {{"budget/slices.go", "if slices.ContainsFunc(b.slicedHolds, f.cameDuring) {", "if false {"}},
 	"a replacement does not fold":                 {{"ledger/state/configure.go", "!days.Appends && ", "false && "}},
 	"an append folds":                             {{"ledger/state/configure.go", "!days.Appends && ", ""}},
 }

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

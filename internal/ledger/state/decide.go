@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 
+	"ration/internal/budget"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

@@ -3,7 +3,7 @@ package state
 import (
 	"bytes"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 )
 

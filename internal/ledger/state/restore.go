@@ -3,8 +3,8 @@ package state
 import (
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/shipping"
 )

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/privacy"
 )

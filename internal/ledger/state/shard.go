@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/kv"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"

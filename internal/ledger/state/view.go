@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"ration/internal/budget"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 )

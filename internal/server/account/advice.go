@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/scheduler"
 )
 

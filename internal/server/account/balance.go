@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 )
 

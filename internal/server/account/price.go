@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 	"ration/internal/schema"
 	"ration/internal/slicing"

@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"strings"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/query"
-	"ration/internal/server/admission"
 )
 
 // MaxRequestBytes bounds a job as it is sent.

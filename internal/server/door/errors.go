@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"net/http"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query"
-	"ration/internal/server/admission"
 )
 
 // catalogStatuses holds the status of each catalog refusal that isn't a 400.

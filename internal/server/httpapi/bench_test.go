@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/pipeline"
 )
 

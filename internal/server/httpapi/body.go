@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
-	"ration/internal/server/admission"
 )
 
 const (

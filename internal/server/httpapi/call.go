@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/server/admission"
 	"ration/internal/server/door"
 )
 

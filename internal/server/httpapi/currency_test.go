@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
-	"ration/internal/ledger/budget"
 )
 
 // servedAlone is written apart from the routes, so that a new endpoint needs a second decision

@@ -4,8 +4,8 @@ import (
 	"net/http"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/schema"
 )
 

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/server/admission"
 	"ration/internal/server/door"
 )
 

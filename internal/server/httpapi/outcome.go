@@ -3,9 +3,9 @@ package httpapi
 import (
 	"net/http"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/canonical"
-	"ration/internal/server/admission"
 	"ration/internal/server/pipeline"
 )
 

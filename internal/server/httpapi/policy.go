@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/server/door"

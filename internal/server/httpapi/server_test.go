@@ -12,14 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
-	"ration/internal/ledger/budget"
 	"ration/internal/privacy"
-	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/pipeline"
 )
 

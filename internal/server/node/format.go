@@ -10,8 +10,8 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/format"
 	"ration/internal/ledger/state"
-	"ration/internal/server/answerstore"
-	"ration/internal/server/blockstore"
+	"ration/internal/store/answerstore"
+	"ration/internal/store/blockstore"
 )
 
 // The folders under a node's data_dir.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"ration/internal/server/admission"
+	"ration/internal/admission"
 )
 
 const (

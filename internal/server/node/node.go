@@ -18,20 +18,20 @@ import (
 	"syscall"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
 	"ration/internal/server/account"
-	"ration/internal/server/admission"
-	"ration/internal/server/answerstore"
-	"ration/internal/server/blockstore"
 	"ration/internal/server/console"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
+	"ration/internal/store/answerstore"
+	"ration/internal/store/blockstore"
 )
 
 // ErrRemoved is why a node stops when it learns that it has left the cluster.

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
-	"ration/internal/server/admission"
 	"ration/internal/server/httpapi"
 )
 

@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
-	"ration/internal/server/admission"
 	"ration/internal/server/console"
 )
 

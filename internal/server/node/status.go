@@ -13,8 +13,8 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
-	"ration/internal/server/blockstore"
 	"ration/internal/shipping"
+	"ration/internal/store/blockstore"
 )
 
 const (

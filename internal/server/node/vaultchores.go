@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ration/internal/catalog"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
-	"ration/internal/server/admission"
 )
 
 const (

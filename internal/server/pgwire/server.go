@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"ration/internal/server/admission"
+	"ration/internal/admission"
 	"ration/internal/server/door"
 	"ration/internal/server/pipeline"
 )

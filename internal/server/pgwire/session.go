@@ -13,8 +13,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
-	"ration/internal/server/admission"
 	"ration/internal/server/door"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"ration/internal/server/admission"
+	"ration/internal/admission"
 )
 
 // A connection's first packet starts with one of these codes, or with a version of the protocol.

@@ -13,7 +13,7 @@ import (
 	"ration/internal/audit/receipt"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 // leastAnswerWait is how long a request waits for an answer that is paid for,

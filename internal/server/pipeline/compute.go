@@ -8,14 +8,14 @@ import (
 	"fmt"
 	"runtime"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
-	"ration/internal/server/admission"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 // stackBytes is a frame that makes the runtime choose a stack of 16 KiB.

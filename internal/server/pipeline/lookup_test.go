@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 )
 
 func TestTheJobsThatWaitForSomeDaysAreListedAlone(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/server/admission"
 )
 
 // metrics count requests and their times.

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"ration/internal/apitypes"
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/privacy"
 )
 

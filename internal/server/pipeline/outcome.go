@@ -8,12 +8,12 @@ import (
 	"net/http"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/scheduler"
-	"ration/internal/server/admission"
 )
 
 // catalogPatience bounds the wait for a version of the catalog that a home has.

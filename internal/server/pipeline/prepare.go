@@ -9,17 +9,17 @@ import (
 	"fmt"
 	"net/http"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
+	"ration/internal/budget"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
 	"ration/internal/query"
-	"ration/internal/server/admission"
 )
 
 // prepared is a request that has been planned and priced against this node's

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
-	"ration/internal/server/admission"
 )
 
 // Price describes the cost that one of a user's jobs asked for. It is no part of the job's own

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 )

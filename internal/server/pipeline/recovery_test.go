@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"ration/internal/catalog"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 // lostAtFirst has no copy of any answer until it has been asked once.

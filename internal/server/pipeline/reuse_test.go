@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 )
 
 func TestABetterAnswerWithAnotherKindOfNoiseIsReused(t *testing.T) {

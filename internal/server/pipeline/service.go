@@ -14,13 +14,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/server/account"
-	"ration/internal/server/admission"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 // Blocks computes exact results, which must never leave the cluster.

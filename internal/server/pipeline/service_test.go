@@ -11,17 +11,17 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/ledger/budget"
 	"ration/internal/ledger/client/clienttest"
 	"ration/internal/schema"
 	"ration/internal/server/account"
-	"ration/internal/server/admission/admissiontest"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 const visits = `

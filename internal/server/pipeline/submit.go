@@ -8,11 +8,11 @@ import (
 	"net/http"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/server/admission"
 )
 
 // recordBytes is about what the ledger stores for a job, beside its ID, request and noise.

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/ledger/client"
-	"ration/internal/server/admission"
 )
 
 func TestOneIDThroughEveryNodeAtOnceIsChargedAndScannedOnce(t *testing.T) {

@@ -3,8 +3,8 @@ package pipeline
 import (
 	"context"
 
+	"ration/internal/admission"
 	"ration/internal/query"
-	"ration/internal/server/admission"
 )
 
 // turn is what one job holds of its node while it is worked on. One goroutine has it at a time.

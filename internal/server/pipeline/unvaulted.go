@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ration/internal/admission"
 	"ration/internal/ledger/client"
-	"ration/internal/server/admission"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 // parallelRecoveries is how many lost answers are computed again at once.

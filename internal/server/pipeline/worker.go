@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
-	"ration/internal/server/admission"
-	"ration/internal/server/answerstore"
+	"ration/internal/store/answerstore"
 )
 
 // checkPatience is a little less than a home waits to hear whether an answer can be read.

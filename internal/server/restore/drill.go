@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"ration/internal/server/answerstore"
-	"ration/internal/server/blockstore"
+	"ration/internal/store/answerstore"
+	"ration/internal/store/blockstore"
 )
 
 // A Drill is what a rehearsal of a whole restore has found.

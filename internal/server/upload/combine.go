@@ -5,13 +5,13 @@ import (
 	"errors"
 	"net/http"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
-	"ration/internal/server/admission"
-	"ration/internal/server/blockstore"
+	"ration/internal/store/blockstore"
 )
 
 // A merge has a day's rows stored, decoded, joined with the new ones, and chosen.

@@ -15,16 +15,16 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/admission"
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/schema"
-	"ration/internal/server/admission"
-	"ration/internal/server/admission/admissiontest"
-	"ration/internal/server/blockstore"
 	"ration/internal/server/upload"
+	"ration/internal/store/blockstore"
 )
 
 // faultyStore is a node's store, some of whose calls a test takes over.

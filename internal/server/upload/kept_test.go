@@ -16,8 +16,8 @@ import (
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/schema"
-	"ration/internal/server/blockstore"
 	"ration/internal/server/upload"
+	"ration/internal/store/blockstore"
 )
 
 // servedDays returns the days on which each patient had rows in any version of the dataset.

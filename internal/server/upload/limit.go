@@ -16,7 +16,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
-	"ration/internal/server/blockstore"
+	"ration/internal/store/blockstore"
 )
 
 // The loader chooses the days to keep, but every price relies on the limit, and anybody may write

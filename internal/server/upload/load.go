@@ -18,13 +18,13 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
-	"ration/internal/server/admission"
-	"ration/internal/server/blockstore"
+	"ration/internal/store/blockstore"
 )
 
 // Store is the block store.

@@ -18,19 +18,19 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
-	"ration/internal/ledger/budget"
 	"ration/internal/schema"
-	"ration/internal/server/admission/admissiontest"
-	"ration/internal/server/blockstore"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/upload"
+	"ration/internal/store/blockstore"
 )
 
 var first = day.Date(2020, 12, 1)

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"ration/client/load"
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/schema"
-	"ration/internal/server/admission/admissiontest"
 	"ration/internal/server/upload"
 )
 

@@ -11,7 +11,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/server/blockstore"
+	"ration/internal/store/blockstore"
 )
 
 // A ticket is all the state of a load in progress. The client carries it, so

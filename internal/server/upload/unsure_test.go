@@ -7,7 +7,7 @@ import (
 
 	"ration/client/load"
 	"ration/internal/apitypes"
-	"ration/internal/ledger/budget"
+	"ration/internal/budget"
 	"ration/internal/schema"
 )
 

@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -48,9 +47,12 @@ func Main(m *testing.M) {
 var build = sync.OnceValues(func() (string, error) {
 	// "go test" caches a result until a file that the test looked at changes, and
 	// does not see what a child process reads.
-	_, here, _, _ := runtime.Caller(0)
-	for _, source := range []string{"../..", "../../../cmd", "../../../client"} {
-		root := filepath.Join(filepath.Dir(here), source)
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	for _, source := range []string{"internal", "cmd", "client"} {
+		root := filepath.Join(filepath.Dir(string(module)), source)
 		_ = filepath.WalkDir(root, func(string, fs.DirEntry, error) error { return nil })
 	}
 	path := filepath.Join(binaryDir, "ration")

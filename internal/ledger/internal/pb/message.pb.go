@@ -12,7 +12,7 @@ package pb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	budget "ration/internal/ledger/budget"
+	budget "ration/internal/budget"
 	scheduler "ration/internal/ledger/scheduler"
 	reflect "reflect"
 	sync "sync"
@@ -2649,7 +2649,7 @@ var File_internal_ledger_internal_pb_message_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\n" +
-	")internal/ledger/internal/pb/message.proto\x12\rration.ledger\x1a#internal/ledger/budget/budget.proto\x1a'internal/ledger/internal/pb/state.proto\x1a)internal/ledger/scheduler/scheduler.proto\"\xcc\x01\n" +
+	")internal/ledger/internal/pb/message.proto\x12\rration.ledger\x1a\x1cinternal/budget/budget.proto\x1a'internal/ledger/internal/pb/state.proto\x1a)internal/ledger/scheduler/scheduler.proto\"\xcc\x01\n" +
 	"\aMessage\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x122\n" +
 	"\brequests\x18\x02 \x03(\v2\x16.ration.ledger.RequestR\brequests\x12.\n" +

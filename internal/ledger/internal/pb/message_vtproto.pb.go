@@ -12,7 +12,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	math "math"
-	budget "ration/internal/ledger/budget"
+	budget "ration/internal/budget"
 	scheduler "ration/internal/ledger/scheduler"
 	unsafe "unsafe"
 )

@@ -12,7 +12,7 @@ package pb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	budget "ration/internal/ledger/budget"
+	budget "ration/internal/budget"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -3797,7 +3797,7 @@ var File_internal_ledger_internal_pb_state_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
-	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a#internal/ledger/budget/budget.proto\"\xca\x01\n" +
+	"'internal/ledger/internal/pb/state.proto\x12\rration.ledger\x1a\x1cinternal/budget/budget.proto\"\xca\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x14\n" +

@@ -1,0 +1,125 @@
+package answerstore
+
+import (
+	"cmp"
+	"slices"
+
+	"ration/internal/cluster/transport"
+	pb "ration/internal/store/answerstore/answerstorepb"
+	"ration/internal/tally"
+)
+
+func (s selection) request(verb pb.Request_Verb) *pb.Request {
+	return &pb.Request{
+		Verb: verb, Stripes: s.stripes[:], FirstMillis: s.firstMillis, LastMillis: s.lastMillis,
+	}
+}
+
+// fetchLacking copies what a node has of a selection and this one lacks.
+func (r *round) fetchLacking(node transport.NodeID, chosen selection, level int) error {
+	request := chosen.request(pb.Request_TALLY)
+	request.Level = uint32(level)
+	reply, err := r.call(node, request)
+	if err != nil {
+		return err
+	}
+	own := r.tallies(chosen, level)
+	slices.SortFunc(reply.Tallies, func(a, b *pb.Reply_Tally) int { return cmp.Compare(a.Period, b.Period) })
+	for _, theirs := range reply.Tallies {
+		p := tally.Period{Level: level, Number: theirs.Period}
+		switch {
+		case own[p] == tally.Tally{Count: theirs.Count, Sum: theirs.Sum}:
+		case level == 0 || theirs.Count <= pageKeys || own[p].Count == 0:
+			err = r.fetchListed(node, chosen.within(p), int(theirs.Count)-int(own[p].Count))
+		default:
+			err = r.fetchLacking(node, chosen.within(p), level-1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchListed is fetchLacking key by key. About expected of them are lacking.
+func (r *round) fetchListed(node transport.NodeID, chosen selection, expected int) error {
+	request := chosen.request(pb.Request_LIST)
+	for {
+		if err := r.interrupted(max(0, expected)); err != nil {
+			return err
+		}
+		reply, err := r.call(node, request)
+		if err != nil {
+			return err
+		}
+		page := decodeKeys(reply.Keys)
+		lacking, err := r.shelf.lacking(page)
+		if err != nil {
+			return err
+		}
+		left := r.fetch(node, lacking)
+		r.status.Missing += len(left)
+		if r.status.Fault != nil || len(page) < pageKeys {
+			return r.status.Fault
+		}
+		expected -= len(lacking)
+		request.Keys = page[len(page)-1].appendTo(nil)
+	}
+}
+
+// fetch copies answers from a node, and returns the keys that it did not get.
+func (r *round) fetch(node transport.NodeID, keys []recordKey) []recordKey {
+	for len(keys) > 0 && r.status.Fault == nil {
+		reply, err := r.call(node, &pb.Request{Verb: pb.Request_FETCH, Keys: encodeKeys(keys)})
+		if err != nil {
+			break
+		}
+		records, err := splitRecords(reply.Records)
+		if err != nil || len(records) == 0 {
+			break
+		}
+		if err := r.shelf.write(records); err != nil {
+			r.noteFault(err)
+			break
+		}
+		keys = without(keys, keysOf(records))
+	}
+	return keys
+}
+
+// repairDamage replaces unreadable copies with their keepers'.
+func (r *round) repairDamage() {
+	for _, keys := range byStripe(r.shelf.stillDamaged()) {
+		for _, node := range r.layout.Keepers(keys[0].stripe()) {
+			if node != r.store.self {
+				keys = r.fetch(node, keys)
+			}
+		}
+		r.status.Missing += len(keys)
+	}
+}
+
+func keysOf(records []record) []recordKey {
+	keys := make([]recordKey, len(records))
+	for i, r := range records {
+		keys[i] = r.key()
+	}
+	return keys
+}
+
+func byStripe(keys []recordKey) map[int][]recordKey {
+	groups := map[int][]recordKey{}
+	for _, key := range keys {
+		groups[key.stripe()] = append(groups[key.stripe()], key)
+	}
+	return groups
+}
+
+// without returns the keys that are not in removed.
+func without(keys, removed []recordKey) []recordKey {
+	isRemoved := make(map[recordKey]bool, len(removed))
+	for _, key := range removed {
+		isRemoved[key] = true
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key recordKey) bool { return isRemoved[key] })
+}

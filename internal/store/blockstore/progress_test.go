@@ -1,0 +1,54 @@
+package blockstore
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/cluster/transport"
+	"ration/internal/day"
+	"ration/internal/store/blockstore/blockstorepb"
+)
+
+// delayScans has every node call wait before it serves a scan, and asked before it reports its progress.
+func (c *cluster) delayScans(wait func(context.Context), asked func(*Store)) {
+	for _, store := range c.stores {
+		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+			if request := new(blockstorepb.ScanRequest); proto.Unmarshal(payload, request) == nil && request.OnlyProgress {
+				asked(store)
+			} else {
+				wait(ctx)
+			}
+			return store.serveScan(ctx, from, payload)
+		})
+	}
+}
+
+func TestALongScanIsNotRepeatedWhileItsNodeAdvances(t *testing.T) {
+	c := newCluster(t, 6, 3, func(c *cluster) { c.limits.stuck = 20 * time.Millisecond })
+	c.load(1, allDays)
+	c.settle(0)
+	var scans, questions atomic.Int32
+	done := make(chan struct{})
+	c.delayScans(func(ctx context.Context) {
+		if scans.Add(1) == 1 {
+			select {
+			case <-done:
+			case <-ctx.Done():
+			}
+		}
+	}, func(store *Store) {
+		store.progress.at.Store(int64(time.Since(processStart) + time.Hour)) // recent, however slow the test is
+		if questions.Add(1) == 10 {
+			close(done)
+		}
+	})
+	d := c.awayFromNode1()
+	c.must(c.scan(1, c.dataset(), day.Range{First: d, Last: d}))
+	if scans.Load() != 1 {
+		t.Errorf("one block was asked for %d times", scans.Load())
+	}
+}

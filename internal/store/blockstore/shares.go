@@ -1,0 +1,116 @@
+package blockstore
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/admission"
+	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/privacy"
+)
+
+const (
+	// entriesPerShare bounds the rows that one pass holds, if memory does not.
+	// At up to entryBytes each, they fit one reply.
+	entriesPerShare = 24 << 20
+	entryBytes      = 10
+	// blurBytes is a hundred thousand entries.
+	blurBytes = 1 << 20
+	// passesAtOnce lets one pass be counted while the next is scanned.
+	passesAtOnce = 2
+	mostCounters = 8
+	// entryTime is what counting takes for one row.
+	entryTime = 15 * time.Nanosecond
+)
+
+func patientSets(scan *column.Scan) (count uint32) {
+	for _, m := range scan.Measures {
+		if m.Kind == column.Distinct {
+			count++
+		}
+	}
+	return count
+}
+
+// scanInShares bounds the memory of a scan for distinct patients, by running it
+// once for each such measure and share of the patients.
+func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint32) (*column.Partial, error) {
+	sizing := &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}, Jitter: scan.Jitter / column.LightStage}
+	rows, err := s.scanOnce(ctx, dataset, sizing, 0)
+	if err != nil {
+		return nil, err
+	}
+	// With a fixed size, one row could decide between two numbers of passes.
+	entries := min(s.limits.entriesPerShare, uint64(s.admission.Patients.LargestTake()/entryBytes))
+	entries -= rand.Uint64N(entries / 4)
+	count := rows.Cells(0)[0].Low + uint64(privacy.Delay(scan.Jitter)/column.PaddingRowTime)
+	shares := 1 + uint32(count/entries)
+	cost, passJitter := scan.Cost(dataset.Schema), scan.PassJitter(dataset.Schema, sets, shares)
+	// Nor may one row decide whether a pass waits for memory, or show in a gauge of it.
+	patientBytes := int64(count) * entryBytes / int64(shares)
+	patientBytes += rand.Int64N(blurBytes+patientBytes/8) + rand.Int64N(blurBytes+patientBytes/8)
+	var total *column.Partial
+	var mutex sync.Mutex
+	passes, ctx := errgroup.WithContext(ctx)
+	passes.SetLimit(passesAtOnce)
+	for pass := range sets * shares {
+		passes.Go(func() error {
+			part := *scan
+			part.Share = column.Share{Index: pass % shares, Last: shares - 1, Set: 1 + pass/shares}
+			part.Jitter = passJitter
+			partial, err := s.scanShare(ctx, dataset, &part, patientBytes, scan.CountingJitter(sets))
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if total == nil {
+				total = partial
+				return nil
+			}
+			return s.overCells(ctx, cost, func() { total.Merge(partial) })
+		})
+	}
+	if err := passes.Wait(); err != nil {
+		return nil, err
+	}
+	return total, nil
+}
+
+func (s *Store) scanShare(
+	ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, patientBytes int64, countingJitter time.Duration,
+) (*column.Partial, error) {
+	// A job that has begun goes on for as long as its context lasts.
+	memory, err := s.admission.Patients.Take(admission.For(ctx, admission.UserOf(ctx)), patientBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Release()
+	partial, err := s.scanOnce(ctx, dataset, scan, patientBytes)
+	if err != nil {
+		return nil, err
+	}
+	var newCounter func() *column.PatientCounter
+	err = s.admission.Cores.Compute(ctx, admission.Slice, func() { newCounter = partial.PatientCounters() })
+	if err != nil {
+		return nil, err
+	}
+	counting := spread[*column.PatientCounter]{
+		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter, jitter: countingJitter,
+		progress: &s.progress,
+		rest:     func(*column.PatientCounter) {},
+		typical:  time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
+		do:       func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },
+	}
+	counters, err := counting.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	partial.KeepCounts(counters)
+	return partial, nil
+}

@@ -1,0 +1,121 @@
+package blockstore
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/admission"
+	"ration/internal/privacy"
+)
+
+const (
+	// workPerCore is the least work, beside its delay, for which waking another core pays.
+	workPerCore = 750 * time.Microsecond
+	// spinStep is how often a delay may pause. It is about the time of a tile, after which a scan may.
+	spinStep = 8 * time.Microsecond
+)
+
+// about draws a limit on time. A fixed one would turn the few nanoseconds that a row
+// takes into a pause, which is easy to see.
+func about(limit time.Duration) time.Duration { return limit/2 + rand.N(limit) }
+
+// spread does numbered pieces of work on rows, in slices of the context's user's time. The caller's
+// goroutine works, and long work also takes cores that are idle when it starts.
+//
+// Another request can tell when each of those cores falls idle. So each core ends with a random delay of
+// its own, and treats the delay just as it treats the rows. Neither the number of cores nor a place
+// in their queue follows from how far the work has got, since that would show its speed with no delay added.
+type spread[Total any] struct {
+	cores      *admission.Cores
+	progress   *progress
+	pieces     int
+	typical    time.Duration // an estimate of a piece's time, which must not tell of the rows
+	jitter     time.Duration // see column.Scan
+	mostTotals int
+	newTotal   func() Total // is called for each core
+	rest       func(Total)  // is called when a core stops adding to its total
+	// do does one piece. A long one should call proceed now and then, and may stop if that fails.
+	do func(total Total, piece int, proceed func() bool)
+
+	worked time.Duration // by the caller's goroutine, leaving out its waits for a core
+	next   atomic.Int64  // the first piece that no core has taken
+}
+
+// run returns at least one total, or the context's cause. Each piece is in exactly one.
+func (s *spread[Total]) run(ctx context.Context) ([]Total, error) {
+	work, delay := time.Duration(s.pieces)*s.typical, privacy.MeanDelay(s.jitter)
+	turns := []*admission.Turn{s.cores.Turn(ctx)}
+	if err := turns[0].Yield(work + delay); err != nil {
+		return nil, err
+	}
+	for len(turns) < min(int(work/(workPerCore+delay)), s.pieces, s.mostTotals) {
+		turn := s.cores.Borrow(ctx)
+		if turn == nil {
+			break
+		}
+		turns = append(turns, turn)
+	}
+
+	totals, expected := make([]Total, len(turns)), work/time.Duration(len(turns))+delay
+	var helpers sync.WaitGroup
+	for i := 1; i < len(turns); i++ {
+		helpers.Go(func() { totals[i], _ = s.runCore(turns[i], expected) })
+	}
+	totals[0], s.worked = s.runCore(turns[0], expected)
+	helpers.Wait()
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return totals, nil
+}
+
+// runCore takes pieces until none is left, adds the delay, and ends the turn.
+func (s *spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (total Total, worked time.Duration) {
+	defer turn.End()
+	defer s.progress.note()
+	start, slice := time.Now(), about(admission.Slice)
+	var err error
+	proceed := func() bool {
+		if took := time.Since(start); err == nil && took >= slice {
+			worked += took
+			s.progress.note()
+			// Work that has overrun its estimate is taken to need as much again.
+			err = turn.Yield((expected - worked).Abs())
+			start, slice = time.Now(), about(admission.Slice)
+		}
+		return err == nil
+	}
+	total = s.newTotal()
+	for proceed() {
+		piece := int(s.next.Add(1)) - 1
+		if piece >= s.pieces {
+			break
+		}
+		s.do(total, piece, proceed)
+	}
+	s.rest(total)
+	workOff(privacy.Delay(s.jitter), spin, proceed)
+	return total, worked + time.Since(start)
+}
+
+// workOff spins in steps until a delay is done, or proceed fails. A step that takes far too long has lost
+// its processor meanwhile, and that time does not count. Otherwise a busy machine would slow the
+// work on rows and not the delay, and a patient would stand out by more than the job has paid for.
+func workOff(delay time.Duration, spin func(least time.Duration) time.Duration, proceed func() bool) {
+	for delay > 0 && proceed() {
+		step := min(delay, about(spinStep))
+		delay -= min(spin(step), 2*step)
+	}
+}
+
+// spin keeps a core busy for at least a time, and returns how long it took. A sleep
+// would not do, since another request would see the core fall idle.
+func spin(least time.Duration) (took time.Duration) {
+	for began := time.Now(); took < least; {
+		took = time.Since(began)
+	}
+	return took
+}

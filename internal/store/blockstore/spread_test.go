@@ -1,0 +1,42 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"ration/internal/admission"
+)
+
+func TestEveryCoreEndsWithADelayThatGivesWayAndCanBeCancelled(t *testing.T) {
+	const count = 2
+	cores, rested := admission.NewCores(count), make(chan struct{}, count)
+	work := spread[int]{
+		progress: new(progress),
+		cores:    cores, pieces: count, typical: 10 * time.Hour, jitter: time.Hour, mostTotals: count,
+		newTotal: func() int { return 0 }, rest: func(int) { rested <- struct{}{} }, do: func(int, int, func() bool) {},
+	}
+	ctx, cancel := context.WithCancel(admission.For(t.Context(), 1))
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := work.run(ctx)
+		ended <- err
+	}()
+	for range count {
+		<-rested
+	}
+	for range 20 {
+		if err := cores.Compute(admission.For(t.Context(), 2), admission.Slice, func() {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if usage := cores.Usage(); usage.Used != count {
+		t.Errorf("a core fell idle as soon as its rows were done: %+v", usage)
+	}
+	cancel()
+	if err := <-ended; !errors.Is(err, context.Canceled) || cores.Usage().Used != 0 {
+		t.Errorf("the delays ended with %v and %+v", err, cores.Usage())
+	}
+}
