@@ -68,7 +68,8 @@ attached, and the allowance, are in the catalog, and reach each shard through it
 
 - `schema.Schema` stays what loading, a scan and a plan are given: **one table**, with the dataset's cap and unit, and its own day, `rows_per_day` and columns. A new `schema.Dataset` has the name, the cap, the
   unit, the tables in order, and the public lookups. A stored schema reads as a dataset with one table of the same name.
-- A table's number counts from 1 in the order of declaration, and a column carries [its number](#a-claim-with-a-slice). Neither is ever used again.
+- A table is named by its position, from 0 in the order of declaration, and a column carries [its number](#a-claim-with-a-slice). Neither is ever used again.
+- Two more types of column serve questions across tables. A `date` is a second day of a row, such as a discharge. An `id`, such as a visit's, belongs to one patient, so a join on it is also a join on the patient.
 - An update may only add: values at the end of a list, nullable columns, tables and lookups. Each update is a **revision**, named by its catalog version, and a revision is a prefix of every later one.
 - A job is planned under the revision at its submission, which its request stores, and is finished under that. So a new code changes no waiting job's groups, price or bytes. A row whose code that revision lacks passes no test
   of that column, and is in no group of it.
@@ -97,6 +98,32 @@ attached, and the allowance, are in the catalog, and reach each shard through it
 7. **What is public:** each load's table, source, days and kind, and the buckets. The number of buckets follows from the number of nodes and from noisy sizes only.
 8. **Time.** A segment must also meet [the seven needs](paying-once-for-size.md#what-the-segment-format-needs) of the price of time. Without them, long cohort queries are refused.
 9. **A scan** goes to one holder of each bucket, which has all rows of its patients. Its partial result is integers that add up across buckets, distinct counts too, so results merge in any order and no row leaves a node.
+
+### Who calls whom
+
+| Package | Is | Knows nothing of |
+|---|---|---|
+| `internal/segment`, on `internal/column` | Pure. Writes a segment from coded rows. Gives its days to a plain scan, and the rows that pass a filter to the patients' executor. | Limits, loads or nodes |
+| `internal/bucket` | Pure. A bucket's state as an immutable value. Applying a parcel gives the next state and a tally of what was kept. It also merges, splits, erases, and takes in day blocks. | Where files are, or who has copies |
+| `internal/store/segmentstore` | Files, their copies, placement, repair, regrouping, the vault, and sending a scan to each bucket. Its decisions take their clock, disk and network from outside, so that the simulation runs them. | What a file means |
+| `internal/catalog`, `internal/server/upload`, `client/load` | The order of loads, sources, and the checks before a commit | How rows are stored |
+
+A dataset that is created behind the gate of 0.4.0 is on segments. An older one is on day blocks until it has migrated, and `blockstore` then shrinks to what an upgrade needs.
+
+## From SQL to a scan
+
+| Step | Package | Gives |
+|---|---|---|
+| Parse | `query/syntax` | The statement as written |
+| Bind | `query/tree` | A tree of relational operators, with names resolved. Whatever reads only public tables is computed, and whatever only renames, filters or computes is flattened. |
+| Cut | `query` | Three parts: the operators that stay within one patient, the one aggregate that crosses patients, and what is then done to its noisy result |
+| Bound and price | `query` | For each operator, the most that one patient can put into its output, and each column's public domain |
+| Run | `cohort`, `column` | Exact integers that add up across buckets |
+
+**The operators under the aggregate yield a table like any other:** rows of codes, whose columns have finite public domains. So the aggregate is a `column.Scan` of that derived table, and there is one implementation of groups, measures, noise and intervals.
+If nothing is left under the aggregate but a stored table, the plan is today's, with the same hash and the same bytes.
+
+A `cohort.Program` is plain data, with no SQL and no text in it. Its values are integers or NULL. It can be sent to another node, checked there, and priced for time without a row. It reads one bucket at a time, and cannot fail on any row.
 
 ## Typed results
 

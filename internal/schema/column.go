@@ -14,6 +14,13 @@ const (
 	Decimal  Type = "decimal"
 	Category Type = "category"
 	Boolean  Type = "boolean"
+	// Date is a day other than the row's own, such as that of a discharge. Min and Max are days since 1970.
+	Date Type = "date"
+	// ID names something that belongs to one patient, such as a visit. Its code is a hash, so a query
+	// can only ask whether two rows of one patient have the same.
+	ID Type = "id"
+	// Text is any text, which only a Lookup can hold.
+	Text Type = "text"
 )
 
 // Column declares a finite domain. A value is stored as a code below Size:
@@ -22,6 +29,8 @@ const (
 type Column struct {
 	Name string `json:"name"`
 	Type Type   `json:"type"`
+	// Number is 0 if the column's number is its position plus 1. Ask Schema.ColumnNumber.
+	Number uint32 `json:"number,omitempty"`
 
 	// Min and Max bound a number, in units of 10^-Places. Both are included.
 	Min    int64 `json:"min,omitempty"`
@@ -61,6 +70,8 @@ func (c *Column) Size() uint32 {
 		return uint32(len(c.Values))
 	case Boolean:
 		return 2
+	case ID:
+		return MaxSize
 	}
 	return uint32(c.Max - c.Min + 1)
 }

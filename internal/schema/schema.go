@@ -9,7 +9,7 @@ import (
 	"ration/internal/privacy"
 )
 
-// Schema is self-contained: code lists are inlined and the cap is computed, so
+// Schema is one table of a Dataset. It is self-contained: code lists are inlined and the cap is computed, so
 // its JSON form means the same on every node and in every later version.
 // Names are in lower case.
 type Schema struct {
@@ -23,6 +23,9 @@ type Schema struct {
 	// PatientKey is the header of the patient ID in the patient file. It is
 	// empty when no column comes from such a file.
 	PatientKey string `json:"patient_key,omitempty"`
+
+	// Position is the table's index in Dataset.Tables. Stored files and calls name a table by it.
+	Position int `json:"-"`
 }
 
 // Unlock says when a block's budget becomes available.
