@@ -60,6 +60,7 @@ const (
 	Call                 // Text(Args)
 	Cast                 // Args[0] as the type Text, with its modifiers in Args[1:]
 	Case                 // Args are condition, result, condition, result, ..., and the ELSE result
+	Computed             // never parsed: what a public table gave, in Bound, as a constant or a function of Args
 )
 
 // Expr is an expression. Subexpressions may be shared.
@@ -69,6 +70,8 @@ type Expr struct {
 	Text   string
 	Table  string
 	Args   []*Expr
+	// Bound is what a later step found a Column or a Computed part to be. The parser leaves it nil.
+	Bound any
 
 	*Clauses // nil unless a Call has any
 }
@@ -78,7 +81,21 @@ type Clauses struct {
 	Star, Distinct bool
 	Within         *Order
 	Filter         *Expr
+	Over           *Window
 }
+
+// Window is an OVER clause.
+type Window struct {
+	Partition []*Expr
+	Order     []Order
+	// The frame runs From one place To another. A place is negative before the current row, 0 at it, or plus or minus Unbounded.
+	// It counts Rows, or else it is a distance in the value of Order, and then includes the rows that tie.
+	Rows     bool
+	From, To int
+}
+
+// Unbounded is the place of a partition's last row in a Window's frame.
+const Unbounded = 1 << 40
 
 // name returns the heading of e, and whether it is strong enough to survive a
 // cast or a CASE around it.
