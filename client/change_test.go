@@ -15,6 +15,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
 	"ration/internal/lab/synth"
+	"ration/internal/schema"
 	"ration/internal/server/httpapi"
 )
 
@@ -60,7 +61,7 @@ func (p *proxied) hold() (deliver func()) {
 func TestAChangeAppliesOnceAndNeverOverALaterOne(t *testing.T) {
 	p := newProxied(t, client.Config{})
 	p.next.Store(new(func(deliver func()) { deliver() }))
-	if _, err := p.CreateDataset(t.Context(), synth.Schema()); err != nil {
+	if _, err := p.CreateDataset(t.Context(), schema.Of(synth.Schema())); err != nil {
 		t.Fatalf("after a lost reply: %v", err)
 	}
 	setReuse := func(reuse string) {

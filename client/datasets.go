@@ -10,8 +10,10 @@ import (
 )
 
 type (
-	// Schema declares a dataset's cap, protected unit and columns.
-	Schema = schema.Schema
+	// Schema declares a dataset's cap, protected unit, tables and lookups.
+	Schema = schema.Dataset
+	// Table is one of a Schema's tables.
+	Table = schema.Schema
 	// Unlock is "paced" or "immediate".
 	Unlock = schema.Unlock
 	// Dataset is a schema and its loaded days.

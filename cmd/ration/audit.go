@@ -185,7 +185,7 @@ func printProblems(w io.Writer, report *audit.Report, everyBlock bool) {
 }
 
 func printAudit(w io.Writer, r *audit.Report, options audit.Options, everyBlock bool) {
-	limit := describeCap(&schema.Schema{Cap: r.Cap, Unit: schema.Unit{DaysPerYear: r.DaysPerYear}})
+	limit := describeCap(schema.Of(&schema.Schema{Cap: r.Cap, Unit: schema.Unit{DaysPerYear: r.DaysPerYear}}))
 	answers := "none given, so lost jobs would not show: use --answers"
 	if a := r.Answers; a != nil {
 		answers = fmt.Sprintf("%d charged once on each of their days, %d reused; %d jobs' answers not shown", a.Charged, a.Reused, a.JobsWithout)

@@ -67,7 +67,7 @@ func newDatasetCreate() *cobra.Command {
 }
 
 // describeCap gives a cap, and says what it is the cap of.
-func describeCap(declared *schema.Schema) string {
+func describeCap(declared *schema.Dataset) string {
 	limit := declared.Cap
 	text := "ρ = " + limit.Rho.String()
 	if limit.Epsilon != 0 {
@@ -81,7 +81,7 @@ func describeCap(declared *schema.Schema) string {
 
 // describeWorstLoss says what a whole patient can lose once every day is spent. The longest period that it
 // names is three years, or all of the loaded days if they span more.
-func describeWorstLoss(declared *schema.Schema, loaded []client.Span) string {
+func describeWorstLoss(declared *schema.Dataset, loaded []client.Span) string {
 	unit := declared.Unit
 	epsilon := func(days int) string {
 		bound, _ := declared.Cap.Guarantee(declared.DayCap(), unit.Exposure(days))
@@ -119,7 +119,7 @@ var (
 )
 
 // buysOf prices the example counts for so many analysts, or for several numbers if that is 0.
-func buysOf(declared *schema.Schema, analysts int) (buys []purchase) {
+func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 	numbers := []int{1, 10, 100, 1000}
 	if analysts > 0 {
 		numbers = []int{analysts}
@@ -127,7 +127,7 @@ func buysOf(declared *schema.Schema, analysts int) (buys []purchase) {
 	for _, number := range numbers {
 		for _, days := range exampleDays {
 			for _, halfWidth := range exampleErrors {
-				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared, days, halfWidth)
+				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared.Tables[0], days, halfWidth)
 				buys = append(buys, purchase{number, days, halfWidth, int64(counts)})
 			}
 		}
@@ -136,21 +136,25 @@ func buysOf(declared *schema.Schema, analysts int) (buys []purchase) {
 }
 
 // countPrice returns more than any cap if the count cannot be had.
-func countPrice(declared *schema.Schema, days, halfWidth int) privacy.Rho {
-	statement, err := query.Parse(`SELECT COUNT(*) FROM "` + declared.Name + `"`)
+func countPrice(table *schema.Schema, days, halfWidth int) privacy.Rho {
+	statement, err := query.Parse(`SELECT COUNT(*) FROM "` + table.Name + `"`)
 	if err != nil {
 		return privacy.MaxRho + 1
 	}
-	plan, err := query.Prepare(statement, declared, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
+	plan, err := query.Prepare(statement, table, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
 	if err != nil {
 		return privacy.MaxRho + 1
 	}
 	return plan.Cost
 }
 
-func printMeaning(w io.Writer, declared *schema.Schema, buys []purchase) {
+func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String()}, {"At most", describeWorstLoss(declared, nil)}})
-	fmt.Fprintln(w, "\nWith an equal share, each analyst can ask for about so many counts that include any one day, ever:")
+	counts := "counts"
+	if len(declared.Tables) > 1 {
+		counts += " of " + declared.Tables[0].Name
+	}
+	fmt.Fprintf(w, "\nWith an equal share, each analyst can ask for about so many %s that include any one day, ever:\n", counts)
 	heading, perRow := []string{"ANALYSTS"}, len(exampleDays)*len(exampleErrors)
 	var rows [][]string
 	for i, buy := range buys {

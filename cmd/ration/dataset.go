@@ -43,7 +43,7 @@ func newDatasetList() *cobra.Command {
 }
 
 func newDatasetShow() *cobra.Command {
-	command := &cobra.Command{Use: "show DATASET", Short: "Show a dataset's columns, cap and loaded days", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "show DATASET", Short: "Show a dataset's tables, columns, cap and loaded days", Args: cobra.ExactArgs(1)}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		dataset, err := cluster.Dataset(command.Context(), args[0])
 		if err != nil {
@@ -57,18 +57,35 @@ func newDatasetShow() *cobra.Command {
 				{"Protects", declared.Unit.String()},
 				{"At most", describeWorstLoss(declared, dataset.Loaded)},
 			})
-			fmt.Fprintln(w)
-			rows := [][]string{{declared.Day.Column, "date", "the day, in " + declared.Day.Zone}}
-			for i := range declared.Columns {
-				column := &declared.Columns[i]
-				rows = append(rows, []string{column.Name, string(column.Type), describeDomain(column)})
-			}
-			printTable(w, []string{"COLUMN", "TYPE", "VALUES"}, rows)
+			printTables(w, declared)
 			if len(dataset.Loaded) > 0 {
 				fmt.Fprintf(w, "\n%s\n", dataset.MaxLoss.Note())
 			}
 		})
 	})
+}
+
+func printTables(w io.Writer, declared *schema.Dataset) {
+	for _, table := range declared.Tables {
+		fmt.Fprintln(w)
+		if len(declared.Tables) > 1 || table.Name != declared.Name {
+			fmt.Fprintf(w, "Table %s keeps %s of a patient a day.\n", table.Name, count(table.Unit.RowsPerDay, "row"))
+		}
+		rows := [][]string{{table.Day.Column, "date", "the day, in " + table.Day.Zone}}
+		for i := range table.Columns {
+			column := &table.Columns[i]
+			rows = append(rows, []string{column.Name, string(column.Type), describeDomain(column)})
+		}
+		printTable(w, []string{"COLUMN", "TYPE", "VALUES"}, rows)
+	}
+	for _, lookup := range declared.Lookups {
+		fmt.Fprintf(w, "\nLookup %s is public, and has %s.\n", lookup.Name, count(lookup.Len(), "row"))
+		var rows [][]string
+		for _, column := range lookup.Columns {
+			rows = append(rows, []string{column.Name, string(column.Type)})
+		}
+		printTable(w, []string{"COLUMN", "TYPE"}, rows)
+	}
 }
 
 func describeLoaded(spans []client.Span) string {
@@ -86,7 +103,10 @@ func describeLoaded(spans []client.Span) string {
 
 func describeDomain(column *schema.Column) string {
 	text := func(code uint32) string { return string(column.AppendText(nil, code)) }
-	if column.Numeric() {
+	if column.Type == schema.ID {
+		return "only for joins"
+	}
+	if column.Bounded() {
 		return text(0) + " to " + text(column.Size()-1)
 	}
 	values := make([]string, column.Size())

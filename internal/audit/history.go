@@ -13,7 +13,7 @@ import (
 
 // history is what the catalog's changes say about the dataset and its users.
 type history struct {
-	schema   *schema.Schema
+	schema   *schema.Dataset
 	names    []string // of users, whose IDs count from 1
 	ids      map[string]uint32
 	loads    map[uint64]day.Range // by version
@@ -70,7 +70,7 @@ func (v *verifier) change(text []byte) error {
 		if v.schema != nil {
 			return fmt.Errorf("it creates %s a second time", v.dataset)
 		}
-		v.schema = new(schema.Schema)
+		v.schema = new(schema.Dataset)
 		if err := json.Unmarshal(change.Schema, v.schema); err != nil {
 			return err
 		}

@@ -89,7 +89,7 @@ func (c *Catalog) RevokeTokens(ctx context.Context, actor, user string) error {
 }
 
 // CreateDataset creates a dataset. The caller has validated both arguments.
-func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Schema, settings *budget.Settings) (*Dataset, error) {
+func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings) (*Dataset, error) {
 	encoded, err := json.Marshal(s.Pack())
 	if err != nil {
 		return nil, fmt.Errorf("encoding the schema: %w", err)

@@ -17,7 +17,7 @@ import (
 // or deletes it, so its spend is never reset.
 type Dataset struct {
 	ID              uint32 // counts from 1
-	Schema          *schema.Schema
+	Schema          *schema.Dataset
 	HashKey         []byte // keys the hashes of patient IDs; secret
 	IDForm          []byte // an ingest.IDForm in JSON, or empty; secret
 	Settings        *budget.Settings

@@ -3,6 +3,8 @@ package schema
 import (
 	"strconv"
 	"strings"
+
+	"ration/internal/day"
 )
 
 // Type is the kind of value that a column holds.
@@ -39,6 +41,7 @@ type Column struct {
 
 	Values []string `json:"values,omitempty"`
 	// ValuesOf names an earlier column that has the same values. Only a Packed schema has it.
+	// A column of another table is named as in visits.code.
 	ValuesOf string `json:"values_of,omitempty"`
 
 	// Nullable gives the column a NULL group in GROUP BY.
@@ -49,7 +52,7 @@ type Column struct {
 	Source       string   `json:"source,omitempty"`
 	YearsBetween []string `json:"years_between,omitempty"`
 	DaysBetween  []string `json:"days_between,omitempty"`
-	Format       string   `json:"format,omitempty"` // of the two dates, if it isn't the day's
+	Format       string   `json:"format,omitempty"` // of a date, or of the two, if it isn't the day's
 
 	// Missing lists what a file writes for NULL, and Map other texts with the values that they
 	// stand for. Other, if set, is where any further undeclared or unreadable value goes. In
@@ -62,6 +65,9 @@ type Column struct {
 
 // Numeric reports whether c holds integers or decimals.
 func (c *Column) Numeric() bool { return c.Type == Integer || c.Type == Decimal }
+
+// Bounded reports whether c's values run from Min to Max.
+func (c *Column) Bounded() bool { return c.Numeric() || c.Type == Date }
 
 // Size returns the number of declared codes, which is at most MaxSize.
 func (c *Column) Size() uint32 {
@@ -89,6 +95,8 @@ func (c *Column) AppendText(text []byte, code uint32) []byte {
 		return append(text, c.Values[code]...)
 	case c.Type == Boolean:
 		return strconv.AppendBool(text, code == 1)
+	case c.Type == Date:
+		return day.Day(c.Min + int64(code)).Append(text)
 	}
 	value := c.Min + int64(code)
 	if value < 0 {
@@ -116,10 +124,15 @@ func (c *Column) Coder() func(value string) (code uint32, declared bool) {
 		named["false"], named["true"] = 0, 1
 	}
 	return func(value string) (uint32, bool) {
-		if code, found := named[value]; found || !c.Numeric() {
+		if code, found := named[value]; found || !c.Bounded() {
 			return code, found
 		}
 		number, err := parseScaled(value, c.Places)
+		if c.Type == Date {
+			var date day.Day
+			date, err = day.Parse(value)
+			number = int64(date)
+		}
 		return uint32(number - c.Min), err == nil && c.Min <= number && number <= c.Max
 	}
 }

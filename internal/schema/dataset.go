@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"errors"
+	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -64,4 +67,124 @@ func (d *Dataset) ColumnByNumber(number uint32) (*Schema, *Column) {
 		}
 	}
 	return nil, nil
+}
+
+// Columns yields every column with its table, table by table.
+func (d *Dataset) Columns() iter.Seq2[*Schema, *Column] {
+	return func(yield func(*Schema, *Column) bool) {
+		for _, table := range d.Tables {
+			for position := range table.Columns {
+				if !yield(table, &table.Columns[position]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ColumnCount returns the number of columns in all tables, which is also the greatest column number.
+func (d *Dataset) ColumnCount() (count int) {
+	for _, table := range d.Tables {
+		count += len(table.Columns)
+	}
+	return count
+}
+
+// NameOf names a column as people should see it: with its table, if there are several.
+func (d *Dataset) NameOf(table *Schema, column *Column) string {
+	if len(d.Tables) == 1 {
+		return column.Name
+	}
+	return table.Name + "." + column.Name
+}
+
+// NumberColumns numbers the columns of a dataset that is about to be created, in order.
+func (d *Dataset) NumberColumns() {
+	var last uint32
+	for _, table := range d.Tables {
+		for position := range table.Columns {
+			last++
+			table.number(position, last)
+		}
+	}
+}
+
+func (s *Schema) number(position int, number uint32) {
+	if number == uint32(position+1) {
+		number = 0
+	}
+	s.Columns[position].Number = number
+}
+
+// add appends a table, and gives it all that the dataset's tables share.
+func (d *Dataset) add(table Schema) *Schema {
+	own := table.Unit
+	table.Cap, table.Unlock, table.Unit, table.Position = d.Cap, d.Unlock, d.Unit, len(d.Tables)
+	table.Unit.RowsPerDay, table.Unit.Source = own.RowsPerDay, own.Source
+	d.Unit.RowsPerDay += own.RowsPerDay
+	d.Tables = append(d.Tables, &table)
+	return &table
+}
+
+// clone copies the tables and their columns. Code lists and lookups stay shared.
+func (d *Dataset) clone() *Dataset {
+	copied := *d
+	copied.Tables, copied.Unit.RowsPerDay = nil, 0
+	for _, table := range d.Tables {
+		copied.add(*table).Columns = slices.Clone(table.Columns)
+	}
+	return &copied
+}
+
+// Validate checks everything that the rest of the system assumes of a dataset. A node calls it on every one that it is sent.
+func (d *Dataset) Validate() error { return d.validate((*Schema).Validate) }
+
+// ValidateNew is Validate for a dataset that is about to be created.
+func (d *Dataset) ValidateNew() error {
+	if err := d.validate((*Schema).ValidateNew); err != nil {
+		return err
+	}
+	return d.CheckSize()
+}
+
+func (d *Dataset) validate(validateTable func(*Schema) error) error {
+	if err := checkName("name", d.Name); err != nil {
+		return err
+	}
+	if max(len(d.Tables), len(d.Lookups)) > MaxTables {
+		return fmt.Errorf("a dataset may have %d tables, and as many lookups", MaxTables)
+	}
+	if count := d.ColumnCount(); count > MaxColumns {
+		return fmt.Errorf("the schema has %d columns, and the limit is %d; leave out those that nobody will query", count, MaxColumns)
+	}
+	for _, table := range d.Tables {
+		switch err := validateTable(table); {
+		case err != nil && len(d.Tables) == 1:
+			return err
+		case err != nil:
+			return fmt.Errorf("table %s: %w", table.Name, err)
+		case d.Table(table.Name) != table:
+			return fmt.Errorf("table %s is declared twice; remove one", table.Name)
+		}
+	}
+	if slices.Contains(d.Lookups, nil) {
+		return errors.New("a lookup is null; remove it")
+	}
+	for _, lookup := range d.Lookups {
+		if err := lookup.validate(); err != nil {
+			return fmt.Errorf("lookup %s: %w", lookup.Name, err)
+		}
+		if d.Lookup(lookup.Name) != lookup || d.Table(lookup.Name) != nil {
+			return fmt.Errorf("%s names two tables or lookups; rename one", lookup.Name)
+		}
+	}
+	return nil
+}
+
+// NeedsRelease040 reports whether d has something that a node of release 0.3 would drop or refuse.
+func (d *Dataset) NeedsRelease040() bool {
+	packed := d.Pack()
+	return d.Unit.IDForm != "" || packed.Key != "" || len(packed.Tables)+len(packed.Lookups) > 0 || slices.ContainsFunc(packed.Columns, func(c Column) bool {
+		return c.ValuesOf != "" || c.Derived() && len(c.Missing) > 0 || c.Type == Date || c.Type == ID
+	})
 }

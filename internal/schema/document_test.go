@@ -42,15 +42,15 @@ func TestColumnsShareALongCodeList(t *testing.T) {
 	for i := range 25 {
 		s.Columns = append(s.Columns, Column{Name: fmt.Sprint("dx", i), Type: Category, Values: codes})
 	}
-	sent, _ := json.Marshal(s.Pack())
-	var received Schema
-	if err := json.Unmarshal(sent, &received); err != nil || len(sent) > 1<<20 || s.CheckSize() != nil || !reflect.DeepEqual(s, &received) {
-		t.Errorf("sent %d bytes: %v, %v", len(sent), err, s.CheckSize())
+	sent, _ := json.Marshal(Of(s).Pack())
+	var received Dataset
+	if err := json.Unmarshal(sent, &received); err != nil || len(sent) > 1<<20 || Of(s).CheckSize() != nil || !reflect.DeepEqual(Of(s), &received) {
+		t.Errorf("sent %d bytes: %v, %v", len(sent), err, Of(s).CheckSize())
 	}
 	for i := range s.Columns {
 		s.Columns[i].Values = codes[i:]
 	}
-	if s.CheckSize() == nil {
+	if Of(s).CheckSize() == nil {
 		t.Error("25 different lists fit")
 	}
 }

@@ -1,5 +1,19 @@
 package schema
 
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"ration/internal/day"
+)
+
 // Lookup is a public table, such as a list of code sets. It is part of the schema, and says nothing of any patient.
 type Lookup struct {
 	Name    string         `json:"name"`
@@ -16,3 +30,93 @@ type LookupColumn struct {
 
 // Len returns the number of rows.
 func (l *Lookup) Len() int { return len(l.Columns[0].Values) }
+
+func (l *Lookup) validate() error {
+	if err := checkName("its name", l.Name); err != nil {
+		return err
+	}
+	if len(l.Columns) == 0 || len(l.Columns) > MaxColumns {
+		return fmt.Errorf("give it 1 to %d columns", MaxColumns)
+	}
+	for i, column := range l.Columns {
+		switch err := checkName("a column's name", column.Name); {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(l.Columns[:i], func(other LookupColumn) bool { return other.Name == column.Name }):
+			return fmt.Errorf("column %s is declared twice; remove one", column.Name)
+		case lookupExamples[column.Type] == "":
+			return fmt.Errorf("the type of %s is %q; write text, integer, decimal, boolean or date", column.Name, column.Type)
+		case len(column.Values) != l.Len():
+			return errors.New("its columns differ in length")
+		}
+		for _, value := range column.Values {
+			if spelled, ok := column.spell(value); !ok || spelled != value {
+				return column.errValue(value)
+			}
+		}
+	}
+	return nil
+}
+
+var lookupExamples = map[Type]string{
+	Text: "text in UTF-8", Integer: "a whole number such as -12", Decimal: "a number such as -1.5", Boolean: "true or false", Date: "a date such as 2026-12-31",
+}
+
+func (c *LookupColumn) errValue(value string) error {
+	return fmt.Errorf("%s is %.40q, and must be %s", c.Name, value, lookupExamples[c.Type])
+}
+
+var plainDecimal = regexp.MustCompile(`^-?[0-9]{1,18}(\.[0-9]{1,18})?$`)
+
+// spell returns a file's value as Values has it.
+func (c *LookupColumn) spell(value string) (spelled string, ok bool) {
+	switch value = strings.TrimSpace(value); {
+	case value == "" || c.Type == Text:
+		return value, utf8.ValidString(value) && !strings.ContainsRune(value, 0)
+	case c.Type == Integer:
+		number, err := strconv.ParseInt(value, 10, 64)
+		return strconv.FormatInt(number, 10), err == nil
+	case c.Type == Boolean:
+		truth, err := strconv.ParseBool(value)
+		return strconv.FormatBool(truth), err == nil
+	case c.Type == Date:
+		_, err := day.Parse(value)
+		return value, err == nil
+	}
+	return value, plainDecimal.MatchString(value)
+}
+
+// readCSV fills the declared columns from a file with a header. It ignores the file's other columns.
+func (l *Lookup) readCSV(file io.Reader) error {
+	reader := csv.NewReader(file)
+	header, err := reader.Read()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	fields := make([]int, len(l.Columns))
+	for i, column := range l.Columns {
+		named := func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), column.Name) }
+		if fields[i] = slices.IndexFunc(header, named); fields[i] < 0 || slices.ContainsFunc(header[fields[i]+1:], named) {
+			return fmt.Errorf("its first line must name the column %s once, with commas between the names, and it is %.80q", column.Name, strings.Join(header, ","))
+		}
+	}
+	for {
+		row, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		} else if strings.TrimSpace(strings.Join(row, "")) == "" {
+			continue // spreadsheets end with such rows
+		}
+		for i, field := range fields {
+			column := &l.Columns[i]
+			value, ok := column.spell(row[field])
+			if !ok {
+				line, _ := reader.FieldPos(field)
+				return fmt.Errorf("line %d: %w", line, column.errValue(row[field]))
+			}
+			column.Values = append(column.Values, value)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -17,12 +16,12 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
-// ReadFile reads and validates a schema file. A values_file is looked for
-// beside it.
-func ReadFile(path string) (*Schema, error) {
+// ReadFile reads and validates a schema file. The files that it names are looked for beside it.
+func ReadFile(path string) (*Dataset, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -39,9 +38,18 @@ func ReadFile(path string) (*Schema, error) {
 	return schema, nil
 }
 
-// Parse reads and validates the text of a schema file. It opens no file, so
-// it is safe on text from the network, and refuses values_file.
+// Parse is ParseDataset for a schema of one table, which it returns.
 func Parse(text []byte) (*Schema, error) {
+	dataset, err := ParseDataset(text)
+	if err != nil {
+		return nil, err
+	}
+	return dataset.Tables[0], nil
+}
+
+// ParseDataset reads and validates the text of a schema file. It opens no file, so
+// it is safe on text from the network, and refuses values_file and lookups.
+func ParseDataset(text []byte) (*Dataset, error) {
 	return parse(text, func(string) ([]byte, error) {
 		return nil, errors.New("a file can't be read from here; list the values, or use `ration dataset create`")
 	})
@@ -55,26 +63,13 @@ type parser struct {
 	err      error
 }
 
-func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) {
+func parse(text []byte, readFile func(string) ([]byte, error)) (*Dataset, error) {
 	document, err := readDocument(text)
 	if err != nil {
 		return nil, err
 	}
 	p := &parser{readFile: readFile}
-	top := p.fields(document, "the schema", "name cap unit day", "unlock patients columns")
-	day := p.fields(top["day"], "day", "column", "zone format source")
-	schema := &Schema{
-		Name:       p.name(top["name"]),
-		Cap:        p.cap(top["cap"]),
-		Unlock:     Unlock(cmp.Or(p.text(top["unlock"]), string(Paced))),
-		Unit:       p.unit(top["unit"]),
-		Day:        Day{Column: p.name(day["column"]), Zone: cmp.Or(p.text(day["zone"]), "UTC"), Format: p.text(day["format"]), Source: p.text(day["source"])},
-		PatientKey: p.text(p.fields(top["patients"], "patients", "key", "")["key"]),
-		Columns:    []Column{},
-	}
-	for pair := range slices.Chunk(p.content(top["columns"], yaml.MappingNode, "a name and a declaration for each column"), 2) {
-		schema.Columns = append(schema.Columns, p.column(pair[0], pair[1]))
-	}
+	schema := p.dataset(document)
 	if p.err != nil {
 		return nil, explainTypography(text, p.err)
 	}
@@ -84,8 +79,12 @@ func parse(text []byte, readFile func(string) ([]byte, error)) (*Schema, error) 
 	return schema, nil
 }
 
-func (p *parser) unit(node *yaml.Node) Unit {
-	fields := p.fields(node, "unit", "column rows_per_day", "days_per_year burst protect source id_form")
+func (p *parser) unit(node *yaml.Node, ofSeveralTables bool) Unit {
+	what, required := "unit", "column rows_per_day"
+	if ofSeveralTables {
+		what, required = "the unit of a schema with tables, which each have their own rows_per_day,", "column"
+	}
+	fields := p.fields(node, what, required, "days_per_year burst protect source id_form")
 	unit := Unit{
 		Column:      p.name(fields["column"]),
 		RowsPerDay:  p.integer(fields["rows_per_day"]),
@@ -121,13 +120,15 @@ func (p *parser) column(name, node *yaml.Node) Column {
 		Nullable:     p.boolean(fields["nullable"], "nullable"),
 		IgnoreCase:   p.boolean(fields["ignore_case"], "ignore_case"),
 	}
-	if column.Numeric() && (fields["min"] == nil || fields["max"] == nil) {
+	if column.Bounded() && (fields["min"] == nil || fields["max"] == nil) {
 		p.fail(name, "%s needs min and max; choose them from what is plausible, never from the rows", what)
 	}
 	if column.Type == Decimal && fields["places"] == nil {
 		p.fail(name, "%s needs places, the number of digits to keep after the point", what)
 	}
-	if column.Places >= 0 && column.Places <= MaxPlaces {
+	if column.Type == Date {
+		column.Min, column.Max = p.date(fields["min"]), p.date(fields["max"])
+	} else if column.Places >= 0 && column.Places <= MaxPlaces {
 		column.Min, column.Max = p.bound(fields["min"], column.Places), p.bound(fields["max"], column.Places)
 	}
 	if file := fields["values_file"]; file != nil {
@@ -172,16 +173,21 @@ func (p *parser) cap(node *yaml.Node) (limit privacy.Cap) {
 	return limit
 }
 
-// valuesFile reads a code list with one value on each line.
-func (p *parser) valuesFile(node *yaml.Node) (values []string) {
+// file returns the text of the file that a node names.
+func (p *parser) file(node *yaml.Node, what string) []byte {
 	text, err := p.readFile(p.text(node))
 	if err == nil {
 		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	}
 	if err != nil {
-		p.fail(node, "values_file: %v", err)
+		p.fail(node, "%s: %v", what, err)
 	}
-	for line := range bytes.Lines(text) {
+	return text
+}
+
+// valuesFile reads a code list with one value on each line.
+func (p *parser) valuesFile(node *yaml.Node) (values []string) {
+	for line := range bytes.Lines(p.file(node, "values_file")) {
 		if value := bytes.TrimSpace(line); len(value) > 0 {
 			values = append(values, string(value))
 		}
@@ -294,6 +300,14 @@ func (p *parser) float(node *yaml.Node) float64 {
 		p.fail(node, "%q is not a number", node.Value)
 	}
 	return value
+}
+
+func (p *parser) date(node *yaml.Node) int64 {
+	date, err := day.Parse(p.text(node))
+	if err != nil && node != nil {
+		p.fail(node, "%q is not a date such as 2026-12-31", node.Value)
+	}
+	return int64(date)
 }
 
 var boundPattern = regexp.MustCompile(`^[-+]?[0-9]{0,30}\.?[0-9]{0,30}([eE][-+]?[0-9]{1,2})?$`)

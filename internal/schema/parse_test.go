@@ -89,7 +89,7 @@ func TestReadFileInlinesCodeLists(t *testing.T) {
 		}
 	}
 	s, err := ReadFile(filepath.Join(dir, "s.yaml"))
-	if err != nil || !slices.Equal(s.Columns[0].Values, []string{"007", "08", "A, B"}) {
+	if err != nil || !slices.Equal(s.Tables[0].Columns[0].Values, []string{"007", "08", "A, B"}) {
 		t.Errorf("got %+v, %v", s, err)
 	}
 }

@@ -24,6 +24,9 @@ type Schema struct {
 	// empty when no column comes from such a file.
 	PatientKey string `json:"patient_key,omitempty"`
 
+	// Key names a column of type ID that tells one row from its patient's others, so that a source can correct it. It may be empty.
+	Key string `json:"key,omitempty"`
+
 	// Position is the table's index in Dataset.Tables. Stored files and calls name a table by it.
 	Position int `json:"-"`
 }

@@ -18,7 +18,8 @@ import (
 
 // Limits on a schema.
 const (
-	MaxColumns    = 256
+	MaxTables     = 32
+	MaxColumns    = 256     // in all of a dataset's tables
 	MaxValues     = 100_000 // of one category
 	MaxValueBytes = 200
 	MaxSize       = 4_000_000_000     // codes of one number
@@ -29,8 +30,7 @@ const (
 
 var namePattern = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
 
-// Validate checks everything that the rest of the system assumes of a schema.
-// A node calls it on every schema that it is sent.
+// Validate checks everything that the rest of the system assumes of one table.
 func (s *Schema) Validate() error {
 	if err := checkName("name", s.Name); err != nil {
 		return err
@@ -44,8 +44,8 @@ func (s *Schema) Validate() error {
 	if err := s.validateUnitAndDay(); err != nil {
 		return err
 	}
-	if len(s.Columns) > MaxColumns {
-		return fmt.Errorf("the schema has %d columns, and the limit is %d; leave out those that nobody will query", len(s.Columns), MaxColumns)
+	if at := s.Index(s.Key); s.Key != "" && (at < 0 || s.Columns[at].Type != ID) {
+		return fmt.Errorf("key is %q; name a column that has type: id", s.Key)
 	}
 	seen := map[string]bool{s.Unit.Column: true, s.Day.Column: true}
 	for i := range s.Columns {
@@ -80,9 +80,6 @@ func (s *Schema) ValidateNew() error {
 		return errors.New(`the unit must say what the cap protects. With "days_per_year: 24", the cap is for a whole year of a ` +
 			`patient's history, and at most that many of their days in a year are kept. With "protect: day", it is only for a ` +
 			`patient's rows of one day: answers cost far less, but somebody who comes often is hardly protected`)
-	}
-	if err := s.CheckSize(); err != nil {
-		return err
 	}
 	return s.Validate()
 }
@@ -167,10 +164,10 @@ func (d Day) Today() day.Day {
 
 func (c *Column) validateDomain() error {
 	switch {
-	case !c.Numeric() && c.Type != Category && c.Type != Boolean:
-		return fmt.Errorf("type is %q; write integer, decimal, category or boolean", c.Type)
-	case !c.Numeric() && (c.Min != 0 || c.Max != 0):
-		return errors.New("only an integer or a decimal has min and max")
+	case !c.Bounded() && c.Type != Category && c.Type != Boolean && c.Type != ID:
+		return fmt.Errorf("type is %q; write integer, decimal, category, boolean, date or id", c.Type)
+	case !c.Bounded() && (c.Min != 0 || c.Max != 0):
+		return errors.New("only an integer, a decimal or a date has min and max")
 	case c.Type != Decimal && c.Places != 0:
 		return errors.New("only a decimal has places")
 	case c.Type != Category && len(c.Values) > 0:
@@ -181,6 +178,8 @@ func (c *Column) validateDomain() error {
 		return fmt.Errorf("places is %d; give 0 to %d", c.Places, MaxPlaces)
 	case c.Min > c.Max:
 		return errors.New("min is above max; swap them")
+	case c.Type == Date && (c.Min < int64(day.Date(1, 1, 1)) || c.Max > int64(day.Date(9999, 12, 31))):
+		return errors.New("min and max must be in the years 1 to 9999")
 	case c.Min < -MaxMagnitude || c.Max > MaxMagnitude:
 		return errBoundTooLarge
 	case c.Max-c.Min >= MaxSize:
@@ -221,6 +220,8 @@ func (c *Column) validateMapping() error {
 		return errors.New("only a category has ignore_case")
 	case len(c.Missing)+len(c.Map) == 0 && c.Other == nil:
 		return nil
+	case c.Type == ID && (len(c.Map) > 0 || c.Other != nil):
+		return errors.New("an id has no map or other")
 	case c.Derived() && (len(c.Map) > 0 || c.Other != nil):
 		return errors.New("a column derived from two dates has no map or other")
 	case c.Derived() && len(c.MissingDates()) < len(c.Missing):
@@ -265,13 +266,6 @@ func (c *Column) MissingDates() (missing []day.Day) {
 	return missing
 }
 
-// NeedsRelease040 reports whether s has something that a node of release 0.3 would drop or refuse.
-func (s *Schema) NeedsRelease040() bool {
-	return s.Unit.IDForm != "" || slices.ContainsFunc(s.Pack().Columns, func(c Column) bool {
-		return c.ValuesOf != "" || c.Derived() && len(c.Missing) > 0
-	})
-}
-
 // Derived reports whether c is computed from two dates.
 func (c *Column) Derived() bool { return len(c.YearsBetween)+len(c.DaysBetween) > 0 }
 
@@ -282,8 +276,9 @@ func (s *Schema) validateSources(c *Column) error {
 		}
 	}
 	switch {
+	case !c.Derived() && c.Type == Date:
 	case !c.Derived() && c.Format != "":
-		return errors.New("format goes only with years_between or days_between")
+		return errors.New("format goes only with years_between or days_between, or with a date")
 	case !c.Derived():
 		return nil
 	case c.Source != "" || len(c.YearsBetween) > 0 && len(c.DaysBetween) > 0:

@@ -141,7 +141,7 @@ func TestAShardLeavesTheHistoryThatTheCatalogLost(t *testing.T) {
 			// It fails even if it is recorded, since the shard is away.
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			defer cancel()
-			_, _ = through.CreateDataset(ctx, declare("meanwhile", privacy.One))
+			_, _ = through.CreateDataset(ctx, schema.Of(declare("meanwhile", privacy.One)))
 			_, err := through.Dataset(t.Context(), "meanwhile")
 			return err
 		})

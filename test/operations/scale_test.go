@@ -17,6 +17,7 @@ import (
 	"ration/client/load"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
+	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
 
@@ -40,7 +41,7 @@ func BenchmarkTwoHundredNodes(b *testing.B) {
 	generator, err := synth.New(synth.Spec{From: first, Days: loads, Rows: 10 * loads})
 	must(b, err)
 	must(b, generator.WriteFile(path, nil))
-	_, err = admin.CreateDataset(b.Context(), synth.Schema())
+	_, err = admin.CreateDataset(b.Context(), schema.Of(synth.Schema()))
 	must(b, err)
 	timeEach(b, "load", loads, func(i int) error {
 		_, err := load.File(b.Context(), admin, "visits", path, load.Options{From: first + day.Day(i), To: first + day.Day(i)})

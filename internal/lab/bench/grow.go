@@ -61,7 +61,7 @@ func (r *replay) grow(ctx context.Context, start time.Time) error {
 		return err
 	}
 	defer os.RemoveAll(folder)
-	schema, path := r.dataset.Schema, filepath.Join(folder, "empty.csv")
+	schema, path := r.dataset.Schema.Tables[0], filepath.Join(folder, "empty.csv")
 	header := []string{schema.Unit.Column, schema.Day.Column}
 	for _, column := range schema.Columns {
 		header = append(header, column.Name)

@@ -23,7 +23,7 @@ func (c *Client) Makeup(ctx context.Context, dataset *catalog.Dataset, days day.
 	if _, err := c.settle(ctx, dataset, days); err != nil {
 		return whole, err
 	}
-	parts, err := c.readMakeup(ctx, days, &pb.ReadMakeup{Dataset: dataset.ID, Columns: uint32(len(dataset.Schema.Columns))})
+	parts, err := c.readMakeup(ctx, days, &pb.ReadMakeup{Dataset: dataset.ID, Columns: uint32(dataset.Schema.ColumnCount())})
 	for _, part := range parts {
 		makeup := budget.Makeup{FullestDay: day.Day(part.FullestDay)}
 		for _, level := range part.Levels {

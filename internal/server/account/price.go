@@ -18,8 +18,8 @@ func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim) apitypes.P
 	price.PartOfCap = float64(price.Cost) / float64(max(1, price.Cap))
 	price.PartOfShare = float64(price.Cost) / float64(max(1, price.Share))
 	if slice := claim.Sliced.Slice; slice != "" {
-		column := &dataset.Schema.Columns[slice.Column()-1]
-		price.Slice = &apitypes.Slice{Column: column.Name, Values: valuesInWords(column, slice.Ranges()), Cost: claim.Sliced.Cost}
+		table, column := dataset.Schema.ColumnByNumber(slice.Column())
+		price.Slice = &apitypes.Slice{Column: dataset.Schema.NameOf(table, column), Values: valuesInWords(column, slice.Ranges()), Cost: claim.Sliced.Cost}
 	}
 	return price
 }

@@ -37,8 +37,8 @@ func (s *Service) Slices(ctx context.Context, dataset *catalog.Dataset, days day
 		if err != nil {
 			return shown, err
 		}
-		declared := &dataset.Schema.Columns[index]
-		column := apitypes.ColumnBudget{Column: declared.Name, Counter: apitypes.Level(level), Fullest: []apitypes.ValueBudget{}}
+		table, declared := dataset.Schema.ColumnByNumber(uint32(index + 1))
+		column := apitypes.ColumnBudget{Column: dataset.Schema.NameOf(table, declared), Counter: apitypes.Level(level), Fullest: []apitypes.ValueBudget{}}
 		for _, tier := range tiers[:min(len(tiers), mostTiers)] {
 			column.Fullest = append(column.Fullest, apitypes.ValueBudget{Values: valuesInWords(declared, tier.Values), Largest: tier.Amount})
 		}

@@ -65,7 +65,7 @@ func (c Checks) takeRangeFromWhere(ctx context.Context, request *apitypes.JobReq
 	if err != nil {
 		return err
 	}
-	first, last, err := statement.Days(dataset.Schema)
+	first, last, err := statement.Days(dataset.Schema.Tables[0])
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (c Checks) takeRangeFromWhere(ctx context.Context, request *apitypes.JobReq
 		request.To = *last
 	}
 	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		return apitypes.Errorf(http.StatusBadRequest, "no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.Schema.Day.Column)
+		return apitypes.Errorf(http.StatusBadRequest, "no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.Schema.Tables[0].Day.Column)
 	}
 	return nil
 }
@@ -116,7 +116,7 @@ func (c Checks) Describe(ctx context.Context, sql string) (columns []query.Colum
 		if err != nil {
 			return err
 		}
-		columns, err = statement.Describe(dataset.Schema)
+		columns, err = statement.Describe(dataset.Schema.Tables[0])
 		return err
 	})
 	return columns, err

@@ -14,6 +14,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
+	"ration/internal/schema"
 )
 
 // servedAlone is written apart from the routes, so that a new endpoint needs a second decision
@@ -60,7 +61,7 @@ func TestTheShardsVouchOnlyForDatasetsWithDays(t *testing.T) {
 	f := newFixture(t)
 	labs := synth.Schema()
 	labs.Name = "labs"
-	if _, err := f.Catalog.CreateDataset(t.Context(), "admin", labs, budget.DefaultSettings()); err != nil {
+	if _, err := f.Catalog.CreateDataset(t.Context(), "admin", schema.Of(labs), budget.DefaultSettings()); err != nil {
 		t.Fatal(err)
 	}
 	f.catalogs.LoseMajority()

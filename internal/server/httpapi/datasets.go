@@ -43,6 +43,7 @@ func (s *Server) addDatasetRoutes() {
 
 func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset, error) {
 	declared := packed.Unpack()
+	declared.NumberColumns()
 	if err := declared.ValidateNew(); err != nil {
 		return apitypes.Dataset{}, badRequest("bad_schema", "%v", err)
 	}
@@ -53,7 +54,7 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 	}
 	settings := budget.DefaultSettings()
 	settings.Immediate = declared.Unlock == schema.Immediate
-	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, &declared, settings)
+	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, declared, settings)
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}

@@ -16,6 +16,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 const openAPIPath = "/v1/openapi.json"
@@ -52,6 +53,7 @@ func newOpenAPI() *huma.OpenAPI {
 	registry.RegisterTypeAlias(reflect.TypeFor[privacy.Rho](), reflect.TypeFor[numberSchema]())
 	registry.RegisterTypeAlias(reflect.TypeFor[json.Number](), reflect.TypeFor[numberSchema]())
 	registry.RegisterTypeAlias(reflect.TypeFor[apitypes.Interval](), reflect.TypeFor[intervalSchema]())
+	registry.RegisterTypeAlias(reflect.TypeFor[schema.Dataset](), reflect.TypeFor[schema.Packed]())
 	return &huma.OpenAPI{
 		OpenAPI: "3.1.0",
 		Info: &huma.Info{

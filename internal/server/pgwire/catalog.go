@@ -170,7 +170,7 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 			all = append(all, table)
 			continue
 		}
-		for i, c := range query.ColumnsOf(dataset.Schema) {
+		for i, c := range query.ColumnsOf(dataset.Schema.Tables[0]) {
 			kind := typeFacts(oids[c.Type])
 			table["attname"], table["attnum"], table["type"] = c.Name, strconv.Itoa(i+1), c.Type.String()
 			table["atttypid"], table["typname"] = kind["oid"], kind["typname"]

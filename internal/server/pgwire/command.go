@@ -88,7 +88,7 @@ func (s *session) probeCommand(table string) (command, error) {
 		return command{}, err
 	}
 	probe := action(selectTag, func() {})
-	for _, c := range query.ColumnsOf(dataset.Schema) {
+	for _, c := range query.ColumnsOf(dataset.Schema.Tables[0]) {
 		probe.columns = append(probe.columns, column{c.Name, oids[c.Type]})
 	}
 	return probe, nil

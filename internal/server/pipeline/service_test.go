@@ -59,7 +59,7 @@ func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
 	f.reachable.Store(1)
 	table, err := schema.Parse([]byte(visits))
 	f.must(err)
-	_, err = f.catalog.CreateDataset(t.Context(), "admin", table, settings)
+	_, err = f.catalog.CreateDataset(t.Context(), "admin", schema.Of(table), settings)
 	f.must(err)
 	f.must(f.catalog.AddUser(t.Context(), "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), time.Time{}))
 	f.user = f.catalog.View().UserNamed("ada")
@@ -97,7 +97,7 @@ func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, scan *column
 	if f.faulty.Load() {
 		scan = &column.Scan{Days: scan.Days}
 	}
-	program, err := column.Compile(dataset.Schema, scan)
+	program, err := column.Compile(dataset.Schema.Tables[0], scan)
 	if err != nil || f.lost.Load() > 0 {
 		return nil, errors.New("the scan failed")
 	}

@@ -27,7 +27,7 @@ func (s *Service) combine(
 	if missing != nil {
 		memory.Release()
 		// A day can't be taken back, and analysts could spend its budget before its visits exist.
-		if today := dataset.Schema.Day.Today(); of > today && len(rows.Patients) == 0 {
+		if today := dataset.Schema.Tables[0].Day.Today(); of > today && len(rows.Patients) == 0 {
 			return rows, apitypes.Errorf(http.StatusBadRequest, apitypes.CodeFutureDay,
 				"%s is after today (%s) and the file has no rows on it; check --to, since a loaded day can't be taken back", of, today)
 		}
@@ -57,7 +57,7 @@ func (s *Service) combine(
 	if t.Appends {
 		sent := len(rows.Patients)
 		var merged ingest.Merged
-		rows, merged = ingest.Merge(dataset.Schema, stored.Rows(), rows, of, t.KeepRepeats)
+		rows, merged = ingest.Merge(dataset.Schema.Tables[0], stored.Rows(), rows, of, t.KeepRepeats)
 		if merged.Unsure > 0 {
 			return rows, apitypes.Errorf(http.StatusConflict, "unsure_repeats", "%d rows of %s differ from stored ones only in a column that counts from a date "+
 				"in the patient file, so they may be the same visits after that date was corrected; load the whole day without --append, "+
@@ -66,7 +66,7 @@ func (s *Service) combine(
 		counts.Add(apitypes.Upload{Added: merged.Added, OverLimit: merged.Dropped, Repeats: merged.Repeats})
 		counts.Merged = append(counts.Merged, apitypes.MergedDay{Day: of, Repeated: sent - merged.Added - merged.Dropped, Dropped: []byte(merged.DroppedRows)})
 	} else {
-		replaced := ingest.Replace(dataset.Schema, stored.Rows(), rows, of)
+		replaced := ingest.Replace(dataset.Schema.Tables[0], stored.Rows(), rows, of)
 		if err := checkReplaced(replaced, spans[0].Load, steward, of); err != nil && !t.AllowFewer {
 			return rows, err
 		}

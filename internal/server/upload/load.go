@@ -109,7 +109,7 @@ func (s *Service) Begin(ctx context.Context, dataset *catalog.Dataset, request a
 	}
 	spans, _, _ := dataset.Resolve(days)
 	reply := apitypes.LoadTicket{
-		ID: t.String(), Schema: dataset.Schema,
+		ID: t.String(), Schema: dataset.Schema.Tables[0],
 		HashKey: dataset.HashKey, IDForm: dataset.IDForm, Loaded: dataset.Loaded(), Wait: s.store.IsTurnAsked(dataset),
 		CountsLosses: view.Allows(catalog.Release040),
 	}
@@ -224,7 +224,7 @@ func published(dataset *catalog.Dataset, t ticket) uint64 {
 func (s *Service) build(
 	ctx context.Context, dataset *catalog.Dataset, t ticket, steward string, of day.Day, rows column.Rows, counts *apitypes.UploadReply,
 ) ([]byte, error) {
-	if len(rows.Codes) != len(dataset.Schema.Columns) {
+	if len(rows.Codes) != len(dataset.Schema.Tables[0].Columns) {
 		return nil, badRows(of, errors.New("they don't have the schema's columns"))
 	}
 	// An upload that is under way queues for as long as it takes.
@@ -239,7 +239,7 @@ func (s *Service) build(
 	}
 	var block []byte
 	estimate := time.Duration(len(rows.Patients)*len(rows.Codes)) * codeTime
-	if ended := s.admission.Cores.Compute(ctx, estimate, func() { block, err = column.Build(dataset.Schema, rows) }); ended != nil {
+	if ended := s.admission.Cores.Compute(ctx, estimate, func() { block, err = column.Build(dataset.Schema.Tables[0], rows) }); ended != nil {
 		return nil, ended
 	}
 	if err != nil {

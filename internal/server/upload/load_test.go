@@ -83,7 +83,7 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 	}
 	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99, nullable: true}}}`))
 	c.check(err)
-	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", visits, budget.DefaultSettings())
+	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(visits), budget.DefaultSettings())
 	c.check(err)
 	c.client, err = client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken})
 	c.check(err)
@@ -187,7 +187,7 @@ func TestTheFirstLoadFixesTheFormOfIDs(t *testing.T) {
 
 func TestADayInTheFutureNeedsRowsAndCannotBeFarOff(t *testing.T) {
 	c := newCluster(t)
-	soon := c.dataset().Schema.Day.Today() + 10
+	soon := c.dataset().Schema.Tables[0].Day.Today() + 10
 	for _, try := range []struct {
 		from, to, row day.Day
 		allowed       bool

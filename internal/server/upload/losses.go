@@ -36,7 +36,7 @@ func (s *Service) validateLosses(dataset *catalog.Dataset, t ticket, losses apit
 	case losses.MaxLoss != 0 && !losses.MaxLoss.IsValid():
 		err = errors.New("max_loss is a whole percentage from 2 to 100")
 	}
-	columns := len(dataset.Schema.NumericColumns())
+	columns := len(dataset.Schema.Tables[0].NumericColumns())
 	for i := 0; i < len(losses.Tallies) && err == nil; i++ {
 		err = losses.Tallies[i].Validate(columns)
 	}

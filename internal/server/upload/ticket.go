@@ -98,7 +98,7 @@ const mostDaysAhead, mostDaysAheadAtFirst = 31, 300
 
 // checkAhead refuses a load that skips far into the future. Within a load, each day after today needs rows.
 func checkAhead(dataset *catalog.Dataset, days day.Range) error {
-	today := dataset.Schema.Day.Today()
+	today := dataset.Schema.Tables[0].Day.Today()
 	latest := today + mostDaysAheadAtFirst
 	if len(dataset.Loads) > 0 {
 		latest = max(today, dataset.Newest) + mostDaysAhead

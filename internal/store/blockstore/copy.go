@@ -174,7 +174,7 @@ func (c *blockCopy) load(dataset *catalog.Dataset, memory *memory, step func()) 
 	if err != nil {
 		return nil, err
 	}
-	if opened.block, err = column.Open(dataset.Schema, opened.file[:len(opened.file)-trailerBytes]); err != nil {
+	if opened.block, err = column.Open(dataset.Schema.Tables[0], opened.file[:len(opened.file)-trailerBytes]); err != nil {
 		err = errors.Join(errDamaged, err)
 		c.note(err)
 		return nil, err

@@ -17,7 +17,7 @@ func TestCoresAreSharedAndReturnedWhateverIsCancelled(t *testing.T) {
 	const rows, cores = 20_000, 4
 	c := newCluster(t, 1, 1, func(c *cluster) { c.cores = cores })
 	store, days := c.stores[1], day.Range{First: 0, Last: 99}
-	block, blocks := testBlock(t, c.dataset().Schema, 1, rows), map[day.Day][]byte{}
+	block, blocks := testBlock(t, c.dataset().Schema.Tables[0], 1, rows), map[day.Day][]byte{}
 	for d := range days.Last + 1 {
 		blocks[d] = block
 	}

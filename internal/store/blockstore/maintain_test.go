@@ -113,7 +113,7 @@ func TestNodesNeverVouchForEachOther(t *testing.T) {
 func BenchmarkWarm(b *testing.B) {
 	for _, cores := range []int{1, 8} {
 		c := startCluster(b, 1, 1, func(c *cluster) { c.cores = cores })
-		days, block := day.Range{Last: 269}, testBlock(b, c.dataset().Schema, 1, 1_000_000)
+		days, block := day.Range{Last: 269}, testBlock(b, c.dataset().Schema.Tables[0], 1, 1_000_000)
 		for d := days.First; d <= days.Last; d++ {
 			c.must(c.stores[1].Put(b.Context(), c.dataset(), Draft{ID: 1}, map[day.Day][]byte{d: block}))
 		}

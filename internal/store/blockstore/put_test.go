@@ -128,7 +128,7 @@ func TestPutRepeatsButNeverAltersABlock(t *testing.T) {
 	days := day.Range{First: 1, Last: 1}
 	c.load(1, days)
 	c.must(c.put(1, days))
-	other := map[day.Day][]byte{1: testBlock(t, c.dataset().Schema, 1, 50)}
+	other := map[day.Day][]byte{1: testBlock(t, c.dataset().Schema.Tables[0], 1, 50)}
 	if err := c.stores[2].Put(t.Context(), c.dataset(), Draft{ID: 1}, other); !errors.Is(err, ErrAltered) {
 		t.Errorf("got %v, want ErrAltered", err)
 	}
@@ -141,13 +141,13 @@ func TestACopyWithOtherRowsThanWereCommittedIsNeverUsed(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	days, k := day.Range{First: 1, Last: 1}, c.key(1, 1)
 	// What is left of an upload that reached only node 3.
-	other := seal(k, testBlock(t, c.dataset().Schema, 1, 50))
+	other := seal(k, testBlock(t, c.dataset().Schema.Tables[0], 1, 50))
 	stray := c.stores[3]
 	stray.stopLoops() // so that it is not repaired yet
 	c.must(stray.shelf.write([]key{k}, [][]byte{other}))
 	stray.EverKept(t.Context(), c.dataset().With(catalog.Load{ID: 1, Days: days}), days, nil) // which brings it into memory
 	for _, node := range []transport.NodeID{1, 2} {
-		c.must(c.stores[node].shelf.write([]key{k}, [][]byte{seal(k, testBlock(t, c.dataset().Schema, 1, rowsOn(1)))}))
+		c.must(c.stores[node].shelf.write([]key{k}, [][]byte{seal(k, testBlock(t, c.dataset().Schema.Tables[0], 1, rowsOn(1)))}))
 	}
 	digests, err := stray.Confirm(t.Context(), c.dataset(), Draft{ID: 1, Days: days})
 	c.must(err)
@@ -179,7 +179,7 @@ func TestALoadThatWasPutWithTwoSetsOfRowsIsNotConfirmed(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	k := c.key(1, 1)
 	for node, store := range c.stores {
-		c.must(store.shelf.write([]key{k}, [][]byte{seal(k, testBlock(t, c.dataset().Schema, 1, int(node)))}))
+		c.must(store.shelf.write([]key{k}, [][]byte{seal(k, testBlock(t, c.dataset().Schema.Tables[0], 1, int(node)))}))
 	}
 	c.eventually("both nodes are heard", func() bool {
 		_, err := c.stores[1].Confirm(t.Context(), c.dataset(), Draft{ID: 1, Days: day.Range{First: 1, Last: 1}})
@@ -195,7 +195,7 @@ func TestTheBlocksOfALoadThatHasLostGoAtOnce(t *testing.T) {
 		{3, day.Range{First: 2, Last: 2}, catalog.LoadBase{Begun: begun, Alone: true}},
 		{4, day.Range{First: 2, Last: 2}, catalog.LoadBase{Begun: begun}},
 	} {
-		c.must(c.stores[1].Put(t.Context(), c.dataset(), draft, map[day.Day][]byte{2: testBlock(t, c.dataset().Schema, draft.ID, 1)}))
+		c.must(c.stores[1].Put(t.Context(), c.dataset(), draft, map[day.Day][]byte{2: testBlock(t, c.dataset().Schema.Tables[0], draft.ID, 1)}))
 	}
 	c.load(1, day.Range{First: 1, Last: 1})
 	c.eventually("the losers' blocks are deleted", func() bool { return c.copies(c.key(2, 2))+c.copies(c.key(3, 2)) == 0 })

@@ -37,7 +37,7 @@ func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, scan *column
 func (s *Store) scanOnce(
 	ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, patientBytes int64,
 ) (*column.Partial, error) {
-	checked, err := checkScan(dataset.Schema, scan)
+	checked, err := checkScan(dataset.Schema.Tables[0], scan)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if dataset == nil {
 		return nil, fmt.Errorf("there is no dataset %d", request.Keys.GetDataset())
 	}
-	checked, err := checkScan(dataset.Schema, scan)
+	checked, err := checkScan(dataset.Schema.Tables[0], scan)
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan
 	entries -= rand.Uint64N(entries / 4)
 	count := rows.Cells(0)[0].Low + uint64(privacy.Delay(scan.Jitter)/column.PaddingRowTime)
 	shares := 1 + uint32(count/entries)
-	cost, passJitter := scan.Cost(dataset.Schema), scan.PassJitter(dataset.Schema, sets, shares)
+	cost, passJitter := scan.Cost(dataset.Schema.Tables[0]), scan.PassJitter(dataset.Schema.Tables[0], sets, shares)
 	// Nor may one row decide whether a pass waits for memory, or show in a gauge of it.
 	patientBytes := int64(count) * entryBytes / int64(shares)
 	patientBytes += rand.Int64N(blurBytes+patientBytes/8) + rand.Int64N(blurBytes+patientBytes/8)

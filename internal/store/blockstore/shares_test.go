@@ -61,7 +61,7 @@ func BenchmarkDistinctPatients(b *testing.B) {
 			}
 			rows.Codes = [][]uint32{make([]uint32, len(rows.Patients))}
 			var err error
-			blocks[d], err = column.Build(c.dataset().Schema, rows)
+			blocks[d], err = column.Build(c.dataset().Schema.Tables[0], rows)
 			c.must(err)
 		}
 		c.must(c.stores[1].Put(b.Context(), c.dataset(), Draft{ID: 1}, blocks))

@@ -66,7 +66,7 @@ func startCluster(t testing.TB, nodes, replicas int, options ...func(*cluster)) 
 	for _, option := range options {
 		option(c)
 	}
-	if _, err := c.Catalog(1).CreateDataset(t.Context(), "admin", testSchema(t), budget.DefaultSettings()); err != nil {
+	if _, err := c.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(testSchema(t)), budget.DefaultSettings()); err != nil {
 		t.Fatal(err)
 	}
 	for node := range transport.NodeID(nodes) {
@@ -141,7 +141,7 @@ func testBlock(t testing.TB, s *schema.Schema, load uint64, rowCount int) []byte
 func (c *cluster) put(load uint64, days day.Range) error {
 	blocks := map[day.Day][]byte{}
 	for d := days.First; d <= days.Last; d++ {
-		blocks[d] = testBlock(c.t, c.dataset().Schema, load, rowsOn(d))
+		blocks[d] = testBlock(c.t, c.dataset().Schema.Tables[0], load, rowsOn(d))
 	}
 	return c.stores[1].Put(c.t.Context(), c.dataset(), Draft{ID: load, Days: days}, blocks)
 }

@@ -42,7 +42,7 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 		file, _ = readFromVault(ctx, s.vault, wanted) // a failure leaves it unavailable
 	}
 	if file != nil {
-		return column.Open(dataset.Schema, file[:len(file)-trailerBytes])
+		return column.Open(dataset.Schema.Tables[0], file[:len(file)-trailerBytes])
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err

@@ -369,7 +369,7 @@ func (c *Cluster) Run(args ...string) string {
 // and loads synthetic visits into it.
 func (c *Cluster) LoadVisits(s *schema.Schema, spec synth.Spec) day.Range {
 	c.t.Helper()
-	_, err := c.Admin.CreateDataset(c.t.Context(), s)
+	_, err := c.Admin.CreateDataset(c.t.Context(), schema.Of(s))
 	Must(c.t, err)
 	return c.LoadMore(s.Name, spec)
 }
