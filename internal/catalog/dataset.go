@@ -43,6 +43,8 @@ type Load struct {
 	// was rolled back gives a version out again, and never a history.
 	History uint64
 	Steward string // who committed it
+	// Delivery has no parcels if the load was of day blocks.
+	Delivery
 
 	trimmed *trimmed // nil before the dataset's first load that counted its losses
 }

@@ -75,8 +75,12 @@ func (d *Dataset) LoadOf(id uint64, of day.Day) *Load {
 // CommitLoad makes a load's blocks the current ones for its days, all at once, and returns the
 // load's version. If the load was decided before, through any node, it returns that outcome.
 func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
+	var delivery *catalogpb.Delivery
+	if load.Parcels != nil {
+		delivery = encodeDelivery(load.Delivery)
+	}
 	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{
-		Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
+		Delivery: delivery, Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
 		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm, Counted: base.Counted,
 		Tallies: encodeTallies(base.Losses.Tallies), MaxLoss: uint32(base.Losses.MaxLoss),
 	})
@@ -123,6 +127,7 @@ func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad, stewa
 	}
 	load := Load{
 		Version: version, ID: change.LoadId, Days: days, Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests), Steward: steward,
+		Delivery: decodeDelivery(change.Delivery),
 	}
 	after, excess := d.trimmedAfter(load, decodeLosses(change))
 	if excess != nil {
