@@ -18,6 +18,8 @@ type (
 	Unlock = schema.Unlock
 	// Dataset is a schema and its loaded days.
 	Dataset = apitypes.Dataset
+	// SchemaUpdate says what an update changed.
+	SchemaUpdate = apitypes.SchemaUpdate
 	// Span is a range of days, both ends included.
 	Span = apitypes.Span
 	// Policy holds a steward's choices for a dataset.
@@ -35,6 +37,27 @@ func (c *Client) CreateDataset(ctx context.Context, schema *Schema) (Dataset, er
 		return Dataset{}, err
 	}
 	return order[Dataset](ctx, c, request{method: http.MethodPost, path: "/v1/datasets", body: schema.Pack()})
+}
+
+// UpdateDataset gives the dataset of the schema's name the values, columns, tables and lookups that it adds.
+func (c *Client) UpdateDataset(ctx context.Context, schema *Schema) (SchemaUpdate, error) {
+	if err := schema.CheckSize(); err != nil {
+		return SchemaUpdate{}, err
+	}
+	return order[SchemaUpdate](ctx, c, request{method: http.MethodPut, path: "/v1/datasets/" + schema.Name + "/schema", body: schema.Pack()})
+}
+
+// PreviewUpdate says what UpdateDataset would change, or why it would refuse.
+func (c *Client) PreviewUpdate(ctx context.Context, schema *Schema) (SchemaUpdate, error) {
+	stored, err := c.Dataset(ctx, schema.Name)
+	if err != nil {
+		return SchemaUpdate{}, err
+	}
+	updated, err := stored.Schema.Updated(schema)
+	if err != nil {
+		return SchemaUpdate{}, err
+	}
+	return SchemaUpdate{Name: schema.Name, Changes: updated.ChangesSince(stored.Schema)}, nil
 }
 
 // Datasets lists every dataset.

@@ -35,6 +35,7 @@ number above 15 costs a byte: `Claim` 6 to 9 are for slices, and `Attempt` 4 to 
 | 80 to 84 | Time and the planner |
 | 85 to 89 | Judging nodes by their work |
 | 90 to 99 | Answers, reuse and access |
+| 100 to 104 | Updates of a schema |
 
 Key prefixes in a shard's store are lower-case letters for the ledger. Keys that start with byte 0 belong to shipping, in every group.
 
@@ -70,7 +71,7 @@ attached, and the allowance, are in the catalog, and reach each shard through it
   unit, the tables in order, and the public lookups. A stored schema reads as a dataset with one table of the same name.
 - A table is named by its position, from 0 in the order of declaration, and a column carries [its number](#a-claim-with-a-slice). Neither is ever used again.
 - Two more types of column serve questions across tables. A `date` is a second day of a row, such as a discharge. An `id`, such as a visit's, belongs to one patient, so a join on it is also a join on the patient.
-- An update may only add: values at the end of a list, nullable columns, tables and lookups. Each update is a **revision**, named by its catalog version, and a revision is a prefix of every later one.
+- An update may only add: values at the end of a list, nullable columns and tables. It may also replace lookups. Each update is a **revision**, named by its catalog version, and a revision is a prefix of every later one.
 - A job is planned under the revision at its submission, which its request stores, and is finished under that. So a new code changes no waiting job's groups, price or bytes. A row whose code that revision lacks passes no test
   of that column, and is in no group of it.
 - A fold names a table, and clears only that table's columns. One claim still has at most one slice, so a job whose measures count rows of two tables is charged on the base.

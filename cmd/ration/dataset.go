@@ -13,11 +13,11 @@ import (
 )
 
 // datasetCommands holds the subcommands of `ration dataset`. Other files add theirs from init.
-var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetList, newDatasetShow, newDatasetPolicy, newDatasetUnlock}
+var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetUpdate, newDatasetList, newDatasetShow, newDatasetPolicy, newDatasetUnlock}
 
 func init() {
 	register(groupSteward, func() *cobra.Command {
-		command := parent("dataset", "Create and describe datasets, and set their policy")
+		command := parent("dataset", "Create, update and describe datasets, and set their policy")
 		for _, build := range datasetCommands {
 			command.AddCommand(build())
 		}

@@ -17,6 +17,12 @@ type Dataset struct {
 	MaxLoss trim.Bound `json:"max_loss,omitempty" doc:"The percentage of a year's rows that loading may have dropped or clamped. Absent if some loaded day was not measured."`
 }
 
+// SchemaUpdate says what an update of a dataset's schema changed.
+type SchemaUpdate struct {
+	Name    string   `json:"name"`
+	Changes []string `json:"changes" doc:"A sentence for each change that a query can see. Empty if the dataset already had them all."`
+}
+
 // Span is a range of days, both ends included.
 type Span struct {
 	From day.Day `json:"from"`

@@ -13,11 +13,12 @@ import (
 	"ration/internal/schema"
 )
 
-// Dataset is a table as of one version of the catalog. No change alters its schema
+// Dataset is a dataset as of one version of the catalog. No change alters its cap
 // or deletes it, so its spend is never reset.
 type Dataset struct {
 	ID              uint32 // counts from 1
 	Schema          *schema.Dataset
+	Revision uint64 // of Schema: see revision.go
 	HashKey         []byte // keys the hashes of patient IDs; secret
 	IDForm          []byte // an ingest.IDForm in JSON, or empty; secret
 	Settings        *budget.Settings
@@ -26,6 +27,7 @@ type Dataset struct {
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Newest          day.Day       // meaningless while Loads is empty
 
+	earlier []revision // in order of version
 	spans []Span // sorted and disjoint
 }
 

@@ -35,6 +35,8 @@ func subjectOf(entry *catalogpb.Entry) string {
 		return "the tokens of " + change.AddToken.User
 	case *catalogpb.Entry_RevokeTokens:
 		return "the tokens of " + change.RevokeTokens.User
+	case *catalogpb.Entry_UpdateDataset:
+		return "the schema of " + change.UpdateDataset.Dataset
 	case *catalogpb.Entry_Configure:
 		return "the policy of " + change.Configure.Dataset
 	case *catalogpb.Entry_RenewCertificate:

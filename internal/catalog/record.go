@@ -46,6 +46,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		var named struct{ Name string }
 		_ = json.Unmarshal(r.Schema, &named) // View.createDataset has read it
 		r.Dataset = named.Name
+	case *catalogpb.Entry_UpdateDataset:
+		r.Kind, r.Dataset, r.Schema = "update_dataset", change.UpdateDataset.Dataset, change.UpdateDataset.SchemaJson
 	case *catalogpb.Entry_Configure:
 		r.Kind, r.Dataset, r.Settings = "configure", change.Configure.Dataset, settingsJSON(change.Configure.Settings)
 	case *catalogpb.Entry_CommitLoad:

@@ -86,6 +86,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.revokeTokens(change.RevokeTokens, release)
 	case *catalogpb.Entry_CreateDataset:
 		err = next.createDataset(change.CreateDataset)
+	case *catalogpb.Entry_UpdateDataset:
+		err = next.alterDataset(change.UpdateDataset.Dataset, func(d *Dataset) error { return d.update(next.Version, change.UpdateDataset) })
 	case *catalogpb.Entry_Configure:
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
@@ -243,7 +245,7 @@ func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
 	if v.Dataset(dataset.Schema.Name) != nil {
-		return refuse(CodeDatasetExists, "the dataset %s already exists, and cannot be replaced, because that would reset its spend: load into it instead", dataset.Schema.Name)
+		return refuse(CodeDatasetExists, "the dataset %s already exists, and cannot be replaced, because that would reset its spend: load into it, or update it", dataset.Schema.Name)
 	}
 	if err := dataset.configure(v.Version, &catalogpb.Configure{Settings: change.Settings}); err != nil {
 		return err

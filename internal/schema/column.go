@@ -54,6 +54,9 @@ type Column struct {
 	DaysBetween  []string `json:"days_between,omitempty"`
 	Format       string   `json:"format,omitempty"` // of a date, or of the two, if it isn't the day's
 
+	// Optional is set on a column that an update added. It is NULL in the rows of a file that lacks it.
+	Optional bool `json:"optional,omitempty"`
+
 	// Missing lists what a file writes for NULL, and Map other texts with the values that they
 	// stand for. Other, if set, is where any further undeclared or unreadable value goes. In
 	// Map and Other, the empty text is NULL.
@@ -80,6 +83,14 @@ func (c *Column) Size() uint32 {
 		return MaxSize
 	}
 	return uint32(c.Max - c.Min + 1)
+}
+
+// Groups returns the number of groups that the column has in GROUP BY.
+func (c *Column) Groups() int {
+	if c.Nullable {
+		return int(c.Size()) + 1
+	}
+	return int(c.Size())
 }
 
 // Null returns the code of NULL.

@@ -1,7 +1,9 @@
 package schema
 
 import (
+	"crypto/sha256"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"ration/internal/day"
@@ -18,6 +21,9 @@ import (
 type Lookup struct {
 	Name    string         `json:"name"`
 	Columns []LookupColumn `json:"columns"` // at least one
+
+	digested sync.Once
+	digest   [sha256.Size]byte
 }
 
 // LookupColumn has one value for each of its lookup's rows.
@@ -30,6 +36,15 @@ type LookupColumn struct {
 
 // Len returns the number of rows.
 func (l *Lookup) Len() int { return len(l.Columns[0].Values) }
+
+// Digest is a hash of the lookup's name, columns and rows.
+func (l *Lookup) Digest() [sha256.Size]byte {
+	l.digested.Do(func() {
+		text, _ := json.Marshal(l) // strings always encode
+		l.digest = sha256.Sum256(text)
+	})
+	return l.digest
+}
 
 func (l *Lookup) validate() error {
 	if err := checkName("its name", l.Name); err != nil {

@@ -14,6 +14,10 @@ func (s *Server) addDatasetRoutes() {
 		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
 		summary: "Create a dataset",
 	}, s.createDataset)
+	handleChange(s, route{
+		name: "updateDataset", method: http.MethodPut, path: "/v1/datasets/{name}/schema", roles: catalog.Steward,
+		summary: "Add values, columns, tables and lookups to a dataset",
+	}, s.updateDataset)
 	handleJSON(s, route{
 		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles, witness: nobody,
 		summary: "List the datasets",
@@ -45,7 +49,7 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 	declared := packed.Unpack()
 	declared.NumberColumns()
 	if err := declared.ValidateNew(); err != nil {
-		return apitypes.Dataset{}, badRequest("bad_schema", "%v", err)
+		return apitypes.Dataset{}, badRequest(catalog.CodeBadSchema, "%v", err)
 	}
 	if declared.NeedsRelease040() && !s.Catalog.View().Allows(catalog.Release040) {
 		return apitypes.Dataset{}, &catalog.Error{
@@ -59,6 +63,21 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 		return apitypes.Dataset{}, err
 	}
 	return describeDataset(dataset), nil
+}
+
+func (s *Server) updateDataset(c *call, packed schema.Packed) (apitypes.SchemaUpdate, error) {
+	file := packed.Unpack()
+	if err := file.Validate(); err != nil {
+		return apitypes.SchemaUpdate{}, badRequest(catalog.CodeBadSchema, "%v", err)
+	}
+	if name := c.request.PathValue("name"); name != file.Name {
+		return apitypes.SchemaUpdate{}, badRequest(catalog.CodeBadSchema, "the schema is that of %s, and not of %q", file.Name, name)
+	}
+	before, dataset, err := s.Catalog.UpdateDataset(catalog.Setting(c.context(), "the schema of "+file.Name), c.user.Name, file)
+	if err != nil {
+		return apitypes.SchemaUpdate{}, err
+	}
+	return apitypes.SchemaUpdate{Name: file.Name, Changes: dataset.Schema.ChangesSince(before)}, nil
 }
 
 func (s *Server) listDatasets(c *call, _ none) (apitypes.DatasetList, error) {

@@ -133,12 +133,20 @@ func lossNotes(dataset *catalog.Dataset, days day.Range) []string {
 	return nil
 }
 
-// pinnedData returns the dataset as a charge pinned it.
+// pinnedData returns the dataset with the loads that a charge pinned, and the schema that its job was planned under.
 func (s *Service) pinnedData(ctx context.Context, release *client.Release) (*catalog.Dataset, error) {
-	if err := s.awaitCatalog(ctx, release.Data.Version); err != nil {
+	revision := revisionOf(&release.Request)
+	if err := s.awaitCatalog(ctx, max(release.Data.Version, revision)); err != nil {
 		return nil, err
 	}
-	return client.PinnedData(s.Catalog.View(), release.Request.Dataset, release.Request.Claim.Days, release.Data)
+	dataset, err := client.PinnedData(s.Catalog.View(), release.Request.Dataset, release.Request.Claim.Days, release.Data)
+	if err != nil {
+		return nil, err
+	}
+	if dataset = dataset.Under(revision); dataset == nil {
+		return nil, client.ErrOtherData
+	}
+	return dataset, nil
 }
 
 // awaitCatalog waits a while for a version of the catalog that a home has.

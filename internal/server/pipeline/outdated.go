@@ -29,6 +29,7 @@ func (w worker) replanWaiting(job *client.Request) error {
 	if dataset == nil {
 		return nil // this node is behind, so the job gets no fingerprint, and waits
 	}
+	dataset = dataset.Under(0) // an older release knew no other revision
 	request, priced, err := chargeOf(job)
 	if err != nil {
 		return err
@@ -39,7 +40,7 @@ func (w worker) replanWaiting(job *client.Request) error {
 	}
 	sampler, today, err := query.ReplanWaiting(statement, dataset.Schema.Tables[0], askOf(request), priced)
 	if err == nil {
-		job.Sampler, job.Fingerprint, job.Searches = sampler, today.Fingerprint[:], searchesOf(today)
+		job.Sampler, job.Fingerprint, job.Searches = sampler, today.Fingerprint[:], searchesOf(today, dataset, request.SQL)
 	}
 	return err
 }

@@ -151,26 +151,18 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 
 // request returns the job as its home is to store it.
 func (p prepared) request(user *catalog.User, id string, request apitypes.JobRequest) *client.Request {
-	identity, plan := identityOf(request), p.Hash()
-	fingerprint, searches := p.Fingerprint[:], searchesOf(p.Plan)
+	identity, plan := identityOf(request), nameOf(p.Plan, p.dataset)
+	fingerprint, searches := p.Fingerprint[:], searchesOf(p.Plan, p.dataset, request.SQL)
 	if len(searches) > 0 {
 		fingerprint = searches[0].Fingerprints[0]
 	}
 	return &client.Request{
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
-		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan[:],
+		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan,
 		Reuse: request.MayReuse(), ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
 		Fingerprint: fingerprint, NoiseSize: ledger.NoiseSize(p.Noises), Searches: searches, Scales: privacy.ScalesOf(p.Noises),
 	}
-}
-
-func searchesOf(plan *query.Plan) []client.Search {
-	searches := make([]client.Search, len(plan.Searches))
-	for i, search := range plan.Searches {
-		searches[i] = client.Search(search)
-	}
-	return searches
 }
 
 // replan returns the plan of a charged job, with the noise that it was priced for.
@@ -213,7 +205,7 @@ func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query
 		return nil, err
 	}
 	// A job of an earlier release has no hash.
-	if hash := plan.Hash(); job.Plan != nil && !bytes.Equal(job.Plan, hash[:]) {
+	if job.Plan != nil && !bytes.Equal(job.Plan, nameOf(plan, dataset)) {
 		return nil, errOtherPlan
 	}
 	return plan, nil

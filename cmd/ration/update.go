@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+)
+
+func newDatasetUpdate() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "update FILE",
+		Short: "Give a dataset the new values, columns, tables and lookups of a schema file",
+		Long: "Give a dataset the new values, columns, tables and lookups of a schema file.\n" +
+			"No stored row is rewritten, and the budget stays as it is. Nothing but a lookup can be removed later.",
+		Args: cobra.ExactArgs(1),
+	}
+	dryRun := command.Flags().Bool("dry-run", false, "say what would change, and change nothing")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		file, err := client.ReadSchema(args[0])
+		if err != nil {
+			return err
+		}
+		update := cluster.UpdateDataset
+		if *dryRun {
+			update = cluster.PreviewUpdate
+		}
+		updated, err := update(command.Context(), file)
+		if err != nil {
+			return err
+		}
+		return printResult(command, updated, func(w io.Writer) {
+			for _, change := range updated.Changes {
+				fmt.Fprintln(w, change)
+			}
+			if len(updated.Changes) == 0 {
+				fmt.Fprintf(w, "%s already has all of the file's values, columns, tables and lookups.\n", file.Name)
+			}
+			if *dryRun {
+				fmt.Fprintln(w, "This was a dry run: nothing was changed.")
+			} else {
+				fmt.Fprintf(w, "Later loads of %s read their files as %s says.\n", file.Name, args[0])
+			}
+		})
+	})
+}

@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/schema"
+)
+
+// Each update of a dataset's schema makes a revision, which is named by the update's version of the catalog.
+// The schema that the dataset was created with is revision 0. All revisions are kept, since a job
+// is finished under the one that it was planned under.
+
+// CodeBadSchema refuses an invalid schema, or an update that would change the meaning of stored rows or of past charges.
+const CodeBadSchema = "bad_schema"
+
+type revision struct {
+	version uint64
+	schema  *schema.Dataset
+}
+
+// SchemaAt returns a revision of the schema, or nil if this view has no such revision.
+func (d *Dataset) SchemaAt(version uint64) *schema.Dataset {
+	if version == d.Revision {
+		return d.Schema
+	}
+	if i, found := slices.BinarySearchFunc(d.earlier, version, func(r revision, v uint64) int { return cmp.Compare(r.version, v) }); found {
+		return d.earlier[i].schema
+	}
+	return nil
+}
+
+// Under returns the dataset with the same loads, and another revision as its Schema. It is nil if SchemaAt is.
+func (d *Dataset) Under(version uint64) *Dataset {
+	if version == d.Revision {
+		return d
+	}
+	under := *d
+	if under.Schema, under.Revision = d.SchemaAt(version), version; under.Schema == nil {
+		return nil
+	}
+	under.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
+	return &under
+}
+
+// UpdateDataset gives a dataset what a newer schema file adds. The caller has validated the file.
+// It returns the revision that the update was made against, and the dataset after it.
+func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.Dataset) (before *schema.Dataset, after *Dataset, err error) {
+	err = c.retryConflicts(ctx, func(view *View) error {
+		dataset := view.Dataset(file.Name)
+		if dataset == nil {
+			return unknownDataset(file.Name)
+		}
+		before = dataset.Schema
+		updated, err := before.Updated(file)
+		if err != nil {
+			return refuse(CodeBadSchema, "%v", err)
+		}
+		was, _ := json.Marshal(before.Pack()) // it was read from JSON
+		encoded, err := json.Marshal(updated.Pack())
+		if err != nil || bytes.Equal(was, encoded) {
+			return err
+		}
+		change := &catalogpb.UpdateDataset{Dataset: file.Name, SchemaJson: encoded, BaseRevision: dataset.Revision}
+		_, err = c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_UpdateDataset{UpdateDataset: change}})
+		return err
+	})
+	return before, c.View().Dataset(file.Name), err
+}
+
+func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error {
+	if !d.OnSegments() {
+		return refuse(CodeUpgrading, `%s can be updated once its rows have moved to this release's format: wait for the upgrade, which "ration status" shows`, d.Schema.Name)
+	}
+	if change.BaseRevision != d.Revision {
+		return refuse(CodeConflict, "somebody updated %s meanwhile: try again", d.Schema.Name)
+	}
+	updated := new(schema.Dataset)
+	if err := json.Unmarshal(change.SchemaJson, updated); err != nil {
+		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
+	}
+	updated.Share(d.Schema)
+	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
+	d.Schema, d.Revision = updated, version
+	return nil
+}

@@ -1,0 +1,152 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Updated returns the dataset that d becomes when it takes a newer schema file, which is valid.
+//
+// Stored rows and the ledger know values, columns and tables by their positions. So whatever the
+// file adds goes at the end, wherever the file lists it, and a value that the file has dropped stays.
+// Lookups, and the settings that say how files are read, become the file's.
+func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
+	was, now := d.Unit, file.Unit
+	switch {
+	case d.Cap.Epsilon != file.Cap.Epsilon || d.Cap.Delta != file.Cap.Delta || d.Cap.Epsilon == 0 && d.Cap.Rho != file.Cap.Rho:
+		return nil, errors.New("the cap can't be changed; put back the one that the dataset has")
+	case was.Column != now.Column || was.DaysPerYear != now.DaysPerYear || was.Burst != now.Burst:
+		return nil, fmt.Errorf("the unit and its limits can't be changed; the dataset protects a %v", was)
+	case was.IDForm != now.IDForm:
+		return nil, fmt.Errorf("id_form can't be changed by an update; the dataset's is %q", was.IDForm)
+	}
+	next := d.clone()
+	next.Unit.Source, next.Lookups = now.Source, file.Lookups
+	for _, table := range next.Tables {
+		newer := file.Table(table.Name)
+		if newer == nil {
+			return nil, fmt.Errorf("the file lacks the table %s, and a table can't be removed; put it back", table.Name)
+		}
+		if err := next.updateTable(table, newer); err != nil {
+			return nil, fmt.Errorf("table %s: %w", table.Name, err)
+		}
+	}
+	for _, newer := range file.Tables {
+		if d.Table(newer.Name) == nil {
+			added := next.add(*newer)
+			added.Columns = []Column{}
+			for _, column := range newer.Columns {
+				next.addColumn(added, column)
+			}
+		}
+	}
+	return next, errors.Join(next.Validate(), next.CheckSize())
+}
+
+func (d *Dataset) updateTable(table, newer *Schema) error {
+	switch {
+	case table.Unit.RowsPerDay != newer.Unit.RowsPerDay:
+		return fmt.Errorf("rows_per_day can't be changed; the dataset's is %d", table.Unit.RowsPerDay)
+	case table.Day.Column != newer.Day.Column || table.Day.Zone != newer.Day.Zone:
+		return fmt.Errorf("the day's column and zone can't be changed; the dataset's are %s and %s", table.Day.Column, table.Day.Zone)
+	case table.Key != newer.Key:
+		return fmt.Errorf("the key can't be changed; the dataset's is %q", table.Key)
+	}
+	table.Unit.Source, table.Day, table.PatientKey = newer.Unit.Source, newer.Day, newer.PatientKey
+	for i := range table.Columns {
+		column := &table.Columns[i]
+		at := newer.Index(column.Name)
+		if at < 0 {
+			return fmt.Errorf("the file lacks the column %s, and a column can't be removed; put it back", column.Name)
+		}
+		if err := column.update(newer.Columns[at]); err != nil {
+			return fmt.Errorf("column %s: %w", column.Name, err)
+		}
+	}
+	for _, column := range newer.Columns {
+		if table.Index(column.Name) >= 0 {
+			continue
+		}
+		if !column.Nullable {
+			return fmt.Errorf("column %s is new, so the stored rows have no value in it; give it nullable: true", column.Name)
+		}
+		column.Optional = true
+		d.addColumn(table, column)
+	}
+	return nil
+}
+
+func (d *Dataset) addColumn(table *Schema, column Column) {
+	table.Columns = append(table.Columns, column)
+	table.number(len(table.Columns)-1, uint32(d.ColumnCount()))
+}
+
+func (c *Column) update(newer Column) error {
+	if c.Type != newer.Type || c.Min != newer.Min || c.Max != newer.Max || c.Places != newer.Places {
+		return errors.New("its type, bounds and places can't be changed; add a column of another name with the same source")
+	}
+	if c.Nullable && !newer.Nullable {
+		return errors.New("stored rows may have no value in it; keep nullable: true")
+	}
+	stored := c.Coder()
+	added := slices.DeleteFunc(slices.Clone(newer.Values), func(value string) bool {
+		_, has := stored(value)
+		return has
+	})
+	newer.Number, newer.Optional, newer.Values = c.Number, c.Optional, append(slices.Clip(c.Values), added...)
+	*c = newer
+	return nil
+}
+
+// Share makes d use the memory of each code list and lookup that an earlier revision has too.
+// Nobody else may have d yet.
+func (d *Dataset) Share(earlier *Dataset) {
+	for position, table := range earlier.Tables {
+		for i, column := range table.Columns {
+			if later := &d.Tables[position].Columns[i]; len(later.Values) == len(column.Values) {
+				later.Values = column.Values
+			}
+		}
+	}
+	for i, lookup := range d.Lookups {
+		if same := earlier.Lookup(lookup.Name); same != nil && same.Digest() == lookup.Digest() {
+			d.Lookups[i] = same
+		}
+	}
+}
+
+// ChangesSince says what a query can see in d that differs from an earlier revision, with a sentence for each change.
+func (d *Dataset) ChangesSince(earlier *Dataset) []string {
+	changes := []string{}
+	for _, table := range d.Tables {
+		before := earlier.Table(table.Name)
+		if before == nil {
+			changes = append(changes, fmt.Sprintf("Added the table %s.", table.Name))
+			continue
+		}
+		for i := range table.Columns {
+			column := &table.Columns[i]
+			if i >= len(before.Columns) {
+				changes = append(changes, fmt.Sprintf("Added the column %s, which is NULL in the stored rows.", d.NameOf(table, column)))
+			} else if added := column.Values[len(before.Columns[i].Values):]; len(added) > 1 {
+				changes = append(changes, fmt.Sprintf("Added %q and %d more to the values of %s.", added[0], len(added)-1, d.NameOf(table, column)))
+			} else if len(added) == 1 {
+				changes = append(changes, fmt.Sprintf("Added %q to the values of %s.", added[0], d.NameOf(table, column)))
+			}
+		}
+	}
+	for _, lookup := range d.Lookups {
+		if before := earlier.Lookup(lookup.Name); before == nil {
+			changes = append(changes, fmt.Sprintf("Added the lookup %s.", lookup.Name))
+		} else if before.Digest() != lookup.Digest() {
+			changes = append(changes, fmt.Sprintf("Replaced the lookup %s.", lookup.Name))
+		}
+	}
+	for _, lookup := range earlier.Lookups {
+		if d.Lookup(lookup.Name) == nil {
+			changes = append(changes, fmt.Sprintf("Removed the lookup %s.", lookup.Name))
+		}
+	}
+	return changes
+}
