@@ -26,7 +26,7 @@ func ReadFile(path string) (*Dataset, error) {
 	if err != nil {
 		return nil, err
 	}
-	schema, err := parse(text, func(name string) ([]byte, error) {
+	schema, err := ParseWith(text, func(name string) ([]byte, error) {
 		if !filepath.IsAbs(name) {
 			name = filepath.Join(filepath.Dir(path), name)
 		}
@@ -50,7 +50,7 @@ func Parse(text []byte) (*Schema, error) {
 // ParseDataset reads and validates the text of a schema file. It opens no file, so
 // it is safe on text from the network, and refuses values_file and lookups.
 func ParseDataset(text []byte) (*Dataset, error) {
-	return parse(text, func(string) ([]byte, error) {
+	return ParseWith(text, func(string) ([]byte, error) {
 		return nil, errors.New("a file can't be read from here; list the values, or use `ration dataset create`")
 	})
 }
@@ -63,7 +63,8 @@ type parser struct {
 	err      error
 }
 
-func parse(text []byte, readFile func(string) ([]byte, error)) (*Dataset, error) {
+// ParseWith is ParseDataset with a source for the files that the text names.
+func ParseWith(text []byte, readFile func(string) ([]byte, error)) (*Dataset, error) {
 	document, err := readDocument(text)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,21 +16,60 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
+
+// Rows are some rows of one table. Patients has their numbers, and not hashes.
+type Rows struct {
+	column.Rows
+	Days []day.Day
+}
+
+// An output is all that goes into one file. Its batches can be generated in any order, and on any goroutine.
+type output struct {
+	table   *schema.Schema
+	batches []batch
+}
+
+type batch struct {
+	aboutRows int
+	generate  func() Rows
+}
+
+func (g *Generator) output() output {
+	out := output{table: Schema()}
+	for _, part := range g.parts(g.Days()) {
+		out.batches = append(out.batches, batch{part.rows, func() Rows {
+			rows := Rows{Days: slices.Repeat([]day.Day{part.day}, part.rows)}
+			g.generate(part, &rows.Rows)
+			return rows
+		}})
+	}
+	return out
+}
 
 // WriteFile writes the visits in the format that the path's extension names:
 // .csv, .csv.gz or .parquet. It calls progress, if set, with each further
 // number of rows written.
 func (g *Generator) WriteFile(path string, progress func(rows int)) error {
+	return g.output().writeFile(path, progress)
+}
+
+// WriteCSV writes the visits as CSV with a header. See WriteFile for progress.
+func (g *Generator) WriteCSV(w io.Writer, progress func(rows int)) error {
+	return g.output().writeCSV(w, progress)
+}
+
+func (o output) writeFile(path string, progress func(rows int)) error {
 	var write func(io.Writer, func(int)) error
 	switch lower := strings.ToLower(path); {
 	case strings.HasSuffix(lower, ".csv"):
-		write = g.WriteCSV
+		write = o.writeCSV
 	case strings.HasSuffix(lower, ".csv.gz"):
-		write = g.writeGzip
+		write = o.writeGzip
 	case strings.HasSuffix(lower, ".parquet"):
-		write = g.writeParquet
+		write = o.writeParquet
 	default:
 		return fmt.Errorf("can't tell which format %s should have; end its name in .csv, .csv.gz or .parquet", path)
 	}
@@ -39,35 +80,41 @@ func (g *Generator) WriteFile(path string, progress func(rows int)) error {
 	return errors.Join(write(file, progress), file.Close())
 }
 
-// An encoder prepares the rows of some parts, on any goroutine, and returns
-// the step that writes them.
-type encoder func(parts []part) (write func() error)
+// An encoder prepares some rows, on any goroutine, and returns the step that writes them.
+type encoder func(group []Rows) (write func() error)
 
-// writeAll encodes groups of at least groupRows rows on all cores, and writes
-// them in order.
-func (g *Generator) writeAll(groupRows int, encode encoder, progress func(int)) error {
-	type group struct {
+// writeAll encodes groups of about groupRows rows on all cores, and writes them in order.
+func (o output) writeAll(groupRows int, encode encoder, progress func(int)) error {
+	type encoded struct {
 		rows  int
-		write chan func() error
+		write func() error
 	}
-	var pending []group
+	var pending []chan encoded
 	var err error
 	writeOldest := func() {
-		if write := <-pending[0].write; err == nil {
-			err = write()
+		oldest := <-pending[0]
+		if err == nil {
+			err = oldest.write()
 		}
 		if progress != nil {
-			progress(pending[0].rows)
+			progress(oldest.rows)
 		}
 		pending = pending[1:]
 	}
-	for parts := g.parts(g.Days()); len(parts) > 0 && err == nil; {
-		next, count := group{write: make(chan func() error, 1)}, 0
-		for ; count < len(parts) && next.rows < groupRows; count++ {
-			next.rows += parts[count].rows
+	for batches := o.batches; len(batches) > 0 && err == nil; {
+		done, count := make(chan encoded, 1), 0
+		for rows := 0; count < len(batches) && rows < groupRows; count++ {
+			rows += batches[count].aboutRows
 		}
-		go func(parts []part) { next.write <- encode(parts) }(parts[:count])
-		if parts, pending = parts[count:], append(pending, next); len(pending) > runtime.GOMAXPROCS(0) {
+		go func(batches []batch) {
+			group, rows := make([]Rows, len(batches)), 0
+			for i, batch := range batches {
+				group[i] = batch.generate()
+				rows += len(group[i].Days)
+			}
+			done <- encoded{rows, encode(group)}
+		}(batches[:count])
+		if batches, pending = batches[count:], append(pending, done); len(pending) > runtime.GOMAXPROCS(0) {
 			writeOldest()
 		}
 	}
@@ -77,14 +124,13 @@ func (g *Generator) writeAll(groupRows int, encode encoder, progress func(int)) 
 	return err
 }
 
-// WriteCSV writes the visits as CSV with a header. See WriteFile for progress.
-func (g *Generator) WriteCSV(w io.Writer, progress func(rows int)) error {
-	return g.writeText(w, func(text []byte) []byte { return text }, progress)
+func (o output) writeCSV(w io.Writer, progress func(int)) error {
+	return o.writeText(w, func(text []byte) []byte { return text }, progress)
 }
 
 // writeGzip compresses each group as a gzip member of its own.
-func (g *Generator) writeGzip(w io.Writer, progress func(int)) error {
-	return g.writeText(w, func(text []byte) []byte {
+func (o output) writeGzip(w io.Writer, progress func(int)) error {
+	return o.writeText(w, func(text []byte) []byte {
 		var packed bytes.Buffer
 		packer := gzip.NewWriter(&packed)
 		_, _ = packer.Write(text) // writing to memory cannot fail
@@ -93,25 +139,25 @@ func (g *Generator) writeGzip(w io.Writer, progress func(int)) error {
 	}, progress)
 }
 
-func (g *Generator) writeText(w io.Writer, pack func([]byte) []byte, progress func(int)) error {
-	visits := Schema()
-	header := visits.Unit.Column + "," + visits.Day.Column
-	for _, c := range visits.Columns {
+func (o output) writeText(w io.Writer, pack func([]byte) []byte, progress func(int)) error {
+	header := o.table.Unit.Column + "," + o.table.Day.Column
+	for _, c := range o.table.Columns {
 		header += "," + c.Name
 	}
 	if _, err := w.Write(pack([]byte(header + "\n"))); err != nil {
 		return err
 	}
-	return g.writeAll(partRows/2, func(parts []part) func() error {
-		text := make([]byte, 0, 100*(parts[0].rows+partRows/2))
-		for _, part := range parts {
-			var rows column.Rows
-			g.generate(part, &rows)
-			date := "," + part.day.String()
+	return o.writeAll(partRows/2, func(group []Rows) func() error {
+		text := make([]byte, 0, 100*(len(group[0].Days)+partRows/2))
+		var date string
+		for _, rows := range group {
 			for i, patient := range rows.Patients {
+				if i == 0 || rows.Days[i] != rows.Days[i-1] {
+					date = "," + rows.Days[i].String()
+				}
 				text = append(appendPatient(text, patient), date...)
-				for c := range visits.Columns {
-					text = visits.Columns[c].AppendText(append(text, ','), rows.Codes[c][i])
+				for c := range o.table.Columns {
+					text = o.table.Columns[c].AppendText(append(text, ','), rows.Codes[c][i])
 				}
 				text = append(text, '\n')
 			}
@@ -132,31 +178,38 @@ func appendPatient(text []byte, number uint64) []byte {
 	return text
 }
 
-// parquetRow gives a Parquet file's columns and types, in the schema's order.
-type parquetRow struct {
-	PatientID    string `parquet:"patient_id,plain"`
-	VisitDate    int32  `parquet:"visit_date,date,dict"`
-	Age          int32  `parquet:"age,dict"`
-	Sex          string `parquet:"sex,dict"`
-	Region       string `parquet:"region,dict"`
-	Facility     string `parquet:"facility,dict"`
-	VisitType    string `parquet:"visit_type,dict"`
-	Diagnosis    string `parquet:"diagnosis,dict"`
-	Payer        string `parquet:"payer,dict"`
-	LengthOfStay int32  `parquet:"length_of_stay,dict"`
-	WaitMinutes  int32  `parquet:"wait_minutes,dict"`
-	Cost         int32  `parquet:"cost,decimal(2:9)"`
-	Readmitted   bool   `parquet:"readmitted"`
+// parquetSchema gives a Parquet file's columns and types, in the table's order.
+func parquetSchema(table *schema.Schema) *parquet.Schema {
+	var fields []reflect.StructField
+	add := func(example any, tag string) {
+		fields = append(fields, reflect.StructField{
+			Name: fmt.Sprint("Column", len(fields)), Type: reflect.TypeOf(example), Tag: reflect.StructTag(`parquet:"` + tag + `"`),
+		})
+	}
+	add("", table.Unit.Column+",plain")
+	add(int32(0), table.Day.Column+",date,dict")
+	for _, c := range table.Columns {
+		switch c.Type {
+		case schema.Category:
+			add("", c.Name+",dict")
+		case schema.Boolean:
+			add(false, c.Name)
+		case schema.Decimal:
+			add(int32(0), fmt.Sprintf("%s,decimal(%d:9)", c.Name, c.Places))
+		default:
+			add(int32(0), c.Name+",dict")
+		}
+	}
+	return parquet.NewSchema(table.Name, parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()))
 }
 
-func (g *Generator) writeParquet(w io.Writer, progress func(int)) error {
-	visits := Schema()
-	writer := parquet.NewGenericWriter[parquetRow](w, parquet.Compression(&parquet.Snappy))
-	err := g.writeAll(1<<18, func(parts []part) func() error {
+func (o output) writeParquet(w io.Writer, progress func(int)) error {
+	writer := parquet.NewGenericWriter[any](w, parquetSchema(o.table), parquet.Compression(&parquet.Snappy))
+	err := o.writeAll(1<<18, func(batches []Rows) func() error {
 		group := writer.BeginRowGroup()
 		var err error
-		for _, part := range parts {
-			err = errors.Join(err, g.writeColumns(group.ColumnWriters(), visits, part))
+		for _, rows := range batches {
+			err = errors.Join(err, o.writeColumns(group.ColumnWriters(), rows))
 		}
 		err = errors.Join(err, group.Flush())
 		return func() error {
@@ -169,10 +222,8 @@ func (g *Generator) writeParquet(w io.Writer, progress func(int)) error {
 	return errors.Join(err, writer.Close())
 }
 
-func (g *Generator) writeColumns(writers []*parquet.ColumnWriter, visits *schema.Schema, p part) error {
-	var rows column.Rows
-	g.generate(p, &rows)
-	values := make([]parquet.Value, p.rows)
+func (o output) writeColumns(writers []*parquet.ColumnWriter, rows Rows) error {
+	values := make([]parquet.Value, len(rows.Days))
 	var ids []byte
 	for c, writer := range writers {
 		for i := range values {
@@ -183,9 +234,9 @@ func (g *Generator) writeColumns(writers []*parquet.ColumnWriter, visits *schema
 				ids = appendPatient(ids, rows.Patients[i])
 				value = parquet.ByteArrayValue(ids[start:])
 			case 1:
-				value = parquet.Int32Value(int32(p.day))
+				value = parquet.Int32Value(int32(rows.Days[i]))
 			default:
-				value = parquetValue(&visits.Columns[c-2], rows.Codes[c-2][i])
+				value = parquetValue(&o.table.Columns[c-2], rows.Codes[c-2][i])
 			}
 			values[i] = value.Level(0, 0, c)
 		}
