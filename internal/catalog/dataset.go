@@ -18,7 +18,7 @@ import (
 type Dataset struct {
 	ID              uint32 // counts from 1
 	Schema          *schema.Dataset
-	Revision uint64 // of Schema: see revision.go
+	Revision        uint64 // of Schema: see revision.go
 	HashKey         []byte // keys the hashes of patient IDs; secret
 	IDForm          []byte // an ingest.IDForm in JSON, or empty; secret
 	Settings        *budget.Settings
@@ -28,7 +28,7 @@ type Dataset struct {
 	Newest          day.Day       // meaningless while Loads is empty
 
 	earlier []revision // in order of version
-	spans []Span // sorted and disjoint
+	spans   []Span     // sorted and disjoint
 }
 
 // Load is a committed upload, with a block for each of its days.
