@@ -265,7 +265,7 @@ func role(heading, name string) string {
 
 // source returns the setting that ties a heading to a name, if it needs one.
 func source(name, heading string) string {
-	if name == table.Identifier(heading) && table.Signs(heading) == "" {
+	if name == schema.Identifier(heading) && table.Signs(heading) == "" {
 		return ""
 	}
 	return ", source: " + strconv.Quote(heading)
@@ -274,7 +274,7 @@ func source(name, heading string) string {
 var notInName = regexp.MustCompile(`[^a-z0-9_]`)
 
 func sqlName(heading string) string {
-	name := cmp.Or(notInName.ReplaceAllString(table.Identifier(heading), "_"), "unnamed")
+	name := cmp.Or(notInName.ReplaceAllString(schema.Identifier(heading), "_"), "unnamed")
 	if name[0] <= '9' {
 		name = "_" + name
 	}

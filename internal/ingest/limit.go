@@ -50,7 +50,7 @@ func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats b
 	}
 	own := column.Rows{Patients: all.Patients}
 	for c, codes := range all.Codes {
-		if !slices.ContainsFunc(s.Columns[c].Sources(), isInPatientFile) {
+		if !s.Columns[c].ReadsPatientFile() {
 			own.Codes = append(own.Codes, codes)
 		}
 	}
@@ -61,30 +61,17 @@ func Merge(s *schema.Schema, stored, late column.Rows, of day.Day, keepRepeats b
 	return pick(all, kept), counts
 }
 
-func isInPatientFile(source string) bool {
-	_, found := schema.PatientHeader(source)
-	return found
-}
-
 // joinRows returns the stored rows followed by the late ones: with all columns, and with those that decide whether two rows are equal.
 func joinRows(s *schema.Schema, stored, late column.Rows) (all, visits column.Rows) {
 	all = column.Rows{Patients: slices.Concat(stored.Patients, late.Patients), Codes: make([][]uint32, len(late.Codes))}
 	visits = column.Rows{Patients: all.Patients}
 	for c := range all.Codes {
 		all.Codes[c] = slices.Concat(stored.Codes[c], late.Codes[c])
-		if !isOfPatientAndDay(s, &s.Columns[c]) {
+		if !s.IsOfPatientAndDay(&s.Columns[c]) {
 			visits.Codes = append(visits.Codes, all.Codes[c])
 		}
 	}
 	return all, visits
-}
-
-// isOfPatientAndDay reports whether a column has nothing from a visit but its day.
-func isOfPatientAndDay(s *schema.Schema, c *schema.Column) bool {
-	return !slices.ContainsFunc(c.Sources(), func(source string) bool {
-		_, ofPatient := schema.PatientHeader(source)
-		return !ofPatient && (!c.Derived() || !isDayHeader(s, source))
-	})
 }
 
 // choose returns the positions of the rows to keep, in an order that depends

@@ -120,7 +120,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		return nil, err
 	}
 	p.add(dayHeader, field{dates: dayDates})
-	isDay := func(source string) bool { return isDayHeader(s, source) }
+	isDay := func(source string) bool { return s.IsDayHeader(source) }
 	// The day's name in SQL stands for the day in a file without such a header, unless that would make two dates one.
 	if !isDay(s.Day.Column) && !slices.ContainsFunc(s.Columns, func(c schema.Column) bool {
 		return slices.Contains(c.Sources(), s.Day.Column) && (!c.Derived() || slices.ContainsFunc(c.Sources(), isDay))
@@ -147,10 +147,6 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		}
 	}
 	return p, nil
-}
-
-func isDayHeader(s *schema.Schema, source string) bool {
-	return table.Identifier(source) == table.Identifier(cmp.Or(s.Day.Source, s.Day.Column))
 }
 
 // dateParsers returns the parser of one of a column's dates, in which a flag replaces the schema's format.

@@ -15,6 +15,8 @@ import (
 	"sort"
 	"strings"
 	"sync"
+
+	"ration/internal/schema"
 )
 
 // A member is one of the files that make up a table.
@@ -166,7 +168,7 @@ func pathColumns(name string) map[string]string {
 			value = ""
 		}
 		if found {
-			columns[Identifier(unescape(column))] = strings.TrimSpace(unescape(value))
+			columns[schema.Identifier(unescape(column))] = strings.TrimSpace(unescape(value))
 		}
 	}
 	return columns
@@ -247,7 +249,7 @@ func (m member) read(from *part, read piece, batch *Batch, consume func(*Batch) 
 		}
 		for i, position := range from.positions {
 			if position == inPath {
-				value := []byte(from.fromPath[Identifier(from.options.Wanted[i])])
+				value := []byte(from.fromPath[schema.Identifier(from.options.Wanted[i])])
 				for row := range batch.Columns[i] {
 					batch.Columns[i][row] = value
 				}

@@ -10,7 +10,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
+	"ration/internal/schema"
 )
 
 // headerRows is how far down a file the header may be, below titles and notes.
@@ -185,10 +185,10 @@ func (h header) filled() (count int) {
 func (h header) matches(wanted []string) (count int) {
 	present := map[string]bool{}
 	for _, name := range h.names {
-		present[Identifier(name)] = true
+		present[schema.Identifier(name)] = true
 	}
 	for _, name := range wanted {
-		if present[Identifier(name)] {
+		if present[schema.Identifier(name)] {
 			count++
 		}
 	}
@@ -222,14 +222,6 @@ func encodingAdvice(text string) string {
 	return "; the text is not UTF-8, so name its encoding, as in --encoding windows-1252 or --encoding utf-16le"
 }
 
-// Identifier spells a header as a schema would: "Visit Date" is visit_date.
-func Identifier(name string) string {
-	words := strings.FieldsFunc(strings.ToLower(norm.NFC.String(name)), func(r rune) bool {
-		return !unicode.IsLetter(r) && !unicode.IsDigit(r)
-	})
-	return strings.Join(words, "_")
-}
-
 // Signs returns the marks that are part of a name's meaning, as in NEUT#, NEUT% and ER-.
 func Signs(name string) (signs string) {
 	for i, r := range name {
@@ -244,14 +236,14 @@ func Signs(name string) (signs string) {
 // with the same signs. One of the two may lack the signs, unless they tell wanted columns apart.
 // Only a name in SQL, which can have none, is spared a # or %: CD4 is a count, and CD4% a share.
 func matching(names, wanted []string, name string) []int {
-	identifier, signs := Identifier(name), Signs(name)
-	hasTwin := slices.ContainsFunc(wanted, func(other string) bool { return Identifier(other) == identifier && Signs(other) != signs })
+	identifier, signs := schema.Identifier(name), Signs(name)
+	hasTwin := slices.ContainsFunc(wanted, func(other string) bool { return schema.Identifier(other) == identifier && Signs(other) != signs })
 	var exact, similar, loose []int
 	for position, found := range names {
 		switch {
 		case found == name:
 			exact = append(exact, position)
-		case found == "" || Identifier(found) != identifier:
+		case found == "" || schema.Identifier(found) != identifier:
 		case Signs(found) == signs:
 			similar = append(similar, position)
 		case name != identifier && strings.ContainsAny(signs+Signs(found), "#%"):
@@ -278,7 +270,7 @@ func (p *part) locate(names []string) ([]int, error) {
 	var missing []string
 	for _, name := range wanted {
 		exact := matching(names, wanted, name)
-		_, isInPath := fromPath[Identifier(name)]
+		_, isInPath := fromPath[schema.Identifier(name)]
 		switch {
 		case len(exact) == 0 && isInPath:
 			exact = []int{inPath}
