@@ -55,7 +55,7 @@ type Block struct {
 // view is a block's rows in one order.
 type view struct {
 	*Block
-	order
+	Order
 	columns   []placement
 	runStarts []uint32 // for each run, its first row; then the row count
 }
@@ -69,7 +69,7 @@ type placement struct {
 func layOut(s *schema.Schema, rows int) *Block {
 	b := &Block{rows: rows, patients: blockHeaderBytes}
 	for _, o := range orders(s) {
-		b.views = append(b.views, view{Block: b, order: o, columns: make([]placement, len(s.Columns))})
+		b.views = append(b.views, view{Block: b, Order: o, columns: make([]placement, len(s.Columns))})
 	}
 	// The last tile's planes are whole chunks, which keeps them aligned, or
 	// whole words in a block smaller than a chunk.
@@ -189,12 +189,12 @@ func (b *Block) widen() {
 }
 
 func (v *view) readRuns(r *reader) {
-	v.runStarts = make([]uint32, v.runs()+1)
+	v.runStarts = make([]uint32, v.Runs()+1)
 	if v.rows == 0 {
 		return
 	}
 	left := uint64(v.rows)
-	for run := range v.runs() {
+	for run := range v.Runs() {
 		length := r.varint()
 		r.failed = r.failed || length > left
 		v.runStarts[run+1], left = v.runStarts[run]+uint32(length), left-length

@@ -15,7 +15,7 @@ func Build(s *schema.Schema, rows Rows) ([]byte, error) {
 	b := layOut(s, len(rows.Patients))
 	size, runs := b.patients+8*b.rows, 0
 	for _, v := range b.views {
-		runs += v.runs()
+		runs += v.Runs()
 	}
 	b.data = make([]byte, size, size+runs*binary.MaxVarintLen32+checksumBytes)
 	binary.LittleEndian.PutUint32(b.data, blockFormatOrders)
@@ -23,8 +23,12 @@ func Build(s *schema.Schema, rows Rows) ([]byte, error) {
 	if b.rows == 0 {
 		return sealWithFormer(b.data, rows), nil
 	}
+	given := make([]uint32, b.rows)
+	for row := range given {
+		given[row] = uint32(row)
+	}
 	for i, v := range b.views {
-		sorted, runLengths := v.sort(rows)
+		sorted, runLengths := v.Sort(rows.Codes, given)
 		v.putColumns(rows, sorted)
 		if i == mainOrder {
 			for position, row := range sorted {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"ration/internal/schema"
 )
@@ -30,6 +31,8 @@ type Checked struct {
 	scan   *Scan
 	groups int
 	reads  []bool // by column
+
+	readsPatients bool
 }
 
 // Check checks a scan, which must not change afterwards.
@@ -38,7 +41,8 @@ func Check(s *schema.Schema, scan *Scan) (*Checked, error) {
 	if err := c.scan(scan); err != nil {
 		return nil, fmt.Errorf("compile scan: %w", err)
 	}
-	return &Checked{c.domains, scan, scan.Groups(), c.reads}, nil
+	distinct := slices.ContainsFunc(scan.Measures, func(m Measure) bool { return m.Kind == Distinct })
+	return &Checked{c.domains, scan, scan.Groups(), c.reads, distinct}, nil
 }
 
 // checker refuses a Scan that has no meaning or is past a limit.

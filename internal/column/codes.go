@@ -26,7 +26,7 @@ func (c *compiler) planCodes(t *tally, s slots, sorted []digit) plan {
 	s.number = slices.Concat(codes, s.number)
 	entries, tiles := 1<<len(s.number), tilesPerWeek
 	if t.days != nil {
-		tiles = typicalTiles
+		tiles = c.dayTiles()
 	}
 	if isCopied(len(s.number), sorted) {
 		entries *= tableCopies

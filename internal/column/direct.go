@@ -3,7 +3,7 @@ package column
 import "math"
 
 // directCounter takes each row straight to its cell. It serves what running
-// totals cannot hold: distinct patients, and sums of very wide codes.
+// totals cannot hold: distinct patients of day blocks, and sums of very wide codes.
 type directCounter struct {
 	cells  []int32
 	slots  []operand // above one bit that says whether the row counts
@@ -14,7 +14,7 @@ type directCounter struct {
 const directCostFactor = 8
 
 func (c *compiler) newDirect(t *tally, s slots) counter {
-	d := &directCounter{cells: s.cells, slots: append([]operand{c.output(s.mask)}, c.outputs(s.number, high)...)}
+	d := &directCounter{cells: s.allCells(), slots: append([]operand{c.output(s.mask)}, c.outputs(s.number, high)...)}
 	if t.column != noColumn {
 		d.values = c.outputs(c.codes(t.column), s.mask)
 	}
@@ -24,11 +24,11 @@ func (c *compiler) newDirect(t *tally, s slots) counter {
 func (d *directCounter) size() counterSize { return counterSize{0, math.MaxInt / 2} }
 
 func (d *directCounter) add(w *worker, t *totals) {
-	w.decodeSteps(d.slots, operandHigh, func(firstRow int, lanes []uint32) {
+	w.decodeSteps(d.slots, w.present, func(firstRow int, lanes []uint32) {
 		w.kernels.prefetch(w.takeAhead(stepRows / fetchRows))
 		lanes = lanes[:w.rowsOf(firstRow, lanes)]
 		if t.patients == nil {
-			values := w.decodeBeside(d.values, operandHigh, firstRow)
+			values := w.decodeBeside(d.values, w.present, firstRow)
 			for i, lane := range lanes {
 				if cell, value := d.cells[lane>>1], uint64(values[i]); cell != noCell {
 					t.creditAll(cell, uint64(lane&1), value, value*value)
@@ -38,9 +38,7 @@ func (d *directCounter) add(w *worker, t *totals) {
 		}
 		cells, offset := d.cells, uint32(t.offset)
 		for i, lane := range lanes {
-			// A row that fails the filter keeps its group. One with no group goes to the first.
-			cell := cells[lane>>1]
-			lanes[i] = ((uint32(cell)+offset)<<1 | lane&1) &^ uint32(cell>>31)
+			lanes[i] = tagOf(lane, cells, offset)
 		}
 		t.patients.add(w.block.patientBytes(min(w.tile*tileRows+firstRow, w.block.rows)), lanes)
 	})

@@ -22,18 +22,38 @@ func (w *worker) tilesFor(block *Block) int {
 	return block.wholeTiles + 1 + empty
 }
 
-// enterTile sets the tile's rows and chunks. Every block has just one tile that takes the long way.
+// enterDays places the window over its days, which come after so many others of a period, and
+// returns how many tiles to run. The window starts a random number of rows early. Its length
+// follows from that number and from its own days' rows, and never from where earlier days end.
+// Further tiles read on into later days or into the planes' tail, so they cost what a real tile's planes do.
+func (w *worker) enterDays(earlierDays int) (tiles int) {
+	first, end, lead := int(w.dayStarts[0]), int(w.dayStarts[w.days]), w.dither(chunkRows)
+	start := max(0, first-lead) / chunkRows * chunkRows
+	w.start, w.first, w.end = uint32(start), first-start, end-start
+	w.length = end - first + lead + min(1, earlierDays)*(chunkRows-1)
+	return (w.length+w.dither(tileRows))/tileRows + 1
+}
+
+// enterTile sets the tile's rows and chunks.
 func (w *worker) enterTile() {
-	switch {
-	case w.tile < w.block.wholeTiles:
-		w.rows, w.chunks, w.present = tileRows, tileChunks, w.operands[operandHigh]
-	case w.tile > w.block.wholeTiles:
-		w.rows, w.chunks, w.present = 0, 1, w.operands[operandLow]
+	before := w.tile * tileRows
+	w.rows = min(max(0, w.length-before), tileRows)
+	extra := 0
+	if w.block != nil && w.tile == w.block.wholeTiles { // a period's length is random already
+		extra = w.dither(chunkRows)
+	}
+	w.chunks = min(tileChunks, 1+(w.rows+extra)/chunkRows)
+	switch first, end := max(0, w.first-before), w.end-before; {
+	case first == 0 && end >= tileRows:
+		w.present = w.operands[operandHigh]
+	case end < 0:
+		w.present = w.operands[operandLow]
 	default:
-		w.rows, w.present = w.block.rows%tileRows, w.lastTile
-		w.chunks = min(tileChunks, 1+(w.rows+w.dither(chunkRows))/chunkRows)
-		clear(w.lastTile[copy(w.lastTile[:w.rows/64], constants[operandHigh][:]):])
-		w.lastTile[w.rows/64] = 1<<(w.rows%64) - 1
+		w.present, end = w.lastTile, min(end, tileRows)
+		clear(w.lastTile[copy(w.lastTile[:end/64], constants[operandHigh][:]):])
+		w.lastTile[end/64%tileWords] |= 1<<(end%64) - 1
+		clear(w.lastTile[:first/64])
+		w.lastTile[first/64] &^= 1<<(first%64) - 1
 	}
 }
 

@@ -1,43 +1,75 @@
 package column
 
 import (
-	"math/bits"
 	"slices"
 	"sort"
 )
 
-// codes returns a column's planes.
-func (c *compiler) codes(column int) number {
+// stored returns a column's planes.
+func (c *compiler) stored(column int) number {
 	planes := &c.planes[column-DayColumn]
 	if *planes == nil {
 		kind := inputPlane
 		if column == c.sorting.runColumn {
 			kind = inputRunBit
+		} else if column == DayColumn && c.onPeriods() {
+			kind = inputDayBit
 		}
-		*planes = make(number, bits.Len32(c.null(column)))
-		for bit := range *planes {
-			(*planes)[bit] = c.input(input{kind: kind, column: column, bit: bit})
-		}
+		*planes = c.inputPlanes(kind, column, c.coding(column).planes)
 	}
 	return *planes
 }
 
+// patientPlanes returns the planes of a period's patients.
+func (c *compiler) patientPlanes() number {
+	if c.patientNumber == nil {
+		c.patientNumber = c.inputPlanes(inputPlane, patientColumn, c.patients)
+	}
+	return c.patientNumber
+}
+
+func (c *compiler) inputPlanes(kind inputKind, column, count int) number {
+	planes := make(number, count)
+	for bit := range planes {
+		planes[bit] = c.input(input{kind: kind, column: column, bit: bit})
+	}
+	return planes
+}
+
+// in passes the rows whose code lies in one of the spans.
 func (c *compiler) in(column int, spans ...Span) wire {
+	return c.inStored(column, c.storedSpans(column, spans))
+}
+
+// inStored passes the rows whose stored number lies in one of the spans.
+func (c *compiler) inStored(column int, spans []Span) wire {
 	switch {
 	case column == c.sorting.runColumn:
 		return c.input(input{kind: inputRuns, column: column, spans: spans})
-	case c.looksUp(column, len(spans)) && c.lookupBytes < mostLookupBytes:
-		members := newLookup(spans, c.null(column))
+	case column == DayColumn && c.onPeriods() && c.dayTests < mostDayTests:
+		c.dayTests++
+		return c.input(input{kind: inputDays, column: column, spans: spans})
+	case c.looksUp(column, len(spans)) && c.coding(column).planes >= leastLookupBits && c.lookupBytes < mostLookupBytes:
+		members := newLookup(spans, c.largest(column))
 		c.lookupBytes += 8 * len(members)
 		return c.input(input{kind: inputLookup, column: column, members: members})
 	}
-	return c.within(column, c.codes(column), 0, spans)
+	return c.within(column, c.stored(column), 0, spans)
+}
+
+// mostDayTests is how many tests of the day are filled in directly. Further ones share the day's planes.
+const mostDayTests = 8
+
+// holds reports whether a code lies in one of the spans.
+func holds(spans []Span, code uint32) bool {
+	at := sort.Search(len(spans), func(i int) bool { return spans[i].Last >= code })
+	return at < len(spans) && spans[at].First <= code
 }
 
 // within tests whether first+n lies in one of the spans, by a decision diagram
-// on n, which is a column's low bits. It may answer either way past the code of NULL.
+// on n, which is a column's low bits. It may answer either way past the largest stored number.
 func (c *compiler) within(column int, n number, first uint32, spans []Span) wire {
-	largest := c.null(column)
+	largest := c.largest(column)
 	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].Last >= first }):]
 	last := uint32(min(uint64(largest), uint64(first)+1<<len(n)-1))
 	switch {
@@ -59,11 +91,21 @@ func (c *compiler) within(column int, n number, first uint32, spans []Span) wire
 // declared passes the rows in which a column is not NULL.
 func (c *compiler) declared(column int) wire { return c.in(column, Span{0, c.null(column) - 1}) }
 
-func (c *compiler) filter(f *Filter) wire {
+func (c *compiler) filter(f *Filter) wire { return c.test(f, false) }
+
+// placedFilter is a filter, and whether an odd number of negations lie above it.
+type placedFilter struct {
+	filter  *Filter
+	negated bool
+}
+
+// test builds a filter. A value that the plan's revision lacks must pass neither a test of its column nor
+// that test's negation. So for such a value, a test is false, or true if it will be negated.
+func (c *compiler) test(f *Filter, negated bool) wire {
 	if f == nil {
 		return high
 	}
-	w, built := c.filters[f]
+	w, built := c.filters[placedFilter{f, negated}]
 	if built {
 		return w
 	}
@@ -73,20 +115,27 @@ func (c *compiler) filter(f *Filter) wire {
 	case OpAnd:
 		w = high
 		for _, child := range f.Children {
-			w = c.and(w, c.filter(child))
+			w = c.and(w, c.test(child, negated))
 		}
 	case OpOr:
 		for _, child := range f.Children {
-			w = c.or(w, c.filter(child))
+			w = c.or(w, c.test(child, negated))
 		}
 	case OpNot:
-		w = c.filter(f.Children[0]).not()
+		w = c.test(f.Children[0], !negated && c.meetsNewer).not()
 	case OpIn:
-		w = c.in(f.Column, f.Spans...)
+		if w = c.in(f.Column, f.Spans...); negated {
+			w = c.or(w, c.unknown(f.Column))
+		}
 	case OpAtMost:
 		w = c.compare(f.Terms, f.Bound)
+		for _, term := range f.Terms {
+			if negated {
+				w = c.or(w, c.unknown(term.Column))
+			}
+		}
 	}
-	c.filters[f] = w
+	c.filters[placedFilter{f, negated}] = w
 	return w
 }
 

@@ -29,6 +29,10 @@ type kernels struct {
 	// of a chunk may come out in any order, as long as it is always the same.
 	deal func(planes *maskedPlanes, firstChunk int, lanes []uint32)
 
+	// pack copies the lanes whose bits are set in mask, and returns their number. The lanes are whole
+	// chunks. It may write anywhere in packed, which is as long as they are.
+	pack func(packed, lanes []uint32, mask []uint64) int
+
 	// lookUp sets a bit of rows for each lane, to the bit of members that the lane
 	// names. The lanes are whole chunks.
 	lookUp func(members []uint64, lanes []uint32, rows []uint64)
@@ -115,6 +119,7 @@ var portable = kernels{
 	countPairs: countPairs,
 	decode:     decode,
 	deal:       deal,
+	pack:       pack,
 	lookUp:     lookUp,
 	weighRows:  weighRows,
 	lookUpPage: func(planes *[pageBits]*vector, members *page, rows *vector, _ []*vector) {
@@ -222,6 +227,14 @@ func lookUp(members []uint64, lanes []uint32, rows []uint64) {
 		}
 		rows[at] = word
 	}
+}
+
+func pack(packed, lanes []uint32, mask []uint64) (count int) {
+	for row, lane := range lanes {
+		packed[count] = lane
+		count += int(mask[row/64] >> (row % 64) & 1)
+	}
+	return count
 }
 
 func sumLanes(lanes []uint32) (sum, squares uint64) {

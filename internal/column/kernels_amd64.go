@@ -24,6 +24,7 @@ var avx512 = kernels{
 		decodeAVX512(&padded, padToBytes(&padded, planes), firstChunk, lanes, mask)
 	},
 	deal:           dealAVX512,
+	pack:           packAVX512,
 	lookUp:         lookUpAVX512,
 	weighRows:      weighRowsAVX512,
 	lookUpPage:     lookUpPageAVX512,
@@ -44,6 +45,7 @@ var avx2 = kernels{
 		decodeAVX2(&padded, padToBytes(&padded, planes), firstChunk, lanes, mask)
 	},
 	deal:           dealAVX2,
+	pack:           packAVX2,
 	lookUp:         lookUp,
 	weighRows:      weighRowsAVX2,
 	lookUpPage:     lookUpPageAVX2,
@@ -63,6 +65,25 @@ func padToBytes(padded *[32]*vector, planes []*vector) int {
 	}
 	return ceilingDivide(len(planes), 8)
 }
+
+// setBitPositions lists the positions of each byte's set bits, for packAVX2.
+var setBitPositions = func() (table [256][8]uint8) {
+	for value := range table {
+		positions := table[value][:0]
+		for bit := range uint8(8) {
+			if value>>bit&1 == 1 {
+				positions = append(positions, bit)
+			}
+		}
+	}
+	return table
+}()
+
+//go:noescape
+func packAVX2(packed, lanes []uint32, mask []uint64) int
+
+//go:noescape
+func packAVX512(packed, lanes []uint32, mask []uint64) int
 
 //go:noescape
 func executeAVX2(code []instruction, operands, ahead []*vector)

@@ -104,7 +104,9 @@ func (c *compiler) slots(digits []digit) slots {
 		var value number
 		radix, offset := d.Groups, func(group uint32) int { return int(group) * d.stride }
 		if sideBySide && c.usesCodes(d.Key) {
-			value, radix, offset = c.codes(d.Column), int(c.null(d.Column))+1, d.offset
+			value, radix = c.stored(d.Column).resized(c.slotBits(d.Key)), int(c.null(d.Column))+1
+			offset = func(stored uint32) int { return c.storedOffset([]digit{d}, stored) }
+			s.mask = c.and(s.mask, c.unknown(d.Column).not())
 		} else {
 			g := c.grouping(d.Key)
 			value, s.mask = g.group, c.and(s.mask, g.found)
@@ -121,6 +123,11 @@ func (c *compiler) slots(digits []digit) slots {
 	}
 	c.slotCount += len(s.cells)
 	return s
+}
+
+// allCells returns a cell, or noCell, for every number that the slots' planes can spell.
+func (s slots) allCells() []int32 {
+	return slices.Concat(s.cells, slices.Repeat([]int32{noCell}, 1<<len(s.number)-len(s.cells)))
 }
 
 // appendDigit returns the cells of slots that have one more digit, in some radix.

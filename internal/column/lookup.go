@@ -32,9 +32,9 @@ func newLookup(spans []Span, null uint32) []uint64 {
 
 // lookUp sets the rows of the tile whose code is a member.
 func (w *worker) lookUp(v *vector, column int, members []uint64) {
-	planes := w.block.planes(w.lists[0][:0], column, w.tile)
+	planes := w.planes(w.lists[0][:0], column, w.tile)
 	w.lists[0] = planes
 	for first := 0; first < w.chunks*chunkRows; first += stepRows {
-		w.kernels.lookUp(members, w.decodeStep(planes, operandHigh, first, w.lanes), v[first/64:])
+		w.kernels.lookUp(members, w.decodeStep(planes, w.present, first, w.lanes), v[first/64:])
 	}
 }

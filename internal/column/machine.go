@@ -54,7 +54,7 @@ func (in instruction) operand() operand { return operand(in >> opcodeBits) }
 type input struct {
 	kind        inputKind
 	column, bit int      // for inputPage, the number of bits
-	spans       []Span   // for inputRuns
+	spans       []Span   // for inputRuns and inputDays
 	members     []uint64 // for inputLookup
 	page        *page    // for inputPage
 	operand     operand
@@ -69,6 +69,8 @@ const (
 	inputRunBit                   // a bit of the run column
 	inputLookup                   // the rows whose code in a stored column is a member
 	inputPage                     // the rows whose code's low bits are in a page
+	inputDays                     // the rows of a period whose day's code is in spans
+	inputDayBit                   // a bit of that code
 )
 
 // machine is a circuit made ready to run. Gates that no output needs are gone.

@@ -2,6 +2,7 @@ package column
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -26,21 +27,34 @@ func (r naiveRow) code(column int) (code uint32, null bool) {
 	return code, code == r.schema.Columns[column].Null()
 }
 
-func (r naiveRow) passes(f *Filter) bool {
+// unknownCode stands for a value that the plan's revision lacks.
+const unknownCode = math.MaxUint32
+
+func (r naiveRow) passes(f *Filter) bool { return r.could(f, false) }
+
+// could evaluates a filter, given what a test of an unknown value says. Under a negation it says
+// the opposite, so such a test never helps a row to pass.
+func (r naiveRow) could(f *Filter, ifUnknown bool) bool {
 	if f == nil {
 		return true
 	}
 	switch f.Op {
 	case OpAnd:
-		return !slices.ContainsFunc(f.Children, func(child *Filter) bool { return !r.passes(child) })
+		return !slices.ContainsFunc(f.Children, func(child *Filter) bool { return !r.could(child, ifUnknown) })
 	case OpOr:
-		return slices.ContainsFunc(f.Children, r.passes)
+		return slices.ContainsFunc(f.Children, func(child *Filter) bool { return r.could(child, ifUnknown) })
 	case OpNot:
-		return !r.passes(f.Children[0])
+		return !r.could(f.Children[0], !ifUnknown)
 	case OpIn:
 		code, _ := r.code(f.Column)
+		if code == unknownCode {
+			return ifUnknown
+		}
 		return slices.ContainsFunc(f.Spans, func(s Span) bool { return s.First <= code && code <= s.Last })
 	case OpAtMost:
+		if slices.ContainsFunc(f.Terms, func(t Term) bool { code, _ := r.code(t.Column); return code == unknownCode }) {
+			return ifUnknown
+		}
 		var sum int64
 		for _, term := range f.Terms {
 			code, null := r.code(term.Column)
@@ -99,7 +113,7 @@ func naiveScan(s *schema.Schema, scan *Scan, days []Rows) []map[int]*big.Int {
 					counted, seen[pair] = !seen[pair], true
 				case m.Kind == Sum || m.Kind == SumOfSquares:
 					code, null := r.code(m.Column)
-					if value, counted = uint64(code), !null && code != 0; m.Kind == SumOfSquares {
+					if value, counted = uint64(code), !null && code != 0 && code != unknownCode; m.Kind == SumOfSquares {
 						value *= value
 					}
 				}

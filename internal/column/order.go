@@ -2,16 +2,15 @@ package column
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"ration/internal/schema"
 )
 
-// A block holds its rows in one or two orders. Each is sorted by some
+// Order is one of the one or two orders in which a day's rows are stored. Each is sorted by some
 // categories, so that a group on those is a few runs of rows, and adding it up
 // takes no work for each row. The schema alone decides the orders.
-type order struct {
+type Order struct {
 	sortedBy []int  // the most significant column first
 	radixes  []int  // of those columns' codes, NULL included
 	stored   []bool // by column: whether the order has its planes
@@ -31,79 +30,98 @@ const (
 	// planes, and a wider one has runs too short to pay.
 	leastRunCodes = 32
 	mostRunCodes  = 2048
+	// A period has only one bucket's rows, so its runs are shorter.
+	mostPeriodRunCodes = 1024
 	// mostNarrowRuns keeps the runs of the narrow categories about a chunk long.
 	mostNarrowRuns = 256
 	// mostSidePlanes bounds the room that the side order takes.
 	mostSidePlanes = 16
 
 	noColumn = -2
+	// patientColumn stands for a period's planes of patients' numbers.
+	patientColumn = -3
 )
 
 // runColumn returns the widest category that suits, or noColumn.
-func runColumn(s *schema.Schema) int {
+func (s Shape) runColumn(mostCodes uint32) int {
 	best, bestSize := noColumn, uint32(leastRunCodes-1)
-	for c := range s.Columns {
-		if size := s.Columns[c].Size(); s.Columns[c].Type == schema.Category && size > bestSize && size <= mostRunCodes {
-			best, bestSize = c, size
+	for c, column := range s {
+		if column.Category && column.Size > bestSize && column.Size <= mostCodes {
+			best, bestSize = c, column.Size
 		}
 	}
 	return best
 }
 
+// orders returns the orders of a day block.
+func orders(s *schema.Schema) []Order { return ShapeOf(s).orders(mostRunCodes) }
+
+// Orders returns the orders of each day of a period. The first has the planes of every column.
+// The rule is part of the stored format.
+func (s Shape) Orders() []Order {
+	all := s.orders(mostPeriodRunCodes)
+	if main := &all[mainOrder]; main.runColumn != noColumn {
+		main.stored[main.runColumn], main.runColumn = true, noColumn
+	}
+	return all
+}
+
 // orders sorts the main order by the narrowest categories, and the side order by
-// the run column. If the schema lacks either, there is only a main order.
-func orders(s *schema.Schema) []order {
-	main := order{stored: slices.Repeat([]bool{true}, len(s.Columns)), runColumn: noColumn}
-	side := order{stored: make([]bool, len(s.Columns)), runColumn: runColumn(s)}
+// the run column. If the table lacks either, there is only a main order.
+func (s Shape) orders(mostCodes uint32) []Order {
+	main := Order{stored: slices.Repeat([]bool{true}, len(s)), runColumn: noColumn}
+	side := Order{stored: make([]bool, len(s)), runColumn: s.runColumn(mostCodes)}
 	var narrow []int
-	for c := range s.Columns {
-		if s.Columns[c].Size() < leastRunCodes {
+	for c := range s {
+		if s[c].Size < leastRunCodes {
 			narrow = append(narrow, c)
 		}
 	}
-	slices.SortStableFunc(narrow, func(a, b int) int { return cmp.Compare(s.Columns[a].Size(), s.Columns[b].Size()) })
+	slices.SortStableFunc(narrow, func(a, b int) int { return cmp.Compare(s[a].Size, s[b].Size) })
 	sidePlanes := 0
 	for _, c := range narrow {
-		column := &s.Columns[c]
-		if column.Type == schema.Category && main.runs()*int(column.Null()+1) <= mostNarrowRuns {
+		if s[c].Category && main.Runs()*int(s[c].Size+1) <= mostNarrowRuns {
 			main.sortFirstBy(s, c)
 		}
-		sidePlanes += bits.Len32(column.Null())
+		sidePlanes += s[c].Planes()
 		side.stored[c] = sidePlanes <= mostSidePlanes
 	}
 	switch {
 	case side.runColumn == noColumn:
-		return []order{main}
+		return []Order{main}
 	case main.sortedBy == nil:
 		main.runColumn, main.stored[side.runColumn] = side.runColumn, false
 		main.sortFirstBy(s, main.runColumn)
-		return []order{main}
+		return []Order{main}
 	}
 	side.sortFirstBy(s, side.runColumn)
-	return []order{main, side}
+	return []Order{main, side}
 }
 
-// orderFor returns the side order if a scan reads its run column and nothing that it lacks.
-func orderFor(all []order, scan *Scan, reads []bool) int {
-	if len(all) <= sideOrder || slices.ContainsFunc(scan.Measures, func(m Measure) bool { return m.Kind == Distinct }) {
+// orderFor returns the side order if the scan reads its run column and nothing that it lacks.
+func (c *Checked) orderFor(all []Order) int {
+	if len(all) <= sideOrder || c.readsPatients {
 		return mainOrder
 	}
 	side := &all[sideOrder]
-	for c, read := range reads {
-		if !side.stored[c] && read != (c == side.runColumn) {
+	for column, stored := range side.stored {
+		if read := column < len(c.reads) && c.reads[column]; !stored && read != (column == side.runColumn) {
 			return mainOrder
 		}
 	}
 	return sideOrder
 }
 
-func (o *order) sortFirstBy(s *schema.Schema, column int) {
-	o.sortedBy, o.radixes = slices.Insert(o.sortedBy, 0, column), slices.Insert(o.radixes, 0, int(s.Columns[column].Null()+1))
+func (o *Order) sortFirstBy(s Shape, column int) {
+	o.sortedBy, o.radixes = slices.Insert(o.sortedBy, 0, column), slices.Insert(o.radixes, 0, int(s[column].Size+1))
 }
 
-// runs counts the combinations of the sorting columns' codes. They are numbered
+// Stores reports whether the order has a column's planes.
+func (o *Order) Stores(column int) bool { return o.stored[column] }
+
+// Runs counts the combinations of the sorting columns' codes. They are numbered
 // like the digits of a number.
-func (o *order) runs() int {
+func (o *Order) Runs() int {
 	runs := 1
 	for _, radix := range o.radixes {
 		runs *= radix
@@ -112,32 +130,33 @@ func (o *order) runs() int {
 }
 
 // sorts reports whether a key reads one of the sorting columns.
-func (o *order) sorts(k *Key) bool { return len(k.Cases) == 0 && slices.Contains(o.sortedBy, k.Column) }
+func (o *Order) sorts(k *Key) bool { return len(k.Cases) == 0 && slices.Contains(o.sortedBy, k.Column) }
 
-// cells returns, for each run, what keys on the sorting columns add to a cell's position, or noCell.
-func (o *order) cells(keys []digit) []int32 {
-	cells := []int32{0}
+// runCells returns, for each run, what keys on the sorting columns add to a cell's position, or noCell.
+func (c *compiler) runCells(keys []digit) []int32 {
+	o, cells := &c.sorting, []int32{0}
 	for i, column := range o.sortedBy {
 		onColumn := slices.DeleteFunc(slices.Clone(keys), func(d digit) bool { return d.Column != column })
 		offsets := make([]int32, o.radixes[i])
 		for code := range offsets {
-			offsets[code] = int32(sumOffsets(onColumn, uint32(code)))
+			offsets[code] = int32(c.storedOffset(onColumn, uint32(code)))
 		}
 		cells = appendDigit(cells, offsets, len(offsets))
 	}
 	return cells
 }
 
-// sort returns the rows' numbers in this order, stably, and each run's length.
-func (o *order) sort(rows Rows) (sorted, runLengths []uint32) {
-	runOf := make([]uint32, len(rows.Patients))
+// Sort puts some rows in this order, stably, and returns each run's length too. The columns hold
+// stored numbers, and rows lists each position in them once.
+func (o *Order) Sort(columns [][]uint32, rows []uint32) (sorted, runLengths []uint32) {
+	runOf := make([]uint32, len(rows))
 	for i, column := range o.sortedBy {
 		radix := uint32(o.radixes[i])
-		for row, code := range rows.Codes[column] {
+		for row, code := range columns[column] {
 			runOf[row] = runOf[row]*radix + code
 		}
 	}
-	sorted, runLengths = make([]uint32, len(runOf)), make([]uint32, o.runs())
+	sorted, runLengths = make([]uint32, len(runOf)), make([]uint32, o.Runs())
 	for _, run := range runOf {
 		runLengths[run]++
 	}
@@ -145,8 +164,9 @@ func (o *order) sort(rows Rows) (sorted, runLengths []uint32) {
 	for run := 1; run < len(next); run++ {
 		next[run] = next[run-1] + runLengths[run-1]
 	}
-	for row, run := range runOf {
-		sorted[next[run]] = uint32(row)
+	for _, row := range rows {
+		run := runOf[row]
+		sorted[next[run]] = row
 		next[run]++
 	}
 	return sorted, runLengths

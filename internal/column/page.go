@@ -36,7 +36,7 @@ func (c *compiler) suitsPage(column int, spans []Span, last uint32) bool {
 
 // lookUpPage sets an input to the rows of the tile that are in its page.
 func (w *worker) lookUpPage(in *input) {
-	planes := w.block.planes(w.lists[0][:0], in.column, w.tile)[:in.bit]
+	planes := w.planes(w.lists[0][:0], in.column, w.tile)[:in.bit]
 	for len(planes) < pageBits {
 		planes = append(planes, &constants[operandLow])
 	}

@@ -61,10 +61,11 @@ func (p *Partial) Cells(measure int) []Cell {
 func (p *Partial) Merge(other *Partial) {
 	other.Settle()
 	for m, cells := range p.cells {
-		if set := p.patients[m]; set != nil {
+		if set := p.patients[m]; set != nil && other.patients[m] != nil {
 			set.merge(other.patients[m])
 			continue
 		}
+		p.patients[m] = nil // one result is of periods, so the other has no day blocks
 		for i, cell := range other.cells[m] {
 			cells[i].add(cell)
 		}
@@ -134,6 +135,9 @@ func (p *Partial) KeepCounts(counters []*PatientCounter) {
 // patients are as patientSet.append writes them. Format 1 was never released.
 const partialFormatFixed = 2
 
+// partialFormatCounted has cells for distinct patients too, which a Pass has counted.
+const partialFormatCounted = 3
+
 const wholeCellBytes = 16
 
 func (d domains) cellBytes(m *Measure) int {
@@ -156,6 +160,9 @@ func (p *Partial) MarshalBinary() ([]byte, error) {
 			data = set.append(data)
 			continue
 		}
+		if p.checked.scan.Measures[m].Kind == Distinct {
+			data[0] = partialFormatCounted
+		}
 		width := p.checked.cellBytes(&p.checked.scan.Measures[m])
 		data = slices.Grow(data, width*len(cells)+wholeCellBytes)
 		for _, cell := range cells {
@@ -168,26 +175,56 @@ func (p *Partial) MarshalBinary() ([]byte, error) {
 // DecodePartial reads an encoded result of the same scan. The result may refer
 // to data, which must not change.
 func (c *Checked) DecodePartial(data []byte) (*Partial, error) {
-	partial, r := c.NewPartial(), &reader{rest: data}
-	if format := r.varint(); format != partialFormatFixed {
-		return nil, fmt.Errorf("read partial result: unknown format %d", format)
+	partial := c.NewPartial()
+	if err := partial.MergeBinary(data); err != nil {
+		return nil, err
 	}
-	for m, cells := range partial.cells {
-		if set := partial.patients[m]; set != nil {
-			set.read(r)
-			continue
-		}
-		var whole [wholeCellBytes]byte
-		width := c.cellBytes(&c.scan.Measures[m])
-		for i := range cells {
-			copy(whole[:], r.bytes(width))
-			cells[i] = Cell{Low: binary.LittleEndian.Uint64(whole[:]), High: binary.LittleEndian.Uint64(whole[8:])}
+	return partial, nil
+}
+
+// MergeBinary is Merge for an encoded result. If that has the patients of day blocks, p then
+// refers to data, which must not change. After an error, p is useless.
+func (p *Partial) MergeBinary(data []byte) error {
+	r := &reader{rest: data}
+	switch format := r.varint(); format {
+	case partialFormatFixed:
+	case partialFormatCounted:
+		clear(p.patients)
+	default:
+		return fmt.Errorf("read partial result: unknown format %d", format)
+	}
+	for m, cells := range p.cells {
+		measure := &p.checked.scan.Measures[m]
+		switch {
+		case p.patients[m] != nil:
+			p.patients[m].read(r)
+		case measure.Kind == Distinct && data[0] == partialFormatFixed: // only a result of no rows can join those of periods
+			r.failed = r.varint() != 0 || r.failed
+		default:
+			width := p.checked.cellBytes(measure)
+			if encoded := r.bytes(width * len(cells)); !r.failed {
+				addEncoded(cells, encoded, width)
+			}
 		}
 	}
 	if r.failed || len(r.rest) > 0 {
-		return nil, fmt.Errorf("read partial result: %w: it doesn't fit the scan", ErrDamaged)
+		return fmt.Errorf("read partial result: %w: it doesn't fit the scan", ErrDamaged)
 	}
-	return partial, nil
+	return nil
+}
+
+// addEncoded adds cells of so many bytes each. It reads two whole words for each, and masks them.
+func addEncoded(cells []Cell, encoded []byte, width int) {
+	lowMask, highMask := uint64(1)<<(8*width)-1, uint64(1)<<(8*max(0, width-8))-1
+	var last [wholeCellBytes]byte
+	for i := range cells {
+		from := encoded[i*width:]
+		if len(from) < wholeCellBytes {
+			copy(last[:], from)
+			from = last[:]
+		}
+		cells[i].add(Cell{Low: binary.LittleEndian.Uint64(from) & lowMask, High: binary.LittleEndian.Uint64(from[8:]) & highMask})
+	}
 }
 
 // reader consumes bytes, and yields nothing once it has run out.

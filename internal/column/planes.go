@@ -2,7 +2,6 @@ package column
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"unsafe"
 )
@@ -33,7 +32,7 @@ func (c *compiler) planFetches(m machine, tallies []tally) fetchPlan {
 			plan.stored = append(plan.stored, storedPlane{in.column, in.bit, in.operand})
 		case in.kind == inputLookup || in.kind == inputPage:
 			tileCost += c.costs.page
-			for bit := range bits.Len32(c.null(in.column)) {
+			for bit := range c.coding(in.column).planes {
 				plan.stored = append(plan.stored, storedPlane{in.column, bit, operandLow})
 			}
 		}
@@ -51,7 +50,7 @@ func (c *compiler) planFetches(m machine, tallies []tally) fetchPlan {
 }
 
 // find sets planes to those of a tile.
-func (f *fetchPlan) find(planes []*vector, v *view, tile int) {
+func (f *fetchPlan) find(planes []*vector, v *window, tile int) {
 	var first unsafe.Pointer
 	column, step := noColumn, 0
 	for i, p := range f.stored {

@@ -17,14 +17,16 @@ import (
 type Program struct {
 	*Checked
 	fetchPlan
-	order    int // that the blocks are read in
-	kernels  *kernels
-	machine  machine
-	tallies  []tally
-	computed []input             // those that are not stored planes
-	warm     bool                // whether the tallies' tables are kept in the core's cache
-	dither   func(limit int) int // draws a number below limit
-	bytes    int64               // that it took to make
+	order     int // that the blocks are read in
+	kernels   *kernels
+	machine   machine
+	tallies   []tally
+	computed  []input             // those that are not stored planes
+	warm      bool                // whether the tallies' tables are kept in the core's cache
+	dither    func(limit int) int // draws a number below limit
+	lastRun   uint32              // of each day
+	readsRuns bool                // whether it needs to know where runs start
+	bytes     int64               // that it took to make
 }
 
 // MaxProgramBytes bounds Program.Bytes, so that no scan can run a node out of memory.
@@ -65,15 +67,22 @@ type compiler struct {
 	*assembler
 	*Checked
 	*kernels
+	layout
 	measures int // of the scan
 	order    int // the position of sorting among the orders
-	sorting  order
+	sorting  Order
 	present  wire     // the rows that exist
 	planes   []number // by column, from DayColumn on
-	filters  map[*Filter]wire
+	filters  map[placedFilter]wire
 	grouped  map[*Key]grouping
 	// These count the memory of the bitmaps for lookups, and of the lists of slots.
 	lookupBytes, slotCount int
+
+	// These are only for periods.
+	patientNumber number
+	meetsNewer    bool   // whether any column may hold values that the plan lacks
+	unknowns      []wire // by column: the rows that do
+	dayTests      int
 }
 
 func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
@@ -87,10 +96,15 @@ func compile(s *schema.Schema, scan *Scan, k *kernels) (*Program, error) {
 // Compile makes the scan ready to run on rows.
 func (c *Checked) Compile() (*Program, error) { return c.compile(fastest, MaxProgramBytes) }
 
-// compile stops adding gates at its limit. Bitmaps and slots have limits of their own, and a
-// worker's memory is only counted here.
+// compile compiles for day blocks.
 func (c *Checked) compile(k *kernels, mostBytes int64) (*Program, error) {
-	compiler := c.newCompiler(k)
+	return c.compileFor(layout{orders: orders(c.schema)}, k, mostBytes)
+}
+
+// compileFor stops adding gates at its limit. Bitmaps and slots have limits of their own, and a
+// worker's memory is only counted here.
+func (c *Checked) compileFor(l layout, k *kernels, mostBytes int64) (*Program, error) {
+	compiler := c.newCompiler(l, k)
 	compiler.mostNodes = int(maxNodes * min(mostBytes, MaxProgramBytes) / MaxProgramBytes)
 	tallies := compiler.tallies(c.scan)
 	if compiler.tooLarge {
@@ -103,19 +117,21 @@ func (c *Checked) compile(k *kernels, mostBytes int64) (*Program, error) {
 	return program, nil
 }
 
-func (c *Checked) newCompiler(k *kernels) *compiler {
-	all := orders(c.schema)
-	chosen := orderFor(all, c.scan, c.reads)
+func (c *Checked) newCompiler(l layout, k *kernels) *compiler {
+	chosen := c.orderFor(l.orders)
 	return &compiler{
-		assembler: newAssembler(),
-		Checked:   c,
-		kernels:   k,
-		measures:  len(c.scan.Measures),
-		order:     chosen,
-		sorting:   all[chosen],
-		planes:    make([]number, 1+len(c.schema.Columns)),
-		filters:   map[*Filter]wire{},
-		grouped:   map[*Key]grouping{},
+		assembler:  newAssembler(),
+		Checked:    c,
+		kernels:    k,
+		measures:   len(c.scan.Measures),
+		order:      chosen,
+		sorting:    l.orders[chosen],
+		layout:     l,
+		meetsNewer: slices.ContainsFunc(l.codings, func(c coding) bool { return c.newer }),
+		unknowns:   make([]wire, len(l.codings)),
+		planes:     make([]number, 1+len(c.schema.Columns)),
+		filters:    map[placedFilter]wire{},
+		grouped:    map[*Key]grouping{},
 	}
 }
 
@@ -127,6 +143,9 @@ func (c *compiler) program(tallies []tally) *Program {
 		warm: c.keepsWarm(c.scan), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
 	}
 	p.computed = slices.Clone(slices.DeleteFunc(c.needed, func(in input) bool { return in.kind == inputPlane && in.column != DayColumn }))
+	p.readsRuns = slices.ContainsFunc(p.computed, func(in input) bool { return in.kind == inputRuns || in.kind == inputRunBit }) ||
+		slices.ContainsFunc(tallies, func(t tally) bool { _, byRuns := t.counter.(*runCounter); return byRuns })
+	p.lastRun = uint32(c.sorting.Runs() - 1)
 	c.recycle()
 	return p
 }
@@ -233,6 +252,9 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 	s.mask = c.and(t.mask, s.mask)
 	if t.distinct {
 		t.cost = directCostFactor * c.costs.scatterSums
+		if c.onPeriods() {
+			return c.newDistinct(t, s)
+		}
 		return c.newDirect(t, s)
 	}
 	best := c.planScatter(t, s, sorted)

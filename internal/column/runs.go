@@ -15,10 +15,20 @@ type runCounter struct {
 	passes  []runPass
 	// Squares would take a weighing for every two planes, so these passes decode the codes instead.
 	squaring []runPass
+	// byLength says that the only pass counts every row, so that a stretch's total is its length.
+	byLength bool
 }
 
 // The costs of runs were measured with this many weighings a tile, on blocks of typicalTiles.
 const measuredWeighings, typicalTiles = 93, 7
+
+// dayTiles returns the tiles of a typical day. A period has only one bucket's part of each day.
+func (c *compiler) dayTiles() int {
+	if c.onPeriods() {
+		return 1
+	}
+	return typicalTiles
+}
 
 type runPass struct {
 	mask   operand
@@ -41,7 +51,7 @@ func (c *compiler) planRuns(t *tally, keys []digit, others slots) plan {
 		return plan{}
 	}
 	live, _ := others.halves(0)
-	cells := c.sorting.cells(keys)
+	cells := c.runCells(keys)
 	r := &runCounter{ends: make([]uint32, 0, len(cells)), offsets: cells[:0]}
 	for run, offset := range cells {
 		if run+1 == len(cells) || cells[run+1] != offset {
@@ -49,9 +59,12 @@ func (c *compiler) planRuns(t *tally, keys []digit, others slots) plan {
 		}
 	}
 	cost := (len(summed[Count])+min(1, len(summed[Sum])))*c.costs.runs + len(summed[Sum])*c.costs.runPlane
-	cost = c.costs.gate + cost*(tileChunks+len(r.ends)/typicalTiles)/measuredWeighings
+	cost = c.costs.gate + cost*(tileChunks+len(r.ends)/c.dayTiles())/measuredWeighings
 	if decoded != nil {
 		cost += (1 + ceilingDivide(len(decoded), 8)) * c.costs.laneByte
+	}
+	if r.byLength = t.column == noColumn && others.mask == c.present && len(others.number) == 0 && len(live) == 1; r.byLength {
+		cost = len(r.ends) / c.dayTiles()
 	}
 	return plan{len(live) * cost, len(live) + len(decoded) + 3*len(live)*len(r.ends)/tileWords, func() counter {
 		bySlot := c.newSelector(others.number, others.mask)
@@ -87,20 +100,24 @@ func (r *runCounter) moments(t *totals, pass int) []uint64 {
 
 func (r *runCounter) add(w *worker, t *totals) {
 	// The stretches from first to last meet the tile, and all but the last end in it.
-	// Each is weighed once in a block, even if it has no rows.
+	// Each is weighed once a day, even if it has no rows.
 	if w.tile == 0 {
-		t.stretch = 0
+		t.stretch, t.stretchEnds = 0, w.runRows(t.stretchEnds, r.ends)
 	}
-	firstRow, first, starts := uint32(w.tile*tileRows), t.stretch, w.block.runStarts
+	if r.byLength {
+		r.addLengths(w, t)
+		return
+	}
+	firstRow, first, ends := uint32(w.tile*tileRows), t.stretch, t.stretchEnds
 	// The room is for all stretches, so that no row decides whether it grows.
-	w.weights = slices.Grow(w.weights[:0], tileChunks+len(r.ends))
-	lastRows := slices.Grow(w.lastRows[:0], tileChunks+len(r.ends))
+	w.weights = slices.Grow(w.weights[:0], tileChunks+len(ends))
+	lastRows := slices.Grow(w.lastRows[:0], tileChunks+len(ends))
 	for chunk := range uint32(tileChunks) {
 		lastRows = append(lastRows, (chunk+1)*chunkRows-1)
 	}
 	last := first
-	for ; last < len(r.ends)-1 && starts[r.ends[last]] < firstRow+tileRows; last++ {
-		lastRows = append(lastRows, max(1, starts[r.ends[last]]-firstRow)-1)
+	for ; last < len(ends)-1 && ends[last] < firstRow+tileRows; last++ {
+		lastRows = append(lastRows, max(1, ends[last]-firstRow)-1)
 	}
 	t.stretch = last
 	w.lastRows, w.weights = lastRows, w.weights[:len(lastRows)]
@@ -112,22 +129,40 @@ func (r *runCounter) add(w *worker, t *totals) {
 		for chunk, weight := range w.weights[:tileChunks] {
 			before[chunk+1] = before[chunk] + weight
 		}
-		sums, summed := t.words[i*len(r.ends):][first:last+1], uint64(0)
+		sums, at, summed := t.words[i*len(r.ends):][:len(r.ends)], first%len(r.ends), uint64(0)
 		for run, weight := range w.weights[tileChunks:] {
 			upTo := before[lastRows[tileChunks+run]/chunkRows%tileChunks] + weight
-			upTo &= isZero(uint64(starts[r.ends[first+run]]^firstRow)) - 1 // it ends before the tile's first row
-			sums[run] += upTo - summed
+			upTo &= isZero(uint64(ends[first+run]^firstRow)) - 1 // it ends before the tile's first row
+			sums[at] += upTo - summed
 			summed = upTo
+			if at++; at == len(sums) {
+				at = 0
+			}
 		}
-		sums[last-first] += before[tileChunks] - summed
+		sums[at] += before[tileChunks] - summed
 	}
 	for i, pass := range r.squaring {
-		r.square(w, pass, r.moments(t, i), first, last)
+		r.square(w, pass, r.moments(t, i), first%len(r.ends), ends[first:last])
 	}
 }
 
-// square adds up the tile's codes and their squares, for the stretches from first to last.
-func (r *runCounter) square(w *worker, pass runPass, moments []uint64, stretch, last int) {
+// addLengths counts the whole window at its first tile.
+func (r *runCounter) addLengths(w *worker, t *totals) {
+	if w.tile > 0 {
+		return
+	}
+	start := uint32(w.first)
+	for ends := range slices.Chunk(t.stretchEnds, len(r.ends)) {
+		sums := t.words[:len(ends)]
+		for stretch, end := range ends {
+			sums[stretch] += uint64(end - start)
+			start = end
+		}
+	}
+}
+
+// square adds up the tile's codes and their squares. The tile starts in a stretch, and ends lists those that end in it.
+func (r *runCounter) square(w *worker, pass runPass, moments []uint64, stretch int, ends []uint32) {
 	sumLanes := w.kernels.sumLanes
 	if len(pass.planes) <= narrowLaneBits {
 		sumLanes = w.kernels.sumNarrowLanes
@@ -137,16 +172,19 @@ func (r *runCounter) square(w *worker, pass runPass, moments []uint64, stretch, 
 		moments[2*stretch] += sum
 		moments[2*stretch+1] += squares
 	}
-	w.decodeSteps(pass.planes, pass.mask, func(firstRow int, lanes []uint32) {
+	w.decodeSteps(pass.planes, w.operands[pass.mask], func(firstRow int, lanes []uint32) {
 		w.kernels.prefetch(w.takeShare(firstRow))
 		start := 0
-		for ; stretch < last; stretch++ {
-			end := int(w.block.runStarts[r.ends[stretch]]) - w.tile*tileRows - firstRow
+		for ; len(ends) > 0; ends = ends[1:] {
+			end := int(ends[0]) - w.tile*tileRows - firstRow
 			if end >= len(lanes) {
 				break
 			}
 			add(lanes[start:end])
 			start = end
+			if stretch++; stretch == len(r.ends) {
+				stretch = 0
+			}
 		}
 		add(lanes[start:])
 	})
@@ -169,10 +207,11 @@ func (r *runCounter) flush(t *totals) {
 	}
 }
 
-// runFiller turns a set of the run column's codes into vectors, tile after tile.
+// runFiller turns a set of the run column's codes, or of days, into vectors, tile after tile.
 type runFiller struct {
 	edges []uint32 // the codes at which membership changes, starting from outside
-	next  int      // the first edge that no earlier tile of the block has met
+	rows  []uint32 // the window's rows at which it changes
+	next  int      // the first of them that no earlier tile has met
 }
 
 func newRunFiller(in input, null uint32) runFiller {
@@ -187,20 +226,36 @@ func newRunFiller(in input, null uint32) runFiller {
 		for i := range edges {
 			edges[i] = uint32(i+1) << in.bit
 		}
+		if len(edges)%2 == 1 { // the next day starts from outside again
+			edges = append(edges, null+1)
+		}
 	}
 	return runFiller{edges: edges}
 }
 
-// fill flips the rest of a word at each edge, and then carries the flips into later words.
-func (f *runFiller) fill(v *vector, b *view, tile int) {
-	if tile == 0 {
-		f.next = 0
+// enter finds the rows of a window at which an input changes.
+func (f *runFiller) enter(in *input, w *window) {
+	f.rows, f.next = f.rows[:0], 0
+	if in.column != DayColumn {
+		f.rows = w.runRows(f.rows, f.edges)
+		return
 	}
+	for d, start := range w.dayStarts[:w.days] {
+		code := w.firstDay + uint32(d)
+		member := in.kind == inputDayBit && code>>in.bit&1 == 1 || holds(in.spans, code)
+		if member != (len(f.rows)%2 == 1) {
+			f.rows = append(f.rows, start-w.start)
+		}
+	}
+}
+
+// fill flips the rest of a word at each edge, and then carries the flips into later words.
+func (f *runFiller) fill(v *vector, tile int) {
 	firstRow, next := uint32(tile*tileRows), f.next
 	carry := -uint64(next & 1)
 	clear(v[:])
-	for ; next < len(f.edges); next++ {
-		row := b.runStarts[f.edges[next]] - firstRow
+	for ; next < len(f.rows); next++ {
+		row := f.rows[next] - firstRow
 		if row >= tileRows {
 			break
 		}

@@ -19,7 +19,12 @@ type worker struct {
 	lastRows []uint32        // scratch for a runCounter
 	weights  []uint64
 
-	block      *view
+	distinct  []distinctState // by measure, in a Pass
+	gathering *gathering      // in a Selection
+
+	window
+	steps      int // since the last pause
+	stopped    bool
 	tile, rows int     // rows of the tile
 	chunks     int     // of the tile that are worked on, which may be more than its rows fill
 	owedRows   int     // for which no empty tile has been run yet
@@ -37,7 +42,8 @@ type totals struct {
 	used  bool // whether the words hold anything
 	// The words are flushed whenever rows reaches flushRows. It starts at a random number.
 	rows, flushRows int
-	stretch         int                      // for a runCounter: the first that has not ended in the block
+	stretch         int                      // for a runCounter: the first that has not ended in the window
+	stretchEnds     []uint32                 // and the row after each stretch of each day
 	warmed          int                      // for a scatterCounter: the next word for keepWarm
 	offset          int                      // what the day adds to a cell's position
 	cells           [SumOfSquares + 1][]Cell // by kind; nil if it isn't asked for
@@ -107,7 +113,7 @@ func (p *Program) newWorker(partial *Partial) *worker {
 	}
 	for i, in := range p.computed {
 		if in.kind == inputRuns || in.kind == inputRunBit {
-			w.fillers[i] = newRunFiller(in, p.null(in.column))
+			w.fillers[i] = newRunFiller(in, p.lastRun)
 		}
 	}
 	w.upcoming = make([]*vector, len(p.stored))
@@ -147,31 +153,30 @@ func (p *Program) AddWhile(partial *Partial, d day.Day, block *Block, proceed fu
 	if partial.worker == nil {
 		partial.worker = p.newWorker(partial)
 	}
-	w, dayCode := partial.worker, uint32(d-p.scan.Days.First)
-	for i := range w.totals {
-		if offset := sumOffsets(w.tallies[i].days, dayCode); offset != w.totals[i].offset {
-			w.flush(i)
-			w.totals[i].offset = offset
-		}
-	}
-	w.block = &block.views[p.order]
-	p.find(w.upcoming, w.block, 0)
+	w, v := partial.worker, &block.views[p.order]
+	w.window = window{block: v, end: block.rows, length: block.rows, firstDay: uint32(d - p.scan.Days.First), days: 1, runStarts: v.runStarts}
+	w.moveCells(w.firstDay)
+	w.steps = 0
+	return w.addTiles(w.tilesFor(block), proceed)
+}
+
+// addTiles adds the window's rows.
+func (w *worker) addTiles(tiles int, proceed func() bool) bool {
+	w.find(w.upcoming, &w.window, 0)
 	w.kernels.prefetch(w.upcoming)
-	tiles, steps := w.tilesFor(block), 0
 	for w.tile = 0; w.tile < tiles; w.tile++ {
 		w.enterTile()
 		w.takeUpcoming(tiles)
-		w.computeInputs(dayCode)
-		w.kernels.execute(w.machine.code, w.operands, w.takeAhead(p.inMachine))
-		steps += len(w.machine.code) / instructionsPerStep
+		w.computeInputs()
+		w.kernels.execute(w.machine.code, w.operands, w.takeAhead(w.inMachine))
+		w.steps += len(w.machine.code) / instructionsPerStep
 		for i := range w.totals {
 			w.count(i)
-			steps++
-			if steps >= stepsPerPause {
-				if !proceed() {
-					return false
-				}
-				steps = 0
+			if w.steps++; w.steps >= stepsPerPause {
+				w.steps, w.stopped = 0, w.stopped || !proceed()
+			}
+			if w.stopped {
+				return false
 			}
 		}
 		w.kernels.prefetch(w.takeAhead(len(w.ahead)))
@@ -202,12 +207,12 @@ func (w *worker) takeUpcoming(tiles int) {
 		}
 	}
 	if w.tile+1 < tiles {
-		w.find(w.upcoming, w.block, w.tile+1)
+		w.find(w.upcoming, &w.window, w.tile+1)
 		w.ahead = w.upcoming
 	}
 }
 
-func (w *worker) computeInputs(dayCode uint32) {
+func (w *worker) computeInputs() {
 	for i := range w.computed {
 		switch in := &w.computed[i]; in.kind {
 		case inputPresent:
@@ -216,10 +221,13 @@ func (w *worker) computeInputs(dayCode uint32) {
 			w.lookUp(w.operands[in.operand], in.column, in.members)
 		case inputPage:
 			w.lookUpPage(in)
-		case inputRuns, inputRunBit:
-			w.fillers[i].fill(w.operands[in.operand], w.block, w.tile)
+		case inputRuns, inputRunBit, inputDays, inputDayBit:
+			if w.tile == 0 {
+				w.fillers[i].enter(in, &w.window)
+			}
+			w.fillers[i].fill(w.operands[in.operand], w.tile)
 		case inputPlane: // of the day
-			w.operands[in.operand] = w.operands[dayCode>>in.bit&1]
+			w.operands[in.operand] = w.operands[w.firstDay>>in.bit&1]
 		}
 	}
 }
@@ -235,7 +243,7 @@ func (w *worker) vectors(list int, operands []operand) []*vector {
 
 // decodeSteps decodes a number for each row of the tile, a step at a time. It is 0 outside
 // the mask, and past the last row.
-func (w *worker) decodeSteps(planes []operand, mask operand, use func(firstRow int, lanes []uint32)) {
+func (w *worker) decodeSteps(planes []operand, mask *vector, use func(firstRow int, lanes []uint32)) {
 	vectors := w.vectors(0, planes)
 	for first := 0; first < w.chunks*chunkRows; first += stepRows {
 		use(first, w.decodeStep(vectors, mask, first, w.lanes))
@@ -243,13 +251,13 @@ func (w *worker) decodeSteps(planes []operand, mask operand, use func(firstRow i
 }
 
 // decodeBeside decodes a second number for the step that decodeSteps is at.
-func (w *worker) decodeBeside(planes []operand, mask operand, firstRow int) []uint32 {
+func (w *worker) decodeBeside(planes []operand, mask *vector, firstRow int) []uint32 {
 	return w.decodeStep(w.vectors(1, planes), mask, firstRow, w.lanes[stepRows:])
 }
 
-func (w *worker) decodeStep(planes []*vector, mask operand, first int, lanes []uint32) []uint32 {
+func (w *worker) decodeStep(planes []*vector, mask *vector, first int, lanes []uint32) []uint32 {
 	lanes = lanes[:min(stepRows, w.chunks*chunkRows-first)]
-	w.kernels.decode(planes, w.operands[mask], first/chunkRows, lanes)
+	w.kernels.decode(planes, mask, first/chunkRows, lanes)
 	clear(lanes[w.rowsOf(first, lanes):])
 	return lanes
 }
@@ -265,6 +273,12 @@ func (w *worker) flush(tally int) {
 	}
 }
 
+func (w *worker) release() {
+	if len(*w.memory) <= mostKeptWords {
+		workerMemory.Put(w.memory)
+	}
+}
+
 // Settle brings the cells up to date, sorts the last patients into a batch, and gives the worker's memory back.
 // That work grows with the rows, so a scan settles before its delay.
 func (p *Partial) Settle() {
@@ -274,9 +288,7 @@ func (p *Partial) Settle() {
 				w.tallies[tally].counter.flush(t)
 			}
 		}
-		if len(*w.memory) <= mostKeptWords {
-			workerMemory.Put(w.memory)
-		}
+		w.release()
 		p.worker = nil
 	}
 	for _, set := range p.patients {

@@ -1,0 +1,122 @@
+package column
+
+// patientLists counts distinct patients in too many groups for patientMarks.
+//
+// It keeps an entry of four bytes for every row, whether or not the row counts, and only the
+// patient decides where the entry goes. A family is the patients whose numbers differ only in the low
+// memberBits. Entries are sorted by family as they come, a batch at a time. At the end, each
+// family's entries are sorted by patient, so that a group need only remember its last patient.
+type patientLists struct {
+	groups, families int
+	staged           []uint64 // a patient above a tag. Its capacity is drawn for each batch.
+	room             []uint64 // for staged
+	batches          []listBatch
+}
+
+type listBatch struct {
+	starts  []uint32 // each family's first entry, and then their number
+	entries []uint32 // a patient's low bits above a tag
+}
+
+const (
+	tagBits    = 23 // a group below MaxCells, above the bit that says whether the row counts
+	memberBits = 32 - tagBits
+
+	leastBatchEntries = 1 << 16
+)
+
+func families(patients uint32) int { return 1 << max(0, PatientPlanes(patients)-memberBits) }
+
+// batchSize returns the least size of a batch. It keeps the batch's starts far smaller than its entries.
+func batchSize(families int) int { return max(leastBatchEntries, 16*families) }
+
+func listBytes(groups int, patients uint32, rows int64) int64 {
+	return 5*rows + 8*int64(groups) + 16*int64(batchSize(families(patients)))
+}
+
+func newPatientLists(groups int, patients uint32) *patientLists {
+	l := &patientLists{groups: groups, families: families(patients)}
+	l.room = resident[uint64](2 * batchSize(l.families))
+	// Entries that count for nothing keep one row from deciding which size of memory the last batch takes.
+	l.staged = l.room[: dithered(tileRows)-tileRows : dithered(batchSize(l.families))]
+	return l
+}
+
+func (l *patientLists) keepWarm() {}
+
+func (l *patientLists) add(patients, lanes []uint32, cells []int32, offset uint32) {
+	if len(l.staged)+len(lanes) > cap(l.staged) {
+		l.seal()
+	}
+	added := l.staged[len(l.staged):][:len(lanes)]
+	for i, lane := range lanes {
+		added[i] = uint64(patients[i])<<tagBits | uint64(tagOf(lane, cells, offset))
+	}
+	l.staged = l.staged[:len(l.staged)+len(lanes)]
+}
+
+// seal turns the staged entries into a batch.
+func (l *patientLists) seal() {
+	next, entries := make([]uint32, l.families+2), make([]uint32, len(l.staged))
+	for _, entry := range l.staged {
+		next[entry>>32+2]++
+	}
+	accumulate(next)
+	for _, entry := range l.staged {
+		at := &next[entry>>32+1]
+		entries[*at] = uint32(entry)
+		*at++
+	}
+	l.batches, l.staged = append(l.batches, listBatch{next, entries}), l.room[:0:dithered(batchSize(l.families))]
+}
+
+// accumulate replaces counts by their running totals.
+func accumulate(counts []uint32) {
+	total := uint32(0)
+	for i, count := range counts {
+		total += count
+		counts[i] = total
+	}
+}
+
+func (l *patientLists) finish(cells []Cell, proceed func() bool) bool {
+	l.seal()
+	type group struct{ lastPatient, patients uint32 } // the last patient's number plus 1
+	groups := resident[group](l.groups)
+	var sorted []uint32
+	for family := range l.families {
+		if !proceed() {
+			return false
+		}
+		sorted = l.sortFamily(sorted, family)
+		for _, entry := range sorted {
+			g := &groups[entry&(1<<tagBits-1)>>1]
+			change := ((uint32(family)<<memberBits + entry>>tagBits + 1) ^ g.lastPatient) & -(entry & 1)
+			g.lastPatient ^= change
+			g.patients += 1 - uint32(isZero(uint64(change)))
+		}
+	}
+	for i, g := range groups {
+		cells[i].Low += uint64(g.patients)
+	}
+	return true
+}
+
+// sortFamily returns a family's entries in order of their patients. It reuses the memory of sorted.
+func (l *patientLists) sortFamily(sorted []uint32, family int) []uint32 {
+	var next [1<<memberBits + 1]uint32
+	for _, b := range l.batches {
+		for _, entry := range b.entries[b.starts[family]:b.starts[family+1]] {
+			next[entry>>tagBits+1]++
+		}
+	}
+	accumulate(next[:])
+	sorted = resized(sorted, int(next[1<<memberBits]))
+	for _, b := range l.batches {
+		for _, entry := range b.entries[b.starts[family]:b.starts[family+1]] {
+			sorted[next[entry>>tagBits]] = entry
+			next[entry>>tagBits]++
+		}
+	}
+	return sorted
+}

@@ -1,0 +1,123 @@
+package column
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+)
+
+// A scan is planned under one revision of a table, and a period may have been written under an
+// older or a newer one. The scan speaks of the plan's codes, in which NULL is last. This file
+// translates those to what the period stores, when the scan is compiled and not for each row.
+
+// layout is all that a program must know of the periods that it can read. For day blocks it has only orders.
+type layout struct {
+	orders   []Order
+	codings  []coding // by column of the plan; zero for those that the scan doesn't read
+	patients int      // the planes of their numbers, if the scan reads them
+}
+
+// coding says how a column's planes spell the plan's codes.
+type coding struct {
+	planes int
+	// values says that the planes hold value numbers. A column that the period lacks is stored
+	// that way in no planes, which makes it all NULL.
+	values bool
+	// newer says that the planes may hold values which the plan's revision lacks.
+	newer bool
+}
+
+func (c *Checked) layoutOf(p *Period) (layout, error) {
+	l := layout{orders: p.Orders, codings: make([]coding, len(c.reads)), patients: c.patientPlanesOf(p)}
+	for column, planned := range ShapeOf(c.schema) {
+		switch {
+		case !c.reads[column]:
+		case column >= len(p.Shape):
+			l.codings[column].values = true
+		case planned == p.Shape[column] || planned.Category && p.Shape[column].Category:
+			l.codings[column] = coding{p.Shape[column].Planes(), planned.Category, p.Shape[column].Size > planned.Size}
+		default:
+			return l, fmt.Errorf("the stored rows are of no revision of the table: column %s differs", c.schema.Columns[column].Name)
+		}
+	}
+	return l, nil
+}
+
+func (c *Checked) patientPlanesOf(p *Period) int {
+	if !c.readsPatients {
+		return 0
+	}
+	return PatientPlanes(p.Patients)
+}
+
+func (c *compiler) onPeriods() bool { return c.codings != nil }
+
+func (c *compiler) coding(column int) coding {
+	if column == DayColumn || !c.onPeriods() {
+		return coding{planes: bits.Len32(c.null(column))}
+	}
+	return c.codings[column]
+}
+
+// largest returns the largest number that a column's planes can hold.
+func (c *compiler) largest(column int) uint32 {
+	coding := c.coding(column)
+	widest := uint32(uint64(1)<<coding.planes - 1)
+	if coding.newer {
+		return widest
+	}
+	return min(widest, c.null(column))
+}
+
+// storedSpans returns the stored numbers of the codes in some spans.
+func (c *compiler) storedSpans(column int, spans []Span) []Span {
+	if !c.coding(column).values {
+		return spans
+	}
+	null, stored := c.null(column), make([]Span, 0, len(spans)+1)
+	if holds(spans, null) {
+		stored = append(stored, Span{})
+	}
+	for _, span := range spans {
+		if span.First < null {
+			stored = appendSpan(stored, Span{span.First + 1, min(span.Last, null-1) + 1})
+		}
+	}
+	return stored
+}
+
+// storedOffset is sumOffsets for a stored number. A value that the plan lacks is in no group.
+func (c *compiler) storedOffset(digits []digit, stored uint32) int {
+	if len(digits) == 0 || !c.coding(digits[0].Column).values {
+		return sumOffsets(digits, stored)
+	}
+	null := c.null(digits[0].Column)
+	if stored > null {
+		return noCell
+	}
+	return sumOffsets(digits, min(stored-1, null))
+}
+
+// unknown passes the rows whose value in a column is one that the plan's revision lacks.
+func (c *compiler) unknown(column int) wire {
+	if !c.coding(column).newer {
+		return low
+	}
+	if c.unknowns[column] == low {
+		c.unknowns[column] = c.inStored(column, []Span{{c.null(column) + 1, math.MaxUint32}})
+	}
+	return c.unknowns[column]
+}
+
+// codes returns a column's codes. It takes gates only if the planes hold value numbers.
+func (c *compiler) codes(column int) number {
+	if !c.coding(column).values {
+		return c.stored(column)
+	}
+	null, declared := constant(uint64(c.null(column))), c.declared(column)
+	codes := c.subtract(c.stored(column), 1, len(null))
+	for i := range codes {
+		codes[i] = c.choose(declared, codes[i], null[i])
+	}
+	return codes
+}

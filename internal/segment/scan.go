@@ -1,0 +1,68 @@
+package segment
+
+import (
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// Scanner runs a plain scan on segments. It is safe for concurrent use.
+type Scanner struct{ *column.Scanner }
+
+// NewScanner returns a scanner. It compiles the scan when it meets its first segment, and again
+// for a segment that another revision of the table laid out differently.
+func NewScanner(checked *column.Checked) *Scanner { return &Scanner{column.NewScanner(checked)} }
+
+// Pass adds segments of one bucket to a partial result: see [column.Scanner.Start].
+type Pass struct{ *column.Pass }
+
+// Start begins a pass. No segment's Header.Patients may exceed patients.
+func (s *Scanner) Start(partial *column.Partial, patients uint32, proceed func() bool) *Pass {
+	return &Pass{s.Scanner.Start(partial, patients, proceed)}
+}
+
+// Add adds a segment's rows on the scan's days. It fetches all the sections that it needs before it reads a row.
+func (p *Pass) Add(s *Segment) error { return p.Pass.Add(&s.period, scanned{s}) }
+
+type (
+	// Part picks some of a bucket's patients.
+	Part = column.Part
+	// Batch is some rows that passed a Reader's filter.
+	Batch = column.Batch
+)
+
+// Reader gives out the rows of segments that pass a filter. It is safe for concurrent use.
+type Reader struct{ selection *column.Selection }
+
+// NewReader prepares to read some columns of a table. In where, column.DayColumn counts from days.First.
+func NewReader(table *schema.Schema, days day.Range, where *column.Filter, columns []int) (*Reader, error) {
+	selection, err := column.NewSelection(table, days, where, columns)
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{selection}, nil
+}
+
+// Read calls use for each tile of a segment, even if none of its rows pass. The batch is valid only
+// during the call. If use returns false, Read stops with column.ErrStopped.
+func (r *Reader) Read(s *Segment, part Part, use func(*Batch) bool) error {
+	return r.selection.Read(&s.period, scanned{s}, part, use)
+}
+
+// scanned is a segment as column.Sections.
+type scanned struct{ segment *Segment }
+
+func (s scanned) Column(order, column int) (column.Planes, error) {
+	return s.segment.planes(s.segment.columns[order][column])
+}
+
+func (s scanned) Patients() (column.Planes, error) { return s.segment.planes(s.segment.patients) }
+
+func (s scanned) RunStarts(order int) ([]uint32, error) {
+	section := s.segment.runStarts[order]
+	data, err := s.segment.fetch(section)
+	if err != nil {
+		return nil, err
+	}
+	return s.segment.asRunStarts(section, data), nil
+}

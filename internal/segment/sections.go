@@ -1,0 +1,109 @@
+package segment
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"unsafe"
+
+	"ration/internal/column"
+)
+
+// contents places the sections of a file. It follows from a few numbers in the header.
+type contents struct {
+	period column.Period
+	widths [labels]int // in planes
+
+	sections  []*section   // in the order of the file
+	columns   [][]*section // by order and column; nil where the order lacks the column
+	runStarts []*section   // by order
+	patients  *section
+	labels    [labels]*section
+	size      int // of the file
+}
+
+// A row's labels are numbers that loading needs and no scan reads. Each takes as many planes as
+// its largest value in the file does.
+const (
+	labelSource = iota
+	labelKeyLow
+	labelKeyHigh
+	labels
+)
+
+// section is whole pages of a file. It holds planes, or the starts of an order's runs.
+type section struct {
+	offset, length int
+	checksum       uint32
+	planes, stride int
+	runs           int // of each day, if it holds their starts
+}
+
+func layOut(period column.Period, widths [labels]int) *contents {
+	period.Orders = period.Shape.Orders()
+	c := &contents{period: period, widths: widths}
+	add := func(s section) *section {
+		s.length = wholePages(s.planes * s.stride)
+		if s.runs > 0 {
+			s.length = wholePages(4 * (period.Days.Len()*s.runs + 1))
+		}
+		c.sections = append(c.sections, &s)
+		return &s
+	}
+	_, rows := c.rowsOf(period.Days)
+	stride := column.ScanStride(rows)
+	for _, order := range period.Orders {
+		c.runStarts = append(c.runStarts, add(section{runs: order.Runs()}))
+		columns := make([]*section, len(period.Shape))
+		for i, shape := range period.Shape {
+			if order.Stores(i) {
+				columns[i] = add(section{planes: shape.Planes(), stride: stride})
+			}
+		}
+		c.columns = append(c.columns, columns)
+	}
+	c.patients = add(section{planes: column.PatientPlanes(period.Patients), stride: stride})
+	for label, width := range widths {
+		c.labels[label] = add(section{planes: width, stride: column.TightStride(rows)})
+	}
+	c.size = c.headerBytes()
+	for _, s := range c.sections {
+		s.offset, c.size = c.size, c.size+s.length
+	}
+	return c
+}
+
+func wholePages(bytes int) int { return (bytes + column.PageBytes - 1) &^ (column.PageBytes - 1) }
+
+func (s *section) asPlanes(data []byte) column.Planes {
+	return column.Planes{Data: data, Count: s.planes, Stride: s.stride}
+}
+
+func (c *contents) asRunStarts(s *section, data []byte) []uint32 {
+	return unsafe.Slice((*uint32)(unsafe.Pointer(&data[0])), len(data)/4)[:c.period.Days.Len()*s.runs+1]
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+var errChecksum = fmt.Errorf("%w: wrong checksum", column.ErrDamaged)
+
+// checkSection refuses a damaged section. Scans use run starts as positions in memory, so those must also make sense.
+func (c *contents) checkSection(s *section, data []byte) error {
+	if checksum(data) != s.checksum {
+		return errChecksum
+	}
+	if s.runs == 0 {
+		return nil
+	}
+	starts := c.asRunStarts(s, aligned(data))
+	sound := slices.IsSorted(starts)
+	for d, start := range c.period.DayStarts {
+		sound = sound && starts[d*s.runs] == start
+	}
+	if !sound {
+		return fmt.Errorf("%w: its runs don't fit its days", column.ErrDamaged)
+	}
+	return nil
+}
