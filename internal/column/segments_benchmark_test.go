@@ -1,0 +1,147 @@
+package column_test
+
+import (
+	"flag"
+	"math"
+	"math/bits"
+	"sync"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/segment"
+)
+
+var benchmarkBuckets = flag.Uint64("buckets", 5, "buckets that the benchmarks' segments are in")
+
+// bucketPatients is the limit on a bucket's patients. Numbers are cut from hashes, so a few patients share one.
+const bucketPatients = 1 << 20
+
+// buckets has the same rows as blocks, in a segment for each bucket and run of days.
+var buckets = sync.OnceValue(func() [][]*segment.Segment {
+	built := make([][]*segment.Segment, *benchmarkBuckets)
+	for _, days := range threeYears.Runs() {
+		rows := make([]map[day.Day]segment.Rows, len(built))
+		for b := range rows {
+			rows[b] = map[day.Day]segment.Rows{}
+		}
+		for d := days.First; d <= days.Last; d++ {
+			for b, part := range dealRows(blocks()[d-threeYears.First].Rows()) {
+				rows[b][d] = toSegment(visits, part, bucketPatients)
+			}
+		}
+		for b := range built {
+			s := must(segment.Build(visits, segment.Header{Days: days, Patients: bucketPatients}, rows[b]))
+			built[b] = append(built[b], must(segment.Open(onHugePages(s.Bytes()))))
+		}
+	}
+	return built
+})
+
+func dealRows(rows column.Rows) []column.Rows {
+	parts := make([]column.Rows, *benchmarkBuckets)
+	for b := range parts {
+		parts[b].Codes = make([][]uint32, len(rows.Codes))
+	}
+	for row, patient := range rows.Patients {
+		b, _ := bits.Mul64(patient, *benchmarkBuckets)
+		part := &parts[b]
+		part.Patients = append(part.Patients, patient)
+		for c := range part.Codes {
+			part.Codes[c] = append(part.Codes[c], rows.Codes[c][row])
+		}
+	}
+	return parts
+}
+
+func segmentJob(scan *column.Scan) *column.Partial {
+	checked := must(column.Check(visits, scan))
+	scanner, partial := segment.NewScanner(checked), checked.NewPartial()
+	for _, segments := range buckets() {
+		if err := addBucket(scanner, partial, segments); err != nil {
+			panic(err)
+		}
+	}
+	return partial
+}
+
+// BenchmarkSegments times each shape on segments and on day blocks in turn, and reports the least processor times.
+func BenchmarkSegments(b *testing.B) {
+	buckets()
+	for _, span := range []struct {
+		name string
+		days day.Range
+	}{{"years", threeYears}, {"month", day.Range{First: threeYears.Last - 29, Last: threeYears.Last}}} {
+		for _, shape := range shapes {
+			b.Run(span.name+"/"+shape.name, func(b *testing.B) {
+				scan, best := plan(shape.sql, span.days), [2]float64{math.Inf(1), math.Inf(1)}
+				for b.Loop() {
+					for i, run := range []func(*column.Scan) *column.Partial{segmentJob, job} {
+						began := processorSeconds()
+						run(scan)
+						best[i] = min(best[i], processorSeconds()-began)
+					}
+				}
+				b.ReportMetric(best[0]*1e3, "segments-ms")
+				b.ReportMetric(best[1]*1e3, "blocks-ms")
+			})
+		}
+	}
+}
+
+func BenchmarkReader(b *testing.B) {
+	for _, c := range []struct {
+		name, where string
+		columns     []int
+	}{
+		{"few", "diagnosis LIKE 'J1%'", nil},
+		{"few-cost", "diagnosis LIKE 'J1%'", []int{visits.Index("cost")}},
+		{"all-cost", "TRUE", []int{visits.Index("cost")}},
+	} {
+		reader := must(segment.NewReader(visits, threeYears, plan("SELECT COUNT(*) FROM visits WHERE "+c.where, threeYears).Where, c.columns))
+		all := buckets()
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				for _, segments := range all {
+					for _, s := range segments {
+						if err := reader.Read(s, segment.Part{}, func(*segment.Batch) bool { return true }); err != nil {
+							b.Fatal(err)
+						}
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N**benchmarkRows), "ns/row")
+		})
+	}
+}
+
+// BenchmarkBuildSegment builds a run of days afresh, and again with one day decoded and replaced.
+func BenchmarkBuildSegment(b *testing.B) {
+	whole, days := buckets()[0][1], map[day.Day]segment.Rows{}
+	for d := whole.Days.First; d <= whole.Days.Last; d++ {
+		days[d] = must(whole.Rows(d))
+	}
+	b.Run("afresh", func(b *testing.B) {
+		for b.Loop() {
+			must(segment.Build(visits, whole.Header, days))
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*whole.Len(whole.Days)), "ns/row")
+		b.ReportMetric(float64(len(whole.Bytes()))/float64(whole.Len(whole.Days)), "bytes/row")
+	})
+	b.Run("one-day", func(b *testing.B) {
+		for d := whole.Days.Last - 1; b.Loop(); {
+			must(segment.Build(visits, whole.Header, map[day.Day]segment.Rows{d: must(whole.Rows(d))}, whole))
+		}
+	})
+}
+
+func BenchmarkMergeBinary(b *testing.B) {
+	const groups = 74_000
+	checked := must(column.Check(column.TableOf(-groups), &column.Scan{Days: threeYears, Keys: []column.Key{{Groups: groups}}, Measures: []column.Measure{{}}}))
+	total := checked.NewPartial()
+	for data := must(total.MarshalBinary()); b.Loop(); {
+		if err := total.MergeBinary(data); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
