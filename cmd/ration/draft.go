@@ -14,22 +14,22 @@ func init() { datasetCommands = append(datasetCommands, newDraftCommand) }
 func newDraftCommand() *cobra.Command {
 	var options ingest.DraftOptions
 	command := &cobra.Command{
-		Use:   "draft FILE",
-		Short: "Draft a schema for a file",
-		Long: `Print a schema to start from, for a CSV or Parquet file or a folder. It needs no
-cluster.
+		Use:   "draft FILE...",
+		Short: "Draft a schema for one or more files",
+		Long: `Print a schema to start from, for a CSV or Parquet file or a folder. Several
+files about the same patients give a table each. It needs no cluster.
 
 The columns come from the header. The limits on a patient and the bounds of
 numbers are the smallest round ones that keep nearly all of the rows, so give
 it a year of data if you can. A schema is public, and no value or code in the
 rows is copied into it.`,
 		Example: "  ration dataset draft encounters.csv > encounters.yaml",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			options.Unfitted = func(why error) {
 				fmt.Fprintln(command.ErrOrStderr(), "Note: the limits and bounds are not fitted to the rows:", printable(why.Error()))
 			}
-			text, err := ingest.Draft(command.Context(), args[0], options)
+			text, err := ingest.Draft(command.Context(), args, options)
 			if err != nil {
 				return err
 			}

@@ -29,9 +29,21 @@ type DraftOptions struct {
 	Unfitted func(why error)
 }
 
-// Draft writes a schema file to start from. A schema is public, so the rows only choose among
+// Draft writes a schema file to start from, with a table for each file. A schema is public, so the rows only choose among
 // round limits and bounds (see fit.go), and the form of IDs. All else comes from the header.
-func Draft(ctx context.Context, path string, options DraftOptions) ([]byte, error) {
+func Draft(ctx context.Context, paths []string, options DraftOptions) ([]byte, error) {
+	var tables []*draft
+	for _, path := range paths {
+		table, err := draftTable(ctx, path, options)
+		if err != nil {
+			return nil, err
+		}
+		tables = append(tables, table)
+	}
+	return draftText(tables), ctx.Err()
+}
+
+func draftTable(ctx context.Context, path string, options DraftOptions) (*draft, error) {
 	named, err := findEncoding(options.Encoding)
 	if err != nil {
 		return nil, err
@@ -49,12 +61,13 @@ func Draft(ctx context.Context, path string, options DraftOptions) ([]byte, erro
 	} else if d.unit == "" || d.date == "" {
 		err = errors.New("no one column is clearly the patient or the day")
 	} else {
-		d.rows, err = readSample(ctx, path, reading, options.DateFormat)
+		d.rows, d.highestHash, err = readSample(ctx, path, reading, options.DateFormat)
 	}
 	if err != nil && options.Unfitted != nil {
-		options.Unfitted(err)
+		options.Unfitted(fmt.Errorf("%s: %w", path, err))
 	}
-	return d.text(), ctx.Err()
+	d.rowsPerDay = d.rows.fitRowsPerDay()
+	return d, nil
 }
 
 func readHeader(path string, named encoding.Encoding, headerLine int64) ([]string, error) {
@@ -119,15 +132,17 @@ const (
 
 // A draft is a schema file in the making.
 type draft struct {
-	name       string
-	unit, date string // their headings, or empty if those are unclear
-	dateFormat string
-	idForm     string // the setting that the IDs need, if any
-	columns    []draftColumn
-	numbers    []string // the headings of the columns that are numbers
-	undecided  []draftColumn
-	leftOut    []string // names
-	rows       sample   // nil if they could not be read
+	name        string
+	unit, date  string // their headings, or empty if those are unclear
+	dateFormat  string
+	idForm      string // the setting that the IDs need, if any
+	columns     []draftColumn
+	numbers     []string // the headings of the columns that are numbers
+	undecided   []draftColumn
+	leftOut     []draftColumn
+	rows        sample // nil if they could not be read
+	highestHash uint64 // rows has every patient up to this one
+	rowsPerDay  int
 }
 
 type draftColumn struct {
@@ -137,7 +152,7 @@ type draftColumn struct {
 
 func newDraft(name string, header []string) *draft {
 	unit, date := likeliest(header, unitPatterns), likeliest(header, dayPatterns)
-	d := &draft{name: name, unit: unit, date: date}
+	d := &draft{name: name, unit: unit, date: date, rowsPerDay: 1}
 	seen := map[string]string{sqlName(unit): table.Signs(unit), sqlName(date): table.Signs(date)} // the signs of each name's heading
 	for _, heading := range header {
 		name := sqlName(heading)
@@ -157,84 +172,13 @@ func newDraft(name string, header []string) *draft {
 				d.numbers = append(d.numbers, heading)
 			}
 		case identifying.MatchString(name) && !strings.HasSuffix(name, "concept_id"):
-			d.leftOut = append(d.leftOut, name)
+			d.leftOut = append(d.leftOut, draftColumn{name: name, heading: heading})
 		default:
 			d.undecided = append(d.undecided, draftColumn{name: name, heading: heading})
 		}
 	}
 	return d
 }
-
-func (d *draft) text() []byte {
-	origin := "The limits and bounds are round numbers that keep nearly all of the file."
-	if d.rows == nil {
-		origin = "The rows were not read, so the limits and bounds are only the usual ones."
-	}
-	limits, burst, format := d.rows.fitLimits(), "", ""
-	if limits.Burst != schema.DefaultBurst(limits.DaysPerYear) {
-		burst = fmt.Sprint(", burst: ", limits.Burst)
-	}
-	if d.dateFormat != "" {
-		format = ", format: " + strconv.Quote(d.dateFormat)
-	}
-	text := fmt.Appendf(nil, `# A draft: check every line.
-# %s
-# A schema is public: keep bounds round, and take code lists from what is
-# published, never from the rows. Remove nullable only where no value can be
-# missing: without it, GROUP BY leaves such rows out.
-name: %s
-cap: {epsilon: 10, delta: 1.0e-7}
-unlock: paced
-# "ration load --dry-run" shows how many rows other limits would drop.
-unit: {column: %s, rows_per_day: %d, days_per_year: %d%s}
-day: {column: %s, zone: UTC%s}
-columns:
-`, origin, d.name, role(d.unit, "patient_id")+d.idForm, limits.RowsPerDay, limits.DaysPerYear, burst, role(d.date, "visit_date"), format)
-	undecided := slices.Clone(d.undecided)
-	for _, c := range d.columns {
-		if c.guess.usualMax == noUsualMax && !d.rows.holdsNumbers(slices.Index(d.numbers, c.heading)) {
-			undecided = append(undecided, c)
-			continue
-		}
-		text = fmt.Appendf(text, "  %s: {%s%s, nullable: true%s}\n", c.name, c.guess.declaration, d.bounds(c), source(c.name, c.heading))
-	}
-	if len(undecided) > 0 {
-		text = append(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n"...)
-	}
-	for _, c := range undecided {
-		text = fmt.Appendf(text, "  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", c.name, source(c.name, c.heading))
-	}
-	if len(d.leftOut) > 0 {
-		text = fmt.Appendf(text, "\n  # Left out as identifiers, dates or free text: %s\n", strings.Join(d.leftOut, ", "))
-	}
-	return append(text, derivedHelp...)
-}
-
-// bounds returns the settings that a column needs if it is a number.
-func (d *draft) bounds(c draftColumn) string {
-	number := slices.Index(d.numbers, c.heading)
-	if number < 0 {
-		return ""
-	}
-	least, most := -d.rows.fitBound(number, 0, -1), d.rows.fitBound(number, c.guess.usualMax, +1)
-	text := fmt.Sprintf(", min: %d, max: %d", least, most)
-	const widestInCents = 40_000_000 // a column has at most 4 billion values
-	switch {
-	case c.guess.declaration != decimalType:
-		return text
-	case most-least < widestInCents:
-		return text + ", places: 2"
-	}
-	return text + ", places: 0"
-}
-
-const derivedHelp = `
-  # A column can also come from a patient file, or from two dates:
-  # sex: {type: category, values: [F, M], source: patients.GENDER}
-  # age: {type: integer, min: 0, max: 110, years_between: [patients.BIRTHDATE, START]}
-  # stay: {type: integer, min: 0, max: 60, days_between: [START, STOP]}
-# patients: {key: Id}
-`
 
 // anyFits reports whether some heading matches some pattern.
 func anyFits(header []string, patterns []*regexp.Regexp) bool {
@@ -255,10 +199,12 @@ func likeliest(header []string, patterns []*regexp.Regexp) string {
 	return ""
 }
 
+const headerWanted = "PUT ITS HEADER HERE"
+
 // role spells the column of the unit or the day.
 func role(heading, name string) string {
 	if heading == "" {
-		return name + `, source: "PUT ITS HEADER HERE"`
+		return name + ", source: " + strconv.Quote(headerWanted)
 	}
 	return sqlName(heading) + source(sqlName(heading), heading)
 }

@@ -9,7 +9,7 @@ import (
 
 func TestADraftLoadsItsFileAndHoldsNoValue(t *testing.T) {
 	path := write(t, "Export of visits\n\nId;Patient ID;Visit Date;AGE;Größe Cost;Order;Last Name\n9;p4711;2026-12-01;87;123.45;rare-code;Zyx\n")
-	text, err := Draft(t.Context(), path, DraftOptions{})
+	text, err := Draft(t.Context(), []string{path}, DraftOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
 		"patient_id,Date of Birth,Date of Service": "day: {column: visit_date, " + asks,
 		"patient_id,birth_date,service_date":       "day: {column: service_date,",
 	} {
-		if text := string(newDraft("visits", strings.Split(header, ",")).text()); !strings.Contains(text, want) {
+		if text := string(draftText([]*draft{newDraft("visits", strings.Split(header, ","))})); !strings.Contains(text, want) {
 			t.Errorf("%s: the draft lacks %s:\n%s", header, want, text)
 		}
 	}
@@ -48,7 +48,7 @@ func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
 
 func TestAHeaderIsKnownThoughSeveralOfItsNamesFit(t *testing.T) {
 	for _, header := range []string{"patient_uuid,appointment_date,birth_date", "patient_id,member_id,claim_date,birth_date"} {
-		if _, err := Draft(t.Context(), write(t, header+"\n"), DraftOptions{}); err != nil {
+		if _, err := Draft(t.Context(), []string{write(t, header+"\n")}, DraftOptions{}); err != nil {
 			t.Errorf("%s: %v", header, err)
 		}
 	}
@@ -66,7 +66,7 @@ func TestARecordIsNotTakenForAHeader(t *testing.T) {
 		"patient_id,name,visit_date,note\nab,Zyx,,patient left\ncd,Tsr,2026-12-02,\n",
 		"Zyx,unknown,F\nWvu,2026-12-02,M\nTsr,2026-12-02,F\n",
 	} {
-		if text, err := Draft(t.Context(), write(t, content), DraftOptions{}); err == nil {
+		if text, err := Draft(t.Context(), []string{write(t, content)}, DraftOptions{}); err == nil {
 			t.Errorf("drafted:\n%s", text)
 		}
 	}
@@ -80,12 +80,12 @@ func TestATitleIsNotTakenForAHeader(t *testing.T) {
 		"Patientennr;Datum;A1C\n1;02.12.2026;7\n",
 		"patient_id,visit_date,A1C\n",
 	} {
-		text, err := Draft(t.Context(), write(t, content), DraftOptions{})
+		text, err := Draft(t.Context(), []string{write(t, content)}, DraftOptions{})
 		if draft := strings.ToLower(string(text)); err != nil || strings.Contains(draft, "zyx") || !strings.Contains(draft, "a1c") {
 			t.Errorf("%q: got %v:\n%s", content, err, text)
 		}
 	}
-	if text, err := Draft(t.Context(), write(t, "Zyx\nwho,when,A1C\n1,2026-12-02,7\n"), DraftOptions{HeaderLine: 2}); err != nil || !strings.Contains(string(text), "a1c") {
+	if text, err := Draft(t.Context(), []string{write(t, "Zyx\nwho,when,A1C\n1,2026-12-02,7\n")}, DraftOptions{HeaderLine: 2}); err != nil || !strings.Contains(string(text), "a1c") {
 		t.Errorf("with its line: got %v:\n%s", err, text)
 	}
 }

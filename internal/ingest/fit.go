@@ -43,31 +43,56 @@ func climb(ladder []int, isEnough func(rung int) bool) int {
 	return ladder[len(ladder)-1]
 }
 
-// fitLimits returns the limits on a patient that keep a sample's rows.
-func (s sample) fitLimits() (unit schema.Unit) {
-	histories := make([][]patientDay, 0, len(s))
-	for _, patient := range s {
-		histories = append(histories, patient.history())
-	}
-	isBearable := func(kept func(days []patientDay) int) bool {
+// fitRowsPerDay returns the limit on a patient-day that keeps a sample's rows.
+func (s sample) fitRowsPerDay() int {
+	histories := s.histories()
+	return climb([]int{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, schema.MaxRowsPerDay}, func(rows int) bool {
 		var total strain
 		for _, days := range histories {
-			all := rowsWithin(days, cmp.Or(unit.RowsPerDay, math.MaxInt))
-			total.addPatient(float64(all-kept(days)), float64(all))
+			all := rowsWithin(days, math.MaxInt)
+			total.addPatient(float64(all-rowsWithin(days, rows)), float64(all))
 		}
 		return total.isBearable()
-	}
-	unit.RowsPerDay = climb([]int{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, schema.MaxRowsPerDay}, func(rows int) bool {
-		return isBearable(func(days []patientDay) int { return rowsWithin(days, rows) })
 	})
+}
+
+// pooled returns the rows of several tables that their limits on a patient-day keep. It has only the
+// patients whom no table's sample has left out, which are those up to a hash.
+func pooled(drafts []*draft) sample {
+	highest, all := uint64(math.MaxUint64), sample{}
+	for _, d := range drafts {
+		if d.rows != nil {
+			highest = min(highest, d.highestHash)
+		}
+	}
+	for _, d := range drafts {
+		for hash, patient := range d.rows {
+			if hash > highest {
+				continue
+			}
+			all[hash] = cmp.Or(all[hash], new(sampledPatient))
+			for _, one := range patient.history() {
+				all[hash].days = append(all[hash].days, slices.Repeat([]day.Day{one.day}, min(int(one.rows), d.rowsPerDay))...)
+			}
+		}
+	}
+	return all
+}
+
+// fitDays returns the limits on a patient's days that keep a sample's rows.
+func (s sample) fitDays() (unit schema.Unit) {
+	histories := s.histories()
 	begins := s.firstDay()
 	keepsDays := func(daysPerYear, burst int) bool {
 		// Each patient is given the longest delay that their hash could draw.
 		limit := newBucket(schema.Unit{DaysPerYear: daysPerYear, Burst: burst}).staggered(math.MaxUint64, begins)
-		return isBearable(func(days []patientDay) int {
+		var total strain
+		for _, days := range histories {
 			limit.admit(days)
-			return rowsWithin(slices.DeleteFunc(slices.Clone(days), func(one patientDay) bool { return !one.passes }), unit.RowsPerDay)
-		})
+			lost := slices.DeleteFunc(slices.Clone(days), func(one patientDay) bool { return one.passes })
+			total.addPatient(float64(rowsWithin(lost, math.MaxInt)), float64(rowsWithin(days, math.MaxInt)))
+		}
+		return total.isBearable()
 	}
 	// Stays in hospital need a long burst, and regular treatment needs many days.
 	for _, unit.DaysPerYear = range []int{24, 52, 104, 183} {
@@ -94,6 +119,13 @@ func (s sample) firstDay() day.Day {
 		first = min(first, slices.Min(patient.days))
 	}
 	return first
+}
+
+func (s sample) histories() (all [][]patientDay) {
+	for _, patient := range s {
+		all = append(all, patient.history())
+	}
+	return all
 }
 
 // history returns the patient's days in order, each with its number of rows.

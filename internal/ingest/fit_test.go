@@ -43,7 +43,7 @@ func TestADraftKeepsOrdinaryData(t *testing.T) {
 		for patient := 1; patient <= 200; patient++ {
 			visitsOf(patient, func(of, cost int) { file = fmt.Appendf(file, "%d,%s,%d\n", patient, start+day.Day(of), cost) })
 		}
-		text, err := Draft(t.Context(), write(t, string(file)), DraftOptions{Unfitted: func(why error) { t.Error(why) }})
+		text, err := Draft(t.Context(), []string{write(t, string(file))}, DraftOptions{Unfitted: func(why error) { t.Error(why) }})
 		if err == nil {
 			_, err = schema.Parse(text)
 		}
@@ -58,7 +58,7 @@ func TestAMeasurementIsDraftedOnlyIfItHoldsNumbers(t *testing.T) {
 	for patient := 1; patient <= 140; patient++ {
 		file = fmt.Appendf(file, "%d,2025-01-01,%[1]d.5,negative\n", patient)
 	}
-	text, err := Draft(t.Context(), write(t, string(file)), DraftOptions{})
+	text, err := Draft(t.Context(), []string{write(t, string(file))}, DraftOptions{})
 	for _, want := range []string{"\n  value: {type: decimal, min: 0, max: 200,", "\n  # result: {type: category"} {
 		if err != nil || !strings.Contains(string(text), want) {
 			t.Errorf("got %v, want %s in:\n%s", err, want, text)

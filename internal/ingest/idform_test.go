@@ -203,7 +203,7 @@ func TestADraftProposesTheFormOfItsIDs(t *testing.T) {
 		"": {"P17", "P204"}, "<hex:8>": {"51423286", "4EBB02C4"}, "<letters>-<digits:3>": {"EAST-017", "NORTH-204"}, "<base62:4>": {"a1B2", "Zz9x"},
 	} {
 		path := write(t, "patient_id,visit_date\n"+strings.Join(ids, ",2026-12-01\n")+",2026-12-01\n")
-		text, _ := Draft(t.Context(), path, DraftOptions{})
+		text, _ := Draft(t.Context(), []string{path}, DraftOptions{})
 		s, err := schema.Parse(text)
 		if err == nil {
 			_, _, err = readDays(s, path, Options{Days: december})

@@ -198,7 +198,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content string) {
 		s := testSchema(t, "columns: {n: {type: decimal, min: -5, max: 5, places: 1}, c: {type: category, values: [a]}}")
 		path := write(t, content)
-		if text, err := Draft(t.Context(), path, DraftOptions{}); err == nil && len(text) == 0 {
+		if text, err := Draft(t.Context(), []string{path}, DraftOptions{}); err == nil && len(text) == 0 {
 			t.Error("an empty draft")
 		}
 		days, report, err := readDays(s, path, Options{Days: december})

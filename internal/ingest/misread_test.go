@@ -16,7 +16,7 @@ func TestNoNoteDecidesTheLineEnd(t *testing.T) {
 		for _, multiline := range []bool{false, true} {
 			expectTwin(t, s, write(t, text), Options{Multiline: multiline}, "id,date,x\n1,2026-12-01,5\n2,2026-12-01,6\n")
 		}
-		if _, err := Draft(t.Context(), write(t, "patient_"+text), DraftOptions{}); err != nil {
+		if _, err := Draft(t.Context(), []string{write(t, "patient_"+text)}, DraftOptions{}); err != nil {
 			t.Errorf("the draft of a file with %q: %v", lineEnd, err)
 		}
 	}

@@ -39,14 +39,14 @@ type sampler struct {
 }
 
 // readSample reads a file's patients, days and numbers, which options.Wanted names in that order.
-func readSample(ctx context.Context, path string, options table.Options, dateFormat string) (sample, error) {
+func readSample(ctx context.Context, path string, options table.Options, dateFormat string) (_ sample, highestHash uint64, _ error) {
 	parser, err := dates.NewParser(dateFormat, time.UTC)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	file, err := table.Open(path, options)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer file.Close()
 	s := &sampler{dates: parser, patients: sample{}, highestHash: math.MaxUint64}
@@ -55,9 +55,9 @@ func readSample(ctx context.Context, path string, options table.Options, dateFor
 		err = errors.New("no row has both a patient and a readable date")
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return s.patients, nil
+	return s.patients, s.highestHash, nil
 }
 
 func (s *sampler) add(batch *table.Batch) error {

@@ -1,0 +1,132 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ration/internal/schema"
+)
+
+// draftText writes the schema file of one table or of several.
+func draftText(tables []*draft) []byte {
+	origin := "The limits and bounds are round numbers that keep nearly all of the rows."
+	if slices.ContainsFunc(tables, func(d *draft) bool { return d.rows == nil }) {
+		origin = "The rows were not read, so the limits and bounds are only the usual ones."
+	}
+	limits := pooled(tables).fitDays()
+	days := fmt.Sprint("days_per_year: ", limits.DaysPerYear)
+	if limits.Burst != schema.DefaultBurst(limits.DaysPerYear) {
+		days += fmt.Sprint(", burst: ", limits.Burst)
+	}
+	first, name := tables[0], "records"
+	if len(tables) == 1 {
+		name, days = first.name, fmt.Sprintf("rows_per_day: %d, %s", first.rowsPerDay, days)
+	}
+	text := fmt.Appendf(nil, `# A draft: check every line.
+# %s
+# A schema is public: keep bounds round, and take code lists from what is
+# published, never from the rows. Remove nullable only where no value can be
+# missing: without it, GROUP BY leaves such rows out.
+name: %s
+cap: {epsilon: 10, delta: 1.0e-7}
+unlock: paced
+# "ration load --dry-run" shows how many rows other limits would drop.
+unit: {column: %s, %s}
+`, origin, name, role(first.unit, "patient_id")+first.idForm, days)
+	if len(tables) == 1 {
+		return append(append(text, first.dayAndColumns()...), derivedHelp...)
+	}
+	text = append(text, "tables:\n"...)
+	declareSharedIDs(tables)
+	for _, d := range tables {
+		text = fmt.Appendf(text, "  %s:\n    rows_per_day: %d\n", d.name, d.rowsPerDay)
+		if d.unit != first.unit {
+			text = fmt.Appendf(text, "    unit: {source: %q}\n", cmp.Or(d.unit, headerWanted))
+		}
+		for line := range strings.Lines(d.dayAndColumns()) {
+			text = append(text, strings.TrimRight("    "+line, " \n")+"\n"...)
+		}
+	}
+	return text
+}
+
+// declareSharedIDs keeps an identifier that several tables have, such as visit_id, since queries join on it.
+func declareSharedIDs(tables []*draft) {
+	tablesWith := map[string]int{}
+	for _, d := range tables {
+		for _, c := range d.leftOut {
+			tablesWith[c.name]++
+		}
+	}
+	for _, d := range tables {
+		d.leftOut = slices.DeleteFunc(d.leftOut, func(c draftColumn) bool {
+			shared := tablesWith[c.name] > 1 && ofOnePatient.MatchString(c.name)
+			if shared {
+				d.columns = append(d.columns, draftColumn{c.name, c.heading, guess{declaration: "type: id"}})
+			}
+			return shared
+		})
+	}
+}
+
+var ofOnePatient = regexp.MustCompile(`^(visit|visit_occurrence|encounter|stay|hadm|admission|claim)_id$`)
+
+func (d *draft) dayAndColumns() string {
+	format := ""
+	if d.dateFormat != "" {
+		format = ", format: " + strconv.Quote(d.dateFormat)
+	}
+	text := fmt.Appendf(nil, "day: {column: %s, zone: UTC%s}\ncolumns:\n", role(d.date, "visit_date"), format)
+	undecided := slices.Clone(d.undecided)
+	for _, c := range d.columns {
+		if c.guess.usualMax == noUsualMax && !d.rows.holdsNumbers(slices.Index(d.numbers, c.heading)) {
+			undecided = append(undecided, c)
+			continue
+		}
+		text = fmt.Appendf(text, "  %s: {%s%s, nullable: true%s}\n", c.name, c.guess.declaration, d.bounds(c), source(c.name, c.heading))
+	}
+	if len(undecided) > 0 {
+		text = append(text, "\n  # To use one of these, uncomment it and declare its values, or its type and bounds.\n"...)
+	}
+	for _, c := range undecided {
+		text = fmt.Appendf(text, "  # %s: {type: category, values_file: %[1]s.txt, nullable: true%s}\n", c.name, source(c.name, c.heading))
+	}
+	var leftOut []string
+	for _, c := range d.leftOut {
+		leftOut = append(leftOut, c.name)
+	}
+	if len(leftOut) > 0 {
+		text = fmt.Appendf(text, "\n  # Left out as identifiers, dates or free text: %s\n", strings.Join(leftOut, ", "))
+	}
+	return string(text)
+}
+
+// bounds returns the settings that a column needs if it is a number.
+func (d *draft) bounds(c draftColumn) string {
+	number := slices.Index(d.numbers, c.heading)
+	if number < 0 {
+		return ""
+	}
+	least, most := -d.rows.fitBound(number, 0, -1), d.rows.fitBound(number, c.guess.usualMax, +1)
+	text := fmt.Sprintf(", min: %d, max: %d", least, most)
+	const widestInCents = 40_000_000 // a column has at most 4 billion values
+	switch {
+	case c.guess.declaration != decimalType:
+		return text
+	case most-least < widestInCents:
+		return text + ", places: 2"
+	}
+	return text + ", places: 0"
+}
+
+const derivedHelp = `
+  # A column can also come from a patient file, or from two dates:
+  # sex: {type: category, values: [F, M], source: patients.GENDER}
+  # age: {type: integer, min: 0, max: 110, years_between: [patients.BIRTHDATE, START]}
+  # stay: {type: integer, min: 0, max: 60, days_between: [START, STOP]}
+# patients: {key: Id}
+`
