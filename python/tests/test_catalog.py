@@ -8,6 +8,20 @@ from conftest import SCHEMA, Cluster
 
 import ration
 
+SEVERAL_TABLES = """
+name: health
+cap: {rho: 1}
+unit: {column: person, days_per_year: 24}
+tables:
+  visits:
+    day: {column: began}
+    rows_per_day: 1
+    columns: {ended: {type: date, min: 1970-01-01, max: 2030-12-31}}
+  labs: {day: {column: taken}, rows_per_day: 8}
+lookups:
+  sets: {file: sets.csv, columns: {code: text, name: text}}
+"""
+
 
 def test_an_analyst_lists_datasets_tables_and_columns(
     client: ration.Client, cluster: Cluster, tmp_path: Path
@@ -33,3 +47,14 @@ def test_an_analyst_lists_datasets_tables_and_columns(
 
     with pytest.raises(ration.RationError, match="nothing"):
         client.columns("nothing")
+
+    (tmp_path / "sets.csv").write_text("code,name\nA,one\nB,\n")
+    (tmp_path / "schema.yaml").write_text(SEVERAL_TABLES)
+    cluster.run("dataset", "create", tmp_path / "schema.yaml")
+    assert list(client.tables("health")["table"]) == ["visits", "labs", "sets"]
+    assert list(client.columns("labs")["column"]) == ["person", "taken"]
+    assert "age" in list(client.columns("visits")["column"])
+    assert client.columns("health.visits").set_index("column").loc["ended", "max"] == pd.Timestamp(
+        "2030-12-31"
+    )
+    assert list(client.columns("sets")["nullable"]) == [False, True]

@@ -51,7 +51,7 @@ func runShell(t *testing.T, cluster *clustertest.Cluster, page string) {
 // The loading page creates the dataset that the others start with.
 const loadingPage = "docs/loading.md"
 
-var shellPages = []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md", "docs/operator.md", "docs/scheduler.md", "docs/steward.md"}
+var shellPages = []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md", "docs/operator.md", "docs/scheduler.md", "docs/schemas.md", "docs/steward.md"}
 
 func TestEveryPageWithExamplesIsRun(t *testing.T) {
 	paths, _ := filepath.Glob("../../docs/*.md")
@@ -67,9 +67,13 @@ func TestEveryPageWithExamplesIsRun(t *testing.T) {
 func TestLoadingExamples(t *testing.T) {
 	cluster, dir := clustertest.Start(t, clustertest.Options{}), t.TempDir()
 	runShell(t, cluster, loadingPage)
-	clustertest.Must(t, os.WriteFile(filepath.Join(dir, "encounters.yaml"), []byte(codeIn(t, loadingPage, "yaml")), 0o600))
-	clustertest.Must(t, os.WriteFile(filepath.Join(dir, "snomed.txt"), []byte("444814009\n10509002\n"), 0o600))
-	cluster.Run("dataset", "create", filepath.Join(dir, "encounters.yaml"))
+	for name, text := range map[string]string{"snomed.txt": "444814009\n10509002\n", "icd.txt": "E11\n", "codes.csv": "code,chapter,is_chronic\nE11,E,true\n"} {
+		clustertest.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	for _, declared := range strings.Split("\n"+codeIn(t, "docs/schemas.md", "yaml"), "\nname:")[1:] {
+		clustertest.Must(t, os.WriteFile(filepath.Join(dir, "schema.yaml"), []byte("name:"+declared), 0o600))
+		cluster.Run("dataset", "create", filepath.Join(dir, "schema.yaml"))
+	}
 }
 
 func TestExamples(t *testing.T) {

@@ -7,6 +7,7 @@ from typing import Any
 import pandas as pd
 
 Dataset = dict[str, Any]
+Table = dict[str, Any]
 
 
 def datasets_frame(datasets: list[Dataset]) -> pd.DataFrame:
@@ -17,26 +18,54 @@ def datasets_frame(datasets: list[Dataset]) -> pd.DataFrame:
     return pd.DataFrame(rows, columns=["dataset", "first_day", "last_day", "days"])
 
 
+def tables_of(dataset: Dataset) -> list[Table]:
+    """Returns a dataset's tables and then its lookups, which have no day."""
+    schema = dataset["schema"]
+    return [*schema.get("tables", [schema]), *schema.get("lookups", [])]
+
+
 def tables_frame(datasets: list[Dataset]) -> pd.DataFrame:
     rows = []
     for dataset in datasets:
-        table = dataset["schema"]  # A dataset has one table, with the dataset's name.
-        rows.append((dataset["name"], table["name"], table["unit"]["column"], table["day"]["column"]))
+        for table in tables_of(dataset):
+            roles = (
+                (dataset["schema"]["unit"]["column"], table["day"]["column"])
+                if "day" in table
+                else (None, None)
+            )
+            rows.append((dataset["name"], table["name"], *roles))
     return pd.DataFrame(rows, columns=["dataset", "table", "patient_column", "day_column"])
 
 
-def columns_frame(dataset: Dataset) -> pd.DataFrame:
-    table = dataset["schema"]
+def find_tables(datasets: list[Dataset], name: str) -> list[tuple[Dataset, Table]]:
+    """Returns what a name such as labs or health.labs may stand for in SQL."""
+    owner, _, name = name.lower().rpartition(".")
+    named = [
+        (dataset, table) for dataset in datasets for table in tables_of(dataset) if table["name"] == name
+    ]
+    owned = [(dataset, table) for dataset, table in named if dataset["name"] == (owner or name)]
+    return owned if owned or owner else named
+
+
+def columns_frame(dataset: Dataset, table: Table) -> pd.DataFrame:
+    names = ["column", "type", "nullable", "min", "max", "values"]
+    if "day" not in table:
+        listed = [
+            (c["name"], c["type"], "" in c["values"], None, None, c["values"]) for c in table["columns"]
+        ]
+        return pd.DataFrame(listed, columns=names)
     rows = [
-        {"column": table["unit"]["column"], "type": "patient", "nullable": False},
+        {"column": dataset["schema"]["unit"]["column"], "type": "patient", "nullable": False},
         {"column": table["day"]["column"], "type": "date", "nullable": False},
     ]
-    for column in table["columns"] or []:
+    for column in table.get("columns") or []:
         row = {"column": column["name"], "type": column["type"], "nullable": column.get("nullable", False)}
         if column["type"] in ("integer", "decimal"):
             # The API gives a bound in units of the last decimal place, and leaves out one that is 0.
             row |= {bound: column.get(bound, 0) / 10 ** column.get("places", 0) for bound in ("min", "max")}
+        if column["type"] == "date":
+            row |= {bound: pd.Timestamp(column.get(bound, 0), unit="D") for bound in ("min", "max")}
         if "values" in column:
             row["values"] = column["values"]
         rows.append(row)
-    return pd.DataFrame(rows, columns=["column", "type", "nullable", "min", "max", "values"])
+    return pd.DataFrame(rows, columns=names)

@@ -18,10 +18,10 @@ from urllib.parse import quote, urlencode
 
 import pandas as pd
 
-from ration.catalog import Dataset, columns_frame, datasets_frame, tables_frame
+from ration.catalog import Dataset, columns_frame, datasets_frame, find_tables, tables_frame
 from ration.errors import RefusedError
 from ration.nodes import Delivery, Nodes
-from ration.replies import Job, Price, Quote, parse
+from ration.replies import Job, Price, Quote, Reason, parse
 
 _log = logging.getLogger("ration")
 
@@ -180,7 +180,15 @@ class Client:
 
     def columns(self, table: str) -> pd.DataFrame:
         """Lists a table's columns, with the bounds or the values that its steward declared. It is free."""
-        return columns_frame(self._dataset(table))
+        found = find_tables(self._datasets(), table)
+        if len(found) != 1:
+            advice = (
+                "Several datasets have it: write DATASET.TABLE."
+                if found
+                else "tables() lists those that exist."
+            )
+            raise RefusedError(Reason("unknown_dataset", f"{table!r} does not name one table. {advice}"))
+        return columns_frame(*found[0])
 
     def _datasets(self) -> list[Dataset]:
         return list(json.loads(self._nodes.send("GET", "/v1/datasets"))["datasets"] or [])

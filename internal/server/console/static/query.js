@@ -2,10 +2,11 @@
 
 import { answerCard, describeCharge, follow } from "./answer.js";
 import { call, listDatasets, retryPauseMillis, sleep } from "./api.js";
-import { badge, button, card, el, facts, fill, notice, showFailure, table } from "./dom.js";
-import { count, dateOf, daySeconds, exact, number, range, rho, secondsOf } from "./format.js";
+import { badge, button, card, el, facts, fill, notice, showFailure } from "./dom.js";
+import { dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
 import { blame, mistakeIn } from "./mistakes.js";
 import { numberField, readNumber } from "./numbers.js";
+import { describeDataset, tablesOf } from "./schema.js";
 import { priceFacts } from "./price.js";
 import { sameBody, standingOf, withdraw } from "./replace.js";
 import { askLedger, cancelJob } from "./verdict.js";
@@ -258,10 +259,12 @@ function firstDraft(dataset) {
   const blank = { sql: "", from: "", to: "", kind: "error", amount: "100", size: "", patience: "86400" };
   if (!dataset) return blank;
   const { from, to } = dataset.loaded.at(-1);
-  const key = dataset.schema.columns.find((column) => column.values?.length <= 20)?.name;
+  const { name, columns = [] } = tablesOf(dataset.schema)[0];
+  const source = name === dataset.name ? name : `${dataset.name}.${name}`;
+  const key = columns.find((column) => column.values?.length <= 20)?.name;
   return {
     ...blank,
-    sql: key ? `SELECT ${key}, COUNT(*)\nFROM ${dataset.name}\nGROUP BY ${key}` : `SELECT COUNT(*) FROM ${dataset.name}`,
+    sql: key ? `SELECT ${key}, COUNT(*)\nFROM ${source}\nGROUP BY ${key}` : `SELECT COUNT(*) FROM ${source}`,
     from: dateOf(Math.max(secondsOf(from), secondsOf(to) - 6 * daySeconds)),
     to,
   };
@@ -300,19 +303,4 @@ function showPlace(textarea, position) {
     textarea.focus();
     textarea.setSelectionRange(start, start + (/^\w+/.exec(textarea.value.slice(start))?.[0].length ?? 1));
   });
-}
-
-function describeDataset({ name, schema, loaded }) {
-  const days = loaded.map(range).join(", ") || "nothing loaded";
-  const brief = loaded.length > 3 ? `${range({ from: loaded[0].from, to: loaded.at(-1).to })}, with ${count(loaded.length - 1, "gap")}` : days;
-  const domain = ({ type, values, min = 0, max = 0, places = 0 }) => {
-    if (type === "boolean") return "true, false";
-    if (type !== "category") return `${exact(min / 10 ** places)} to ${exact(max / 10 ** places)}`;
-    if (values.length <= 12) return values.join(", ");
-    return el("details.values", el("summary", `${values.slice(0, 6).join(", ")} … (${count(values.length, "value")})`), values.join(", "));
-  };
-  const rows = schema.columns.map((column) => [el("code", column.name), column.type, domain(column)]);
-  return el("details",
-    el("summary", `Columns of ${name} (${brief})`),
-    table(["Column", "Type", ["Values", "wide"]], [[el("code", schema.day.column), "date", days], ...rows]));
 }
