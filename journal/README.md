@@ -39,6 +39,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Ceilings: what a shard may release before the vault has it](ceilings.md)
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [Rows and answers in the vault](vault-files.md)
+- [The store for segments](segment-store.md)
 - [The vault, checked on real processes](vault-check.md)
 
 ## Queries and scans

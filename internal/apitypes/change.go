@@ -18,7 +18,7 @@ type Change struct {
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
 	// create_dataset,
 	// update_dataset, configure, load, append, unlock_early, arrange, raise_release,
-	// settle, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, rebuild_vault, set_allowance, restore or vault_filled.
+	// settle, checkpoint, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, rebuild_vault, set_allowance, restore or vault_filled.
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`

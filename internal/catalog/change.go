@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"os"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -96,6 +97,7 @@ func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Dat
 	}
 	change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: make([]byte, 32), Settings: encode(settings)}
 	rand.Read(change.HashKey)
+	change.OnSegments = c.View().Allows(Release040) && os.Getenv("RATION_SEGMENTS") != ""
 	if err := c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}); err != nil {
 		return nil, err
 	}

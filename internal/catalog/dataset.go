@@ -26,6 +26,7 @@ type Dataset struct {
 	Loads           []Load        // in order of version, superseded ones too
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Newest          day.Day       // meaningless while Loads is empty
+	Storage         *Storage      // nil while its rows are in day blocks
 
 	earlier []revision // in order of version
 	spans   []Span     // sorted and disjoint

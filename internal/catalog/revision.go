@@ -88,6 +88,3 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 	d.Schema, d.Revision = updated, version
 	return nil
 }
-
-// OnSegments is false for a dataset whose rows are in day blocks, as all are so far.
-func (d *Dataset) OnSegments() bool { return false }

@@ -112,6 +112,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.acknowledgeLosses(change.AcknowledgeLosses)
 	case *catalogpb.Entry_AttachVault:
 		err = next.attachVault(change.AttachVault)
+	case *catalogpb.Entry_Checkpoint:
+		err = next.commitCheckpoint(change.Checkpoint)
 	case *catalogpb.Entry_Backfill:
 		next.noteBackfill(change.Backfill)
 	case *catalogpb.Entry_SetAllowance:
@@ -249,6 +251,9 @@ func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 	}
 	if err := dataset.configure(v.Version, &catalogpb.Configure{Settings: change.Settings}); err != nil {
 		return err
+	}
+	if change.OnSegments {
+		dataset.Storage = newStorage()
 	}
 	v.datasets = append(v.datasets, dataset)
 	return nil

@@ -65,6 +65,7 @@ type Entry struct {
 	//	*Entry_SetAllowance
 	//	*Entry_Backfill
 	//	*Entry_UpdateDataset
+	//	*Entry_Checkpoint
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -359,6 +360,15 @@ func (x *Entry) GetUpdateDataset() *UpdateDataset {
 	return nil
 }
 
+func (x *Entry) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Checkpoint); ok {
+			return x.Checkpoint
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -447,6 +457,10 @@ type Entry_UpdateDataset struct {
 	UpdateDataset *UpdateDataset `protobuf:"bytes,100,opt,name=update_dataset,json=updateDataset,proto3,oneof"`
 }
 
+type Entry_Checkpoint struct {
+	Checkpoint *Checkpoint `protobuf:"bytes,79,opt,name=checkpoint,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -488,6 +502,8 @@ func (*Entry_SetAllowance) isEntry_Change() {}
 func (*Entry_Backfill) isEntry_Change() {}
 
 func (*Entry_UpdateDataset) isEntry_Change() {}
+
+func (*Entry_Checkpoint) isEntry_Change() {}
 
 // UpdateDataset replaces a dataset's schema with one that only adds to it.
 type UpdateDataset struct {
@@ -1023,7 +1039,9 @@ type CreateDataset struct {
 	SchemaJson []byte                 `protobuf:"bytes,1,opt,name=schema_json,json=schemaJson,proto3" json:"schema_json,omitempty"`
 	HashKey    []byte                 `protobuf:"bytes,2,opt,name=hash_key,json=hashKey,proto3" json:"hash_key,omitempty"`
 	// A ration.budget.Settings.
-	Settings      []byte `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings []byte `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Its rows are kept in segments, and not in day blocks.
+	OnSegments    bool `protobuf:"varint,79,opt,name=on_segments,json=onSegments,proto3" json:"on_segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1097,118 @@ func (x *CreateDataset) GetSettings() []byte {
 	return nil
 }
 
+func (x *CreateDataset) GetOnSegments() bool {
+	if x != nil {
+		return x.OnSegments
+	}
+	return false
+}
+
+// Checkpoint changes a dataset's catalog.Storage.
+type Checkpoint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// The numbers of its two checkpoints after the change.
+	Oldest uint64 `protobuf:"varint,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// The rest is set only if the newest one is new. See catalog.Checkpoint.
+	Version   uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	History   uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
+	SizeClass uint32 `protobuf:"varint,6,opt,name=size_class,json=sizeClass,proto3" json:"size_class,omitempty"`
+	// They come from the rows, so they are secret.
+	Manifests [][]byte `protobuf:"bytes,7,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	// See catalog.LoadBase.
+	Counted       uint64 `protobuf:"varint,8,opt,name=counted,proto3" json:"counted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Checkpoint) GetDataset() uint32 {
+	if x != nil {
+		return x.Dataset
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetSizeClass() uint32 {
+	if x != nil {
+		return x.SizeClass
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetManifests() [][]byte {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetCounted() uint64 {
+	if x != nil {
+		return x.Counted
+	}
+	return 0
+}
+
 type Configure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -1092,7 +1222,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1234,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1247,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Configure) GetDataset() string {
@@ -1176,7 +1306,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1318,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1331,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -1337,7 +1467,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1479,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1492,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -1415,7 +1545,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1557,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1570,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -1501,7 +1631,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1643,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1656,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -1590,7 +1720,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1732,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1745,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -1667,7 +1797,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1809,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1822,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -1754,7 +1884,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1896,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1909,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -1823,7 +1953,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1965,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1978,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -1878,7 +2008,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2020,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2033,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -1937,7 +2067,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2079,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2092,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -1991,7 +2121,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2133,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2146,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -2049,7 +2179,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2191,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2204,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -2118,7 +2248,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2260,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2273,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -2178,7 +2308,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2320,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2333,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -2226,7 +2356,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2368,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2381,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -2288,7 +2418,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2430,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2443,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Node) GetId() uint32 {
@@ -2361,7 +2491,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2503,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2516,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -2406,7 +2536,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2548,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2561,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -2455,7 +2585,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2597,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2610,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -2532,7 +2662,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2674,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2687,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -2606,7 +2736,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc1\f\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xff\f\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2642,7 +2772,10 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
 	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x126\n" +
 	"\bbackfill\x18> \x01(\v2\x18.ration.catalog.BackfillH\x00R\bbackfill\x12F\n" +
-	"\x0eupdate_dataset\x18d \x01(\v2\x1d.ration.catalog.UpdateDatasetH\x00R\rupdateDatasetB\b\n" +
+	"\x0eupdate_dataset\x18d \x01(\v2\x1d.ration.catalog.UpdateDatasetH\x00R\rupdateDataset\x12<\n" +
+	"\n" +
+	"checkpoint\x18O \x01(\v2\x1a.ration.catalog.CheckpointH\x00R\n" +
+	"checkpointB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"o\n" +
@@ -2679,12 +2812,25 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\areplace\x18\x03 \x01(\bR\areplace\">\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
-	"\brepeated\x18\b \x01(\bR\brepeated\"g\n" +
+	"\brepeated\x18\b \x01(\bR\brepeated\"\x88\x01\n" +
 	"\rCreateDataset\x12\x1f\n" +
 	"\vschema_json\x18\x01 \x01(\fR\n" +
 	"schemaJson\x12\x19\n" +
 	"\bhash_key\x18\x02 \x01(\fR\ahashKey\x12\x1a\n" +
-	"\bsettings\x18\x03 \x01(\fR\bsettings\"d\n" +
+	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x1f\n" +
+	"\von_segments\x18O \x01(\bR\n" +
+	"onSegments\"\xe1\x01\n" +
+	"\n" +
+	"Checkpoint\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\rR\adataset\x12\x16\n" +
+	"\x06oldest\x18\x02 \x01(\x04R\x06oldest\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x18\n" +
+	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12\x1d\n" +
+	"\n" +
+	"size_class\x18\x06 \x01(\rR\tsizeClass\x12\x1c\n" +
+	"\tmanifests\x18\a \x03(\fR\tmanifests\x12\x18\n" +
+	"\acounted\x18\b \x01(\x04R\acounted\"d\n" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
@@ -2821,7 +2967,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*UpdateDataset)(nil),     // 1: ration.catalog.UpdateDataset
@@ -2834,28 +2980,29 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*AddToken)(nil),          // 8: ration.catalog.AddToken
 	(*RevokeTokens)(nil),      // 9: ration.catalog.RevokeTokens
 	(*CreateDataset)(nil),     // 10: ration.catalog.CreateDataset
-	(*Configure)(nil),         // 11: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 12: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 13: ration.catalog.Delivery
-	(*Parcel)(nil),            // 14: ration.catalog.Parcel
-	(*Tally)(nil),             // 15: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 16: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 17: ration.catalog.Arrange
-	(*Settle)(nil),            // 18: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 19: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 20: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 21: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 22: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 23: ration.catalog.Barrier
-	(*Restore)(nil),           // 24: ration.catalog.Restore
-	(*RotateKey)(nil),         // 25: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 26: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 27: ration.catalog.Node
-	(*Members)(nil),           // 28: ration.catalog.Members
-	(*Batch)(nil),             // 29: ration.catalog.Batch
-	(*Outcome)(nil),           // 30: ration.catalog.Outcome
-	(*Exchange)(nil),          // 31: ration.catalog.Exchange
-	nil,                       // 32: ration.catalog.Settle.DisksEntry
+	(*Checkpoint)(nil),        // 11: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 12: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 13: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 14: ration.catalog.Delivery
+	(*Parcel)(nil),            // 15: ration.catalog.Parcel
+	(*Tally)(nil),             // 16: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 17: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 18: ration.catalog.Arrange
+	(*Settle)(nil),            // 19: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 20: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 21: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 22: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 23: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 24: ration.catalog.Barrier
+	(*Restore)(nil),           // 25: ration.catalog.Restore
+	(*RotateKey)(nil),         // 26: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 27: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 28: ration.catalog.Node
+	(*Members)(nil),           // 29: ration.catalog.Members
+	(*Batch)(nil),             // 30: ration.catalog.Batch
+	(*Outcome)(nil),           // 31: ration.catalog.Outcome
+	(*Exchange)(nil),          // 32: ration.catalog.Exchange
+	nil,                       // 33: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	2,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -2863,42 +3010,43 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	8,  // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
 	9,  // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
 	10, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	11, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	12, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	16, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	17, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	22, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	23, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	25, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	26, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	18, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	19, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	21, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	24, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	12, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	13, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	17, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	18, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	23, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	24, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	26, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	27, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	19, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	20, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	22, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	25, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	3,  // 17: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	5,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	4,  // 19: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
 	1,  // 20: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	17, // 21: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	7,  // 22: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	3,  // 23: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	5,  // 24: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	6,  // 25: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	6,  // 26: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	30, // 27: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	15, // 28: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	13, // 29: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	14, // 30: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	27, // 31: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	28, // 32: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	32, // 33: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	20, // 34: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 35: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	11, // 21: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	18, // 22: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	7,  // 23: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	3,  // 24: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	5,  // 25: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	6,  // 26: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	6,  // 27: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	31, // 28: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	16, // 29: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	14, // 30: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	15, // 31: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	28, // 32: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	29, // 33: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	33, // 34: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	21, // 35: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 36: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -2928,16 +3076,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_SetAllowance)(nil),
 		(*Entry_Backfill)(nil),
 		(*Entry_UpdateDataset)(nil),
+		(*Entry_Checkpoint)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

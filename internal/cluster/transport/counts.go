@@ -6,7 +6,7 @@ import (
 )
 
 // kindNames has a name for each Kind, and for 0, which is that of pings, pongs and cancellations.
-var kindNames = [...]string{"control", "raft", "route", "snapshot", "catalog", "job_reply", "scan", "block", "status", "answer", "job", "vault"}
+var kindNames = [...]string{"control", "raft", "route", "snapshot", "catalog", "job_reply", "scan", "block", "status", "answer", "job", "vault", "bucket_scan", "bucket_file"}
 
 type counts struct {
 	frames [256]atomic.Uint64 // by Kind
@@ -14,7 +14,7 @@ type counts struct {
 }
 
 func (c *counts) noteWrite(frames []frame) {
-	if slices.ContainsFunc(frames, func(f frame) bool { return f.kind != Block }) {
+	if slices.ContainsFunc(frames, func(f frame) bool { return f.kind != Block && f.kind != BucketFile }) {
 		c.writes.Add(1)
 	}
 	for _, f := range frames {
@@ -30,5 +30,6 @@ func (t *Transport) Sent() (frames map[string]uint64, batches uint64) {
 		frames[name] = t.counts.frames[kind].Load()
 	}
 	delete(frames, kindNames[Block])
+	delete(frames, kindNames[BucketFile])
 	return frames, t.counts.writes.Load()
 }

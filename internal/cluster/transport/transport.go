@@ -40,6 +40,8 @@ const (
 	Answer
 	Job   // a client's, which a busy node passes on
 	Vault // one that is about to be attached
+	BucketScan
+	BucketFile // whose number and size follow from rows, as those of Block do
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

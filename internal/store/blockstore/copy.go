@@ -11,6 +11,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/column"
+	"ration/internal/store/scanning"
 )
 
 // blockCopy is this node's copy of a block.
@@ -72,7 +73,7 @@ func (c *blockCopy) readWithProgress(allocate func(size int) ([]byte, error), st
 	if data, err = allocate(int(info.Size())); err != nil {
 		return nil, err
 	}
-	if err := readInSteps(file, data, step); err != nil {
+	if err := scanning.ReadInSteps(file, data, step); err != nil {
 		return nil, err
 	}
 	if _, err := unseal(c.key, data); err != nil {
@@ -150,24 +151,24 @@ func (c *blockCopy) file() ([]byte, error) {
 	return c.read(onHeap)
 }
 
-// open returns the block. It keeps it in memory if there is room. See reader.read for mostChecks.
-func (c *blockCopy) open(dataset *catalog.Dataset, memory *memory, mostChecks int64) (*image, error) {
+// open returns the block. It keeps it in memory if there is room. See reader.Read for mostChecks.
+func (c *blockCopy) open(dataset *catalog.Dataset, memory *scanning.Memory, mostChecks int64) (*image, error) {
 	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}
-	return c.shelf.reader.read(c, mostChecks, func(step func()) (*image, error) { return c.load(dataset, memory, step) })
+	return c.shelf.reader.Read(c, mostChecks, func(step func()) (*image, error) { return c.load(dataset, memory, step) })
 }
 
 // load is the part of open that may hang with the disk. One runs at a time for a copy.
-func (c *blockCopy) load(dataset *catalog.Dataset, memory *memory, step func()) (*image, error) {
+func (c *blockCopy) load(dataset *catalog.Dataset, memory *scanning.Memory, step func()) (*image, error) {
 	if kept := c.kept(); kept != nil {
 		return kept, nil
 	}
 	var err error
 	opened, keep := new(image), false
 	opened.file, err = c.readWithProgress(func(size int) ([]byte, error) {
-		if keep = memory.hasRoom(size); keep {
-			return allocate(memory, opened, size)
+		if keep = memory.HasRoom(size); keep {
+			return scanning.Allocate(memory, opened, size)
 		}
 		return onHeap(size)
 	}, step)

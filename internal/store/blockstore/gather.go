@@ -15,6 +15,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
 	"ration/internal/store/blockstore/blockstorepb"
+	"ration/internal/store/scanning"
 )
 
 // gather collects one scan from several nodes.
@@ -76,19 +77,19 @@ func (g *gather) putOffIfStalled(keys []key) bool {
 func (g *gather) assign(keys []key, tried []transport.NodeID) (batches map[transport.NodeID][]key, unfound []key) {
 	s := g.store
 	placement := s.placementOf(s.catalog.View())
-	choice := choice{
-		holders: placement.holders, favourite: int(s.self), spared: s.spared,
-		usable: func(node transport.NodeID) bool {
+	choice := scanning.Choice{
+		Holders: placement.holders, Favourite: int(s.self), Spared: s.spared,
+		Usable: func(node transport.NodeID) bool {
 			return node != s.self && !slices.Contains(tried, node) && s.transport.Up(node)
 		},
-		called: func(node transport.NodeID) bool { return batches[node] != nil },
+		Called: func(node transport.NodeID) bool { return batches[node] != nil },
 	}
 	if len(tried) > 0 {
-		choice.favourite = 0 // the head of a ranking is the first to get a new block
+		choice.Favourite = 0 // the head of a ranking is the first to get a new block
 	}
 	batches = map[transport.NodeID][]key{}
 	for _, group := range byStripe(keys) {
-		node, willing := s.peers.choose(placement.ranking(group), choice)
+		node, willing := s.peers.Choose(placement.ranking(group), choice)
 		if !slices.Contains(tried, s.self) && (!willing || !s.spared(s.self)) {
 			copies, absent := s.shelf.find(group)
 			for _, c := range copies {
@@ -132,7 +133,7 @@ func (g *gather) collectFrom(ctx context.Context, node transport.NodeID, keys []
 	if len(result.skipped) == 0 {
 		return nil
 	}
-	g.store.peers.failed(node)
+	g.store.peers.Failed(node)
 	return g.collect(ctx, result.skipped, append(slices.Clip(tried), node))
 }
 
@@ -181,11 +182,11 @@ func (g *gather) call(
 	s, began, reply := g.store, time.Now(), new(blockstorepb.ScanReply)
 	if tries < min(mostStuckCalls, s.placementOf(s.catalog.View()).holders-1) {
 		var end func()
-		ctx, end = s.whileAdvancing(ctx, node)
+		ctx, end = scanning.WhileAdvancing(ctx, s.limits.stuck, func(ctx context.Context) bool { return s.isAdvancing(ctx, node) })
 		defer end()
 	}
-	s.peers.begin(node)
+	s.peers.Begin(node)
 	err := s.call(ctx, node, transport.Scan, request, reply)
-	s.peers.end(node, time.Since(began)-time.Duration(reply.WorkedMicros)*time.Microsecond)
+	s.peers.End(node, time.Since(began)-time.Duration(reply.WorkedMicros)*time.Microsecond)
 	return reply, err
 }

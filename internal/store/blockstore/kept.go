@@ -12,6 +12,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/store/blockstore/blockstorepb"
+	"ration/internal/store/scanning"
 )
 
 // EverKept returns column.Block.EverKept for each day of a range. A day has nil if it isn't
@@ -79,7 +80,7 @@ func (s *Store) readEverKept(keys []key, request *blockstorepb.BlockRequest) (fo
 	copies, _ := s.shelf.find(keys)
 	size := 0
 	for _, c := range copies {
-		opened, err := c.open(dataset, &s.memory, stallChecks)
+		opened, err := c.open(dataset, s.memory, scanning.StallChecks)
 		if digest := string(request.Digests[slices.Index(keys, c.key)]); err != nil || digest != "" && digest != *c.digest.Load() {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/schema"
+	"ration/internal/store/scanning"
 )
 
 const (
@@ -49,7 +50,7 @@ type checkedScan struct {
 	*column.Checked
 	cost       column.Cost
 	jitter     time.Duration
-	lastResort bool // see lastResortChecks
+	lastResort bool // see scanning.LastResortChecks
 }
 
 func checkScan(table *schema.Schema, scan *column.Scan) (checkedScan, error) {
@@ -75,24 +76,24 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 	if !slices.IsSortedFunc(keys, compareKeys) {
 		keys = slices.SortedFunc(slices.Values(keys), compareKeys)
 	}
-	local := localScan{store: s, dataset: dataset, mostChecks: stallChecks}
+	local := localScan{store: s, dataset: dataset, mostChecks: scanning.StallChecks}
 	if scan.lastResort {
-		local.mostChecks = lastResortChecks
+		local.mostChecks = scanning.LastResortChecks
 	}
 	local.copies, local.skipped = s.shelf.find(keys)
-	pass := spread[*column.Partial]{
-		cores: s.admission.Cores, pieces: len(local.copies), typical: max(typicalBlock, scan.cost.Time(typicalRows)), mostTotals: 1,
-		newTotal: scan.NewPartial, rest: (*column.Partial).Settle, do: local.do, progress: &s.progress,
+	pass := scanning.Spread[*column.Partial]{
+		Cores: s.admission.Cores, Pieces: len(local.copies), Typical: max(typicalBlock, scan.cost.Time(typicalRows)), MostTotals: 1,
+		NewTotal: scan.NewPartial, Rest: (*column.Partial).Settle, Do: local.do, Progress: &s.progress,
 	}
 	if len(local.copies) > 0 {
 		program, err := s.compile(ctx, scan)
 		if err != nil {
 			return scanned{}, err
 		}
-		local.program, pass.jitter = program, scan.jitter
-		pass.mostTotals += s.mostHelpers(scan.cost.PartialBytes() + program.WorkerBytes())
+		local.program, pass.Jitter = program, scan.jitter
+		pass.MostTotals += s.mostHelpers(scan.cost.PartialBytes() + program.WorkerBytes())
 	}
-	partials, err := pass.run(ctx)
+	partials, err := pass.Run(ctx)
 	if err != nil {
 		return scanned{}, err
 	}
@@ -102,7 +103,7 @@ func (s *Store) scanHeld(ctx context.Context, dataset *catalog.Dataset, scan che
 		}
 	}
 	slices.SortFunc(local.skipped, compareKeys)
-	return scanned{partials[0], local.skipped, local.stalled.Load(), pass.worked}, nil
+	return scanned{partials[0], local.skipped, local.stalled.Load(), pass.Worked}, nil
 }
 
 // localScan is a scan's pieces of work, which are single blocks.
@@ -112,7 +113,7 @@ type localScan struct {
 	copies  []*blockCopy
 	program *column.Program // nil if there are none
 
-	mostChecks int64 // see reader.read
+	mostChecks int64 // see reader.Read
 	stalled    atomic.Bool
 
 	mutex   sync.Mutex
@@ -126,9 +127,9 @@ func (l *localScan) do(partial *column.Partial, piece int, proceed func() bool) 
 
 // read reports whether add took all of a block. Otherwise the block is skipped, or the scan has ended.
 func (l *localScan) read(c *blockCopy, add func(*column.Block) bool) bool {
-	opened, err := c.open(l.dataset, &l.store.memory, l.mostChecks)
+	opened, err := c.open(l.dataset, l.store.memory, l.mostChecks)
 	if err != nil {
-		l.stalled.CompareAndSwap(false, errors.Is(err, errDiskHangs))
+		l.stalled.CompareAndSwap(false, errors.Is(err, scanning.ErrDiskHangs))
 		l.skip(c.key)
 		return false
 	}

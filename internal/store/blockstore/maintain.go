@@ -15,6 +15,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/pagecache"
 	"ration/internal/store/blockstore/blockstorepb"
+	"ration/internal/store/scanning"
 )
 
 const (
@@ -213,17 +214,17 @@ func (s *Store) warm(view *catalog.View, kept map[key]*blockCopy) {
 	})
 	open := func(c *blockCopy) (size int) {
 		if s.ctx.Err() == nil && !c.damaged.Load() {
-			if opened, err := c.open(view.DatasetByID(c.key.dataset), &s.memory, stallChecks); err == nil {
+			if opened, err := c.open(view.DatasetByID(c.key.dataset), s.memory, scanning.StallChecks); err == nil {
 				return len(opened.file)
 			}
 		}
 		return 0
 	}
-	room, largest, evicted := s.memory.limit, 0, false
+	room, largest, evicted := s.memory.Limit(), 0, false
 	for i, c := range copies {
 		// Only near the end of memory does it matter which copy is read first.
 		if wave := copies[i:min(i+s.admission.Cores.Count(), len(copies))]; largest > 0 && c.image.Load() == nil && !c.damaged.Load() &&
-			room >= 0 && s.memory.hasRoom(2*largest*len(wave)) {
+			room >= 0 && s.memory.HasRoom(2*largest*len(wave)) {
 			var readers sync.WaitGroup
 			for _, c := range wave {
 				readers.Go(func() { open(c) })

@@ -8,7 +8,7 @@ import (
 )
 
 func TestNewestBlocksGetTheMemory(t *testing.T) {
-	const rows = smallBytes / 4
+	const rows = 16 << 10
 	block := testBlock(t, testSchema(t), 1, rows)
 	c := newCluster(t, 1, 1, func(c *cluster) { c.memoryBytes = int64(len(block)) * 7 / 2 })
 	store := c.stores[1]
@@ -26,7 +26,7 @@ func TestNewestBlocksGetTheMemory(t *testing.T) {
 				return false
 			}
 		}
-		return store.memory.used.Load() <= store.memory.limit
+		return store.memory.HasRoom(0)
 	})
 	partial, err := store.Scan(t.Context(), c.dataset(), sumByDay(days))
 	c.must(err)

@@ -13,15 +13,14 @@ import (
 	"ration/internal/store/blockstore/blockstorepb"
 )
 
-// delayScans has every node call wait before it serves a scan, and asked before it reports its progress.
-func (c *cluster) delayScans(wait func(context.Context), asked func(*Store)) {
+// delayScans has every node call wait before it serves a scan, and idle for its time without progress.
+func (c *cluster) delayScans(wait func(context.Context), idle func() time.Duration) {
 	for _, store := range c.stores {
 		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
 			if request := new(blockstorepb.ScanRequest); proto.Unmarshal(payload, request) == nil && request.OnlyProgress {
-				asked(store)
-			} else {
-				wait(ctx)
+				return proto.Marshal(&blockstorepb.ScanReply{IdleMillis: idle().Milliseconds()})
 			}
+			wait(ctx)
 			return store.serveScan(ctx, from, payload)
 		})
 	}
@@ -40,11 +39,11 @@ func TestALongScanIsNotRepeatedWhileItsNodeAdvances(t *testing.T) {
 			case <-ctx.Done():
 			}
 		}
-	}, func(store *Store) {
-		store.progress.at.Store(int64(time.Since(processStart) + time.Hour)) // recent, however slow the test is
+	}, func() time.Duration {
 		if questions.Add(1) == 10 {
 			close(done)
 		}
+		return 0
 	})
 	d := c.awayFromNode1()
 	c.must(c.scan(1, c.dataset(), day.Range{First: d, Last: d}))

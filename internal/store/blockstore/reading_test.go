@@ -7,11 +7,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/store/scanning"
 )
 
 // hangDisk puts a named pipe in the place of each of a node's files, so that opening one blocks.
@@ -36,7 +36,7 @@ func TestScansThroughEveryNodeGetPastADiskThatHangs(t *testing.T) {
 		store.stopLoops()
 	}
 	hung := c.stores[2]
-	hung.shelf.reader.patience = 50 * time.Millisecond
+	hung.shelf.reader.Patience = 50 * time.Millisecond
 	mend := c.hangDisk(2)
 	defer mend()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -68,55 +68,20 @@ func TestAScanWaitsForASlowDiskIfEveryDiskIsSlow(t *testing.T) {
 	for _, store := range c.stores {
 		store.stopLoops()
 		reader := &store.shelf.reader
+		reader.Patience = time.Millisecond
 		for _, held := range store.shelf.list() {
-			read := reader.begin(held, lastResortChecks, func(step func()) (*image, error) {
+			_, _ = reader.Read(held, scanning.StallChecks, func(step func()) (*image, error) {
 				<-slow.Done()
-				return held.load(dataset, &store.memory, step)
+				return held.load(dataset, store.memory, step)
 			})
-			reader.noteIdle(held, read, stallChecks)
 		}
+		reader.Patience = time.Hour
 	}
 	d, result := c.awayFromNode1(), make(chan error, 1)
 	go func() { result <- c.scan(1, c.dataset(), day.Range{First: d, Last: d}) }()
 	c.eventually("all three holders have left the block out", func() bool {
-		peers := &c.stores[1].peers
-		peers.mutex.Lock()
-		defer peers.mutex.Unlock()
-		return peers.hedges >= 3
+		return c.stores[1].Status().Hedges >= 3
 	})
 	endReads()
 	c.must(<-result)
-}
-
-func TestAReadIsAwaitedOnlyWhileItMakesProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := &reader{patience: time.Second, reads: map[*blockCopy]*blockRead{}}
-		long := func(step func()) (*image, error) {
-			for range 100 {
-				time.Sleep(r.patience / 2)
-				step()
-			}
-			return new(image), nil
-		}
-		endless := func(func()) (*image, error) {
-			<-t.Context().Done()
-			return nil, errDamaged
-		}
-		badFile := new(blockCopy)
-		if _, err := r.read(badFile, stallChecks, endless); !errors.Is(err, errDiskHangs) {
-			t.Fatalf("a read that never ends gave %v", err)
-		}
-		began := time.Now()
-		if _, err := r.read(new(blockCopy), stallChecks, long); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
-			t.Fatalf("the next scan got %v after %v", err, time.Since(began))
-		}
-		time.Sleep(time.Hour)
-		began = time.Now()
-		if _, err := r.read(badFile, stallChecks, endless); !errors.Is(err, errDiskHangs) || time.Since(began) > 0 {
-			t.Fatalf("the same file gave %v after %v", err, time.Since(began))
-		}
-		if _, err := r.read(new(blockCopy), stallChecks, long); err != nil {
-			t.Fatalf("with only one file that hangs, a long read of another gave %v", err)
-		}
-	})
 }

@@ -15,6 +15,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/store/blockstore/blockstorepb"
+	"ration/internal/store/scanning"
 )
 
 // catalogPatience bounds a call's wait for the catalog, which a node whose disk hangs may never store.
@@ -79,7 +80,7 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 		return nil, err
 	}
 	if request.OnlyProgress {
-		return proto.Marshal(&blockstorepb.ScanReply{IdleMillis: s.progress.idle().Milliseconds()})
+		return proto.Marshal(&blockstorepb.ScanReply{IdleMillis: s.progress.Idle().Milliseconds()})
 	}
 	catchingUp, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
@@ -122,7 +123,7 @@ func (s *Store) code(ctx context.Context, scan checkedScan, patientBytes int64, 
 	estimate := time.Duration(int64(scan.cost.Cells)+patientBytes/entryBytes)*cellTime + privacy.MeanDelay(jitter)
 	return s.admission.Cores.Compute(ctx, estimate, func() {
 		work()
-		workOff(privacy.Delay(jitter), spin, func() bool { return true })
+		scanning.Delay(jitter)
 	})
 }
 

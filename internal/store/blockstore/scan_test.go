@@ -79,7 +79,7 @@ func TestScanGivesUpStuckCalls(t *testing.T) {
 			<-ctx.Done()
 			released.Add(1)
 		}
-	}, func(*Store) {})
+	}, func() time.Duration { return time.Hour })
 	c.must(c.scan(1, c.dataset(), day.Range{First: d, Last: d}))
 	c.eventually("the stuck calls are cancelled", func() bool { return released.Load() == 2 })
 }

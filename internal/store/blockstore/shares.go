@@ -12,6 +12,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/privacy"
+	"ration/internal/store/scanning"
 )
 
 const (
@@ -100,14 +101,14 @@ func (s *Store) scanShare(
 	if err != nil {
 		return nil, err
 	}
-	counting := spread[*column.PatientCounter]{
-		cores: s.admission.Cores, pieces: column.PatientParts, mostTotals: mostCounters, newTotal: newCounter, jitter: countingJitter,
-		progress: &s.progress,
-		rest:     func(*column.PatientCounter) {},
-		typical:  time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
-		do:       func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },
+	counting := scanning.Spread[*column.PatientCounter]{
+		Cores: s.admission.Cores, Pieces: column.PatientParts, MostTotals: mostCounters, NewTotal: newCounter, Jitter: countingJitter,
+		Progress: &s.progress,
+		Rest:     func(*column.PatientCounter) {},
+		Typical:  time.Duration(patientBytes/entryBytes) * entryTime / column.PatientParts,
+		Do:       func(counter *column.PatientCounter, part int, _ func() bool) { counter.Count(part) },
 	}
-	counters, err := counting.run(ctx)
+	counters, err := counting.Run(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/durable"
+	"ration/internal/store/scanning"
 )
 
 // parallelWrites lets the file system commit several syncs together.
@@ -28,7 +29,7 @@ type shelf struct {
 	nudge  func() // asks for a round of maintenance
 	view   func() *catalog.View
 	disk   vfs.FS // tells the free space
-	reader reader
+	reader scanning.Reader[*blockCopy, image]
 	// arrivingBytes counts the drafts' blocks that are being written.
 	arrivingBytes atomic.Int64
 	// changing is read-locked by writers of files and locked by their remover,
@@ -61,7 +62,6 @@ func openShelf(dir string, logger *slog.Logger, nudge func(), view func() *catal
 		copies: index{}, leases: map[uint64]time.Time{}, drafts: map[uint64]Draft{}, writing: map[key]bool{},
 	}
 	s.written.L = &s.mutex
-	s.reader.reads = map[*blockCopy]*blockRead{}
 	for _, file := range files {
 		if k, ok := parseFileName(file.Name()); ok {
 			s.copies.put(&blockCopy{key: k, shelf: s})

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +23,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/store/scanning"
 	"ration/internal/vault"
 )
 
@@ -92,10 +92,10 @@ type Store struct {
 	catalog   *catalog.Catalog
 	limits    limits
 	shelf     *shelf
-	memory    memory
+	memory    *scanning.Memory
 	admission *admission.Controller
-	peers     peers
-	progress  progress
+	peers     scanning.Peers
+	progress  scanning.Progress
 	isSpared  func(transport.NodeID) bool
 	placement atomic.Pointer[placement] // the last one computed
 
@@ -127,9 +127,8 @@ func Open(config Config) (*Store, error) { return open(config, standardLimits) }
 func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
-		memory:    memory{limit: config.MemoryBytes, offset: rand.Int64N(memoryStep)},
+		memory:    scanning.NewMemory(config.MemoryBytes),
 		admission: config.Admission,
-		peers:     peers{loads: map[transport.NodeID]peerLoad{}},
 		isSpared:  config.Spared,
 		wake:      make(chan struct{}, 1),
 
@@ -142,7 +141,7 @@ func open(config Config, limits limits) (*Store, error) {
 	if s.shelf, err = openShelf(config.Dir, config.Logger, s.nudge, s.catalog.View); err != nil {
 		return nil, fmt.Errorf("opening the block store: %w", err)
 	}
-	s.shelf.reader.patience = limits.stalled
+	s.shelf.reader.Patience = limits.stalled
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.steering.Store(s.catalog.View())
 	s.report.Store(new(Status))
@@ -203,16 +202,14 @@ type LostDays struct {
 func (s *Store) Status() Status {
 	status := *s.report.Load()
 	status.Blocks, status.Waiting, status.Fetched = len(s.shelf.list()), s.admission.Cores.Usage().Waiting, s.rebuilt.Load()
-	s.peers.mutex.Lock()
-	defer s.peers.mutex.Unlock()
-	status.Calls, status.Hedges = s.peers.calls, s.peers.hedges
+	status.Calls, status.Hedges = s.peers.Counts()
 	return status
 }
 
 // MemoryBytes returns roughly the size of the blocks in memory. It sets the
 // heap's limit, which is a metric, so it moves in large steps at places that are secret.
 func (s *Store) MemoryBytes() int64 {
-	return (s.memory.used.Load() + s.memory.offset) / memoryStep * memoryStep
+	return s.memory.RoughUse()
 }
 
 // Drained reports whether this node is out of service and every block that it

@@ -1,6 +1,7 @@
-package blockstore
+package scanning
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"sync"
@@ -13,16 +14,16 @@ import (
 const (
 	// smallBytes is the size below which whole pages would waste too much.
 	smallBytes = 64 << 10
-	// regionBytes is mapped at a time, so that blocks can share huge pages. Only
+	// regionBytes is mapped at a time, so that allocations can share huge pages. Only
 	// the part that is used takes memory.
 	regionBytes = 256 << 20
 	// memoryStep is the unit in which the memory in use is reported: over three million rows.
 	memoryStep = 64 << 20
 )
 
-// memory holds blocks outside Go's heap, where they would let as much garbage
-// again pile up between collections. Each block is unmapped by itself.
-type memory struct {
+// Memory holds rows outside Go's heap, where they would let as much garbage
+// again pile up between collections. Each allocation is unmapped by itself.
+type Memory struct {
 	limit  int64
 	offset int64 // random, and added before the use is rounded down to a memoryStep
 	used   atomic.Int64
@@ -31,14 +32,24 @@ type memory struct {
 	free  []byte // the rest of the last region
 }
 
-func (m *memory) hasRoom(size int) bool { return m.used.Load()+int64(size) <= m.limit }
+// NewMemory returns a Memory that has room for this many bytes.
+func NewMemory(limit int64) *Memory { return &Memory{limit: limit, offset: rand.Int64N(memoryStep)} }
 
-// allocate returns bytes that are freed once owner is unreachable.
-func allocate[Owner any](m *memory, owner *Owner, size int) ([]byte, error) {
+// Limit returns the size that it was given.
+func (m *Memory) Limit() int64 { return m.limit }
+
+// RoughUse returns the bytes in use, in large steps at places that are secret. So a metric may follow from it.
+func (m *Memory) RoughUse() int64 { return (m.used.Load() + m.offset) / memoryStep * memoryStep }
+
+// HasRoom reports whether this many more bytes stay within the limit.
+func (m *Memory) HasRoom(size int) bool { return m.used.Load()+int64(size) <= m.limit }
+
+// Allocate returns bytes that are freed once owner is unreachable.
+func Allocate[Owner any](m *Memory, owner *Owner, size int) ([]byte, error) {
 	m.used.Add(int64(size))
 	runtime.AddCleanup(owner, func(size int64) { m.used.Add(-size) }, int64(size))
 	if size < smallBytes {
-		return onHeap(size)
+		return make([]byte, size), nil
 	}
 	page := os.Getpagesize()
 	pages, err := m.carve((size + page - 1) / page * page)
@@ -49,7 +60,7 @@ func allocate[Owner any](m *memory, owner *Owner, size int) ([]byte, error) {
 	return pages[:size], nil
 }
 
-func (m *memory) carve(size int) ([]byte, error) {
+func (m *Memory) carve(size int) ([]byte, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.free) < size {

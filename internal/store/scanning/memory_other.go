@@ -1,5 +1,5 @@
 //go:build !linux
 
-package blockstore
+package scanning
 
 func adviseHugePages([]byte) {}

@@ -1,4 +1,4 @@
-package blockstore
+package scanning
 
 import (
 	"testing"
@@ -8,15 +8,15 @@ import (
 )
 
 func TestChoiceOfNode(t *testing.T) {
-	p := &peers{loads: map[transport.NodeID]peerLoad{}}
+	p := &Peers{loads: map[transport.NodeID]peerLoad{}}
 	var lowest, spared, called transport.NodeID
 	check := func(why string, want transport.NodeID, wantWilling bool) {
 		t.Helper()
-		got, willing := p.choose([]transport.NodeID{1, 2, 3, 4}, choice{
-			holders: 3, favourite: 1,
-			usable: func(node transport.NodeID) bool { return node >= lowest },
-			spared: func(node transport.NodeID) bool { return node == spared },
-			called: func(node transport.NodeID) bool { return node == called },
+		got, willing := p.Choose([]transport.NodeID{1, 2, 3, 4}, Choice{
+			Holders: 3, Favourite: 1,
+			Usable: func(node transport.NodeID) bool { return node >= lowest },
+			Spared: func(node transport.NodeID) bool { return node == spared },
+			Called: func(node transport.NodeID) bool { return node == called },
 		})
 		if got != want || willing != wantWilling {
 			t.Errorf("chose %d (willing: %t), want %d, %s", got, willing, want, why)
@@ -26,9 +26,9 @@ func TestChoiceOfNode(t *testing.T) {
 	called = 3
 	check("which is called anyway", 3, true)
 	called = 0
-	p.begin(2)
+	p.Begin(2)
 	check("which has no call under way", 3, true)
-	p.end(2, 0)
+	p.End(2, 0)
 	check("the favourite again", 2, true)
 	p.loads[2] = peerLoad{wait: time.Minute, at: time.Now().Add(-time.Minute)}
 	check("whose long wait is forgotten", 2, true)

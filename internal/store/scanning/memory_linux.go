@@ -1,4 +1,4 @@
-package blockstore
+package scanning
 
 import "golang.org/x/sys/unix"
 

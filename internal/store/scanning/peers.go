@@ -1,4 +1,4 @@
-package blockstore
+package scanning
 
 import (
 	"math"
@@ -24,8 +24,8 @@ const (
 	waitHalfLife = 500 * time.Millisecond
 )
 
-// peers is what this node has learnt from its scan calls to others.
-type peers struct {
+// Peers is what this node has learnt from its scan calls to others.
+type Peers struct {
 	mutex  sync.Mutex
 	loads  map[transport.NodeID]peerLoad
 	calls  uint64
@@ -46,18 +46,18 @@ func (l peerLoad) waitAt(now time.Time) time.Duration {
 	return time.Duration(float64(l.wait) * math.Exp2(-float64(now.Sub(l.at))/float64(waitHalfLife)))
 }
 
-// choice is what one job knows about the nodes.
-type choice struct {
-	holders, favourite     int
-	usable, spared, called func(transport.NodeID) bool
+// Choice is what one job knows about the nodes.
+type Choice struct {
+	Holders, Favourite     int
+	Usable, Spared, Called func(transport.NodeID) bool
 }
 
-// choose returns the node to ask for a stripe, or 0 if no usable one is left. It is
+// Choose returns the node to ask for a stripe, or 0 if no usable one is left. It is
 // willing if it is a holder and is not spared.
-func (p *peers) choose(ranking []transport.NodeID, c choice) (best transport.NodeID, willing bool) {
+func (p *Peers) Choose(ranking []transport.NodeID, c Choice) (best transport.NodeID, willing bool) {
 	now, bestCost := time.Now(), time.Duration(math.MaxInt64)
-	for i := range c.holders {
-		node, cost := ranking[(c.favourite+i)%c.holders], time.Duration(i)*rankCost
+	for i := range c.Holders {
+		node, cost := ranking[(c.Favourite+i)%c.Holders], time.Duration(i)*rankCost
 		if cost-callCost >= bestCost {
 			break
 		}
@@ -65,18 +65,18 @@ func (p *peers) choose(ranking []transport.NodeID, c choice) (best transport.Nod
 		load := p.loads[node]
 		p.mutex.Unlock()
 		cost += load.waitAt(now) + time.Duration(load.flying)*callCost
-		if c.called(node) {
+		if c.Called(node) {
 			cost -= callCost
 		}
-		if c.spared(node) {
+		if c.Spared(node) {
 			cost += sparedCost
 		}
-		if cost < bestCost && c.usable(node) {
+		if cost < bestCost && c.Usable(node) {
 			best, bestCost = node, cost
 		}
 	}
-	for i := c.holders; best == 0 && i < len(ranking); i++ {
-		if c.usable(ranking[i]) {
+	for i := c.Holders; best == 0 && i < len(ranking); i++ {
+		if c.Usable(ranking[i]) {
 			best = ranking[i]
 		}
 	}
@@ -84,30 +84,43 @@ func (p *peers) choose(ranking []transport.NodeID, c choice) (best transport.Nod
 }
 
 // change updates what is known of a node.
-func (p *peers) change(node transport.NodeID, update func(*peerLoad)) {
+func (p *Peers) change(node transport.NodeID, update func(*peerLoad)) {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.loads == nil {
+		p.loads = map[transport.NodeID]peerLoad{}
+	}
 	load := p.loads[node]
 	load.wait, load.at = load.waitAt(now), now
 	update(&load)
 	p.loads[node] = load
 }
 
-func (p *peers) begin(node transport.NodeID) {
+// Counts returns how many calls were made, and how many failed.
+func (p *Peers) Counts() (calls, failures uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.calls, p.hedges
+}
+
+// Begin notes that a call is under way.
+func (p *Peers) Begin(node transport.NodeID) {
 	p.change(node, func(l *peerLoad) { l.flying, p.calls = l.flying+1, p.calls+1 })
 }
 
-func (p *peers) end(node transport.NodeID, waited time.Duration) {
+// End notes how long a call took beyond the node's work on it.
+func (p *Peers) End(node transport.NodeID, waited time.Duration) {
 	p.change(node, func(l *peerLoad) { l.flying, l.wait = l.flying-1, (l.wait+waited)/2 })
 }
 
-func (p *peers) failed(node transport.NodeID) {
+// Failed steers calls away from a node for a while.
+func (p *Peers) Failed(node transport.NodeID) {
 	p.change(node, func(l *peerLoad) { l.wait, p.hedges = max(l.wait, failureWait), p.hedges+1 })
 }
 
-// anyFlying reports whether a call is under way.
-func (p *peers) anyFlying() bool {
+// AnyFlying reports whether a call is under way.
+func (p *Peers) AnyFlying() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, load := range p.loads {

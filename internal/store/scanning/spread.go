@@ -1,4 +1,6 @@
-package blockstore
+// Package scanning has the parts of running a scan that do not depend on how rows are stored: sharing
+// cores, hiding time, choosing a node to ask, keeping data in memory, and outwaiting no hung disk.
+package scanning
 
 import (
 	"context"
@@ -22,37 +24,37 @@ const (
 // takes into a pause, which is easy to see.
 func about(limit time.Duration) time.Duration { return limit/2 + rand.N(limit) }
 
-// spread does numbered pieces of work on rows, in slices of the context's user's time. The caller's
+// Spread does numbered pieces of work on rows, in slices of the context's user's time. The caller's
 // goroutine works, and long work also takes cores that are idle when it starts.
 //
 // Another request can tell when each of those cores falls idle. So each core ends with a random delay of
 // its own, and treats the delay just as it treats the rows. Neither the number of cores nor a place
 // in their queue follows from how far the work has got, since that would show its speed with no delay added.
-type spread[Total any] struct {
-	cores      *admission.Cores
-	progress   *progress
-	pieces     int
-	typical    time.Duration // an estimate of a piece's time, which must not tell of the rows
-	jitter     time.Duration // see column.Scan
-	mostTotals int
-	newTotal   func() Total // is called for each core
-	rest       func(Total)  // is called when a core stops adding to its total
-	// do does one piece. A long one should call proceed now and then, and may stop if that fails.
-	do func(total Total, piece int, proceed func() bool)
+type Spread[Total any] struct {
+	Cores      *admission.Cores
+	Progress   *Progress
+	Pieces     int
+	Typical    time.Duration // an estimate of a piece's time, which must not tell of the rows
+	Jitter     time.Duration // see column.Scan
+	MostTotals int
+	NewTotal   func() Total // is called for each core
+	Rest       func(Total)  // is called when a core stops adding to its total
+	// Do does one piece. A long one should call proceed now and then, and may stop if that fails.
+	Do func(total Total, piece int, proceed func() bool)
 
-	worked time.Duration // by the caller's goroutine, leaving out its waits for a core
+	Worked time.Duration // by the caller's goroutine, leaving out its waits for a core
 	next   atomic.Int64  // the first piece that no core has taken
 }
 
-// run returns at least one total, or the context's cause. Each piece is in exactly one.
-func (s *spread[Total]) run(ctx context.Context) ([]Total, error) {
-	work, delay := time.Duration(s.pieces)*s.typical, privacy.MeanDelay(s.jitter)
-	turns := []*admission.Turn{s.cores.Turn(ctx)}
+// Run returns at least one total, or the context's cause. Each piece is in exactly one.
+func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
+	work, delay := time.Duration(s.Pieces)*s.Typical, privacy.MeanDelay(s.Jitter)
+	turns := []*admission.Turn{s.Cores.Turn(ctx)}
 	if err := turns[0].Yield(work + delay); err != nil {
 		return nil, err
 	}
-	for len(turns) < min(int(work/(workPerCore+delay)), s.pieces, s.mostTotals) {
-		turn := s.cores.Borrow(ctx)
+	for len(turns) < min(int(work/(workPerCore+delay)), s.Pieces, s.MostTotals) {
+		turn := s.Cores.Borrow(ctx)
 		if turn == nil {
 			break
 		}
@@ -64,7 +66,7 @@ func (s *spread[Total]) run(ctx context.Context) ([]Total, error) {
 	for i := 1; i < len(turns); i++ {
 		helpers.Go(func() { totals[i], _ = s.runCore(turns[i], expected) })
 	}
-	totals[0], s.worked = s.runCore(turns[0], expected)
+	totals[0], s.Worked = s.runCore(turns[0], expected)
 	helpers.Wait()
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -73,33 +75,36 @@ func (s *spread[Total]) run(ctx context.Context) ([]Total, error) {
 }
 
 // runCore takes pieces until none is left, adds the delay, and ends the turn.
-func (s *spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (total Total, worked time.Duration) {
+func (s *Spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (total Total, worked time.Duration) {
 	defer turn.End()
-	defer s.progress.note()
+	defer s.Progress.Note()
 	start, slice := time.Now(), about(admission.Slice)
 	var err error
 	proceed := func() bool {
 		if took := time.Since(start); err == nil && took >= slice {
 			worked += took
-			s.progress.note()
+			s.Progress.Note()
 			// Work that has overrun its estimate is taken to need as much again.
 			err = turn.Yield((expected - worked).Abs())
 			start, slice = time.Now(), about(admission.Slice)
 		}
 		return err == nil
 	}
-	total = s.newTotal()
+	total = s.NewTotal()
 	for proceed() {
 		piece := int(s.next.Add(1)) - 1
-		if piece >= s.pieces {
+		if piece >= s.Pieces {
 			break
 		}
-		s.do(total, piece, proceed)
+		s.Do(total, piece, proceed)
 	}
-	s.rest(total)
-	workOff(privacy.Delay(s.jitter), spin, proceed)
+	s.Rest(total)
+	workOff(privacy.Delay(s.Jitter), spin, proceed)
 	return total, worked + time.Since(start)
 }
+
+// Delay keeps the core busy for a random time, for work that cannot pause.
+func Delay(jitter time.Duration) { workOff(privacy.Delay(jitter), spin, func() bool { return true }) }
 
 // workOff spins in steps until a delay is done, or proceed fails. A step that takes far too long has lost
 // its processor meanwhile, and that time does not count. Otherwise a busy machine would slow the

@@ -1,4 +1,4 @@
-package blockstore
+package scanning
 
 import (
 	"context"
@@ -12,16 +12,16 @@ import (
 func TestEveryCoreEndsWithADelayThatGivesWayAndCanBeCancelled(t *testing.T) {
 	const count = 2
 	cores, rested := admission.NewCores(count), make(chan struct{}, count)
-	work := spread[int]{
-		progress: new(progress),
-		cores:    cores, pieces: count, typical: 10 * time.Hour, jitter: time.Hour, mostTotals: count,
-		newTotal: func() int { return 0 }, rest: func(int) { rested <- struct{}{} }, do: func(int, int, func() bool) {},
+	work := Spread[int]{
+		Progress: new(Progress),
+		Cores:    cores, Pieces: count, Typical: 10 * time.Hour, Jitter: time.Hour, MostTotals: count,
+		NewTotal: func() int { return 0 }, Rest: func(int) { rested <- struct{}{} }, Do: func(int, int, func() bool) {},
 	}
 	ctx, cancel := context.WithCancel(admission.For(t.Context(), 1))
 	defer cancel()
 	ended := make(chan error, 1)
 	go func() {
-		_, err := work.run(ctx)
+		_, err := work.Run(ctx)
 		ended <- err
 	}()
 	for range count {

@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// FirstBuckets is the number of buckets in a new dataset. It grows only by doubling.
+const FirstBuckets = 5
+
+// Storage says which files hold the rows of a dataset that is on segments. The rows as of any
+// load are those of a checkpoint, with the later loads applied. journal/segment-store.md has the rules.
+type Storage struct {
+	// Oldest is the earliest checkpoint that a charged job may need. It is often the same as Newest.
+	Oldest, Newest *Checkpoint
+}
+
+// A Checkpoint names the files that hold all loads up to a version.
+type Checkpoint struct {
+	// Number counts a dataset's checkpoints. Number 0 is the empty dataset, which has no files.
+	Number uint64
+	// Version is that of the last load that it includes.
+	Version uint64
+	// SizeClass says roughly how many rows there are. It follows from a noisy count, and never falls.
+	SizeClass int
+	// Manifests has the SHA-256 of each bucket's list of files, in order of the patients' hashes. They are secret.
+	Manifests [][sha256.Size]byte
+}
+
+func newStorage() *Storage {
+	empty := &Checkpoint{Manifests: make([][sha256.Size]byte, FirstBuckets)}
+	return &Storage{empty, empty}
+}
+
+// OnSegments is false for a dataset whose rows are still in day blocks.
+func (d *Dataset) OnSegments() bool { return d.Storage != nil }
+
+// LoadsAfter returns the loads with a later version, in order.
+func (d *Dataset) LoadsAfter(version uint64) []Load {
+	return slices.Clip(d.Loads[d.loadsUpTo(version):])
+}
+
+// CommitStorage moves a dataset's checkpoints on. next.Newest is the present one, or has the next number.
+// In that case counted is the catalog's version before the copies of its files were counted.
+func (c *Catalog) CommitStorage(ctx context.Context, dataset *Dataset, next Storage, counted uint64) error {
+	_, err := c.commit(ctx, ClusterActor, StorageEntry(dataset, next, counted))
+	return err
+}
+
+// StorageEntry returns the change that CommitStorage proposes.
+func StorageEntry(dataset *Dataset, next Storage, counted uint64) *catalogpb.Entry {
+	change := &catalogpb.Checkpoint{Dataset: dataset.ID, Oldest: next.Oldest.Number, Number: next.Newest.Number}
+	if next.Newest != dataset.Storage.Newest {
+		change.Version, change.History = next.Newest.Version, dataset.History(next.Newest.Version)
+		change.SizeClass, change.Counted = uint32(next.Newest.SizeClass), counted
+		for _, name := range next.Newest.Manifests {
+			change.Manifests = append(change.Manifests, name[:])
+		}
+	}
+	return &catalogpb.Entry{Change: &catalogpb.Entry_Checkpoint{Checkpoint: change}}
+}
+
+func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
+	overtaken := refuse(CodeConflict, "the dataset, the nodes or the vault changed while a checkpoint was made")
+	dataset := v.DatasetByID(change.Dataset)
+	if dataset == nil || !dataset.OnSegments() {
+		return overtaken
+	}
+	next := *dataset.Storage
+	if len(change.Manifests) > 0 {
+		if change.History != dataset.History(change.Version) || change.Counted < v.lastRemoval ||
+			v.Vault != nil && change.Counted < v.Vault.BackfillStarted {
+			return overtaken
+		}
+		next.Newest = &Checkpoint{Number: next.Newest.Number + 1, Version: change.Version, SizeClass: int(change.SizeClass)}
+		for _, name := range change.Manifests {
+			next.Newest.Manifests = append(next.Newest.Manifests, [sha256.Size]byte(name))
+		}
+		v.lastLoad = v.Version // a removal must count the new files' copies too
+	}
+	candidates := []*Checkpoint{next.Oldest, dataset.Storage.Newest, next.Newest}
+	oldest := slices.IndexFunc(candidates, func(c *Checkpoint) bool { return c.Number == change.Oldest })
+	if oldest < 0 || next.Newest.Number != change.Number {
+		return overtaken
+	}
+	next.Oldest = candidates[oldest]
+	return v.alterDataset(dataset.Schema.Name, func(d *Dataset) error {
+		d.Storage = &next
+		return nil
+	})
+}

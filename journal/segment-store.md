@@ -1,0 +1,51 @@
+# The store for segments
+
+## The problem
+
+Day blocks were dealt to ten stripes. So every node held at least a tenth of the data, a job used at most ten nodes, and a count of patients sent every row to one node. [The contracts](contracts.md#segments-and-their-manifest)
+replace them with buckets of patients. This page decides who holds a bucket's files, when a file may be deleted, and why no fault gives a wrong count.
+
+## What is agreed, and what is derived
+
+| Option | Verdict |
+|---|---|
+| A Raft group for each group of buckets | Forty more groups, each with its own founding, rollback and restore. The catalog already orders the loads. |
+| One node applies each load, and the others copy its files | Every load ships rewritten segments, which is the old fault: 6 MB of rows caused 2.5 GB of writes. |
+| Each holder keeps its own durable state, and compares it with the others' | A second kind of truth on each disk, which a rollback can forge. Repair must merge two histories. |
+| **The catalog names a checkpoint, and holders replay the loads after it** | Chosen |
+
+A **checkpoint** names one manifest for each bucket, and a manifest names the bucket's files as of one load. The catalog keeps two checkpoints: the newest, and the oldest that a charged job may need. They are usually the same.
+The **live files** are those of these two checkpoints, and the parcels of the loads after the oldest. They follow from the catalog alone.
+
+A node stores nothing but files that are named by their hashes. A bucket's state after a later load is *derived*: a node computes it in memory from a checkpoint and parcels, and computes it again after a restart.
+So an old disk, an empty disk, a new node and a new grouping are all one case: some live files are absent. One loop fetches those, and deletes what is not live.
+
+## Why every count is right
+
+1. A scan names its pin, which is a version and the hash of the history up to it. A holder answers only if its own catalog has that history.
+2. A load changes rows only on its own days. So the rows of the scan's days are the same in every state from the pin up to the next load of one of those days. The holder takes one of these states.
+3. That state is a checkpoint's, or is a pure function of a checkpoint and the parcels after it. The holder reaches each file through a chain of hashes from the catalog. Other files on its disk are never looked at.
+4. A file that is absent or fails its checksum fails the whole call. No part of that call's result is used.
+5. The node that runs the job keeps each bucket in one call at a time, and asks again only after that call has failed. A bucket that was cut meanwhile is replaced by its two halves. So each patient is counted once.
+
+## Why no confirmed load is lost
+
+A set of copies **survives** if it is on a majority of the replica count, in two zones where the cluster spans zones. That is what the ledger survives.
+
+| Step | Rule |
+|---|---|
+| A parcel becomes live | Its load commits only after synced copies that survive were counted, and the vault has one. The catalog refuses the load if a node was removed or a vault attached since that count. |
+| A checkpoint's files become live | The same, for every file of every manifest. The keepers must have computed the same manifest, each by itself. |
+| A file stops being live | Only when the catalog gives up a checkpoint. It gives up the oldest only after the ledger has said that no job needs it, and with a vault only after that word is shipped. A state between the two checkpoints can always be derived again from the oldest. |
+| A node deletes a file that is not live | Its catalog may be behind, or a checkpoint may be about to commit. So a manifest's file name has its checkpoint's number, and the node keeps every manifest with a number above its catalog's newest, with all that it names. An uncommitted parcel is kept until its load was refused, or for six hours while the catalog is known to be current. |
+| A node drops a live file that belongs elsewhere | Every keeper must vouch for its own synced copy, under a catalog that is at least as new. That keeper can drop it only under a newer one still, so no two nodes drop a file on each other's word. |
+| The vault's cleaner deletes a file | A file's name there has the number of the checkpoint that first named it. A later checkpoint inherits only from the newest. So a file with an old number that neither checkpoint names is never live again, whatever is restored, and however long the cleaner is paused. |
+
+## What is public
+
+The number of buckets, the size class that sets the number of groups, and the times of checkpoints are in the catalog. Operators and auditors can see some of this, and an analyst can guess at it from a job's speed.
+
+- Both numbers only double, when a count passes a threshold. The threshold has secret Laplace noise that is drawn once, and each comparison has fresh noise. That is the sparse vector technique. With a scale of *b* for both, one crossing costs ε = 2Δ/*b* for a count that only grows with a patient.
+- Patients: Δ = 1, and *b* is 2% of 2.25 million at the first cut, so ε is 4 × 10⁻⁵, and half of that at each later cut. All cuts together cost ρ = 1.3 × 10⁻⁹.
+- Rows: *b* is 2% of 128 million, so a patient-day of 20 rows costs ρ = 1.3 × 10⁻¹⁰ over all classes.
+- A checkpoint follows its load by the time of a merge, which grows with the rows. So does the time of the load's own commit, which was always public. A random wait of up to a second comes before each checkpoint, against some microseconds for one patient.
