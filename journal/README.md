@@ -62,6 +62,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One form of ID for each dataset](one-form-of-id.md)
 - [Telling rounded IDs from sound ones](rounded-ids.md)
 - [Timestamps that stand for dates](midnights.md)
+- [Applying loads inside a bucket](applying-loads.md)
 - [When a load may take stored rows away](replacing-rows.md)
 - [A public bound on what loading loses](bound-on-losses.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)

@@ -1,0 +1,188 @@
+package bucket
+
+import (
+	"fmt"
+
+	"ration/internal/day"
+)
+
+// Apply returns the State after one more load. It writes files only if the load has too many rows to hold in memory.
+// It doesn't read a segment all of whose rows ReplaceAll removes.
+func (s *State) Apply(load Load, files Files) (*State, error) {
+	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows}
+	if err := a.apply(s); err != nil {
+		return nil, err
+	}
+	return a.state, nil
+}
+
+// Try returns a Tally for each of a load's days, and writes nothing. The tallies don't depend on the seed.
+// It also returns the State that Apply would, or nil if that would have taken writing.
+func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
+	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, tallies: make([]Tally, load.Days.Len())}
+	if err := a.apply(s); err != nil {
+		return nil, nil, err
+	}
+	if a.forgot {
+		return nil, a.tallies, nil
+	}
+	return a.state, a.tallies, nil
+}
+
+// An applier takes one load through its runs, oldest first.
+type applier struct {
+	state *State // the next one, which it changes
+	load  Load
+	files Files
+
+	mostIdleRows int
+
+	record  *record
+	chooser *chooser
+	tallies []Tally // by day, in a trial
+	forgot  bool    // the trial let rows go that Apply would have written
+	steps   uint64  // calls of admit so far, each of which draws afresh
+
+	entries, spare []entry // room that each run uses again
+}
+
+// start makes the next State, as it is before the load's first run.
+func (a *applier) start(before *State) (err error) {
+	load, table := a.load, a.load.Table.Position
+	if load.Kind > Adopt {
+		return fmt.Errorf("this release doesn't know loads of kind %d", load.Kind)
+	}
+	if a.state, err = before.readPatients(a.files); err != nil {
+		return err
+	}
+	if isFirst := len(before.firstNulls) == 0; isFirst || load.Days.First < before.begins {
+		a.state.begins = load.Days.First
+	}
+	if _, found := before.firstNulls[table]; !found {
+		a.state.firstNulls[table] = nullCodes(load.Table)
+	}
+	a.state.seed = load.Seed
+	a.record, a.chooser = newRecord(a.state, load.Table.Unit, load.Days, a.files), newChooser(load, a.state.firstNulls[table])
+	return nil
+}
+
+func (a *applier) apply(before *State) error {
+	if err := a.start(before); err != nil {
+		return err
+	}
+	if err := a.doubtLostDays(); err != nil {
+		return err
+	}
+	// A correction may move a row to another day, so every day must know all of the load's keys.
+	if (a.load.Kind == Correct || a.load.Kind == Delete) && a.hasStoredRows() {
+		if err := a.eachRun(a.noteKeys); err != nil {
+			return err
+		}
+	}
+	return a.eachRun(a.applyRun)
+}
+
+func (a *applier) eachRun(visit func(run day.Run, days day.Range, sent []DayRows) error) error {
+	parcels := parcelReader{load: &a.load, hashes: a.state.hashes, files: a.files, open: map[Name]*parcel{}}
+	for run, days := range a.load.Days.Runs() {
+		sent, err := parcels.read(days)
+		if err == nil {
+			err = visit(run, days, sent)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *applier) hasStoredRows() bool {
+	for run, days := range a.load.Days.Runs() {
+		if part := a.state.parts[partKey{a.load.Table.Position, run}]; part != nil && part.withRows&maskOf(days) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *applier) noteKeys(_ day.Run, _ day.Range, sent []DayRows) error {
+	for _, rows := range sent {
+		for row, key := range rows.Keys {
+			if number, found := a.state.numbers.find(rows.Patients[row]); found && key != 0 {
+				a.chooser.noteKey(number, key)
+			}
+		}
+	}
+	return nil
+}
+
+func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
+	if err := a.makeRoom(run); err != nil {
+		return err
+	}
+	numbers, err := a.admit(run, sent)
+	if err != nil {
+		return err
+	}
+	e := a.state.edit(a.load.Table, run, a.files)
+	replacesRun := (a.load.Kind == ReplaceAll || a.load.Kind == Adopt) && e.part.withRows&^maskOf(days) == 0
+	if replacesRun && a.tallies == nil {
+		e.clear()
+	}
+	lost := e.part.lost &^ maskOf(days)
+	for i, rows := range sent {
+		tally := new(Tally)
+		if a.tallies != nil {
+			tally = &a.tallies[rows.Day-a.load.Days.First]
+			a.chooser.describe(rows, tally)
+		}
+		before, err := e.day(rows.Day)
+		if err != nil && !replacesRun {
+			return err
+		}
+		if err != nil {
+			tally.Unread, a.forgot = true, true
+		}
+		if after, changed := a.chooser.choose(before, rows, numbers[i], tally); changed {
+			e.set(rows.Day, before, after)
+		}
+		if a.load.Kind == Adopt && !rows.isListed {
+			lost |= maskOfDay(rows.Day)
+		}
+	}
+	if replacesRun {
+		e.touched, e.part.file = true, stored{}
+	}
+	e.setLost(lost)
+	e.finish()
+	return nil
+}
+
+// mostIdleRows bounds the unmerged rows of a table, apart from the runs that a load is working on.
+// A row takes about 40 bytes. The number changes when files are written, and never what they hold.
+const mostIdleRows = 1 << 20
+
+// makeRoom merges the table's other runs if they take too much memory. It spares the two
+// next to this run, since each of a night's loads may cover the end of one run and the start of the next.
+func (a *applier) makeRoom(run day.Run) error {
+	var idle []partKey
+	rows := 0
+	for key, part := range a.state.parts {
+		if part.changed != nil && key.table == a.load.Table.Position && (key.run < run-1 || key.run > run+1) {
+			idle, rows = append(idle, key), rows+part.unmergedRows()
+		}
+	}
+	if rows <= a.mostIdleRows {
+		return nil
+	}
+	if a.tallies == nil {
+		return a.state.mergeParts(idle, a.files)
+	}
+	for _, key := range idle {
+		if key.run < run {
+			delete(a.state.parts, key)
+		}
+	}
+	a.forgot = true
+	return nil
+}

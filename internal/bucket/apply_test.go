@@ -1,0 +1,264 @@
+package bucket
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/format"
+)
+
+func patientsFrom(first, count int) (patients []uint64) {
+	for i := range count {
+		patients = append(patients, hashOf(first+i))
+	}
+	return patients
+}
+
+func storedByDay(tallies []Tally) (stored []int64) {
+	for _, tally := range tallies {
+		stored = append(stored, tally.Stored)
+	}
+	return stored
+}
+
+func TestAppendReadsAsMuchAfterTenYearsAsAfterOne(t *testing.T) {
+	t.Parallel()
+	table := newDataset(100, 8).Tables[0]
+	cost := func(runs int) (read, written int) {
+		files, last := newFiles(), day.Day(runs*day.RunDays-1)
+		var rows []DayRows
+		for run := range day.Run(runs) {
+			rows = append(rows, visitsOf(run.Days().Last, patientsFrom(0, 100)...))
+		}
+		s := restarted(must(Empty(allHashes).Apply(loadOf(table, ReplaceAll, files, rows...), files)), files)
+		files.readBytes, files.writtenBytes = 0, 0
+		for source := range 50 {
+			s = must(s.Apply(loadOf(table, Append, files, visitsOf(last, hashOf(100+source)), visitsOf(last+1, hashOf(source))), files))
+		}
+		if files.writtenBytes > 0 {
+			t.Error("a small load wrote files before a merge")
+		}
+		manifestOf(s, files)
+		return files.readBytes, files.writtenBytes
+	}
+	youngRead, youngWritten := cost(13)
+	if read, written := cost(130); read != youngRead || written != youngWritten {
+		t.Errorf("a night read %d bytes and wrote %d after one year, but %d and %d after ten", youngRead, youngWritten, read, written)
+	}
+}
+
+func TestReplacingAWholeRunNeedsNoSegment(t *testing.T) {
+	t.Parallel()
+	files, table := newFiles(), newDataset(24, 3).Tables[0]
+	s := restarted(must(Empty(allHashes).Apply(loadOf(table, ReplaceAll, files, visitsOf(1, 7), visitsOf(2, 8)), files)), files)
+	file, _ := must(s.Segments(0, day.Range{Last: 2}))[0].File()
+	delete(files.files, file.Name)
+	if _, err := s.Apply(loadOf(table, ReplaceAll, files, visitsOf(1, 9)), files); err == nil {
+		t.Error("a load went on without the rows of a day that it doesn't replace")
+	}
+	whole := loadOf(table, ReplaceAll, files, visitsOf(1, 9), visitsOf(2))
+	if _, tallies := try(t, s, whole, files); !tallies[0].Unread || tallies[0].Stored != 1 {
+		t.Errorf("the trial says %+v", tallies)
+	}
+	if rows := storedRows(restarted(must(s.Apply(whole, files)), files), files, whole.Days); !slices.Equal(rows, []twinRow{{day: 1, patient: 9, values: [3]uint32{1, 1}}}) {
+		t.Errorf("the mended days hold %v", rows)
+	}
+}
+
+func TestAdoptDropsNothingAndKeepsTheRecord(t *testing.T) {
+	t.Parallel()
+	const stored, former, doubted, stranger = 10, 11, 12, 13
+	files, table := newFiles(), newDataset(2, 2).Tables[0]
+	blocks := []DayRows{visitsOf(1, stored), visitsOf(2, stored), visitsOf(3, stored), visitsOf(4)}
+	blocks[0].Former, blocks[1].Doubted, blocks[3].Doubted = []uint64{former}, []uint64{column.Nobody, doubted}, []uint64{column.Everybody}
+	whole := must(Empty(allHashes).Apply(loadOf(table, Adopt, files, blocks...), files))
+	s, _, err := whole.Split(newDataset(2, 2), 100, files)
+	if err != nil || s.Rows() != 3 || s.Patients() != 3 {
+		t.Fatalf("%d rows of %d patients were adopted: %v", s.Rows(), s.Patients(), err)
+	}
+	for _, c := range []struct {
+		patient uint64
+		want    []int64
+	}{{stored, []int64{1, 1, 0, 0, 0}}, {former, []int64{1, 0, 0, 0, 0}}, {doubted, []int64{0, 1, 0, 0, 0}}, {stranger, []int64{1, 0, 0, 0, 0}}} {
+		_, tallies := try(t, restarted(s, files), loadOf(table, AppendRepeats, files, visitsOf(1, c.patient), visitsOf(2, c.patient), visitsOf(5, c.patient)), files)
+		if got := storedByDay(tallies); !slices.Equal(got, c.want) {
+			t.Errorf("patient %d keeps %v, not %v", c.patient, got, c.want)
+		}
+	}
+}
+
+func TestLostDaysAnswerNothingUntilTheyAreRestored(t *testing.T) {
+	t.Parallel()
+	files, table := newFiles(), newDataset(2, 2).Tables[0]
+	adoption := loadOf(table, Adopt, files, visitsOf(25, 7))
+	adoption.Days.Last = 28
+	s := restarted(must(Empty(allHashes).Apply(adoption, files)), files)
+	if _, err := s.Segments(0, adoption.Days); !errors.Is(err, ErrLostDays) || s.LostDays() != (day.Range{First: 26, Last: 28}) {
+		t.Errorf("%s is lost, and a scan gets %v", s.LostDays(), err)
+	}
+	if rows := storedRows(s, files, day.Range{First: 25, Last: 25}); len(rows) != 1 {
+		t.Errorf("the day that is left has %v", rows)
+	}
+	restoring := loadOf(table, ReplaceAll, files, visitsOf(26, 8, 9), visitsOf(27, 8), visitsOf(28, 8))
+	for _, load := range []Load{loadOf(table, Append, files, visitsOf(90, 7)), loadOf(table, ReplaceAll, files, visitsOf(26)), restoring} {
+		if _, _, err := s.Try(load, files); !errors.Is(err, ErrLostDays) {
+			t.Errorf("a load of %s got %v", load.Days, err)
+		}
+	}
+	// Patient 8 has three lost days, of which any two may have been kept.
+	for restore, want := range map[Restore]int64{RestoreAll: 2, RestoreSome: 1} {
+		restoring.Restore = restore
+		if next := must(s.Apply(restoring, files)); next.Rows() != want || next.LostDays().Len() > 0 {
+			t.Errorf("restoring %s leaves %d rows, and %s lost", restore, next.Rows(), next.LostDays())
+		}
+	}
+}
+
+func TestTallySaysWhatAStewardMustDecide(t *testing.T) {
+	t.Parallel()
+	files, table := newFiles(), newDataset(0, 0).Tables[1]
+	table.Columns[0].Source, table.Columns[1].YearsBetween = "patients.sex", []string{"patients.birth", "discharge"}
+	rows := func(keys []uint64, sex, age uint32, patients ...uint64) DayRows {
+		one := visitsOf(0, patients...)
+		one.Keys, one.Codes = keys, [][]uint32{slices.Repeat([]uint32{sex}, len(patients)), slices.Repeat([]uint32{age}, len(patients))}
+		return one
+	}
+	first := loadOf(table, Replace, files, rows([]uint64{0, 5}, 0, 0, 1, 2))
+	first.Source = 4
+	s := must(Empty(allHashes).Apply(first, files))
+	tallyOf := func(kind Kind, sent DayRows) Tally {
+		_, tallies := try(t, s, loadOf(table, kind, files, sent), files)
+		return tallies[0]
+	}
+	if got := tallyOf(Append, rows([]uint64{0, 5}, 1, 0, 1, 2)); got.Repeated != 2 || got.Repeats != 1 || got.Stored != 0 || !slices.Equal(got.Sums, []float32{2}) {
+		t.Errorf("the same rows with another patient file: %+v", got)
+	}
+	if got := tallyOf(Append, rows([]uint64{0, 5, 6}, 0, 1, 1, 2, 2)); got.Unsure != 2 {
+		t.Errorf("rows with a corrected age: %+v", got)
+	}
+	if got := tallyOf(ReplaceAll, rows(nil, 0, 1, 1)); got.Changed != 1 || got.Removed != 1 || !maps.Equal(got.GoneBySource, map[uint32]int{4: 2}) {
+		t.Errorf("a file that lacks another source's rows: %+v", got)
+	}
+	if got := tallyOf(AppendRepeats, rows(nil, 0, 0, 3, 1, 1, 1, 3)); got.Dropped != 1 || !got.BeyondRows.Has(3) {
+		t.Errorf("one row too many: %+v", got)
+	}
+}
+
+func TestARareRowIsAsLikelyToBeKeptAsACommonOne(t *testing.T) {
+	t.Parallel()
+	const patients, rowsEach = 8000, 8
+	files, table := newFiles(), newDataset(0, 0).Tables[0]
+	sent := visitsOf(0, slices.Repeat(patientsFrom(0, patients), rowsEach)...)
+	copy(sent.Codes[0], slices.Repeat([]uint32{1}, patients))
+	s := must(Empty(allHashes).Apply(loadOf(table, Append, files, sent), files))
+	rare, _ := divide(storedRows(s, files, day.Range{}), func(r twinRow) bool { return r.values[0] == 2 })
+	if want := patients * table.Unit.RowsPerDay / rowsEach; len(rare) < want*93/100 || len(rare) > want*107/100 {
+		t.Errorf("%d rare rows were kept, not about %d", len(rare), want)
+	}
+}
+
+func TestNumbersAreDistinctAndOnePatientMovesFewOthers(t *testing.T) {
+	t.Parallel()
+	number := func(extra int) numbering {
+		var n numbering
+		for step := range 40 {
+			var visitors []visitor
+			for _, patient := range slices.Sorted(slices.Values(patientsFrom(step*5000-extra, 8000+extra))) {
+				visitors = append(visitors, visitor{numbered: numbered{patient: patient}})
+			}
+			n = n.assign(visitors, newDraws(Seed{}, allHashes, uint64(step)))
+		}
+		return n
+	}
+	plain, neighbour := number(0), number(1)
+	var used RowSet
+	moved := 0
+	for _, one := range plain.list(0, plain.bound()) {
+		used.Add(int(one.number))
+		if other, _ := neighbour.find(one.patient); other != one.number {
+			moved++
+		}
+	}
+	if used.Len() != 203_000 || plain.len() != 203_000 || plain.bound() > 2*203_000 || neighbour.bound() != plain.bound() || moved > 10 {
+		t.Errorf("%d patients have %d numbers below %d; one more makes that %d, and moves %d", plain.len(), used.Len(), plain.bound(), neighbour.bound(), moved)
+	}
+}
+
+func TestAnAreaOpensAtNoFixedCount(t *testing.T) {
+	t.Parallel()
+	opened := 0
+	for seed := range byte(100) {
+		n := numbering{}.withRoomFor(0, newDraws(Seed{seed}, allHashes, 0))
+		opened += len(n.withRoomFor(spareNumbers-countScale, newDraws(Seed{seed}, allHashes, 1)).areas) - 1
+	}
+	if opened < 15 || opened > 45 {
+		t.Errorf("%d of 100 buckets opened an area a little before it was full, and about 28 should", opened)
+	}
+}
+
+func TestBadParcelsAreRefused(t *testing.T) {
+	t.Parallel()
+	tables, header := newDataset(0, 0).Tables, ParcelHeader{Load: 3, Hashes: Range{5, 9}, Days: day.Range{First: 1, Last: 2}}
+	sound := must(EncodeParcel(tables[0], header, []DayRows{visitsOf(1, 5), visitsOf(2, 9)}))
+	if got, err := CheckParcel(tables[0], sound); err != nil || got != header {
+		t.Fatalf("a sound parcel gives %+v, %v", got, err)
+	}
+	if _, err := CheckParcel(tables[1], sound); err == nil {
+		t.Error("another table's parcel passed")
+	}
+	if _, err := CheckParcel(tables[0], append([]byte{parcelFormat + 1}, sound[1:]...)); !errors.Is(err, format.ErrNewer) {
+		t.Errorf("a later format gives %v", err)
+	}
+	for name, spoil := range map[string]func(*DayRows){
+		"an undeclared code": func(r *DayRows) { r.Codes[0][0] = 3 },
+		"a missing column":   func(r *DayRows) { r.Codes = r.Codes[:1] },
+		"another bucket":     func(r *DayRows) { r.Patients[0] = 10 },
+		"a day twice":        func(r *DayRows) { r.Day = 1 },
+		"another day":        func(r *DayRows) { r.Day = 3 },
+		"too many keys":      func(r *DayRows) { r.Keys = []uint64{1, 2} },
+		"a former patient":   func(r *DayRows) { r.Former = []uint64{6} },
+		"a doubted patient":  func(r *DayRows) { r.Doubted = []uint64{column.Everybody} },
+	} {
+		days := []DayRows{visitsOf(1, 5), visitsOf(2, 9)}
+		spoil(&days[1])
+		if _, err := CheckParcel(tables[0], must(EncodeParcel(tables[0], header, days))); err == nil {
+			t.Errorf("a parcel with %s passed", name)
+		}
+	}
+	// Whatever passes must be safe to apply.
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 3000 {
+		files, data := newFiles(), slices.Clone(sound[:len(sound)-random.IntN(2)*random.IntN(len(sound))])
+		data[random.IntN(len(data))] = byte(random.Uint32())
+		if _, err := CheckParcel(tables[0], data); err == nil {
+			try(t, Empty(allHashes), Load{Table: tables[0], Days: header.Days, Parcels: []Parcel{{must(files.Write(data)), header.Days}}}, files)
+		}
+	}
+}
+
+func TestOnlyAWholeManifestOfAMergedStateIsRead(t *testing.T) {
+	t.Parallel()
+	files := newFiles()
+	s := must(Empty(allHashes).Apply(loadOf(newDataset(24, 3).Tables[0], Append, files, visitsOf(1, 7)), files))
+	if _, err := s.Encode(); err == nil {
+		t.Error("an unmerged state has a manifest")
+	}
+	manifest := manifestOf(s, files)
+	for length := range manifest {
+		if _, err := Decode(manifest[:length]); !errors.Is(err, column.ErrDamaged) {
+			t.Fatalf("the first %d bytes give %v", length, err)
+		}
+	}
+	listed := newFiles()
+	for _, file := range must(Decode(manifest)).Files() {
+		listed.files[file.Name] = files.files[file.Name][:file.SizeBytes]
+	}
+	if next := must(must(Decode(manifest)).Apply(loadOf(newDataset(24, 3).Tables[0], Append, listed, visitsOf(1, 7, 8)), listed)); next.Rows() != 2 {
+		t.Errorf("the listed files alone give %d rows", next.Rows())
+	}
+}

@@ -1,0 +1,248 @@
+package bucket
+
+import (
+	"cmp"
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/segment"
+)
+
+// A chooser decides what each day holds after a load. A patient has rows_per_day places on the day.
+// First the load's kind removes some stored rows. The others keep their places. Then the load's rows,
+// less the repeats, draw lots for the places that are free. Each patient is decided alone.
+type chooser struct {
+	load       Load
+	firstNulls []uint32
+	// These list positions of columns. visitColumns decide whether two rows are equal. They lack those that come
+	// only from the patient file and the day, since that file may change between loads. ownColumns owe nothing to that file.
+	allColumns, visitColumns, ownColumns []int
+
+	keys          map[patientKey]bool // of the rows that Correct or Delete removes
+	keyedPatients RowSet              // the numbers in keys
+
+	staying, leaving, rivals []row // one patient's rows
+}
+
+type patientKey struct {
+	number uint32
+	key    uint64
+}
+
+// A row points to a stored row, or to one of the load's.
+type row struct {
+	rows     *segment.Rows
+	position int32
+	leaves   bool // the load removes this stored row
+	paired   bool // see pairOff
+	lot      uint64
+}
+
+func (r row) value(column int) uint32 { return at(at(r.rows.Values, column), int(r.position)) }
+func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) }
+func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
+
+func newChooser(load Load, firstNulls []uint32) *chooser {
+	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}}
+	for position := range load.Table.Columns {
+		declared := &load.Table.Columns[position]
+		c.allColumns = append(c.allColumns, position)
+		if !load.Table.IsOfPatientAndDay(declared) {
+			c.visitColumns = append(c.visitColumns, position)
+		}
+		if !declared.ReadsPatientFile() {
+			c.ownColumns = append(c.ownColumns, position)
+		}
+	}
+	return c
+}
+
+func (c *chooser) noteKey(number uint32, key uint64) {
+	c.keys[patientKey{number, key}] = true
+	c.keyedPatients.Add(int(number))
+}
+
+// removes reports whether the load removes a stored row.
+func (c *chooser) removes(number uint32, stored row) bool {
+	switch c.load.Kind {
+	case Replace:
+		return stored.source() == c.load.Source
+	case Correct, Delete:
+		return c.keyedPatients.Has(int(number)) && stored.source() == c.load.Source && c.keys[patientKey{number, stored.key()}]
+	}
+	return c.load.Kind.Folds()
+}
+
+// choose returns a day's rows after the load. numbers is what admit returned for the day.
+func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *Tally) (after openDay, changed bool) {
+	order, visiting := make([]placed, 0, len(numbers)), RowSet(nil)
+	for position, number := range numbers {
+		switch number {
+		case beyondDays:
+			tally.BeyondDays.Add(position)
+		case ofErased:
+			tally.Erased++
+		default:
+			if order = append(order, placed{number, int32(position)}); len(before) > 0 {
+				visiting.Add(int(number))
+			}
+		}
+	}
+	after, stored := c.remove(before, visiting)
+	for i, one := range stored {
+		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})
+	}
+
+	incoming := &segment.Rows{Patients: numbers, Keys: sent.Keys, Values: sent.Codes}
+	kept := make([]int32, 0, len(numbers))
+	order = sortByNumber(order)
+	for start, end := 0, 0; start < len(order); start = end {
+		for end < len(order) && order[end].number == order[start].number {
+			end++
+		}
+		if hasStored := int(order[end-1].position) >= len(numbers); !hasStored && (end-start <= c.load.Table.Unit.RowsPerDay || c.load.Kind == Adopt) {
+			for _, one := range order[start:end] {
+				kept = append(kept, one.position)
+			}
+			continue
+		}
+		c.sortOut(order[start:end], incoming, stored)
+		for _, winner := range c.fillPlaces(at(sent.Patients, int(order[start].position)), sent.Day, tally) {
+			kept = append(kept, winner.position)
+		}
+	}
+	tally.Stored, tally.Dropped = int64(len(kept)), int64(tally.BeyondRows.Len()+tally.BeyondDays.Len())
+
+	added := appendRows(segment.Rows{}, incoming, kept)
+	added.Sources = slices.Repeat([]uint32{c.load.Source}, len(kept))
+	return after.with(added), len(kept) > 0 || after.len() < before.len()
+}
+
+// remove returns a day without the rows that the load removes. It lists those rows, and the others of some patients.
+func (c *chooser) remove(before openDay, visiting RowSet) (after openDay, listed []row) {
+	after = make(openDay, 0, len(before))
+	for _, old := range before {
+		next := old
+		for position, number := range old.Patients {
+			stored := row{rows: old.Rows, position: int32(position)}
+			if stored.leaves = c.removes(number, stored); !stored.leaves && !visiting.Has(int(number)) || old.removed.Has(position) {
+				continue
+			}
+			if listed = append(listed, stored); !stored.leaves {
+				continue
+			}
+			if next.left == old.left {
+				next.removed = slices.Clone(old.removed)
+			}
+			next.removed.Add(position)
+			next.left--
+		}
+		if next.left > 0 {
+			after = append(after, next)
+		}
+	}
+	return after, listed
+}
+
+// sortOut divides one patient's rows among rivals, staying and leaving.
+func (c *chooser) sortOut(own []placed, incoming *segment.Rows, stored []row) {
+	c.staying, c.leaving, c.rivals = c.staying[:0], c.leaving[:0], c.rivals[:0]
+	for _, one := range own {
+		switch i := int(one.position) - len(incoming.Patients); {
+		case i < 0:
+			c.rivals = append(c.rivals, row{rows: incoming, position: one.position})
+		case stored[i].leaves:
+			c.leaving = append(c.leaving, stored[i])
+		default:
+			c.staying = append(c.staying, stored[i])
+		}
+	}
+}
+
+// fillPlaces returns the rivals that get one of the patient's places.
+func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
+	taken := len(c.staying)
+	free := max(0, c.load.Table.Unit.RowsPerDay-taken)
+	if c.load.Kind != AppendRepeats && taken > 0 {
+		c.leaveOutRepeats(free, tally)
+	}
+	winners := c.rivals
+	if len(winners) > free && c.load.Kind != Adopt {
+		c.drawLots(patient, of, taken)
+		for _, loser := range winners[free:] {
+			tally.BeyondRows.Add(int(loser.position))
+		}
+		winners = winners[:free]
+	}
+	if len(c.leaving) > 0 {
+		c.countGone(winners, tally)
+	}
+	return winners
+}
+
+// leaveOutRepeats lets each stored row that stays cancel one equal rival.
+func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
+	if source := c.load.Source; source != 0 {
+		c.staying = slices.DeleteFunc(c.staying, func(r row) bool { return r.source() != source && r.source() != 0 })
+	}
+	tally.Repeated += int64(pairOff(c.staying, c.rivals, c.visitColumns))
+	for _, r := range c.rivals {
+		if r.paired && r.key() == 0 && free > 0 {
+			tally.Repeats, free = tally.Repeats+1, free-1
+		}
+	}
+	isPaired := func(r row) bool { return r.paired }
+	c.staying, c.rivals = slices.DeleteFunc(c.staying, isPaired), slices.DeleteFunc(c.rivals, isPaired)
+	switch {
+	case c.load.Kind != Append || len(c.rivals) == 0:
+	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):
+		tally.Unsure += pairOff(c.staying, c.rivals, nil)
+	case len(c.ownColumns) < len(c.visitColumns) && c.load.Table.Unit.RowsPerDay > 1:
+		tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
+	}
+}
+
+// countGone counts the leaving rows that no winner equals.
+func (c *chooser) countGone(winners []row, tally *Tally) {
+	same := pairOff(c.leaving, winners, c.visitColumns)
+	tally.Changed += min(len(c.leaving), len(winners)) - same
+	tally.Removed += max(0, len(c.leaving)-len(winners))
+	for _, r := range c.leaving {
+		if r.paired {
+			continue
+		}
+		if tally.GoneBySource == nil {
+			tally.GoneBySource = map[uint32]int{}
+		}
+		tally.GoneBySource[r.source()]++
+	}
+}
+
+// pairOff sorts two lists, and marks pairs of one row from each that are equal in their key and in some columns.
+func pairOff(a, b []row, columns []int) (pairs int) {
+	compare := func(x, y row) int { return compareRows(x, y, columns) }
+	slices.SortFunc(a, compare)
+	slices.SortFunc(b, compare)
+	for len(a) > 0 && len(b) > 0 {
+		order := compare(a[0], b[0])
+		if order == 0 {
+			a[0].paired, b[0].paired, pairs = true, true, pairs+1
+		}
+		if order <= 0 {
+			a = a[1:]
+		}
+		if order >= 0 {
+			b = b[1:]
+		}
+	}
+	return pairs
+}
+
+func compareRows(a, b row, columns []int) int {
+	for _, column := range columns {
+		if order := cmp.Compare(a.value(column), b.value(column)); order != 0 {
+			return order
+		}
+	}
+	return cmp.Compare(a.key(), b.key())
+}

@@ -1,0 +1,78 @@
+package bucket
+
+import (
+	"maps"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+// An editor changes the days of one Part. It works on a copy, which it puts in a State that nobody else sees yet.
+type editor struct {
+	state   *State
+	files   Files
+	part    Part
+	touched bool
+	merged  *segment.Segment // the part's file, once it has been read
+}
+
+// edit starts to change a run of a table. The run gets a segment, in the layout of today's table and
+// numbers, whether or not a row changes. Otherwise a scan's time would show that one had.
+func (s *State) edit(table *schema.Schema, run day.Run, files Files) *editor {
+	e := &editor{state: s, files: files, part: Part{partKey: partKey{table.Position, run}}}
+	if before := s.parts[e.part.partKey]; before != nil {
+		e.part = *before
+	}
+	shape, changed := shapeOf(table, s.Numbers()), map[day.Day]openDay{}
+	maps.Copy(changed, e.part.changed)
+	e.touched = e.part.shape != shape
+	e.part.shape, e.part.changed, e.part.schema = shape, changed, table
+	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: s.Numbers()}
+	return e
+}
+
+func shapeOf(table *schema.Schema, numbers uint32) uint64 {
+	return xxhash.Sum64(appendUint32s(nil, append(nullCodes(table), numbers)...))
+}
+
+// day returns the rows that a day holds.
+func (e *editor) day(of day.Day) (open openDay, err error) {
+	if open, found := e.part.changed[of]; found || e.part.withRows&maskOfDay(of) == 0 {
+		return open, nil
+	}
+	if e.merged == nil {
+		if e.merged, err = e.part.readFile(e.files); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := e.merged.Rows(of)
+	return open.with(rows), err
+}
+
+// set gives a day other rows than those that day returned.
+func (e *editor) set(of day.Day, before, after openDay) {
+	e.touched, e.part.changed[of] = true, after
+	e.part.rows += after.len() - before.len()
+	if e.part.withRows &^= maskOfDay(of); len(after) > 0 {
+		e.part.withRows |= maskOfDay(of)
+	}
+}
+
+// clear removes all rows of the run, without reading them.
+func (e *editor) clear() {
+	clear(e.part.changed)
+	e.touched, e.part.file, e.part.rows, e.part.withRows = true, stored{}, 0, 0
+}
+
+func (e *editor) setLost(lost dayMask) {
+	e.touched, e.part.lost = e.touched || lost != e.part.lost, lost
+}
+
+func (e *editor) finish() {
+	if e.touched {
+		e.state.parts[e.part.partKey] = new(e.part)
+	}
+}

@@ -1,0 +1,198 @@
+package bucket
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+)
+
+// marks are what the record has of one patient in one run.
+type marks struct {
+	// kept has the days on which the patient ever had a row, in any table.
+	kept dayMask
+	// doubted has the days on which they may have had one, before every copy of the day was lost.
+	doubted dayMask
+}
+
+// keptDays is the record of one run. It is immutable.
+type keptDays struct {
+	kept, doubted maskTable
+	everybody     dayMask // days that are doubted for all patients
+}
+
+func (k *keptDays) of(number uint32) marks {
+	return marks{k.kept.of(number), k.doubted.of(number) | k.everybody}
+}
+
+// A keptRun is the record of one run, in a file or in memory or both.
+type keptRun struct {
+	file stored
+	days atomic.Pointer[keptDays]
+}
+
+func newKeptRun(days *keptDays, file stored) *keptRun {
+	run := &keptRun{file: file}
+	run.days.Store(days)
+	return run
+}
+
+// keptDaysFormat holds the mask of everybody, and then two tables: kept and doubted. A table is
+// its number of pages, and for each page its bits and then its masks.
+const keptDaysFormat = 1
+
+func (k *keptDays) encode() []byte {
+	return k.doubted.appendTo(k.kept.appendTo(appendUint32s(nil, keptDaysFormat, uint32(k.everybody))))
+}
+
+// read returns the record, and keeps it in memory. That of a nil keptRun is empty.
+func (k *keptRun) read(files Files) (*keptDays, error) {
+	if k == nil {
+		return &keptDays{}, nil
+	}
+	if days := k.days.Load(); days != nil {
+		return days, nil
+	}
+	data, err := files.Read(k.file.name)
+	if err != nil {
+		return nil, err
+	}
+	d, err := newDecoder("a record of kept days", data, keptDaysFormat)
+	if err != nil {
+		return nil, err
+	}
+	days := &keptDays{everybody: dayMask(d.uint32()), kept: decodeMaskTable(d), doubted: decodeMaskTable(d)}
+	if err := d.finish(); err != nil {
+		return nil, err
+	}
+	k.days.Store(days)
+	return days, nil
+}
+
+// A maskTable gives each patient's number a mask, which is 0 for most. It is immutable,
+// and a changed table shares its other pages with this one. A page of zeros is nil.
+type maskTable []*maskPage
+
+const (
+	pageWords   = 8
+	pageNumbers = 64 * pageWords
+)
+
+type maskPage struct {
+	present [pageWords]uint64 // a bit for each number whose mask isn't 0
+	before  [pageWords]uint16 // the bits that are set in earlier words
+	masks   []dayMask         // one for each bit that is set
+}
+
+type numberedMask struct {
+	number uint32
+	mask   dayMask
+}
+
+func (t maskTable) of(number uint32) dayMask {
+	page := at(t, int(number/pageNumbers))
+	word, bit := number/64%pageWords, uint64(1)<<(number%64)
+	if page == nil || page.present[word]&bit == 0 {
+		return 0
+	}
+	return page.masks[int(page.before[word])+bits.OnesCount64(page.present[word]&(bit-1))]
+}
+
+// with returns the table with more days. They are in order of number.
+func (t maskTable) with(added []numberedMask) maskTable {
+	if len(added) == 0 {
+		return t
+	}
+	next := make(maskTable, max(len(t), int(added[len(added)-1].number/pageNumbers)+1))
+	copy(next, t)
+	for len(added) > 0 {
+		var masks [pageNumbers]dayMask
+		index, page := added[0].number/pageNumbers, new(maskPage)
+		if old := next[index]; old != nil {
+			page.present = old.present
+			for i, place := range old.places() {
+				masks[place] = old.masks[i]
+			}
+		}
+		for ; len(added) > 0 && added[0].number/pageNumbers == index; added = added[1:] {
+			place := added[0].number % pageNumbers
+			masks[place] |= added[0].mask
+			page.present[place/64] |= 1 << (place % 64)
+		}
+		page.makeMasks()
+		for i, place := range page.places() {
+			page.masks[i] = masks[place]
+		}
+		next[index] = page
+	}
+	return next
+}
+
+// makeMasks makes room for the masks, once present is set.
+func (p *maskPage) makeMasks() {
+	count := 0
+	for i, word := range p.present {
+		p.before[i], count = uint16(count), count+bits.OnesCount64(word)
+	}
+	p.masks = make([]dayMask, count)
+}
+
+// places yields the index of each mask, and its number within the page.
+func (p *maskPage) places() iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		index := 0
+		for i, word := range p.present {
+			for ; word != 0; word &= word - 1 {
+				if !yield(index, 64*i+bits.TrailingZeros64(word)) {
+					return
+				}
+				index++
+			}
+		}
+	}
+}
+
+// list returns the masks that are not 0, in order of number.
+func (t maskTable) list() (masks []numberedMask) {
+	for index, page := range t {
+		if page == nil {
+			continue
+		}
+		for i, place := range page.places() {
+			masks = append(masks, numberedMask{uint32(index*pageNumbers + place), page.masks[i]})
+		}
+	}
+	return masks
+}
+
+func (t maskTable) appendTo(data []byte) []byte {
+	data = appendUint32s(data, uint32(len(t)))
+	for _, page := range t {
+		if page == nil {
+			page = &maskPage{}
+		}
+		data = appendUint64s(slices.Grow(data, 8*pageWords+4*len(page.masks)), page.present[:]...)
+		for _, mask := range page.masks {
+			data = appendUint32s(data, uint32(mask))
+		}
+	}
+	return data
+}
+
+func decodeMaskTable(d *decoder) (t maskTable) {
+	for pages := d.uint32(); pages > 0 && !d.failed; pages-- {
+		page := new(maskPage)
+		for i := range page.present {
+			page.present[i] = d.uint64()
+		}
+		page.makeMasks()
+		for i := range page.masks {
+			page.masks[i] = dayMask(d.uint32())
+		}
+		if len(page.masks) == 0 {
+			page = nil
+		}
+		t = append(t, page)
+	}
+	return t
+}

@@ -1,0 +1,94 @@
+package bucket
+
+import (
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/trim"
+)
+
+// A Kind says which of the stored rows on its days a load removes, before it adds its own.
+type Kind uint8
+
+// The kinds.
+const (
+	// Replace removes the rows of the load's source.
+	Replace Kind = iota
+	// Append removes nothing.
+	Append
+	// AppendRepeats removes nothing, and takes no row for a repeat.
+	AppendRepeats
+	// Correct removes the source's rows that have the patient and the key of one of the load's rows.
+	Correct
+	// Delete removes what Correct does, and adds nothing.
+	Delete
+	// ReplaceAll removes the rows of every source.
+	ReplaceAll
+	// Adopt is ReplaceAll for day blocks. Their rows have passed the limits already, so it drops none.
+	// A day that is in none of its parcels has no block any more: see ErrLostDays.
+	Adopt
+)
+
+// Folds reports whether a load may free a patient's place on a day. The ledger must then fold all of the load's days.
+func (k Kind) Folds() bool { return k != Append && k != AppendRepeats }
+
+// A Seed is a load's secret randomness.
+type Seed = [16]byte
+
+// Restore says which of the rows that lost days were ever given are in the load that replaces them.
+type Restore string
+
+// A lost day counts against each patient whom the load has on it, or else against everybody.
+const (
+	RestoreAll  Restore = "all"
+	RestoreSome Restore = "some"
+)
+
+// A Load is what a bucket must know of one entry in the catalog's order.
+type Load struct {
+	// Table must be the revision at the load's own version, or else copies may write different bytes.
+	Table *schema.Schema
+	Days  day.Range
+	// Source is 0 for rows that were loaded without a source's name.
+	Source uint32
+	Kind   Kind
+	Seed   Seed
+	// Parcels hold the load's rows. Rows of other buckets in them are passed over.
+	Parcels []Parcel
+	// Restore is needed only under days_per_year, and while the State has lost days.
+	Restore Restore
+}
+
+// A Parcel names a file that EncodeParcel made, and the days of its header.
+type Parcel struct {
+	Name Name
+	Days day.Range
+}
+
+// A Tally says what a load does to one day of a bucket. It comes from the rows, so it is for stewards alone.
+//
+// A repeat is a row of the load that equals a stored row which stays, and is therefore left out. Rows of two
+// named sources never repeat each other. A row without a source may be from any of them, so it is compared with all.
+type Tally struct {
+	// Tally lacks Clamped and Cuts, which only the loader knows.
+	trim.Tally
+	// BeyondRows and BeyondDays are the rows that rows_per_day and days_per_year dropped. A row's
+	// position counts the bucket's rows of the day, in the parcels' order.
+	BeyondRows RowSet `json:"beyond_rows,omitempty"`
+	BeyondDays RowSet `json:"beyond_days,omitempty"`
+	// Erased counts the rows of erased patients. They are neither stored nor counted as dropped.
+	Erased int `json:"erased,omitempty"`
+	// Repeats counts the repeats that rows_per_day had room for. Nothing can tell whether they are further visits.
+	// A repeat that has a key is not counted, since the key does tell.
+	Repeats int `json:"repeats,omitempty"`
+	// Unsure counts appended rows that may be a stored row with corrected values. Such a row has that row's key, or
+	// differs from it only in columns that come from the patient file.
+	Unsure int `json:"unsure,omitempty"`
+	// Changed and Removed count the stored rows that go, and that the load doesn't bring again.
+	// A row is changed if another row of its patient takes its place.
+	Changed int `json:"changed,omitempty"`
+	Removed int `json:"removed,omitempty"`
+	// GoneBySource divides Changed plus Removed among the sources whose rows they were.
+	GoneBySource map[uint32]int `json:"gone_by_source,omitempty"`
+	// Unread says that the stored rows could not be read, so that the last three are unknown.
+	Unread bool `json:"unread,omitempty"`
+}

@@ -1,0 +1,53 @@
+package bucket
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Merge writes all that the State holds only in memory, and returns the same State as files.
+// Each run that loads have changed becomes one new segment. Other files stay as they are.
+func (s *State) Merge(files Files) (_ *State, err error) {
+	next := s.clone()
+	if err := next.mergeParts(s.partKeys(), files); err != nil {
+		return nil, err
+	}
+	for _, run := range slices.Sorted(maps.Keys(s.kept)) {
+		if kept := s.kept[run]; !kept.file.exists() {
+			file, err := write(files, kept.days.Load().encode())
+			if err != nil {
+				return nil, err
+			}
+			next.kept[run] = newKeptRun(kept.days.Load(), file)
+		}
+	}
+	if next.numbers, err = s.numbers.merged(files); err != nil {
+		return nil, err
+	}
+	if next.erased, err = s.erased.merged(files); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// mergeParts changes a State that nobody else sees yet.
+func (s *State) mergeParts(keys []partKey, files Files) error {
+	slices.SortStableFunc(keys, func(a, b partKey) int { return cmp.Compare(a.run, b.run) })
+	for _, key := range keys {
+		part := s.parts[key]
+		if part.changed == nil {
+			continue
+		}
+		built, err := part.Build(files)
+		if err != nil {
+			return err
+		}
+		file, err := write(files, built.Bytes())
+		if err != nil {
+			return err
+		}
+		s.parts[key] = &Part{partKey: key, file: file, rows: part.rows, withRows: part.withRows, lost: part.lost, shape: part.shape}
+	}
+	return nil
+}

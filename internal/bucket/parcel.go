@@ -1,0 +1,228 @@
+package bucket
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// parcelFormat holds a ParcelHeader, and the code of NULL in each column. Then each day has its
+// number, its column.Rows, its keys and its former patients.
+const parcelFormat = 1
+
+// A ParcelHeader says whose rows a parcel may hold.
+type ParcelHeader struct {
+	Load   uint64 // the load's ID, so that no two loads share a file
+	Table  int
+	Hashes Range
+	Days   day.Range
+}
+
+// DayRows are the rows that a load has on one day, in any order, and before the limits on a patient.
+type DayRows struct {
+	Day day.Day
+	// Rows has the codes of schema.Column, in which NULL comes last. Only Adopt reads its Former and Doubted.
+	column.Rows
+	// Keys has a hash of each row's key, if the table declares one. 0 stands for no key.
+	Keys []uint64
+
+	isListed bool // a parcel has the day, with rows or without
+}
+
+// EncodeParcel returns a parcel. The days must be in order, and those without rows may be left out, except for Adopt.
+func EncodeParcel(table *schema.Schema, header ParcelHeader, days []DayRows) ([]byte, error) {
+	data := appendUint64s(appendUint32s(nil, parcelFormat), header.Load, header.Hashes.First, header.Hashes.Last)
+	data = appendUint32s(data, uint32(header.Table), uint32(header.Days.First), uint32(header.Days.Last), uint32(len(table.Columns)))
+	data = appendUint32s(data, nullCodes(table)...)
+	pieces := [][]byte{data}
+	for _, one := range days {
+		rows, err := one.MarshalBinary()
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, appendUint32s(nil, uint32(one.Day), uint32(len(rows))), rows, appendList(appendList(nil, one.Keys), one.Former))
+	}
+	return slices.Concat(pieces...), nil
+}
+
+func nullCodes(table *schema.Schema) []uint32 {
+	codes := make([]uint32, len(table.Columns))
+	for c := range codes {
+		codes[c] = table.Columns[c].Null()
+	}
+	return codes
+}
+
+// CheckParcel returns the header of an uploaded parcel, or an error unless Apply will accept all of it.
+// The parcel may have been made under an earlier revision of the table.
+func CheckParcel(table *schema.Schema, data []byte) (ParcelHeader, error) {
+	p, err := openParcel(table, data)
+	if err != nil {
+		return ParcelHeader{}, err
+	}
+	return p.ParcelHeader, p.eachDay(p.Days, func(rows DayRows) error {
+		switch {
+		case len(rows.Former)+len(rows.Doubted) > 0:
+			return errors.New("a load's parcel can hold only rows")
+		case slices.ContainsFunc(rows.Patients, func(patient uint64) bool { return !p.Hashes.Contains(patient) }):
+			return errors.New("the parcel has a patient of another bucket")
+		}
+		return nil
+	})
+}
+
+// A parcel is a parcel whose header has been read.
+type parcel struct {
+	ParcelHeader
+	nulls []uint32
+	body  decoder
+}
+
+func openParcel(table *schema.Schema, data []byte) (*parcel, error) {
+	d, err := newDecoder("a parcel", data, parcelFormat)
+	if err != nil {
+		return nil, err
+	}
+	p := &parcel{ParcelHeader: ParcelHeader{
+		Load: d.uint64(), Hashes: Range{d.uint64(), d.uint64()}, Table: int(d.uint32()),
+		Days: day.Range{First: day.Day(d.uint32()), Last: day.Day(d.uint32())},
+	}}
+	columns := int(d.uint32())
+	fits := p.Table == table.Position && columns <= len(table.Columns)
+	for c := 0; fits && c < columns; c++ {
+		p.nulls = append(p.nulls, d.uint32())
+		fits = p.nulls[c] <= table.Columns[c].Null()
+	}
+	if !fits {
+		return nil, fmt.Errorf("the parcel was not made for the table %s", table.Name)
+	}
+	p.body = *d
+	return p, nil
+}
+
+// eachDay decodes the days that are in a range. Their codes become value numbers, in which NULL is 0.
+func (p *parcel) eachDay(wanted day.Range, visit func(DayRows) error) error {
+	d, earliest := p.body, p.Days.First
+	for len(d.rest) > 0 {
+		one := DayRows{Day: day.Day(d.uint32()), isListed: true}
+		rows := d.bytes(int(d.uint32()))
+		keys, former := d.list(), d.list()
+		if !d.require(earliest <= one.Day && one.Day <= p.Days.Last) {
+			break
+		}
+		earliest = one.Day + 1
+		if !wanted.Contains(one.Day) {
+			continue
+		}
+		if err := one.UnmarshalBinary(rows); err != nil {
+			return err
+		}
+		one.Keys, one.Former = keys, former
+		if err := p.numberValues(one); err != nil {
+			return err
+		}
+		if err := visit(one); err != nil {
+			return err
+		}
+	}
+	return d.finish()
+}
+
+func (p *parcel) numberValues(rows DayRows) error {
+	if len(rows.Patients)+len(rows.Keys) == 0 {
+		return nil
+	}
+	if len(rows.Codes) != len(p.nulls) || rows.Keys != nil && len(rows.Keys) != len(rows.Patients) {
+		return fmt.Errorf("the parcel's rows of %s lack columns or keys", rows.Day)
+	}
+	for c, codes := range rows.Codes {
+		null, largest := p.nulls[c], uint32(0)
+		for row, code := range codes {
+			largest = max(largest, code)
+			value := code + 1
+			if code == null {
+				value = 0
+			}
+			codes[row] = value
+		}
+		if largest > null {
+			return fmt.Errorf("column %d of the parcel holds a code outside its declared values", c+1)
+		}
+	}
+	return nil
+}
+
+// A parcelReader gives a load's rows one run at a time, in order. It holds only the parcels that reach past that run.
+type parcelReader struct {
+	load   *Load
+	hashes Range
+	files  Files
+	open   map[Name]*parcel
+}
+
+// read returns the bucket's rows on each of some days. A day that is in several parcels has their rows in the parcels' order.
+func (r *parcelReader) read(days day.Range) ([]DayRows, error) {
+	found := make([]DayRows, days.Len())
+	for i := range found {
+		found[i].Day = days.First + day.Day(i)
+	}
+	for _, listed := range r.load.Parcels {
+		if listed.Days.Intersect(days).Len() == 0 {
+			continue
+		}
+		p := r.open[listed.Name]
+		if p == nil {
+			data, err := r.files.Read(listed.Name)
+			if err == nil {
+				p, err = openParcel(r.load.Table, data)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if r.open[listed.Name] = p; listed.Days.Last <= days.Last {
+			delete(r.open, listed.Name)
+		}
+		err := p.eachDay(days, func(rows DayRows) error {
+			into := &found[rows.Day-days.First]
+			if !into.isListed && r.hashes.Contains(p.Hashes.First) && r.hashes.Contains(p.Hashes.Last) {
+				*into = rows
+			} else {
+				into.add(rows, r.hashes)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// add appends those of some rows whose patients are in a range. Both sides hold value numbers.
+func (r *DayRows) add(more DayRows, hashes Range) {
+	var wanted []int32
+	for row, patient := range more.Patients {
+		if hashes.Contains(patient) {
+			wanted = append(wanted, int32(row))
+		}
+	}
+	r.Codes = appendColumns(r.Codes, len(r.Patients), more.Codes, wanted)
+	r.Keys = appendPicked(r.Keys, len(r.Patients), more.Keys, wanted)
+	r.Patients = appendPicked(r.Patients, len(r.Patients), more.Patients, wanted)
+	for _, patient := range more.Former {
+		if hashes.Contains(patient) {
+			r.Former = append(r.Former, patient)
+		}
+	}
+	for _, patient := range more.Doubted {
+		if hashes.Contains(patient) || patient == column.Everybody {
+			r.Doubted = append(r.Doubted, patient)
+		}
+	}
+	r.isListed = true
+}

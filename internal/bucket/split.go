@@ -1,0 +1,107 @@
+package bucket
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+// Split cuts a bucket in two merged States, of which the second starts at a hash. Each numbers its
+// patients afresh, so that its arrays are half as long. dataset is the revision at the State's version.
+func (s *State) Split(dataset *schema.Dataset, at uint64, files Files) (low, high *State, err error) {
+	if at <= s.hashes.First || at > s.hashes.Last {
+		return nil, nil, fmt.Errorf("the hash %x doesn't cut the bucket in two", at)
+	}
+	if s, err = s.readPatients(files); err != nil {
+		return nil, nil, err
+	}
+	halves := []*half{s.newHalf(Range{s.hashes.First, at - 1}), s.newHalf(Range{at, s.hashes.Last})}
+	for _, run := range slices.Sorted(maps.Keys(s.kept)) {
+		days, err := s.kept[run].read(files)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, h := range halves {
+			h.kept[run] = newKeptRun(&keptDays{h.masks(days.kept), h.masks(days.doubted), days.everybody}, stored{})
+		}
+	}
+	for _, key := range s.partKeys() {
+		whole := s.edit(dataset.Tables[key.table], key.run, files)
+		for _, h := range halves {
+			if err := h.takeRows(whole); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	if low, err = halves[0].Merge(files); err != nil {
+		return nil, nil, err
+	}
+	high, err = halves[1].Merge(files)
+	return low, high, err
+}
+
+// A half is one of the States that Split is making.
+type half struct {
+	*State
+	renumbered []uint32 // by a patient's number in the whole bucket
+}
+
+const inOtherHalf = math.MaxUint32
+
+func (s *State) newHalf(hashes Range) *half {
+	h := &half{Empty(hashes), slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
+	h.begins, h.seed, h.firstNulls, h.erased = s.begins, s.seed, s.firstNulls, s.erased.with(nil, hashes)
+	patients := slices.DeleteFunc(s.numbers.list(0, s.Numbers()), func(one numbered) bool { return !hashes.Contains(one.patient) })
+	visitors := make([]visitor, len(patients))
+	for i, one := range patients {
+		visitors[i].patient = one.patient
+	}
+	h.numbers = h.numbers.assign(visitors, newDraws(s.seed, hashes, 0))
+	for i, one := range patients {
+		h.renumbered[one.number] = visitors[i].number
+	}
+	return h
+}
+
+func (h *half) masks(whole maskTable) maskTable {
+	var own []numberedMask
+	for _, one := range whole.list() {
+		if one.number = h.renumbered[one.number]; one.number != inOtherHalf {
+			own = append(own, one)
+		}
+	}
+	slices.SortFunc(own, func(a, b numberedMask) int { return cmp.Compare(a.number, b.number) })
+	return maskTable{}.with(own)
+}
+
+// takeRows writes the half's segment for one run of the whole bucket.
+func (h *half) takeRows(whole *editor) error {
+	key := whole.part.partKey
+	e := h.edit(whole.part.schema, key.run, whole.files)
+	for left := whole.part.withRows; left != 0; left &= left - 1 {
+		stored, err := whole.day(left.first(key.run))
+		if err != nil {
+			return err
+		}
+		rows := stored.joined()
+		var positions []int32
+		for position, number := range rows.Patients {
+			if h.renumbered[number] != inOtherHalf {
+				positions = append(positions, int32(position))
+			}
+		}
+		own := appendRows(segment.Rows{}, &rows, positions)
+		for i, number := range own.Patients {
+			own.Patients[i] = h.renumbered[number]
+		}
+		e.set(left.first(key.run), nil, openDay{}.with(own))
+	}
+	e.setLost(whole.part.lost)
+	e.finish()
+	return h.mergeParts([]partKey{key}, whole.files)
+}

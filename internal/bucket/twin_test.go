@@ -1,0 +1,204 @@
+package bucket
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/dchest/siphash"
+
+	"ration/internal/day"
+)
+
+// A twin is a bucket written as plainly as possible: a list of rows, and a set of kept days.
+// With a mistake planted in it, it must disagree with the real bucket.
+type twin struct {
+	mistake string
+	rows    []twinRow
+	kept    map[twinDay]bool
+	erased  []uint64
+	begins  *day.Day
+}
+
+type twinRow struct {
+	table   int
+	day     day.Day
+	patient uint64
+	source  uint32
+	key     uint64
+	values  [3]uint32 // value numbers
+}
+
+type twinDay struct {
+	patient uint64
+	day     day.Day
+	table   int // 0, unless by mistake
+}
+
+type twinTally struct{ stored, repeated, beyondRows, beyondDays, erased, changed, removed int }
+
+func (w twin) apply(load Load, sent []twinRow) (twin, []twinTally) {
+	w.kept = maps.Collect(maps.All(w.kept))
+	if w.begins == nil || load.Days.First < *w.begins && w.mistake != "the first day never moves" {
+		w.begins = &load.Days.First
+	}
+	var leaving []twinRow
+	w.rows, leaving = divide(w.rows, func(r twinRow) bool { return !w.removes(load, sent, r) })
+	if w.mistake == "a removed row frees its day" {
+		for _, r := range leaving {
+			delete(w.kept, twinDay{r.patient, r.day, 0})
+		}
+	}
+	if load.Kind == Delete {
+		sent = nil
+	}
+	named := map[twinDay]bool{}
+	for _, r := range slices.Concat(sent, leaving) {
+		named[twinDay{r.patient, r.day, r.table}] = true
+	}
+	tallies := make([]twinTally, load.Days.Len())
+	for _, one := range slices.SortedFunc(maps.Keys(named), func(a, b twinDay) int { return cmp.Compare(a.day, b.day) }) {
+		own := func(rows []twinRow) []twinRow {
+			found, _ := divide(rows, func(r twinRow) bool { return twinDay{r.patient, r.day, r.table} == one })
+			return found
+		}
+		tally := &tallies[one.day-load.Days.First]
+		winners := w.choose(load, own(w.rows), own(sent), tally)
+		w.rows = append(w.rows, winners...)
+		gone, came := len(without(own(leaving), winners)), len(without(winners, own(leaving)))
+		tally.stored, tally.changed, tally.removed = tally.stored+len(winners), tally.changed+min(gone, came), tally.removed+max(0, gone-came)
+	}
+	return w, tallies
+}
+
+func (w twin) removes(load Load, sent []twinRow, r twinRow) bool {
+	if r.table != load.Table.Position || !load.Days.Contains(r.day) {
+		return false
+	}
+	isOwn := r.source == load.Source || w.mistake == "a source removes others' rows"
+	switch load.Kind {
+	case Replace:
+		return isOwn
+	case Correct, Delete:
+		return isOwn && r.key != 0 && slices.ContainsFunc(sent, func(s twinRow) bool {
+			return s.key == r.key && (s.patient == r.patient || w.mistake == "a key reaches another patient") &&
+				(s.day == r.day || w.mistake != "a correction stays on its day")
+		})
+	}
+	return load.Kind == ReplaceAll
+}
+
+func (w twin) choose(load Load, staying, sent []twinRow, tally *twinTally) []twinRow {
+	switch {
+	case len(sent) == 0:
+		return nil
+	case slices.Contains(w.erased, sent[0].patient) && w.mistake != "an erased patient comes back":
+		tally.erased += len(sent)
+		return nil
+	case !w.keepsDay(load, sent[0]):
+		tally.beyondDays += len(sent)
+		return nil
+	}
+	if load.Kind != AppendRepeats {
+		comparable, _ := divide(staying, func(r twinRow) bool {
+			return r.source == load.Source || r.source == 0 || load.Source == 0 || w.mistake == "two sources repeat each other"
+		})
+		fresh := without(sent, comparable)
+		tally.repeated, sent = tally.repeated+len(sent)-len(fresh), fresh
+	}
+	if w.mistake == "each source has its own places" {
+		staying, _ = divide(staying, func(r twinRow) bool { return r.source == load.Source })
+	}
+	byLot := map[uint64]twinRow{}
+	for i, r := range sent {
+		equal, _ := divide(sent[:i], func(other twinRow) bool { return other == r })
+		byLot[twinLot(r, len(equal), len(staying))] = r
+	}
+	var winners []twinRow
+	for _, lot := range slices.Sorted(maps.Keys(byLot)) {
+		if len(staying)+len(winners) < load.Table.Unit.RowsPerDay {
+			winners = append(winners, byLot[lot])
+		}
+	}
+	tally.beyondRows += len(sent) - len(winners)
+	return winners
+}
+
+// twinLot is the lot of release 0.3.0, for rows that such a release could hold. Both tables start with two columns of two values.
+func twinLot(r twinRow, twins, taken int) uint64 {
+	words := []uint64{uint64(uint32(r.day))}
+	for column, value := range r.values {
+		if column < 2 && value <= 2 {
+			words = append(words, uint64(value+2)%3)
+		} else if value != 0 {
+			words = append(words, uint64(column+1)<<32|uint64(value))
+		}
+	}
+	lot := r.patient
+	for _, word := range append(words, r.key) {
+		high, low := bits.Mul64(lot^word, 0x9e3779b97f4a7c15)
+		lot = high ^ low
+	}
+	if twins+taken == 0 {
+		return lot
+	}
+	return siphash.Hash(lot, uint64(taken)<<32|uint64(twins), nil)
+}
+
+// keepsDay walks to a row's day from both ends of time, one day at a step.
+func (w twin) keepsDay(load Load, r twinRow) bool {
+	wanted, unit := twinDay{r.patient, r.day, 0}, load.Table.Unit
+	if w.mistake == "each table has its own days" {
+		wanted.table = r.table
+	}
+	if w.kept[wanted] || !unit.ProtectsPatient() {
+		return true
+	}
+	limit := newDayLimit(unit).staggered(r.patient, *w.begins)
+	spend := func(debt int64, of day.Day) int64 {
+		if w.kept[twinDay{r.patient, of, wanted.table}] {
+			return min(debt+limit.cost, limit.size)
+		}
+		return debt
+	}
+	earn := func(debt int64, of day.Day) int64 {
+		if limit.pause.Contains(of) {
+			return debt
+		}
+		return max(0, debt-limit.refill)
+	}
+	var earlier, later int64
+	for of := historyDays.First; of < r.day; of++ {
+		if of >= r.day-2*day.RunDays || w.mistake != "old days are forgotten" {
+			earlier = earn(spend(earlier, of), of)
+		}
+	}
+	for of := historyDays.Last; of > r.day && w.mistake != "later days don't count"; of-- {
+		later = earn(spend(later, of), of-1)
+	}
+	w.kept[wanted] = earlier+limit.cost+later <= limit.size
+	return w.kept[wanted]
+}
+
+func divide(rows []twinRow, test func(twinRow) bool) (passing, others []twinRow) {
+	for _, r := range rows {
+		if test(r) {
+			passing = append(passing, r)
+		} else {
+			others = append(others, r)
+		}
+	}
+	return passing, others
+}
+
+// without takes from some rows of a patient-day one equal row for each of some others.
+func without(rows, others []twinRow) []twinRow {
+	rows = slices.Clone(rows)
+	for _, other := range others {
+		if i := slices.IndexFunc(rows, func(r twinRow) bool { return r.key == other.key && r.values == other.values }); i >= 0 {
+			rows = slices.Delete(rows, i, i+1)
+		}
+	}
+	return rows
+}
