@@ -1,0 +1,126 @@
+package cohort
+
+// The engine works on a batch at a time: all the rows of a few patients, as vectors that fit the core's cache.
+
+// vector has one value for each row. Once it has been filled it never changes, so relations may share it.
+type vector = []int64
+
+// relation is an operator's rows for a batch. They are in the order of their patients.
+type relation struct {
+	patients []uint32 // each row's, counted from the first patient of the shelf
+	columns  []vector
+}
+
+func (r relation) len() int { return len(r.patients) }
+
+// with returns r with further columns.
+func (r relation) with(columns ...vector) relation {
+	return relation{r.patients, append(r.columns[:len(r.columns):len(r.columns)], columns...)}
+}
+
+// arena hands out slices, and takes them back all at once. What it hands out is not zeroed.
+type arena[Item any] struct {
+	slabs [][]Item
+	place
+}
+
+// place is how far an arena has been handed out.
+type place struct{ slab, used int }
+
+// Slices of over a quarter of a slab come from the heap, so at most a quarter of a slab is wasted.
+const slabItems = 1 << 18
+
+func (a *arena[Item]) take(count int) []Item {
+	if count > slabItems/4 {
+		return make([]Item, count)
+	}
+	if a.used+count > slabItems {
+		a.place = place{slab: a.slab + 1}
+	}
+	if a.slab == len(a.slabs) {
+		a.slabs = append(a.slabs, make([]Item, slabItems))
+	}
+	a.used += count
+	return a.slabs[a.slab][a.used-count : a.used : a.used]
+}
+
+func (a *arena[Item]) filled(count int, item Item) []Item {
+	items := a.take(count)
+	for i := range items {
+		items[i] = item
+	}
+	return items
+}
+
+func (a *arena[Item]) zeros(count int) []Item {
+	items := a.take(count)
+	clear(items)
+	return items
+}
+
+// memory has an arena for values, and one for positions of rows.
+type memory struct {
+	values    arena[int64]
+	positions arena[uint32]
+}
+
+func (m *memory) mark() [2]place { return [2]place{m.values.place, m.positions.place} }
+
+// release takes back all that was handed out since a mark.
+func (m *memory) release(mark [2]place) { m.values.place, m.positions.place = mark[0], mark[1] }
+
+func pick[Item any](a *arena[Item], items []Item, rows []uint32) []Item {
+	picked := a.take(len(rows))
+	for i, row := range rows {
+		picked[i] = items[row]
+	}
+	return picked
+}
+
+func (m *memory) pick(v vector, rows []uint32) vector { return pick(&m.values, v, rows) }
+
+// pickRows returns the listed rows of a relation.
+func (m *memory) pickRows(r relation, rows []uint32) relation {
+	return relation{pick(&m.positions, r.patients, rows), each(r.columns, func(v vector) vector { return m.pick(v, rows) })}
+}
+
+// trueRows lists the rows in which a test is true.
+func (m *memory) trueRows(test vector) []uint32 {
+	rows, count := m.positions.take(len(test)), int64(0)
+	for i, value := range test {
+		rows[count] = uint32(i)
+		count += truth(isTrue(value))
+	}
+	return rows[:count]
+}
+
+// counting returns the numbers from 0 to count-1.
+func (m *memory) counting(count int) []uint32 {
+	rows := m.positions.take(count)
+	for i := range rows {
+		rows[i] = uint32(i)
+	}
+	return rows
+}
+
+// The next four compile to code with no branch.
+
+func truth(holds bool) int64 {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
+// isTrue uses that 0 and Null differ only in their top bit.
+func isTrue(value int64) bool { return value<<1 != 0 }
+
+func choose(holds bool, yes, no int64) int64 { return no ^ (yes^no)&-truth(holds) }
+
+// unlessNull returns result, or Null if x or y is.
+func unlessNull(x, y, result int64) int64 {
+	if min(x, y) == Null {
+		return Null
+	}
+	return result
+}

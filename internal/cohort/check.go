@@ -1,0 +1,147 @@
+package cohort
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ration/internal/column"
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+const (
+	// mostBatchWords bounds the memory that one patient can make a batch need, in words of 8 bytes.
+	mostBatchWords = 1 << 26
+	// A batch has up to mostBatchRows shelved rows before its last patient, and fewer if they could need over usualBatchWords.
+	mostBatchRows, usualBatchWords = 2048, 1 << 21
+)
+
+var errNoDays = errors.New("check program: it reads no table with days")
+
+// Checked is a program that has a meaning, is within the limits, and is ready to run. It is safe for concurrent use.
+type Checked struct {
+	price
+	readings     []*Reading
+	needs        [][]*Reading // in the order in which they are read
+	steps, folds int
+	preparations []func()
+	tableBytes   int64
+	batchRows    int64
+	output       *output
+}
+
+// Check checks and compiles a program for a dataset's tables. It reads no row, and the program may change afterwards.
+// The bounds on time and memory hold for patients whose rows are within the tables' limits.
+func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
+	p, err := normalized(tables, given)
+	if err != nil {
+		return nil, err
+	}
+	c := &compiler{tables: tables, steps: map[*Node]*step{}}
+	out, err := c.output(p)
+	if err != nil {
+		return nil, err
+	}
+	needs := c.needs(p.Anchors, out.rows.needs)
+	if len(needs[0]) == 0 {
+		return nil, errNoDays
+	}
+	for _, r := range c.readings {
+		c.priceReading(r)
+		if r.reader, err = segment.NewReader(r.Table, r.Days, r.Where, r.Columns); err != nil {
+			return nil, err
+		}
+	}
+	if c.err == nil && (c.words.total > mostBatchWords || c.nanoseconds.total == countless) {
+		c.err = fmt.Errorf("%w: its joins could give one patient too many rows; use EXISTS, or limit the days between the joined rows", ErrTooLarge)
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	return &Checked{
+		price: c.price, readings: c.readings, needs: needs, steps: len(c.steps), folds: c.folds, preparations: c.preparations,
+		tableBytes: c.tableBytes, batchRows: min(1+usualBatchWords/(1+c.words.perDay), mostBatchRows), output: out,
+	}, nil
+}
+
+// normalized returns a copy of a valid program, in which equal nodes are the same.
+func normalized(tables []*schema.Schema, given *Program) (*Program, error) {
+	if err := validate(tables, given); err != nil {
+		return nil, err
+	}
+	data, err := given.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	p := &Program{}
+	return p, p.UnmarshalBinary(data)
+}
+
+// needs adds the anchors to the root's needs, and puts first the sets that shelve nothing. A table of
+// patients is in no set, so it is read only once it is known who is wanted.
+func (c *compiler) needs(anchors []*Node, root [][]*Reading) [][]*Reading {
+	undated := func(r *Reading) bool { return !hasDays(r.Table) }
+	anchored := each(anchors, func(n *Node) *Reading {
+		r, _ := c.reading(&Node{Table: n.Table, Days: n.Days, Stored: n.Stored})
+		return r
+	})
+	if len(anchors) == 0 {
+		anchored = slices.DeleteFunc(slices.Clone(c.readings), undated)
+	}
+	needs := slices.DeleteFunc(slices.Clone(root), func(set []*Reading) bool { return slices.ContainsFunc(set, undated) })
+	implies := func(set []*Reading) bool {
+		return !slices.ContainsFunc(set, func(r *Reading) bool { return !slices.Contains(anchored, r) })
+	}
+	if !slices.ContainsFunc(needs, implies) {
+		needs = append(needs, anchored)
+	}
+	shelves := func(set []*Reading) int {
+		return int(truth(slices.ContainsFunc(set, func(r *Reading) bool { return r.shelved })))
+	}
+	slices.SortStableFunc(needs, func(a, b []*Reading) int { return shelves(a) - shelves(b) })
+	return needs
+}
+
+// Result returns the scan whose partials hold the program's results. It counts rows where the program's scan counts
+// patients, because no patient is in two buckets. So its partials are plain integers that add up.
+func (c *Checked) Result() *column.Checked { return c.output.result }
+
+// Readings lists the program's passes over stored tables.
+func (c *Checked) Readings() []*Reading { return c.readings }
+
+// MostRows bounds one patient's rows in the derived table, before the Limits.
+func (c *Checked) MostRows() int64 { return c.output.rows.rows.total }
+
+// Shift bounds what a patient can add to the time of Add, for each day on which they have rows that it reads. It follows
+// from the program and the schema, and is the same on every processor.
+func (c *Checked) Shift() time.Duration { return time.Duration(c.nanoseconds.perDay) }
+
+// Bytes bounds the memory of one Add, with its partial. The bucket has so many patients, and rows gives its rows in
+// a reading's table and days, whether or not they pass the filter.
+func (c *Checked) Bytes(patients int, rows func(*Reading) int64) int64 {
+	const slabBytes = (8 + 4) * slabItems
+	places := int64(wholeShelves(patients))
+	bytes := 5*places + 8*(c.words.total+c.batchRows*c.words.perDay+shelfPatients*min(c.words.perDay, c.words.total)+2*c.vectors)
+	for _, r := range c.readings {
+		bytes += 4 * places
+		for _, f := range r.folds {
+			bytes += places * int64(4+8*len(f.parts))
+		}
+		if width := int64(1 + len(r.Columns)); r.shelved {
+			bytes += (4*width+1)*(rows(r)+places) + (4+8*width)*min(rows(r), shelfPatients*r.rows().total)
+		}
+	}
+	return bytes*4/3 + 2*keptSlabs*slabBytes + c.tableBytes + c.output.bytes
+}
+
+// Time estimates how long one Add takes, for Bytes' arguments. It supposes that a filter passes a tenth of the rows.
+func (c *Checked) Time(patients int, rows func(*Reading) int64) time.Duration {
+	var all, passing, perDay int64
+	for _, r := range c.readings {
+		all, passing, perDay = all+rows(r), passing+rows(r)/choose(r.Where == nil, 1, 10), perDay+r.rows().perDay
+	}
+	const usualShare, mostPerRow = 4, 200 // of the price, which is for the worst patient
+	return time.Duration(all/4 + passing*min(c.nanoseconds.perDay/perDay/usualShare, mostPerRow) + int64(patients*(c.steps+len(c.readings))))
+}

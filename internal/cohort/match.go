@@ -1,0 +1,156 @@
+package cohort
+
+import "slices"
+
+// matcher finds, for each left row, the stretch of right rows that pass all of a condition but its paired test.
+type matcher struct {
+	// right yields the right rows that can match, sorted by the keys, which follow their columns.
+	right *step
+	find  func(m *memory, left, right relation) stretches
+	// A stretch has at most longest rows, and a right row is in at most covering stretches.
+	longest, covering int64
+}
+
+// narrowing is a limit that is ready to run.
+type narrowing struct {
+	limit
+	bound  value
+	column int // of the key, in the sorted right rows
+	// inStep says that the left rows are in the order of the bound, and that the right rows are in the order of the key.
+	inStep bool
+}
+
+func (c *compiler) matcher(d *condition, left shape, right *step) *matcher {
+	keys, width := each(d.equalities, func(l limit) *Expr { return l.key }), len(right.columns)
+	if len(d.limits) > 0 {
+		keys = append(keys, d.limits[0].key)
+	}
+	right = c.filter(right, allOf(d.right))
+	right = c.sorted(right, ascending(c.values(keys, right.shape)))
+	c.passes(right.rows, 2)
+	c.passes(left.rows, 2)
+
+	var narrowings []narrowing
+	for i, l := range slices.Concat(d.equalities, d.limits) {
+		n := narrowing{limit: l, bound: c.value(l.value(), left), column: width + min(i, len(d.equalities))}
+		n.inStep = n.bound.ascending && n.column == width
+		narrowings = append(narrowings, n)
+	}
+	if last := len(right.columns) - 1; len(d.limits) > 0 && right.columns[last].nullable && !d.limited(true) {
+		// Null sorts first, and must not pass for a low key.
+		narrowings = append(narrowings, narrowing{limit{kind: AtMost, lower: true}, c.value(Number(-MaxValue), left), last, false})
+	}
+	// A walk needs stretches that move only forwards, so it goes before any search.
+	slices.SortStableFunc(narrowings, func(a, b narrowing) int { return int(truth(b.inStep) - truth(a.inStep)) })
+	for _, n := range narrowings {
+		c.priceNarrowing(n, left.rows, right.rows)
+	}
+	var test value
+	if len(d.left) > 0 {
+		test = c.value(allOf(d.left), left)
+		c.passes(left.rows, 1)
+	}
+	x := &matcher{right: right, find: func(m *memory, l, r relation) stretches {
+		s := m.samePatient(l, r)
+		for _, n := range narrowings {
+			n.narrow(s, l.patients, n.bound.of(m, l), r.columns[n.column])
+		}
+		if test.of != nil {
+			for i, passed := range test.of(m, l) {
+				s.to[i] = uint32(choose(isTrue(passed), int64(s.to[i]), int64(s.from[i])))
+			}
+		}
+		return s
+	}}
+	x.bound(narrowings, left)
+	return x
+}
+
+// limited reports whether a condition limits its last key from below, or from above.
+func (d *condition) limited(lower bool) bool {
+	return slices.ContainsFunc(d.limits, func(l limit) bool { return l.lower == lower })
+}
+
+// bound sets longest and covering. A window of 31 days on a table with 2 rows a day has at most 62 rows.
+func (x *matcher) bound(narrowings []narrowing, left shape) {
+	x.longest, x.covering = x.right.rows.total, left.rows.total
+	for _, low := range narrowings {
+		key, values := x.right.columns[low.column], int64(countless)
+		if low.kind == Equal || low.kind == Same && (!key.nullable || !low.bound.nullable) {
+			values = 1
+		}
+		for _, high := range narrowings {
+			if low.kind == AtMost && high.kind == AtMost && low.lower && !high.lower && sameExpr(low.base, high.base) {
+				values = min(values, max(1, high.offset-low.offset+1))
+			}
+		}
+		x.longest, x.covering = min(x.longest, times(values, key.alike)), min(x.covering, times(values, low.bound.alike))
+	}
+}
+
+// samePatient gives each left row the stretch of all its patient's right rows.
+func (m *memory) samePatient(left, right relation) stretches {
+	var from, to [shelfPatients]uint32
+	for i, patient := range right.patients {
+		to[patient] = uint32(i + 1)
+	}
+	for i, patient := range slices.Backward(right.patients) {
+		from[patient] = uint32(i)
+	}
+	return stretches{pick(&m.positions, from[:], left.patients), pick(&m.positions, to[:], left.patients)}
+}
+
+func (c *compiler) priceNarrowing(n narrowing, left, right amount) {
+	ends := choose(n.kind == AtMost, 1, 2)
+	if n.inStep {
+		c.time(left, ends*(branchTime+2*passTime))
+		c.time(right, ends*passTime)
+	} else {
+		c.time(left, ends*(branchTime+halvings(right.total)*searchTime))
+	}
+}
+
+// narrow shortens each stretch to the keys that are within its left row's limit.
+func (n *narrowing) narrow(s stretches, patients []uint32, bounds, keys vector) {
+	move := search
+	if n.inStep {
+		move = func(ends []uint32, s stretches, bounds, keys vector, past int64) {
+			walk(ends, s, patients, bounds, keys, past)
+		}
+	}
+	if n.kind != AtMost || n.lower {
+		move(s.from, s, bounds, keys, 0)
+	}
+	if n.kind != AtMost || !n.lower {
+		move(s.to, s, bounds, keys, 1)
+	}
+	if n.bound.nullable && n.kind != Same {
+		for i, bound := range bounds {
+			s.to[i] = uint32(choose(bound == Null, int64(s.from[i]), int64(s.to[i])))
+		}
+	}
+}
+
+// search sets ends[i] to the first row of stretch i whose key is at least bounds[i] + past.
+func search(ends []uint32, s stretches, bounds, keys vector, past int64) {
+	for i, bound := range bounds {
+		at := int64(s.from[i])
+		for count := int64(s.to[i]) - at; count > 0; count >>= 1 {
+			at += (count + 1) >> 1 & -truth(keys[at+count>>1] < bound+past)
+		}
+		ends[i] = uint32(at)
+	}
+}
+
+// walk is search for bounds that rise within each patient. It passes each right row once.
+func walk(ends []uint32, s stretches, patients []uint32, bounds, keys vector, past int64) {
+	at, current := uint32(0), uint32(0)
+	for i, bound := range bounds {
+		at = max(uint32(choose(patients[i] == current, int64(at), 0)), s.from[i])
+		to := s.to[i]
+		for at < to && keys[at] < bound+past {
+			at++
+		}
+		ends[i], current = min(at, to), patients[i]
+	}
+}

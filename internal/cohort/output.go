@@ -1,0 +1,163 @@
+package cohort
+
+import (
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/schema"
+)
+
+// output turns the root's rows into the derived table, applies the limits, and adds what is left to the scan's cells.
+type output struct {
+	// rows yields the rows that pass the scan's filter and have a group: the day's code, each column's, and the group.
+	rows     *step
+	limits   Limits // less those that no patient can reach
+	groups   int
+	measures []measure
+	result   *column.Checked
+	bytes    int64
+}
+
+type measure struct {
+	kind column.Kind
+	// A row adds to its cell, unless that is Null. A sum adds the code.
+	cell, code value
+}
+
+// derivedTable returns a schema that has only the sizes of the program's columns.
+func derivedTable(p *Program) *schema.Schema {
+	return &schema.Schema{Columns: each(p.Columns, func(c Column) schema.Column { return schema.Column{Type: schema.Integer, Max: int64(c.Size) - 1} })}
+}
+
+// coded yields the derived table.
+func (c *compiler) coded(p *Program) (*step, codes) {
+	days := p.Scan.Days
+	values, sizes := []*Expr{Number(0)}, codes{int64(days.Len())}
+	if p.Day != nil {
+		values[0] = Apply(Subtract, p.Day, Number(int64(days.First)))
+	}
+	for _, col := range p.Columns {
+		values, sizes = append(values, col.Value), append(sizes, int64(col.Size))
+	}
+	in := c.project(c.step(p.Root), values)
+	out := shape{in.rows, slices.Clone(in.columns)}
+	for i := range p.Columns {
+		out.columns[1+i] = between(-truth(p.Columns[i].Listed), sizes[1+i]-truth(!in.columns[1+i].nullable), false)
+	}
+	c.passes(in.rows, len(p.Columns))
+	return in.then(out, func(m *memory, r relation) relation {
+		columns := slices.Clone(r.columns)
+		for i, col := range p.Columns {
+			coded, size := m.values.take(r.len()), int64(col.Size)
+			below, above := -truth(col.Listed), choose(col.Listed, -1, size-1)
+			for row, x := range r.columns[1+i] {
+				coded[row] = choose(x == Null, size, choose(x >= size, above, max(x, below)))
+			}
+			columns[1+i] = coded
+		}
+		return relation{r.patients, columns}
+	}), sizes
+}
+
+func (c *compiler) output(p *Program) (*output, error) {
+	rows, sizes := c.coded(p)
+	var group *Expr
+	for i := range p.Scan.Keys {
+		group = sizes.cell(group, &p.Scan.Keys[i])
+	}
+	if group == nil {
+		group = Number(0)
+	}
+	rows, group = c.project(rows, append(fields(0, len(sizes)), group)), At(len(sizes))
+	rows = c.filter(rows, Apply(And, sizes.declared(column.DayColumn), sizes.filter(p.Scan.Where), Apply(Not, Apply(IsNull, group))))
+	o := &output{rows: rows, groups: p.Scan.Groups()}
+	c.limit(o, p.Limits)
+
+	counted := *p.Scan
+	counted.Measures, counted.Share = slices.Clone(counted.Measures), column.Share{}
+	for i, m := range p.Scan.Measures {
+		if m.Kind == column.Distinct {
+			counted.Measures[i].Kind = column.Count
+		}
+		o.measures = append(o.measures, c.measure(m, sizes, rows.shape))
+		o.bytes += int64(o.groups) * int64(16*m.BucketCount()+4)
+	}
+	c.time(rows.rows, int64(len(o.measures))*(2*passTime+accessTime(o.bytes)))
+	var err error
+	o.result, err = column.Check(derivedTable(p), &counted)
+	return o, err
+}
+
+func (c *compiler) measure(m column.Measure, sizes codes, rows shape) measure {
+	compiled, cell, tests := measure{kind: m.Kind}, At(len(sizes)), []*Expr(nil)
+	if m.Buckets != nil {
+		cell = sizes.cell(cell, m.Buckets)
+	}
+	if m.Where != nil {
+		tests = append(tests, sizes.filter(m.Where))
+	}
+	if m.Kind == column.Sum || m.Kind == column.SumOfSquares {
+		compiled.code, tests = c.value(codeAt(m.Column), rows), append(tests, sizes.declared(m.Column))
+	}
+	if tests != nil {
+		cell = onlyIf(allOf(tests), cell)
+	}
+	if compiled.cell = c.value(cell, rows); m.Kind == column.Distinct && rows.rows.total <= 1 {
+		compiled.kind = column.Count
+	}
+	return compiled
+}
+
+// start returns a function that adds a batch of the output's rows to a partial.
+func (o *output) start(state *memory, partial *column.Partial) func(w *worker, r relation) {
+	limiter := o.newLimiter(state)
+	cells, lastPatients := make([][]column.Cell, len(o.measures)), make([][]uint32, len(o.measures))
+	for i, m := range o.measures {
+		if cells[i] = partial.Cells(i); m.kind == column.Distinct {
+			lastPatients[i] = state.positions.zeros(o.groups)
+		}
+	}
+	return func(w *worker, r relation) {
+		stamp := uint32(w.firstPatient) + 1 // a patient's stamp is their number plus 1, so that 0 is nobody
+		if limiter != nil {
+			r = w.pickRows(r, limiter.keep(&w.memory, r, stamp))
+		}
+		for i, m := range o.measures {
+			at := m.cell.of(&w.memory, r)
+			switch m.kind {
+			case column.Distinct:
+				addPatients(cells[i], at, r.patients, lastPatients[i], stamp)
+			case column.Sum, column.SumOfSquares:
+				addCodes(cells[i], at, m.code.of(&w.memory, r), m.kind == column.SumOfSquares)
+			default:
+				addRows(cells[i], at)
+			}
+		}
+	}
+}
+
+// In the next three, a row whose cell is Null adds 0 to the first cell. That needs no branch.
+
+func addRows(cells []column.Cell, at vector) {
+	for _, cell := range at {
+		cells[cell&^Null].Low += uint64(truth(cell != Null))
+	}
+}
+
+func addCodes(cells []column.Cell, at, codes vector, squared bool) {
+	for row, cell := range at {
+		term, total := uint64(choose(cell == Null, 0, codes[row]*choose(squared, codes[row], 1))), &cells[cell&^Null]
+		total.Low += term
+		total.High += uint64(truth(total.Low < term))
+	}
+}
+
+// addPatients counts a row only if the last patient counted in its cell was another.
+func addPatients(cells []column.Cell, at vector, patients, last []uint32, firstStamp uint32) {
+	for row, cell := range at {
+		before := last[cell&^Null]
+		after := uint32(choose(cell == Null, int64(before), int64(firstStamp+patients[row])))
+		last[cell&^Null] = after
+		cells[cell&^Null].Low += uint64(truth(after != before))
+	}
+}

@@ -1,0 +1,184 @@
+package cohort
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+// Rows are stored by day, and operators need them by patient. So a reading deals its rows onto shelves, each of
+// which is for 256 patients. A shelf's rows then fit the core's cache, where they are put in order.
+const (
+	shelfBits     = 8
+	shelfPatients = 1 << shelfBits
+	pageRows      = 128
+)
+
+// Reading is one pass over a stored table. It serves all the Reads that differ only in their columns.
+type Reading struct {
+	Table   *schema.Schema
+	Days    day.Range
+	Where   *column.Filter
+	Columns []int // never column.DayColumn
+
+	index, position int // among the program's readings, and of the table
+	identity        string
+	shelved         bool // whether any step needs the rows themselves
+	reader          *segment.Reader
+	folds           []*fold
+}
+
+// hasDays is false for a table of patients.
+func hasDays(table *schema.Schema) bool { return table.Day.Column != "" }
+
+func daysOf(table *schema.Schema, n *Node) day.Range {
+	if !hasDays(table) {
+		return day.Range{}
+	}
+	return n.Days
+}
+
+// days bounds the days on which one patient has rows in the reading.
+func (r *Reading) days() amount { return amount{1, int64(r.Table.Unit.MostDays(r.Days.Len()))} }
+
+func (r *Reading) rows() amount { return r.days().times(int64(max(1, r.Table.Unit.RowsPerDay))) }
+
+// reading returns the pass that serves a Read, and the places of the Read's columns in it.
+func (c *compiler) reading(n *Node) (*Reading, []int) {
+	table := c.tables[n.Table]
+	r := &Reading{Table: table, Days: daysOf(table, n), Where: n.Stored, index: len(c.readings), position: n.Table, identity: string(record(nil).rows(n))}
+	if at := slices.IndexFunc(c.readings, func(other *Reading) bool { return other.identity == r.identity }); at >= 0 {
+		r = c.readings[at]
+	} else {
+		c.readings = append(c.readings, r)
+	}
+	return r, each(n.Columns, func(stored int) (place int) {
+		if stored == column.DayColumn {
+			return stored
+		}
+		r.Columns, place = include(r.Columns, stored)
+		return place
+	})
+}
+
+func (r *Reading) shape(places []int) shape {
+	return shape{r.rows(), each(places, func(place int) facts {
+		if place == column.DayColumn {
+			return facts{least: int64(r.Days.First), most: int64(r.Days.Last), alike: r.rows().perDay, distinct: r.days().total, ascending: true}
+		}
+		return between(0, int64(r.Table.Columns[r.Columns[place]].Size()), true)
+	})}
+}
+
+// codeOf turns a stored value number into what a Read yields.
+func codeOf(number uint32, size int64) int64 {
+	return choose(number == 0, Null, min(int64(number)-1, size))
+}
+
+// shelf holds rows in the order in which they were read. A row is one word for its day and patient, and then its value numbers.
+type shelf struct {
+	page []uint32
+	used int
+	full [][]uint32
+}
+
+// shelve deals out the rows of a chunk whose patients are still wanted.
+func (w *worker) shelve(r *Reading, chunk *Chunk) {
+	rows, count := w.positions.take(len(chunk.Patients)), 0
+	wanted, counts, shelves, width := w.wanted, w.counts[r.index], w.shelves[r.index], 1+len(r.Columns)
+	for i, patient := range chunk.Patients {
+		rows[count] = uint32(i)
+		count += int(wanted[patient])
+	}
+	for _, row := range rows[:count] {
+		patient := chunk.Patients[row]
+		s := &shelves[patient>>shelfBits]
+		if s.used == len(s.page) {
+			w.turnPage(s, width)
+		}
+		words := s.page[s.used:][:width]
+		words[0] = uint32(chunk.Days[row]-r.Days.First)<<shelfBits | patient%shelfPatients
+		for c, values := range chunk.Values {
+			words[1+c] = values[row]
+		}
+		s.used += width
+		counts[patient]++
+	}
+}
+
+// turnPage gives a shelf an empty page. The first has a random length, so that no one row is sure to cause this step.
+func (w *worker) turnPage(s *shelf, width int) {
+	rows := pageRows
+	if s.page == nil {
+		rows = 1 + rand.IntN(pageRows)
+	} else {
+		s.full = append(s.full, s.page)
+	}
+	s.page, s.used = w.state.positions.take(rows*width), 0
+}
+
+// unshelve returns the wanted patients' rows on the worker's shelf: their days, and then the reading's columns.
+// The sort is by counting, so each patient's rows stay in the order of their days.
+func (w *worker) unshelve(r *Reading) relation {
+	var next, step [shelfPatients]uint32
+	wanted, rows := w.wanted[w.firstPatient:][:shelfPatients], uint32(0)
+	for patient, count := range w.counts[r.index][w.firstPatient:][:shelfPatients] {
+		step[patient] = uint32(wanted[patient])
+		next[patient] = (rows + 1) * step[patient] // other patients' rows all go to row 0, which is cut off
+		rows += count * step[patient]
+	}
+	patients, columns := w.positions.take(int(rows)+1), make([]vector, 1+len(r.Columns))
+	sizes := w.values.take(len(columns))
+	for c := range columns {
+		if columns[c] = w.values.take(len(patients)); c > 0 {
+			sizes[c] = int64(r.Table.Columns[r.Columns[c-1]].Size())
+		}
+	}
+	days, firstDay := columns[0], int64(r.Days.First)
+	sortPage := func(page []uint32) {
+		for ; len(page) > 0; page = page[len(columns):] {
+			patient := page[0] % shelfPatients
+			at := next[patient]
+			next[patient], patients[at], days[at] = at+step[patient], patient, firstDay+int64(page[0]>>shelfBits)
+			for c := 1; c < len(columns); c++ {
+				columns[c][at] = codeOf(page[c], sizes[c])
+			}
+		}
+	}
+	s := &w.shelves[r.index][w.firstPatient>>shelfBits]
+	for _, page := range s.full {
+		sortPage(page)
+	}
+	sortPage(s.page[:s.used])
+	return relation{patients, columns}.part(1, len(patients))
+}
+
+func (r relation) part(from, to int) relation {
+	return relation{r.patients[from:to], each(r.columns, func(v vector) vector { return v[from:to] })}
+}
+
+func (c *compiler) read(n *Node) *step {
+	r, places := c.reading(n)
+	r.shelved = true
+	return &step{r.shape(places), [][]*Reading{{r}}, func(w *worker) relation {
+		all := w.unshelved[r.index]
+		from, _ := slices.BinarySearch(all.patients, uint32(w.from))
+		to, _ := slices.BinarySearch(all.patients, uint32(w.to))
+		return relation{all.patients[from:to], each(places, func(place int) vector { return all.columns[place-column.DayColumn][from:to] })}
+	}}
+}
+
+// priceReading adds the time of the pass itself. A patient's rows of one day are read together, so only the first
+// of them has to fetch each piece of the patient's state.
+func (c *compiler) priceReading(r *Reading) {
+	c.time(r.days(), int64((&column.Scan{Days: r.Days, Where: r.Where}).Shift(r.Table))+sharedCacheTime)
+	c.time(r.rows(), int64(2+len(r.Columns))*passTime)
+	if r.shelved {
+		c.time(r.days(), 3*sharedCacheTime)
+		c.time(r.rows(), int64(4+2*len(r.Columns))*passTime)
+	}
+}

@@ -1,0 +1,196 @@
+package cohort
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"ration/internal/column"
+)
+
+// Bucket has all the rows of some patients, in every table.
+type Bucket interface {
+	// Patients returns a number above that of every patient. A patient has the same number in all tables.
+	Patients() int
+	// Read calls use with the rows of a reading, in the order of their days. It should call it now and then
+	// even if no row passes. If use returns false, Read returns at once.
+	Read(r *Reading, use func(*Chunk) bool) error
+}
+
+// Chunk is some of a reading's rows. Its values are 0 for NULL, and otherwise the code plus 1.
+type Chunk = column.Batch
+
+const mostChunkRows = column.BatchRows
+
+// worker is the state of one run of a program on one bucket.
+type worker struct {
+	*Checked
+	memory         // for a chunk, or for a shelf and its batch
+	state   memory // for the whole run
+	proceed func() bool
+	stopped bool
+
+	// wanted is 1 for each patient who may still yield a row, and 0 for the others.
+	wanted  []uint8
+	counts  [][]uint32 // by reading and patient: the rows. It is right only for wanted patients.
+	shelves [][]shelf  // by reading
+	folded  []foldState
+	chunk   *Chunk
+
+	firstPatient int        // of the shelf
+	unshelved    []relation // by reading
+	from, to     int        // the batch's patients on the shelf
+	results      []relation // by step
+	done         []bool
+}
+
+// spareWorkers keeps arenas, so that a job need not allocate and zero its own.
+var spareWorkers = sync.Pool{New: func() any { return new(worker) }}
+
+// Add runs the program on a bucket, on the caller's core, and adds the result to a partial that came from Result.
+// It calls proceed between short steps. If that returns false, Add returns column.ErrStopped.
+// After any error the partial is useless. No row can cause an error.
+func (c *Checked) Add(partial *column.Partial, bucket Bucket, proceed func() bool) error {
+	for _, prepare := range c.preparations {
+		prepare()
+	}
+	w := spareWorkers.Get().(*worker)
+	defer w.retire()
+	w.Checked, w.proceed = c, proceed
+	w.wanted = make([]uint8, wholeShelves(bucket.Patients()))
+	for i := range w.wanted {
+		w.wanted[i] = 1
+	}
+	readings := len(c.readings)
+	w.counts, w.shelves, w.unshelved = make([][]uint32, readings), make([][]shelf, readings), make([]relation, readings)
+	w.folded, w.results, w.done = make([]foldState, c.folds), make([]relation, c.steps), make([]bool, c.steps)
+	if err := w.readAll(bucket); err != nil {
+		return err
+	}
+	tally := c.output.start(&w.state, partial)
+	for w.firstPatient = 0; w.firstPatient < len(w.wanted) && !w.stopped; w.firstPatient += shelfPatients {
+		w.runShelf(tally)
+	}
+	if w.stopped {
+		return column.ErrStopped
+	}
+	return nil
+}
+
+func wholeShelves(patients int) int {
+	return (patients + shelfPatients - 1) / shelfPatients * shelfPatients
+}
+
+// retire keeps only so much of a worker's memory as every job reserves.
+func (w *worker) retire() {
+	keep := func(m memory) memory {
+		return memory{values: arena[int64]{slabs: firstSlabs(m.values.slabs)}, positions: arena[uint32]{slabs: firstSlabs(m.positions.slabs)}}
+	}
+	*w = worker{memory: keep(w.memory), state: keep(w.state)}
+	spareWorkers.Put(w)
+}
+
+const keptSlabs = 2
+
+func firstSlabs[Item any](slabs [][]Item) [][]Item {
+	kept := min(len(slabs), keptSlabs)
+	clear(slabs[kept:])
+	return slabs[:kept]
+}
+
+// pause lets the caller give way to other work, and reports whether to go on.
+func (w *worker) pause() bool {
+	w.stopped = w.stopped || !w.proceed()
+	return !w.stopped
+}
+
+// readAll reads first the sets of readings in which a patient must have a row. Later readings then shelve nothing of those who have none.
+func (w *worker) readAll(bucket Bucket) error {
+	for _, set := range w.needs {
+		if err := w.read(bucket, set); err != nil {
+			return err
+		}
+		found := w.counts[set[0].index]
+		if len(set) > 1 {
+			found = w.positions.zeros(len(w.wanted))
+			for _, r := range set {
+				for patient, count := range w.counts[r.index] {
+					found[patient] |= count
+				}
+			}
+		}
+		wanted := w.wanted[:len(found)]
+		for patient, count := range found {
+			wanted[patient] &= uint8(truth(count > 0))
+		}
+		w.release([2]place{})
+	}
+	return w.read(bucket, w.readings)
+}
+
+// read makes those of some readings that have not been made.
+func (w *worker) read(bucket Bucket, readings []*Reading) error {
+	for _, r := range readings {
+		if w.counts[r.index] != nil {
+			continue
+		}
+		w.startReading(r)
+		err := bucket.Read(r, func(chunk *Chunk) bool {
+			if w.chunk = chunk; r.shelved {
+				w.shelve(r, chunk)
+			} else {
+				countRows(w.counts[r.index], chunk.Patients)
+			}
+			for _, f := range r.folds {
+				f.add(w)
+			}
+			w.release([2]place{})
+			return w.pause()
+		})
+		if w.stopped {
+			return column.ErrStopped
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startReading writes a reading's state just before its rows come, which leaves that state in the cache.
+func (w *worker) startReading(r *Reading) {
+	w.counts[r.index] = w.state.positions.zeros(len(w.wanted))
+	for _, f := range r.folds {
+		f.start(w)
+	}
+	if r.shelved {
+		w.shelves[r.index] = make([]shelf, len(w.wanted)/shelfPatients)
+		for i := range w.shelves[r.index] {
+			w.turnPage(&w.shelves[r.index][i], 1+len(r.Columns))
+		}
+	}
+}
+
+// runShelf runs the steps on one shelf, in batches. A batch ends with the patient who brings it to batchRows shelved rows.
+// The first ends at a random number of rows, so that no one row is sure to cause a further batch.
+func (w *worker) runShelf(tally func(*worker, relation)) {
+	var rows [shelfPatients]uint32
+	for _, r := range w.readings {
+		if r.shelved {
+			w.unshelved[r.index] = w.unshelve(r)
+			for patient, count := range w.counts[r.index][w.firstPatient:][:shelfPatients] {
+				rows[patient] += count
+			}
+		}
+	}
+	mark, wanted, room := w.mark(), w.wanted[w.firstPatient:], 1+rand.Int64N(w.batchRows)
+	for w.from = 0; w.from < shelfPatients && w.pause(); w.from, room = w.to, w.batchRows+room%w.batchRows {
+		end := w.from
+		for ; end < shelfPatients && room > 0; end++ {
+			room -= int64(rows[end]) * int64(wanted[end])
+		}
+		w.to = end
+		clear(w.done)
+		tally(w, w.output.rows.run(w))
+		w.release(mark)
+	}
+	w.release([2]place{})
+}

@@ -1,0 +1,40 @@
+package cohort
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"ration/internal/segment"
+)
+
+// Segments is a Bucket that has, for each table by its position, segments in any order. No two of a table may share a day.
+// Segments and tables that the program does not read may be left out.
+type Segments [][]*segment.Segment
+
+// Patients implements Bucket.
+func (tables Segments) Patients() (count int) {
+	for _, segments := range tables {
+		for _, s := range segments {
+			count = max(count, int(s.Patients))
+		}
+	}
+	return count
+}
+
+// Read implements Bucket.
+func (tables Segments) Read(r *Reading, use func(*Chunk) bool) error {
+	if r.position >= len(tables) {
+		return nil
+	}
+	segments := slices.SortedFunc(slices.Values(tables[r.position]), func(a, b *segment.Segment) int { return cmp.Compare(a.Days.First, b.Days.First) })
+	for i, s := range segments {
+		if i > 0 && segments[i-1].Days.Last >= s.Days.First {
+			return errors.New("run program: two segments of a table have the same day")
+		}
+		if err := r.reader.Read(s, segment.Part{}, use); err != nil {
+			return err
+		}
+	}
+	return nil
+}
