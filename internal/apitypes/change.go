@@ -17,13 +17,14 @@ type Change struct {
 	Actor   string    `json:"actor"`
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
 	// create_dataset,
-	// update_dataset, configure, load, append, unlock_early, arrange, raise_release,
 	// settle, checkpoint, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, rebuild_vault, set_allowance, restore or vault_filled.
+	// update_dataset, configure, load, append, expect_sources, unlock_early, arrange, raise_release,
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`
 	Roles           []string        `json:"roles,omitempty"`
 	Dataset         string          `json:"dataset,omitempty"`
+	Sources         []string        `json:"sources,omitempty"`
 	Schema          json.RawMessage `json:"schema,omitempty"`
 	Settings        json.RawMessage `json:"settings,omitempty"`
 	From            *day.Day        `json:"from,omitempty"`

@@ -134,12 +134,17 @@ func (c *Catalog) UnlockEarly(ctx context.Context, actor, dataset string, days d
 
 // commit returns once the entry is committed and every reachable node would act on it.
 func (c *Catalog) commit(ctx context.Context, actor string, entry *catalogpb.Entry) (version uint64, err error) {
-	entry.Actor, entry.UnixMillis, entry.ActorRevokedAt = actor, time.Now().UnixMilli(), revokedAtOf(ctx)
-	entry.Release = uint32(ThisRelease)
-	if version, err = c.submit(ctx, entry, decideTimeout); err == nil {
+	if version, err = c.submit(ctx, signed(ctx, actor, entry), decideTimeout); err == nil {
 		c.publish(ctx, entry, version)
 	}
 	return version, err
+}
+
+// signed notes in an entry who proposes it, and when.
+func signed(ctx context.Context, actor string, entry *catalogpb.Entry) *catalogpb.Entry {
+	entry.Actor, entry.UnixMillis, entry.ActorRevokedAt = actor, time.Now().UnixMilli(), revokedAtOf(ctx)
+	entry.Release = uint32(ThisRelease)
+	return entry
 }
 
 // submit has the group decide a proposal, and returns once this node has the version that follows.

@@ -12,14 +12,14 @@ import (
 func TestResolveAgreesWithAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ranges := rapid.Custom(func(t *rapid.T) day.Range {
-			first := day.Day(rapid.IntRange(-20, 20).Draw(t, "first"))
-			return day.Range{First: first, Last: first + day.Day(rapid.IntRange(0, 12).Draw(t, "more"))}
+			first := day.Day(rapid.IntRange(-70, 70).Draw(t, "first"))
+			return day.Range{First: first, Last: first + day.Day(rapid.IntRange(0, 80).Draw(t, "more"))}
 		})
 		loads := rapid.SliceOfN(ranges, 1, 12).Draw(t, "loads")
 		line := []Dataset{{}}
 		for i, days := range loads {
 			next := line[i]
-			next.add(Load{Version: uint64(i + 1), Days: days})
+			next.add(Load{Version: uint64(i + 1), Days: days}, true)
 			line = append(line, next)
 		}
 		asked, versions := ranges.Draw(t, "asked"), map[day.Day]uint64{}
@@ -27,7 +27,7 @@ func TestResolveAgreesWithAMap(t *testing.T) {
 			for d := days.First; d <= days.Last; d++ {
 				versions[d] = uint64(i + 1)
 			}
-			spans, version, missing := line[i+1].Resolve(asked)
+			spans, version, missing := line[rapid.IntRange(i+1, len(loads)).Draw(t, "later")].AsOf(uint64(i + 1)).Resolve(asked)
 			got := map[day.Day]uint64{}
 			for _, span := range spans {
 				if span.Days.Intersect(asked) != span.Days {
@@ -50,23 +50,6 @@ func TestResolveAgreesWithAMap(t *testing.T) {
 			if version != wantVersion || (missing == nil) != (wantMissing == nil) || missing != nil && *missing != *wantMissing {
 				t.Fatalf("got %d and %v, want %d and %v", version, missing, wantVersion, wantMissing)
 			}
-		}
-	})
-}
-
-func BenchmarkThreeYearsOfDailyLoads(b *testing.B) {
-	var dataset Dataset
-	for d := range day.Day(1100) {
-		dataset.add(Load{Version: uint64(d + 1), Days: day.Range{First: d, Last: d}})
-	}
-	b.Run("Resolve", func(b *testing.B) {
-		for b.Loop() {
-			dataset.Resolve(day.Range{First: 5, Last: 1099})
-		}
-	})
-	b.Run("Version", func(b *testing.B) {
-		for b.Loop() {
-			dataset.Version(day.Range{First: 5, Last: 1099})
 		}
 	})
 }

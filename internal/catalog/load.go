@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
+	"ration/internal/trim"
 )
 
 // The catalog alone decides a load, once. Every proposal about a load has the same ID, be it to
@@ -75,12 +77,8 @@ func (d *Dataset) LoadOf(id uint64, of day.Day) *Load {
 // CommitLoad makes a load's blocks the current ones for its days, all at once, and returns the
 // load's version. If the load was decided before, through any node, it returns that outcome.
 func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
-	var delivery *catalogpb.Delivery
-	if load.Parcels != nil {
-		delivery = encodeDelivery(load.Delivery)
-	}
 	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{
-		Delivery: delivery, Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
+		Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
 		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm, Counted: base.Counted,
 		Tallies: encodeTallies(base.Losses.Tallies), MaxLoss: uint32(base.Losses.MaxLoss),
 	})
@@ -93,49 +91,75 @@ func (c *Catalog) RefuseLoad(ctx context.Context, actor, dataset string, load Lo
 }
 
 func (c *Catalog) decideLoad(ctx context.Context, actor, dataset string, load Load, change *catalogpb.CommitLoad) (uint64, error) {
+	return c.commit(ctx, actor, loadEntry(dataset, load, change))
+}
+
+func loadEntry(dataset string, load Load, change *catalogpb.CommitLoad) *catalogpb.Entry {
 	change.Dataset, change.LoadId, change.FirstDay, change.LastDay = dataset, load.ID, int32(load.Days.First), int32(load.Days.Last)
 	id := fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
-	return c.commit(ctx, actor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}})
+	return &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}}
 }
 
-func (v *View) commitLoad(change *catalogpb.CommitLoad, steward string) error {
-	if change.Counted != 0 && v.lastRemoval > change.Counted {
-		return refuse(CodeConflict, "a node was removed just as this load ended, so it changed nothing: run it again")
-	}
-	if err := v.checkLoadIsInVault(change); err != nil {
-		return err
-	}
+func (v *View) commitLoad(entry *catalogpb.Entry) error {
+	change := entry.GetCommitLoad()
 	v.lastLoad = v.Version
-	return v.alterDataset(change.Dataset, func(d *Dataset) error { return d.commitLoad(v.Version, change, steward) })
+	return v.alterDataset(change.Dataset, func(d *Dataset) error {
+		load := Load{
+			Version: v.Version, ID: change.LoadId, Days: day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)},
+			Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests), Steward: entry.Actor,
+			Delivery: decodeDelivery(change.Delivery), unixMillis: entry.UnixMillis,
+		}
+		if load.Appends && change.Delivery == nil {
+			load.Kind = Append
+		}
+		if err := v.checkLoad(d, load.Days, change); err != nil {
+			return err
+		}
+		if change.Delivery == nil && len(change.Tallies) > 0 && d.ExcessLoss(load, decodeTallies(change.Tallies), trim.Bound(change.MaxLoss)) != nil {
+			return refuse(apitypes.CodeTooMuchLoss, "the limits or the bounds of %s would take more from a year than max_loss allows", d.Schema.Name)
+		}
+		if _, err := d.addSource(change.Delivery.GetSourceName()); err != nil {
+			return err
+		}
+		d.commitLoad(load, change, cmp.Or(v.UserNamed(entry.Actor), &User{}).ID)
+		return nil
+	})
 }
 
-func (d *Dataset) commitLoad(version uint64, change *catalogpb.CommitLoad, steward string) error {
-	days := day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)}
+func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoad) error {
 	switch current, _ := d.Version(days); {
 	case change.Refusal != nil:
 		return &Error{change.Refusal.Code, change.Refusal.Message}
 	case days.Len() == 0:
 		return refuse(CodeInvalid, "a load needs at least one day")
-	case change.Begun >= version || change.BaseVersion != nil && current != *change.BaseVersion:
+	case change.Delivery != nil:
+		return v.checkTrial(d, change)
+	case change.Counted != 0 && !v.StillHasCopiesOf(change.Counted):
+		return refuse(CodeConflict, "a node was removed, or a vault was attached, just as this load ended, so it changed nothing: run it again")
+	case change.Begun >= v.Version || change.BaseVersion != nil && current != *change.BaseVersion:
 		return d.conflict()
 	}
-	if err := d.CheckBase(days, LoadBase{Begun: change.Begun, History: change.History, Alone: change.Alone}); err != nil {
-		return err
-	}
+	return d.CheckBase(days, LoadBase{Begun: change.Begun, History: change.History, Alone: change.Alone})
+}
+
+// commitLoad records a load that has passed every check.
+func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uint32) {
 	if len(change.IdForm) > 0 {
-		d.IDForm = change.IdForm
+		d.IDForm, d.IDFormVersion = change.IdForm, load.Version
 	}
-	load := Load{
-		Version: version, ID: change.LoadId, Days: days, Appends: appends(change), Resumes: change.Resumes, Digests: string(change.Digests), Steward: steward,
-		Delivery: decodeDelivery(change.Delivery),
+	if load.Resumes != 0 {
+		d.resumptions = append(slices.Clip(d.resumptions), resumption{load.Resumes, load.Version})
 	}
-	after, excess := d.trimmedAfter(load, decodeLosses(change))
-	if excess != nil {
-		return refuse(apitypes.CodeTooMuchLoss, "the limits or the bounds of %s would take more from a year than max_loss allows", d.Schema.Name)
+	tallies := decodeTallies(change.Tallies)
+	for _, tally := range tallies {
+		load.Stored, load.Repeated, load.Dropped = load.Stored+tally.Stored, load.Repeated+tally.Repeated, load.Dropped+tally.Dropped
 	}
-	load.trimmed = after
-	d.add(load)
-	return nil
+	isMeasured := len(tallies) == load.Days.Len()
+	if load.bound = d.lossBound(); isMeasured {
+		load.bound = cmp.Or(trim.Bound(change.MaxLoss), load.bound, trim.Default)
+	}
+	d.recordFeedDays(load, sender, d.totalsAfter(load, tallies))
+	d.add(load, isMeasured)
 }
 
 func appends(change *catalogpb.CommitLoad) bool { return change.Appends || change.BaseVersion != nil }

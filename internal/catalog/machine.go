@@ -119,8 +119,11 @@ func (m *machine) outcome(entry *catalogpb.Entry) []byte {
 		return encode(&catalogpb.Outcome{Id: entry.Id, Code: ErrRevokedToken.Code, Message: ErrRevokedToken.Message})
 	}
 	if outcome == nil {
-		outcome = encode(m.decide(entry))
-		m.store.Set(outcomeKey(entry.Id), outcome)
+		decided := m.decide(entry)
+		outcome = encode(decided)
+		if decided.Code != CodeOvertaken { // the same load may succeed after a new trial
+			m.store.Set(outcomeKey(entry.Id), outcome)
+		}
 	}
 	return outcome
 }

@@ -39,6 +39,8 @@ func subjectOf(entry *catalogpb.Entry) string {
 		return "the schema of " + change.UpdateDataset.Dataset
 	case *catalogpb.Entry_Configure:
 		return "the policy of " + change.Configure.Dataset
+	case *catalogpb.Entry_ExpectSources:
+		return "the expected sources of " + change.ExpectSources.Dataset
 	case *catalogpb.Entry_RenewCertificate:
 		return fmt.Sprint("the certificate of node ", change.RenewCertificate.Node)
 	case *catalogpb.Entry_ReportLoss, *catalogpb.Entry_AcknowledgeLosses:

@@ -56,6 +56,11 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		if appends(load) {
 			r.Kind = "append"
 		}
+		if name := load.Delivery.GetSourceName(); name != "" {
+			r.Sources = []string{name}
+		}
+	case *catalogpb.Entry_ExpectSources:
+		r.Kind, r.Dataset, r.Sources = "expect_sources", change.ExpectSources.Dataset, change.ExpectSources.Sources
 	case *catalogpb.Entry_UnlockEarly:
 		unlock := change.UnlockEarly
 		r.Kind, r.Dataset, r.From, r.To = "unlock_early", unlock.Dataset, new(day.Day(unlock.FirstDay)), new(day.Day(unlock.LastDay))
@@ -103,7 +108,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 // Loaded returns the runs of consecutive days that are loaded.
 func (d *Dataset) Loaded() []apitypes.Span {
 	loaded := []apitypes.Span{}
-	for _, span := range d.spans {
+	for _, span := range d.Spans() {
 		if last := len(loaded) - 1; last >= 0 && loaded[last].To+1 == span.Days.First {
 			loaded[last].To = span.Days.Last
 		} else {

@@ -38,11 +38,6 @@ func newStorage() *Storage {
 // OnSegments is false for a dataset whose rows are still in day blocks.
 func (d *Dataset) OnSegments() bool { return d.Storage != nil }
 
-// LoadsAfter returns the loads with a later version, in order.
-func (d *Dataset) LoadsAfter(version uint64) []Load {
-	return slices.Clip(d.Loads[d.loadsUpTo(version):])
-}
-
 // CommitStorage moves a dataset's checkpoints on. next.Newest is the present one, or has the next number.
 // In that case counted is the catalog's version before the copies of its files were counted.
 func (c *Catalog) CommitStorage(ctx context.Context, dataset *Dataset, next Storage, counted uint64) error {
@@ -89,6 +84,7 @@ func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
 	next.Oldest = candidates[oldest]
 	return v.alterDataset(dataset.Schema.Name, func(d *Dataset) error {
 		d.Storage = &next
+		d.forgetLoads(next.Oldest.Version)
 		return nil
 	})
 }

@@ -125,13 +125,6 @@ func (v *View) alterVault(alter func(*Vault)) {
 	}
 }
 
-func (v *View) checkLoadIsInVault(change *catalogpb.CommitLoad) error {
-	if v.Vault != nil && change.Counted != 0 && change.Counted < v.Vault.Attached {
-		return refuse(CodeConflict, "a vault was attached just as this load ended, so it changed nothing: run it again")
-	}
-	return nil
-}
-
 // StartBackfill has all stored rows and answers copied to a vault that has lost them.
 func (c *Catalog) StartBackfill(ctx context.Context, actor string) error {
 	return c.commitBackfill(ctx, actor, 0)

@@ -91,7 +91,9 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_Configure:
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
-		err = next.commitLoad(change.CommitLoad, entry.Actor)
+		err = next.commitLoad(entry)
+	case *catalogpb.Entry_ExpectSources:
+		err = next.alterDataset(change.ExpectSources.Dataset, func(d *Dataset) error { return d.expectSources(change.ExpectSources) })
 	case *catalogpb.Entry_UnlockEarly:
 		err = next.alterDataset(change.UnlockEarly.Dataset, func(d *Dataset) error { return d.unlockEarly(next.Version, change.UnlockEarly) })
 	case *catalogpb.Entry_Arrange:
@@ -282,7 +284,7 @@ func (d *Dataset) configure(version uint64, change *catalogpb.Configure) error {
 	if !d.Settings.Paced() {
 		// A shard that never saw the old settings must still get what they unlocked.
 		d.EarlyUnlocks = slices.Clip(d.EarlyUnlocks) // the change may yet be refused: see View
-		for _, span := range d.spans {
+		for _, span := range d.Spans() {
 			d.EarlyUnlocks = append(d.EarlyUnlocks, EarlyUnlock{version, span.Days, wholeCap})
 		}
 	}

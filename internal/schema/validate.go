@@ -157,9 +157,12 @@ func (d Day) location() (*time.Location, error) {
 }
 
 // Today returns the present day in d's zone, which is valid.
-func (d Day) Today() day.Day {
+func (d Day) Today() day.Day { return d.At(time.Now()) }
+
+// At returns the day that a moment falls on in the zone.
+func (d Day) At(moment time.Time) day.Day {
 	zone, _ := d.location()
-	return day.Of(time.Now().In(zone))
+	return day.Of(moment.In(zone))
 }
 
 func (c *Column) validateDomain() error {

@@ -81,7 +81,7 @@ func TestRowsThatComeAgainAreCountedOnce(t *testing.T) {
 
 func TestRepeatsNeitherDiluteALossNorSwellIt(t *testing.T) {
 	resent := Tally{Repeated: 99_000, Dropped: 1000, Clamped: 5, Sums: []float32{1e6}, Cuts: []float32{1e3}, RowsHash: 1}
-	total := Total{Unmeasured: true}.Add(resent)
+	total := Total{}.Add(resent)
 	if excess := Default.Check([]LoadedDay{{0, &total}}, day.Range{}); excess != nil {
 		t.Errorf("a file that an earlier release loaded with a loss of 1%% is refused: %+v", excess)
 	}

@@ -14,13 +14,14 @@ import (
 
 // A Tally says what became of one file's rows of one day.
 type Tally struct {
-	Stored   int64     `json:"stored,omitempty" doc:"Rows that the load stores."`
-	Repeated int64     `json:"repeated,omitempty" doc:"Appended rows that were already stored."`
-	Dropped  int64     `json:"dropped,omitempty" doc:"Rows beyond rows_per_day or days_per_year."`
-	Clamped  int64     `json:"clamped,omitempty" doc:"Rows with a value that was out of bounds."`
-	Sums     []float32 `json:"sums,omitempty" doc:"For each column of numbers, the sum over all of these rows, without signs."`
-	Cuts     []float32 `json:"cuts,omitempty" doc:"For each column of numbers, how far clamping moved its values in all."`
-	RowsHash uint64    `json:"rows_hash,omitempty" doc:"Tells these rows if they are sent again. With 0 they always count as new."`
+	Stored    int64     `json:"stored,omitempty" doc:"Rows that the load stores."`
+	Repeated  int64     `json:"repeated,omitempty" doc:"Appended rows that were already stored."`
+	Dropped   int64     `json:"dropped,omitempty" doc:"Rows beyond rows_per_day or days_per_year."`
+	Clamped   int64     `json:"clamped,omitempty" doc:"Rows with a value that was out of bounds."`
+	Displaced int64     `json:"displaced,omitempty" doc:"Stored rows that a correction or a deletion takes away."`
+	Sums      []float32 `json:"sums,omitempty" doc:"For each column of numbers, the sum over all of these rows, without signs."`
+	Cuts      []float32 `json:"cuts,omitempty" doc:"For each column of numbers, how far clamping moved its values in all."`
+	RowsHash  uint64    `json:"rows_hash,omitempty" doc:"Tells these rows if they are sent again. With 0 they always count as new."`
 }
 
 // Validate refuses a tally that no file could have, given the number of columns that hold numbers.
@@ -38,18 +39,17 @@ func (t Tally) Validate(columns int) error {
 type Total struct {
 	stored, dropped, clamped int64
 	sums, cuts               []float32
-	counted                  *countedRows
-
-	// Unmeasured says that one of the loads gave no tally, so that no bound is known for the day.
-	Unmeasured bool
+	counted                  []countedRows // the oldest first
 }
 
-// countedRows lists the tallies in a Total, the newest first. Later totals of the day share the list's tail.
+// Stored returns the number of rows that the day holds.
+func (t Total) Stored() int64 { return t.stored }
+
+// countedRows describes one of a Total's files that lost something.
 type countedRows struct {
 	hash                   uint64
 	held, dropped, clamped int64 // held counts the file's rows that the day holds
 	cuts                   []float32
-	earlier                *countedRows
 }
 
 // resent returns the losses that a file brings again, which are none if it is new.
@@ -62,11 +62,11 @@ func (t Total) resent(file Tally) countedRows {
 		return countedRows{dropped: t.dropped, clamped: t.clamped, cuts: t.cuts}
 	}
 	var found countedRows
-	for rows := t.counted; rows != nil; rows = rows.earlier {
+	for _, rows := range slices.Backward(t.counted) {
 		if file.RowsHash != 0 && rows.hash == file.RowsHash {
-			return *rows
+			return rows
 		} else if found.held == 0 && file.Repeated > 0 && rows.held == file.Repeated {
-			found = *rows
+			found = rows
 		}
 	}
 	return found
@@ -74,6 +74,10 @@ func (t Total) resent(file Tally) countedRows {
 
 // Add returns the total after one more load. Losses that an earlier load counted are not counted again.
 func (t Total) Add(file Tally) Total {
+	if gone := min(file.Displaced, t.stored); gone > 0 { // they are taken to be average rows
+		left := float32(t.stored-gone) / float32(t.stored)
+		t.stored, t.sums = t.stored-gone, pairwise(nil, t.sums, func(_, sum float32) float32 { return left * sum })
+	}
 	known := t.resent(file)
 	t.dropped, t.clamped = t.dropped+max(0, file.Dropped-known.dropped), t.clamped+max(0, file.Clamped-known.clamped)
 	newCuts := pairwise(file.Cuts, known.cuts, func(a, b float32) float32 { return max(0, a-b) })
@@ -86,7 +90,9 @@ func (t Total) Add(file Tally) Total {
 		// The conversion rounds the product, so every processor gets the same bits.
 		t.sums = pairwise(t.sums, file.Sums, func(a, b float32) float32 { return a + float32(share*b) })
 	}
-	t.counted = &countedRows{file.RowsHash, file.Stored + file.Repeated, file.Dropped, file.Clamped, file.Cuts, t.counted}
+	if file.Dropped+file.Clamped > 0 {
+		t.counted = append(slices.Clip(t.counted), countedRows{file.RowsHash, file.Stored + file.Repeated, file.Dropped, file.Clamped, file.Cuts})
+	}
 	return t
 }
 

@@ -66,6 +66,7 @@ type Entry struct {
 	//	*Entry_Backfill
 	//	*Entry_UpdateDataset
 	//	*Entry_Checkpoint
+	//	*Entry_ExpectSources
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -369,6 +370,15 @@ func (x *Entry) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
+func (x *Entry) GetExpectSources() *ExpectSources {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_ExpectSources); ok {
+			return x.ExpectSources
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -461,6 +471,10 @@ type Entry_Checkpoint struct {
 	Checkpoint *Checkpoint `protobuf:"bytes,79,opt,name=checkpoint,proto3,oneof"`
 }
 
+type Entry_ExpectSources struct {
+	ExpectSources *ExpectSources `protobuf:"bytes,73,opt,name=expect_sources,json=expectSources,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -504,6 +518,8 @@ func (*Entry_Backfill) isEntry_Change() {}
 func (*Entry_UpdateDataset) isEntry_Change() {}
 
 func (*Entry_Checkpoint) isEntry_Change() {}
+
+func (*Entry_ExpectSources) isEntry_Change() {}
 
 // UpdateDataset replaces a dataset's schema with one that only adds to it.
 type UpdateDataset struct {
@@ -1461,6 +1477,7 @@ type Delivery struct {
 	Kind          uint32                 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Seed          []byte                 `protobuf:"bytes,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	Parcels       []*Parcel              `protobuf:"bytes,5,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	SourceName    string                 `protobuf:"bytes,6,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,6 +1547,98 @@ func (x *Delivery) GetParcels() []*Parcel {
 	return nil
 }
 
+func (x *Delivery) GetSourceName() string {
+	if x != nil {
+		return x.SourceName
+	}
+	return ""
+}
+
+// See catalog.Expectation.
+type ExpectSources struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Dataset          string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Table            uint32                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Sources          []string               `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	FirstDay         int32                  `protobuf:"zigzag32,4,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
+	LastDay          int32                  `protobuf:"zigzag32,5,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	LateAfterSeconds int64                  `protobuf:"varint,6,opt,name=late_after_seconds,json=lateAfterSeconds,proto3" json:"late_after_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ExpectSources) Reset() {
+	*x = ExpectSources{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectSources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectSources) ProtoMessage() {}
+
+func (x *ExpectSources) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
+func (*ExpectSources) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExpectSources) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *ExpectSources) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *ExpectSources) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *ExpectSources) GetFirstDay() int32 {
+	if x != nil {
+		return x.FirstDay
+	}
+	return 0
+}
+
+func (x *ExpectSources) GetLastDay() int32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
+func (x *ExpectSources) GetLateAfterSeconds() int64 {
+	if x != nil {
+		return x.LateAfterSeconds
+	}
+	return 0
+}
+
 // See catalog.Parcel.
 type Parcel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1545,7 +1654,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1666,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1679,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -1625,13 +1734,14 @@ type Tally struct {
 	Sums          []float32              `protobuf:"fixed32,5,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	Cuts          []float32              `protobuf:"fixed32,6,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
 	RowsHash      uint64                 `protobuf:"fixed64,7,opt,name=rows_hash,json=rowsHash,proto3" json:"rows_hash,omitempty"`
+	Displaced     int64                  `protobuf:"varint,8,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1753,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1766,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -1708,6 +1818,13 @@ func (x *Tally) GetRowsHash() uint64 {
 	return 0
 }
 
+func (x *Tally) GetDisplaced() int64 {
+	if x != nil {
+		return x.Displaced
+	}
+	return 0
+}
+
 type UnlockEarly struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Dataset         string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -1720,7 +1837,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1849,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1862,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -1797,7 +1914,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1926,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1939,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -1884,7 +2001,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2013,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2026,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -1953,7 +2070,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2082,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2095,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -2008,7 +2125,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2137,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2150,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -2067,7 +2184,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2196,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2209,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -2121,7 +2238,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2250,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2263,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -2179,7 +2296,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2308,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2321,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -2248,7 +2365,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2377,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2390,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -2308,7 +2425,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2437,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2450,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -2356,7 +2473,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2485,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2498,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -2418,7 +2535,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2547,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2560,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Node) GetId() uint32 {
@@ -2491,7 +2608,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2620,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2633,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -2536,7 +2653,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2665,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2678,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -2585,7 +2702,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2714,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2727,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -2662,7 +2779,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2791,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2804,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -2736,7 +2853,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xff\f\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc7\r\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2775,7 +2892,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x0eupdate_dataset\x18d \x01(\v2\x1d.ration.catalog.UpdateDatasetH\x00R\rupdateDataset\x12<\n" +
 	"\n" +
 	"checkpoint\x18O \x01(\v2\x1a.ration.catalog.CheckpointH\x00R\n" +
-	"checkpointB\b\n" +
+	"checkpoint\x12F\n" +
+	"\x0eexpect_sources\x18I \x01(\v2\x1d.ration.catalog.ExpectSourcesH\x00R\rexpectSourcesB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"o\n" +
@@ -2855,13 +2973,22 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\atallies\x18F \x03(\v2\x15.ration.catalog.TallyR\atallies\x12\x19\n" +
 	"\bmax_loss\x18G \x01(\rR\amaxLoss\x124\n" +
 	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdeliveryB\x0f\n" +
-	"\r_base_version\"\x92\x01\n" +
+	"\r_base_version\"\xb3\x01\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\fR\x04seed\x120\n" +
-	"\aparcels\x18\x05 \x03(\v2\x16.ration.catalog.ParcelR\aparcels\"\xaf\x01\n" +
+	"\aparcels\x18\x05 \x03(\v2\x16.ration.catalog.ParcelR\aparcels\x12\x1f\n" +
+	"\vsource_name\x18\x06 \x01(\tR\n" +
+	"sourceName\"\xbf\x01\n" +
+	"\rExpectSources\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\rR\x05table\x12\x18\n" +
+	"\asources\x18\x03 \x03(\tR\asources\x12\x1b\n" +
+	"\tfirst_day\x18\x04 \x01(\x11R\bfirstDay\x12\x19\n" +
+	"\blast_day\x18\x05 \x01(\x11R\alastDay\x12,\n" +
+	"\x12late_after_seconds\x18\x06 \x01(\x03R\x10lateAfterSeconds\"\xaf\x01\n" +
 	"\x06Parcel\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2870,7 +2997,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\blast_day\x18\x04 \x01(\x11R\alastDay\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x03R\tsizeBytes\"\xb4\x01\n" +
+	"size_bytes\x18\x06 \x01(\x03R\tsizeBytes\"\xd2\x01\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x03R\x06stored\x12\x1a\n" +
 	"\brepeated\x18\x02 \x01(\x03R\brepeated\x12\x18\n" +
@@ -2878,7 +3005,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\aclamped\x18\x04 \x01(\x03R\aclamped\x12\x12\n" +
 	"\x04sums\x18\x05 \x03(\x02R\x04sums\x12\x12\n" +
 	"\x04cuts\x18\x06 \x03(\x02R\x04cuts\x12\x1b\n" +
-	"\trows_hash\x18\a \x01(\x06R\browsHash\"\x8b\x01\n" +
+	"\trows_hash\x18\a \x01(\x06R\browsHash\x12\x1c\n" +
+	"\tdisplaced\x18\b \x01(\x03R\tdisplaced\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x19\n" +
@@ -2967,7 +3095,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*UpdateDataset)(nil),     // 1: ration.catalog.UpdateDataset
@@ -2984,25 +3112,26 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Configure)(nil),         // 12: ration.catalog.Configure
 	(*CommitLoad)(nil),        // 13: ration.catalog.CommitLoad
 	(*Delivery)(nil),          // 14: ration.catalog.Delivery
-	(*Parcel)(nil),            // 15: ration.catalog.Parcel
-	(*Tally)(nil),             // 16: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 17: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 18: ration.catalog.Arrange
-	(*Settle)(nil),            // 19: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 20: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 21: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 22: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 23: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 24: ration.catalog.Barrier
-	(*Restore)(nil),           // 25: ration.catalog.Restore
-	(*RotateKey)(nil),         // 26: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 27: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 28: ration.catalog.Node
-	(*Members)(nil),           // 29: ration.catalog.Members
-	(*Batch)(nil),             // 30: ration.catalog.Batch
-	(*Outcome)(nil),           // 31: ration.catalog.Outcome
-	(*Exchange)(nil),          // 32: ration.catalog.Exchange
-	nil,                       // 33: ration.catalog.Settle.DisksEntry
+	(*ExpectSources)(nil),     // 15: ration.catalog.ExpectSources
+	(*Parcel)(nil),            // 16: ration.catalog.Parcel
+	(*Tally)(nil),             // 17: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 18: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 19: ration.catalog.Arrange
+	(*Settle)(nil),            // 20: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 21: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 22: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 23: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 24: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 25: ration.catalog.Barrier
+	(*Restore)(nil),           // 26: ration.catalog.Restore
+	(*RotateKey)(nil),         // 27: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 28: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 29: ration.catalog.Node
+	(*Members)(nil),           // 30: ration.catalog.Members
+	(*Batch)(nil),             // 31: ration.catalog.Batch
+	(*Outcome)(nil),           // 32: ration.catalog.Outcome
+	(*Exchange)(nil),          // 33: ration.catalog.Exchange
+	nil,                       // 34: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	2,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -3012,41 +3141,42 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	10, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
 	12, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
 	13, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	17, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	18, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	23, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	24, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	26, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	27, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	19, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	20, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	22, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	25, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	18, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	19, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	24, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	25, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	27, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	28, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	20, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	21, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	23, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	26, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	3,  // 17: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	5,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	4,  // 19: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
 	1,  // 20: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
 	11, // 21: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	18, // 22: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	7,  // 23: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	3,  // 24: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	5,  // 25: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	6,  // 26: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	6,  // 27: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	31, // 28: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	16, // 29: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	14, // 30: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	15, // 31: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	28, // 32: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	29, // 33: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	33, // 34: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	21, // 35: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 36: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	15, // 22: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	19, // 23: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	7,  // 24: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	3,  // 25: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	5,  // 26: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	6,  // 27: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	6,  // 28: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	32, // 29: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	17, // 30: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	14, // 31: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	16, // 32: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	29, // 33: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	30, // 34: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	34, // 35: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	22, // 36: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 37: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -3077,16 +3207,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Backfill)(nil),
 		(*Entry_UpdateDataset)(nil),
 		(*Entry_Checkpoint)(nil),
+		(*Entry_ExpectSources)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

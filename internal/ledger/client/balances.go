@@ -35,15 +35,6 @@ func assemble(replies []*pb.Reply) *budget.Book {
 	return budget.Assemble(snapshots...)
 }
 
-// LoadedDays returns the range from a dataset's first loaded day to its last.
-func LoadedDays(dataset *catalog.Dataset) day.Range {
-	spans := dataset.Spans()
-	if len(spans) == 0 {
-		return day.Range{First: 1}
-	}
-	return day.Range{First: spans[0].Days.First, Last: dataset.Newest}
-}
-
 // ShowsCounters reports whether quotes and offers may go by the counters of slices. The room on a slice tells how
 // much others have asked about it, and a steward who restricts reuse wants analysts' interests kept from each other.
 func ShowsCounters(dataset *catalog.Dataset) bool {
@@ -111,7 +102,7 @@ func (c *Client) Settled(ctx context.Context, user *catalog.User, dataset *catal
 // Glance returns the balances of all loaded days, with one user's spend and some columns' counters, as far as the
 // shards that answer before ctx ends can tell.
 func (c *Client) Glance(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, columns []*budget.Outline) *budget.Book {
-	read := readOf(dataset, LoadedDays(dataset), pb.Freshness_FRESHNESS_LOOSE)
+	read := readOf(dataset, dataset.LoadedDays(), pb.Freshness_FRESHNESS_LOOSE)
 	read.Columns = columns
 	book, _, _ := c.readBook(ctx, user, dataset, read, optional)
 	return book

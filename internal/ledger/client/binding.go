@@ -31,7 +31,7 @@ func (c *Client) AwaitRotation(ctx context.Context, version uint64) error {
 // AwaitSettings waits for a dataset's settings.
 func (c *Client) AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error {
 	// A shard that has none of the days yet will log the settings before its first load.
-	return c.await(ctx, "The change", c.homesOf(dataset, LoadedDays(dataset)), dataset.SettingsVersion)
+	return c.await(ctx, "The change", c.homesOf(dataset, dataset.LoadedDays()), dataset.SettingsVersion)
 }
 
 // AwaitUnlock waits for the early unlock of days that has this version.

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"ration/internal/budget"
@@ -188,7 +187,7 @@ func (w *world) plotTwinLoad(victim *node) {
 		failf("the catalog refuses %v: %v", lost, err)
 	}
 	// A view shares its lists with the next, so each twin needs its own.
-	twin.DatasetByID(datasetID).Loads = slices.Clone(twin.DatasetByID(datasetID).Loads)
+	twin.DatasetByID(datasetID).Unshare()
 	w.twins++
 	w.load(last, last)
 	for _, n := range w.nodes {

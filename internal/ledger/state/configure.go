@@ -41,8 +41,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 				d.book.Fold(ledger.Days(days.First, days.Last), days.Version)
 			}
 			if s.format != FormatV1 {
-				d.loads = append(d.loads, loadOf(days))
-				s.store.Set(numberedKey(prefixLoad, change.Id, days.Version), pb.Encode(days))
+				s.addLoad(change.Id, days)
 			}
 		}
 	}
@@ -59,33 +58,12 @@ func (s *Shard) configure(configure *pb.Configure) {
 func (s *Shard) forgetCatalog(fork *pb.Fork) {
 	for _, id := range s.DatasetIDs() {
 		s.datasets[id].book.Fold(slicing.AllDays, fork.Through)
-		for _, load := range s.datasets[id].loads {
-			s.store.Delete(numberedKey(prefixLoad, id, load.version))
-		}
-		s.datasets[id].loads = nil
+		s.forgetLoads(id)
 	}
 	for _, user := range slices.Sorted(maps.Keys(s.revocations)) {
 		s.store.Delete(numberedKey(prefixRevocation, user))
 	}
 	clear(s.revocations)
-}
-
-// load is small and flat, since a job on old days walks past a load for every night since.
-type load struct {
-	first, last int32
-	version     uint64
-	appends     bool
-}
-
-func loadOf(change *pb.DayChange) load {
-	return load{change.First, change.Last, change.Version, change.Appends}
-}
-
-func openLoads(store kv.Store, dataset uint32) (loads []load) {
-	for _, value := range store.Range(numberedKey(prefixLoad, dataset), numberedKey(prefixLoad, dataset+1)) {
-		loads = append(loads, loadOf(pb.Decode[pb.DayChange](value)))
-	}
-	return loads
 }
 
 func openRevocations(store kv.Store) map[uint32]*pb.Revocation {
@@ -95,17 +73,6 @@ func openRevocations(store kv.Store) map[uint32]*pb.Revocation {
 		revocations[revocation.User] = revocation
 	}
 	return revocations
-}
-
-// DataVersion returns the version of the newest load of any of a claim's days,
-// which determines the version of every one of them.
-func (s *Shard) DataVersion(claim *pb.Claim) uint64 {
-	for _, load := range slices.Backward(s.datasets[claim.Dataset].loads) {
-		if load.first <= claim.Last && claim.First <= load.last {
-			return load.version
-		}
-	}
-	return 0
 }
 
 // ToHold returns a job's claim as its other shards are to hold it. A sliced one names the rows that
@@ -122,15 +89,8 @@ func (s *Shard) isOutdated(claim *pb.Claim) bool {
 	if len(claim.Slice) == 0 {
 		return false
 	}
-	for _, load := range slices.Backward(s.datasets[claim.Dataset].loads) {
-		if load.version <= claim.Version {
-			break
-		}
-		if !load.appends && load.first <= claim.Last && claim.First <= load.last {
-			return true
-		}
-	}
-	return claim.Version > s.catalogVersion || claim.Version < s.fork.GetThrough()
+	_, fold := s.datasets[claim.Dataset].loads.newest(claim.Days())
+	return fold > claim.Version || claim.Version > s.catalogVersion || claim.Version < s.fork.GetThrough()
 }
 
 // IsRevoked reports whether a token is revoked that was accepted when its user's

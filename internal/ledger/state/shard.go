@@ -71,8 +71,7 @@ type Dataset struct {
 	steppedMillis   int64
 	settingsVersion uint64
 	restores        []uint64 // as in the DatasetHeader
-	// loads are of every shard's days, oldest first, since a home pins them all.
-	loads []load
+	loads           loadVersions
 	// demand is advice for unlocking. It is not stored, and nothing here reads it.
 	demand scheduler.Demand
 }

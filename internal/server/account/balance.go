@@ -10,14 +10,13 @@ import (
 	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/ledger/client"
 )
 
 // Budget returns the balances of the loaded days in a range. They include the
 // charge of every answer released before the call.
 func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, days day.Range) (apitypes.Budget, error) {
 	balances := apitypes.Budget{Blocks: []apitypes.Block{}}
-	if days = days.Intersect(client.LoadedDays(dataset)); days.Len() == 0 {
+	if days = days.Intersect(dataset.LoadedDays()); days.Len() == 0 {
 		return balances, nil
 	}
 	book, err := s.Settled(ctx, user, dataset, days)
@@ -38,7 +37,7 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 // Usage returns each analyst's spend on a range, heaviest first.
 func (s *Service) Usage(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.Usage, error) {
 	usage := apitypes.Usage{Analysts: []apitypes.AnalystUsage{}}
-	if days = days.Intersect(client.LoadedDays(dataset)); days.Len() == 0 {
+	if days = days.Intersect(dataset.LoadedDays()); days.Len() == 0 {
 		return usage, nil
 	}
 	s.catalog.Refresh(ctx)

@@ -75,8 +75,8 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 // hasDaysOn reports whether any of a shard's days was ever loaded into a dataset.
 func hasDaysOn(view *catalog.View, datasetID uint32, shard int) bool {
 	dataset := view.DatasetByID(datasetID)
-	return dataset == nil || slices.ContainsFunc(dataset.Loads, func(load catalog.Load) bool {
-		return slices.Contains(ledger.ShardsOf(load.Days, view.Shards), shard)
+	return dataset == nil || slices.ContainsFunc(dataset.Spans(), func(span catalog.Span) bool {
+		return slices.Contains(ledger.ShardsOf(span.Days, view.Shards), shard)
 	})
 }
 

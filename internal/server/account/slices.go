@@ -8,7 +8,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/ledger/client"
 )
 
 // mostTiers is how many sets of values are listed for one column.
@@ -17,7 +16,7 @@ const mostTiers = 10
 // Slices returns the budget of a range by slice. That shows what analysts ask about, so it is not for analysts.
 func (s *Service) Slices(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.SliceBudget, error) {
 	shown := apitypes.SliceBudget{Cap: dataset.Schema.DayCap(), Columns: []apitypes.ColumnBudget{}}
-	if days = days.Intersect(client.LoadedDays(dataset)); days.Len() == 0 {
+	if days = days.Intersect(dataset.LoadedDays()); days.Len() == 0 {
 		return shown, nil
 	}
 	read := s.Makeup

@@ -129,9 +129,5 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 		return nil, day.Range{}, err
 	}
 	dataset = s.Catalog.View().DatasetByID(dataset.ID)
-	spans := dataset.Spans()
-	if len(spans) == 0 {
-		return dataset, day.Range{First: 1}, nil
-	}
-	return dataset, asked.Intersect(day.Range{First: spans[0].Days.First, Last: dataset.Newest}), nil
+	return dataset, asked.Intersect(dataset.LoadedDays()), nil
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
-	"ration/internal/catalog"
 	"ration/internal/day"
 )
 
@@ -25,19 +24,7 @@ func (s *Server) getForecast(c *call, _ none) (apitypes.Forecast, error) {
 	if err != nil {
 		return apitypes.Forecast{}, err
 	}
-	return forecast(balances.Blocks, firstLoaded(s.Catalog.Changes(0), dataset), time.Now()), nil
-}
-
-// firstLoaded returns when each day first existed. A reload doesn't reset spend,
-// so it doesn't reset this.
-func firstLoaded(log []apitypes.Change, dataset *catalog.Dataset) map[day.Day]time.Time {
-	times := map[day.Day]time.Time{}
-	for _, load := range slices.Backward(dataset.Loads) {
-		for d := load.Days.First; d <= load.Days.Last; d++ {
-			times[d] = log[load.Version-1].Time
-		}
-	}
-	return times
+	return forecast(balances.Blocks, dataset.FirstLoaded(), time.Now()), nil
 }
 
 func forecast(blocks []apitypes.Block, loaded map[day.Day]time.Time, now time.Time) apitypes.Forecast {

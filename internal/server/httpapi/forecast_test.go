@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
-	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
 func TestForecast(t *testing.T) {
 	now := time.Now()
-	log := []apitypes.Change{{Time: now.Add(-10 * 24 * time.Hour)}, {Time: now}}
-	// The second load brings day 6, and day 0 again.
-	dataset := &catalog.Dataset{Loads: []catalog.Load{{Version: 1, Days: day.Range{Last: 5}}, {Version: 2, Days: day.Range{Last: 6}}}}
+	loaded := map[day.Day]time.Time{6: now}
+	for of := range day.Day(6) {
+		loaded[of] = now.Add(-10 * 24 * time.Hour)
+	}
 	var blocks []apitypes.Block
 	for d, spent := range []privacy.Rho{500, 480, 0, 1000, 200, 1, 250} {
 		blocks = append(blocks, apitypes.Block{Day: day.Day(d), Cap: 1000, Spent: spent})
@@ -26,7 +26,7 @@ func TestForecast(t *testing.T) {
 		{From: 0, To: 1, Spent: 0.5, DaysLeft: 10},
 		{From: 4, To: 4, Spent: 0.2, DaysLeft: 40},
 	}
-	if got := forecast(blocks, firstLoaded(log, dataset), now).Runs; !slices.Equal(got, want) {
+	if got := forecast(blocks, loaded, now).Runs; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

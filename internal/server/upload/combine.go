@@ -81,7 +81,7 @@ func (s *Service) combine(
 
 // checkReplaced refuses a load that would take away stored rows. The one exception is a correction: a steward
 // may change the values in rows that are known to be their own, because their own file was all that the day held.
-func checkReplaced(replaced ingest.Replaced, stored catalog.Load, steward string, of day.Day) error {
+func checkReplaced(replaced ingest.Replaced, stored *catalog.Load, steward string, of day.Day) error {
 	gone := replaced.Removed
 	if isOwn := !stored.Appends && stored.Steward == steward; !isOwn {
 		gone += replaced.Changed

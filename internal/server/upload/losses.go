@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/trim"
 )
 
 // CheckLosses says whether the catalog would refuse a load for its losses. It changes nothing.
@@ -19,7 +20,7 @@ func (s *Service) CheckLosses(ctx context.Context, dataset *catalog.Dataset, id 
 		err = s.validateLosses(dataset, t, losses)
 	}
 	if err == nil {
-		check.Excess = dataset.ExcessLoss(catalog.Load{Days: t.Days, Appends: t.Appends}, losses)
+		check.Excess = excessOf(dataset, t, losses)
 	}
 	return check, err
 }
@@ -44,4 +45,12 @@ func (s *Service) validateLosses(dataset *catalog.Dataset, t ticket, losses apit
 		return apitypes.Errorf(http.StatusBadRequest, apitypes.CodeBadLosses, "%v", err)
 	}
 	return nil
+}
+
+func excessOf(dataset *catalog.Dataset, t ticket, losses apitypes.Losses) *trim.Excess {
+	load := catalog.Load{Days: t.Days}
+	if t.Appends {
+		load.Kind = catalog.Append
+	}
+	return dataset.ExcessLoss(load, losses.Tallies, losses.MaxLoss)
 }

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/trim"
+)
+
+// A feed is the rows that one source sends to one table. Feeds are numbered by their place in Dataset.feeds.
+type feed struct {
+	table  int
+	source uint32
+	// days has a FeedDay for each day that the feed has loaded. There are very many, so a page is their
+	// encodings in order, each after its length. A day that is not loaded has the length 0.
+	days pages[[]byte]
+}
+
+// A FeedDay is what one source's loads have left in one table on one day.
+type FeedDay struct {
+	Version uint64 // of the last of those loads
+	// Sender is the ID of the user whose file is all that the feed holds on the day, or 0 if it holds several files.
+	Sender uint32
+	Total  trim.Total // it comes from the rows, so it is secret
+}
+
+func (f FeedDay) appendTo(data []byte) []byte {
+	return f.Total.AppendTo(binary.AppendUvarint(binary.AppendUvarint(data, f.Version), uint64(f.Sender)))
+}
+
+func decodeFeedDay(data []byte) FeedDay {
+	version, versionBytes := binary.Uvarint(data)
+	sender, senderBytes := binary.Uvarint(data[versionBytes:])
+	return FeedDay{version, uint32(sender), trim.DecodeTotal(data[versionBytes+senderBytes:])}
+}
+
+func splitFeedPage(page *[]byte) (encodings [pageDays][]byte) {
+	for place, at := 0, 0; page != nil && place < pageDays; place++ {
+		length, lengthBytes := binary.Uvarint((*page)[at:])
+		encodings[place], at = (*page)[at+lengthBytes:][:length], at+lengthBytes+int(length)
+	}
+	return encodings
+}
+
+func joinFeedPage(encodings *[pageDays][]byte) *[]byte {
+	var scratch [2048]byte
+	page := scratch[:0]
+	for _, encoding := range encodings {
+		page = append(binary.AppendUvarint(page, uint64(len(encoding))), encoding...)
+	}
+	return new(slices.Clone(page))
+}
+
+// FeedDays visits, in order, the days of a range on which a source has loaded a table. AsOf does not take these back.
+func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[day.Day, FeedDay] {
+	return func(yield func(day.Day, FeedDay) bool) {
+		index := d.findFeed(table, source)
+		if index < 0 {
+			return
+		}
+		stored := d.feeds[index].days
+		known := days.Intersect(stored.extent())
+		for number := pageOf(known.First); number <= pageOf(known.Last); number++ {
+			encodings, within := splitFeedPage(stored.page(number)), daysOfPage(number).Intersect(known)
+			for of := within.First; of <= within.Last; of++ {
+				if encoding := encodings[placeInPage(of)]; len(encoding) > 0 && !yield(of, decodeFeedDay(encoding)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// recordFeedDays stores the totals that a load leaves, one for each of its days.
+func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) {
+	if load.Kind != Replace {
+		sender = 0
+	}
+	index := d.addFeed(load.Table, load.Source)
+	changed := *d.feeds[index]
+	changed.days = changed.days.rewritten(load.Days, func(old *[]byte, within day.Range) *[]byte {
+		encodings := splitFeedPage(old)
+		for of := within.First; of <= within.Last; of++ {
+			encodings[placeInPage(of)] = FeedDay{load.Version, sender, totals[of-load.Days.First]}.appendTo(nil)
+		}
+		return joinFeedPage(&encodings)
+	})
+	d.feeds = slices.Clone(d.feeds)
+	d.feeds[index] = &changed
+}
+
+func (d *Dataset) findFeed(table int, source uint32) int {
+	return slices.IndexFunc(d.feeds, func(f *feed) bool { return f.source == source && f.table == table })
+}
+
+// addFeed returns a feed's number, and gives it one if it has none.
+func (d *Dataset) addFeed(table int, source uint32) int {
+	if index := d.findFeed(table, source); index >= 0 {
+		return index
+	}
+	d.feeds = append(slices.Clip(d.feeds), &feed{table: table, source: source})
+	return len(d.feeds) - 1
+}
+
+// A feedSet has a bit for each feed's number. It is immutable.
+type feedSet []uint64
+
+func (s feedSet) word(index int) uint64 {
+	if index >= len(s) {
+		return 0
+	}
+	return s[index]
+}
+
+func (s feedSet) has(feed int) bool { return s.word(feed/64)>>(feed%64)&1 == 1 }
+
+func (s feedSet) with(feed int) feedSet {
+	if s.has(feed) {
+		return s
+	}
+	larger := make(feedSet, max(len(s), feed/64+1))
+	copy(larger, s)
+	larger[feed/64] |= 1 << (feed % 64)
+	return larger
+}
+
+func (s feedSet) hasAll(other feedSet) bool {
+	for index, word := range other {
+		if word&^s.word(index) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (s feedSet) hasAny(other feedSet) bool {
+	for index, word := range other {
+		if word&s.word(index) != 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"slices"
+
+	"ration/internal/day"
+)
+
+const (
+	pageBits = 5
+	pageDays = 1 << pageBits
+)
+
+// pages has something for each day, in pages of pageDays consecutive days. It is immutable. A change
+// copies one page and the list of pages, so successive versions of the catalog share nearly everything.
+type pages[Page any] struct {
+	first int     // the number of list[0]
+	list  []*Page // nil where no day has anything
+}
+
+func pageOf(of day.Day) int { return int(of) >> pageBits }
+
+// placeInPage counts from 0, also before 1970.
+func placeInPage(of day.Day) int { return int(of) & (pageDays - 1) }
+
+func daysOfPage(number int) day.Range {
+	return day.Range{First: day.Day(number << pageBits), Last: day.Day(number<<pageBits + pageDays - 1)}
+}
+
+// page returns nil if no day of that page has anything.
+func (p pages[Page]) page(number int) *Page {
+	if number < p.first || number >= p.first+len(p.list) {
+		return nil
+	}
+	return p.list[number-p.first]
+}
+
+// extent returns a range outside which no day has anything.
+func (p pages[Page]) extent() day.Range {
+	return day.Range{First: daysOfPage(p.first).First, Last: daysOfPage(p.first+len(p.list)).First - 1}
+}
+
+// rewritten replaces each page that has one of some days. rewrite gets the old page, or nil, and those of the days that are in it.
+func (p pages[Page]) rewritten(days day.Range, rewrite func(old *Page, within day.Range) *Page) pages[Page] {
+	first, last := pageOf(days.First), pageOf(days.Last)
+	if len(p.list) == 0 {
+		p.first = first
+	}
+	before, after := max(0, p.first-first), max(0, last+1-p.first-len(p.list))
+	next := pages[Page]{first: p.first - before, list: slices.Concat(make([]*Page, before), p.list, make([]*Page, after))}
+	for number := first; number <= last; number++ {
+		next.list[number-next.first] = rewrite(p.page(number), daysOfPage(number).Intersect(days))
+	}
+	return next
+}

@@ -1,0 +1,205 @@
+package catalog
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
+)
+
+// A source is one sender of rows, such as a hospital. Sources' names, the days that each has loaded, and
+// what a steward expects of them are all public. None of it comes from rows: a load of an empty file counts as a load.
+
+// mostSources bounds the named sources of one dataset.
+const mostSources = 4096
+
+var sourceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// CheckSourceName refuses a name that no source can have.
+func CheckSourceName(name string) error {
+	if !sourceName.MatchString(name) {
+		return refuse(CodeInvalid, "a source's name is up to 63 letters, digits and . _ -, and starts with a letter or digit, unlike %q", name)
+	}
+	return nil
+}
+
+// SourceNumber returns the number that a source has, or would get if it were the next to be named. The empty name has 0.
+// Names match in any case, so that a slip can't store a source's rows twice.
+func (d *Dataset) SourceNumber(name string) uint32 {
+	if name == "" {
+		return 0
+	}
+	if index := slices.IndexFunc(d.Sources, func(known string) bool { return len(known) == len(name) && strings.EqualFold(known, name) }); index >= 0 {
+		return uint32(index + 1)
+	}
+	return uint32(len(d.Sources) + 1)
+}
+
+func (d *Dataset) addSource(name string) (uint32, error) {
+	number := d.SourceNumber(name)
+	if int(number) <= len(d.Sources) {
+		return number, nil
+	}
+	if number > mostSources {
+		return 0, refuse(CodeInvalid, "%s already has %d sources, which is the most", d.Schema.Name, mostSources)
+	}
+	d.Sources = append(slices.Clip(d.Sources), name)
+	return number, CheckSourceName(name)
+}
+
+// An Expectation is a steward's word that a source loads a table for each of some days.
+type Expectation struct {
+	Table  int
+	Source string
+	Days   day.Range
+	// LateAfter is how long after the end of a day the source has to load it.
+	LateAfter time.Duration
+
+	feed int
+}
+
+// expectations are immutable, so that a load can point to those that were in force.
+type expectations struct {
+	list  []Expectation
+	feeds feedSet // of all in the list
+}
+
+// Expectations returns what is expected now.
+func (d *Dataset) Expectations() []Expectation {
+	if d.expected == nil {
+		return nil
+	}
+	return d.expected.list
+}
+
+// ExpectSources replaces what is expected of some sources in a table. With an empty range of days, nothing is.
+func (c *Catalog) ExpectSources(ctx context.Context, actor, dataset string, table int, sources []string, days day.Range, lateAfter time.Duration) error {
+	change := &catalogpb.ExpectSources{
+		Dataset: dataset, Table: uint32(table), Sources: sources, FirstDay: int32(days.First), LastDay: int32(days.Last), LateAfterSeconds: int64(lateAfter / time.Second),
+	}
+	return c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_ExpectSources{ExpectSources: change}})
+}
+
+func (d *Dataset) expectSources(change *catalogpb.ExpectSources) error {
+	if int(change.Table) >= len(d.Schema.Tables) {
+		return refuse(CodeInvalid, "%s has no such table", d.Schema.Name)
+	}
+	next := &expectations{list: slices.Clone(d.Expectations())}
+	for _, name := range change.Sources {
+		source, err := d.addSource(name)
+		if err != nil {
+			return err
+		}
+		added := Expectation{
+			Table: int(change.Table), Source: d.Sources[source-1], Days: day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)},
+			LateAfter: time.Duration(change.LateAfterSeconds) * time.Second, feed: d.addFeed(int(change.Table), source),
+		}
+		next.list = slices.DeleteFunc(next.list, func(e Expectation) bool { return e.feed == added.feed })
+		if added.Days.Len() > 0 {
+			next.list = append(next.list, added)
+		}
+	}
+	for _, e := range next.list {
+		next.feeds = next.feeds.with(e.feed)
+	}
+	d.expected = next
+	return nil
+}
+
+// A Gap counts the days on which a table lacks an expected source.
+type Gap struct {
+	Table       int
+	Source      string
+	Days        int
+	First, Last day.Day
+}
+
+func (g *Gap) add(of day.Day) {
+	if g.Days == 0 {
+		g.First = of
+	}
+	g.Days, g.Last = g.Days+1, of
+}
+
+// Gaps returns what the loaded days of a range lack. It goes by the expectations as they were at the
+// last load of any of those days. So the pin of a charge fixes the result, and an answer may quote it.
+func (d *Dataset) Gaps(days day.Range) []Gap {
+	last := d.LastLoad(days)
+	if last == nil {
+		return nil
+	}
+	return d.sourceGaps(days, last.expected)
+}
+
+// HasExpectedSources reports whether a table is loaded on a day, by every source that is now expected to load it.
+func (d *Dataset) HasExpectedSources(table int, of day.Day) bool {
+	days := day.Range{First: of, Last: of}
+	return d.MissingDay(table, days) == nil && !slices.ContainsFunc(d.sourceGaps(days, d.expected), func(gap Gap) bool { return gap.Table == table })
+}
+
+func (d *Dataset) sourceGaps(days day.Range, expected *expectations) (gaps []Gap) {
+	if expected == nil {
+		return nil
+	}
+	for of, loaded := range d.eachDay(days) {
+		if loaded.arrived.hasAll(expected.feeds) {
+			continue
+		}
+		if gaps == nil {
+			gaps = make([]Gap, len(expected.list))
+		}
+		for i := range expected.list {
+			if e := &expected.list[i]; e.Days.Contains(of) && !loaded.arrived.has(e.feed) {
+				gaps[i].Table, gaps[i].Source = e.Table, e.Source
+				gaps[i].add(of)
+			}
+		}
+	}
+	return slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.Days == 0 })
+}
+
+// lateDays is for how long a day that a source never loaded makes that source late.
+const lateDays = 31
+
+// LateSources returns the expected sources that have not loaded a recent day in time, whether or not another source has.
+func (d *Dataset) LateSources(now time.Time) (late []Gap) {
+	for _, e := range d.Expectations() {
+		lastDue := d.Schema.Tables[e.Table].Day.At(now.Add(-e.LateAfter)) - 1
+		gap, due := Gap{Table: e.Table, Source: e.Source}, e.Days.Intersect(day.Range{First: lastDue - lateDays + 1, Last: lastDue})
+		for of := due.First; of <= due.Last; of++ {
+			if page := d.days.page(pageOf(of)); page == nil || !page.days[placeInPage(of)].arrived.has(e.feed) {
+				gap.add(of)
+			}
+		}
+		if gap.Days > 0 {
+			late = append(late, gap)
+		}
+	}
+	return late
+}
+
+// A Feed describes what one source has sent to one table.
+type Feed struct {
+	Table  int
+	Source string   // empty for the loads that named none
+	Newest *day.Day // the last day that it has loaded, or nil
+}
+
+// Feeds lists every source that has loaded a table, or was ever expected to.
+func (d *Dataset) Feeds() (feeds []Feed) {
+	for _, f := range d.feeds {
+		described := Feed{Table: f.table}
+		if f.source != 0 {
+			described.Source = d.Sources[f.source-1]
+		}
+		for of := range d.FeedDays(f.table, f.source, daysOfPage(pageOf(f.days.extent().Last))) {
+			described.Newest = &of
+		}
+		feeds = append(feeds, described)
+	}
+	return feeds
+}

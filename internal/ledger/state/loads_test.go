@@ -1,0 +1,45 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+func TestTheLoadsThatAreKeptGiveEveryRangeItsVersions(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		days := func() (int32, int32) {
+			first := rapid.Int32Range(-40, 40).Draw(t, "first")
+			return first, first + rapid.Int32Range(0, 40).Draw(t, "more")
+		}
+		first, last := days()
+		var running, reopened loadVersions
+		var kept []*pb.DayChange
+		var wantLoad, wantFold uint64
+		for version := range rapid.Uint64Range(1, 30).Draw(t, "loads") {
+			load := &pb.DayChange{Version: version + 1, Appends: rapid.Bool().Draw(t, "appends")}
+			load.First, load.Last = days()
+			unused := running.add(load)
+			kept = slices.DeleteFunc(append(kept, load), func(l *pb.DayChange) bool { return slices.Contains(unused, l.Version) })
+			if load.First <= last && first <= load.Last {
+				if wantLoad = load.Version; !load.Appends {
+					wantFold = load.Version
+				}
+			}
+		}
+		for _, load := range kept {
+			if unused := reopened.add(load); len(unused) > 0 {
+				t.Fatalf("versions %v were kept needlessly", unused)
+			}
+		}
+		for _, versions := range []loadVersions{running, reopened} {
+			if load, fold := versions.newest(ledger.Days(first, last)); load != wantLoad || fold != wantFold {
+				t.Fatalf("got %d and %d, want %d and %d", load, fold, wantLoad, wantFold)
+			}
+		}
+	})
+}
