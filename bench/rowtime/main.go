@@ -19,6 +19,7 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/schema"
 )
 
 const (
@@ -156,7 +157,7 @@ func main() {
 	flag.Parse()
 	leaks := false
 	for _, q := range queries() {
-		scan := must(query.Prepare(must(query.Parse(q[1])), visits, day.Range{First: today, Last: today}, privacy.Ask{Rho: "1"})).Scan
+		scan := must(query.Prepare(must(query.Parse(q[1])), schema.Of(visits), day.Range{First: today, Last: today}, privacy.Ask{Rho: "1"})).Scan
 		program, paid := must(column.Compile(visits, scan)), float64(scan.Shift(visits))
 		for _, size := range sizes {
 			for _, alike := range []bool{true, false} {

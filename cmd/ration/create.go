@@ -141,7 +141,7 @@ func countPrice(table *schema.Schema, days, halfWidth int) privacy.Rho {
 	if err != nil {
 		return privacy.MaxRho + 1
 	}
-	plan, err := query.Prepare(statement, table, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
+	plan, err := query.Prepare(statement, schema.Of(table), day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
 	if err != nil {
 		return privacy.MaxRho + 1
 	}

@@ -24,6 +24,7 @@ import (
 	"ration/internal/lab/workload"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/schema"
 )
 
 var (
@@ -135,7 +136,7 @@ func onHugePages(data []byte) []byte {
 }
 
 func plan(sql string, days day.Range) *column.Scan {
-	return must(query.Prepare(must(query.Parse(sql)), visits, days, privacy.Ask{Rho: "0.001"})).Scan
+	return must(query.Prepare(must(query.Parse(sql)), schema.Of(visits), days, privacy.Ask{Rho: "0.001"})).Scan
 }
 
 // run does all that a node does for a scan, given its days' blocks.

@@ -84,7 +84,7 @@ func TestAQueryThatLostACharacterIsRefused(t *testing.T) {
 	if _, err := prepare(sql, clinic, clinicDays, hugeRho); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 		t.Errorf("got %v", err)
 	}
-	if _, err := PrepareCharged(must(Parse(sql)), clinic, Charge{1, clinicDays, planOfSampler(1, sql).Noises, false, 0, ""}); err != nil {
+	if _, err := PrepareCharged(must(Parse(sql)), schema.Of(clinic), Charge{1, clinicDays, planOfSampler(1, sql).Noises, false, 0, ""}); err != nil {
 		t.Errorf("an earlier release's charge got %v", err)
 	}
 }

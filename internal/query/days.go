@@ -11,21 +11,21 @@ import (
 
 // Days returns the first and the last day that WHERE allows, or nil for an end
 // that it leaves open.
-func (s *Statement) Days(table *schema.Schema) (first, last *day.Day, err error) {
-	first, last, err = s.days(table, Sampler)
+func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err error) {
+	first, last, err = s.days(dataset, Sampler)
 	// The days name a request, and this may be the retry of one that an earlier release accepted.
 	// If it is not, Prepare refuses it.
 	if _, refused := errors.AsType[*Error](err); refused {
-		return s.days(table, 1)
+		return s.days(dataset, 1)
 	}
 	return first, last, err
 }
 
-func (s *Statement) days(table *schema.Schema, sampler uint32) (first, last *day.Day, err error) {
+func (s *Statement) days(dataset *schema.Dataset, sampler uint32) (first, last *day.Day, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
 	// An end in the outermost year comes from a test that recurs, such as one of the month.
 	searched, plausible := day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}, day.Range{First: day.Date(1900, 1, 1), Last: day.Date(2199, 12, 31)}
-	p := newPlanner(s, table, searched)
+	p := newPlanner(s, s.tableOf(dataset), searched)
 	p.rules.Sampler, p.unchecked, p.seeksDays = sampler, true, true
 	p.narrowDays(p.rowBinder("WHERE").Condition(s.tree.Where))
 	if plausible.Contains(p.Days.First) {

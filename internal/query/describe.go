@@ -16,9 +16,9 @@ type Column struct {
 }
 
 // Describe returns the names and types of a statement's result. Prepare may still refuse the statement.
-func (s *Statement) Describe(table *schema.Schema) (columns []Column, err error) {
+func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
-	p := newPlanner(s, table, day.Range{})
+	p := newPlanner(s, s.tableOf(dataset), day.Range{})
 	p.unchecked = true
 	p.rowBinder("WHERE").Condition(s.tree.Where)
 	p.bindResult()

@@ -107,7 +107,7 @@ func prepare(sql string, table *schema.Schema, days day.Range, ask privacy.Ask) 
 	if err != nil {
 		return nil, err
 	}
-	plan, err = Prepare(statement, table, days, ask)
+	plan, err = Prepare(statement, schema.Of(table), days, ask)
 	if !isImpossible(err) {
 		return plan, err
 	}

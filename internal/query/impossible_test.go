@@ -3,6 +3,8 @@ package query
 import (
 	"strings"
 	"testing"
+
+	"ration/internal/schema"
 )
 
 func TestAQueryThatNoRowCanAddToIsRefused(t *testing.T) {
@@ -33,7 +35,7 @@ func TestAQueryThatNoRowCanAddToIsRefused(t *testing.T) {
 		"COUNT(age), AVG(age), MEDIAN(age) FROM visits WHERE age IS NULL":      true,
 		"SUM(COALESCE(age, 1)) FROM visits WHERE age IS NULL":                  false,
 	} {
-		_, err := Prepare(must(Parse("SELECT "+tail)), clinic, clinicDays, hugeRho)
+		_, err := Prepare(must(Parse("SELECT "+tail)), schema.Of(clinic), clinicDays, hugeRho)
 		if isImpossible(err) != impossible || err != nil && !impossible {
 			t.Errorf("%s: got %v", tail, err)
 		}
@@ -45,7 +47,7 @@ func TestARefusedQueryWouldHaveCountedNothing(t *testing.T) {
 	data, refused := clinicData(2, 8), 0
 	for seed := range uint64(600) {
 		sql := randomQuery(seed)
-		if _, err := Prepare(must(Parse(sql)), clinic, clinicDays, hugeRho); !isImpossible(err) {
+		if _, err := Prepare(must(Parse(sql)), schema.Of(clinic), clinicDays, hugeRho); !isImpossible(err) {
 			continue
 		}
 		refused++

@@ -142,6 +142,11 @@ type planner struct {
 	keyTruths    map[int]map[expr.Value]expr.Range // by slot, see recheckKey
 }
 
+// tableOf returns the table that the statement reads, or else any, which newPlanner refuses.
+func (s *Statement) tableOf(dataset *schema.Dataset) *schema.Schema {
+	return cmp.Or(dataset.Table(s.Dataset()), dataset.Tables[0])
+}
+
 func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *planner {
 	if statement.tree.Table != table.Name {
 		syntax.Refuse(syntax.UnknownDataset, statement.tree.TableOffset, "this is not the dataset at hand: write FROM %s", table.Name)
@@ -156,8 +161,8 @@ func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *pla
 }
 
 // Prepare plans and prices a statement over the days asked for.
-func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return planThen(Sampler, statement, table, asked, func(p *planner) {
+func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	return planThen(Sampler, statement, dataset, asked, func(p *planner) {
 		p.price(ask, p.timePrice())
 		if slice := p.worthwhileSlice(); slice != "" {
 			p.restrictTo(slice)
@@ -168,20 +173,20 @@ func Prepare(statement *Statement, table *schema.Schema, asked day.Range, ask pr
 
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
 // gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, no searches, and no later sampler than its own.
-func PrepareBeside030(statement *Statement, table *schema.Schema, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	return planThen(SamplerBeside030, statement, table, asked, func(p *planner) {
+func PrepareBeside030(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	return planThen(SamplerBeside030, statement, dataset, asked, func(p *planner) {
 		p.price(ask, p.timePrice030())
 		p.Searches = nil
 	})
 }
 
-func planThen(sampler uint32, statement *Statement, table *schema.Schema, asked day.Range, price func(*planner)) (plan *Plan, err error) {
+func planThen(sampler uint32, statement *Statement, dataset *schema.Dataset, asked day.Range, price func(*planner)) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	// JSON libraries put this character in place of bytes that are not UTF-8.
 	if at := strings.IndexRune(statement.tree.SQL, utf8.RuneError); at >= 0 {
 		syntax.Refuse(syntax.BadSyntax, at, "a character here was lost on its way, since the query was not UTF-8 text: save it as UTF-8")
 	}
-	p := newPlanner(statement, table, asked)
+	p := newPlanner(statement, statement.tableOf(dataset), asked)
 	p.rules.Sampler = sampler
 	p.plan()
 	p.refuseImpossible()
@@ -208,15 +213,15 @@ const earlierRulesNote = "This job was priced before an upgrade, and is answered
 // so the plan has no Cost or Fingerprint. Such a job must be finished, even if it
 // came in under an earlier release's limits on work. It fails unless the noises
 // were made for this plan, since they might then protect too little.
-func PrepareCharged(statement *Statement, table *schema.Schema, charge Charge) (*Plan, error) {
-	priced, err := prepareUnder(charge.Sampler, statement, table, charge)
+func PrepareCharged(statement *Statement, dataset *schema.Dataset, charge Charge) (*Plan, error) {
+	priced, err := prepareUnder(charge.Sampler, statement, dataset, charge)
 	if err == nil && priced.lopsided && charge.Sampler == 1 && !charge.Waited {
 		return nil, errOtherScan
 	}
 	if err != nil || !charge.Waited {
 		return priced, err
 	}
-	mended, err := prepareUnder(expr.Sampler030, statement, table, charge)
+	mended, err := prepareUnder(expr.Sampler030, statement, dataset, charge)
 	if err == nil && slices.EqualFunc(mended.aggregates, priced.aggregates, sameNoise) {
 		return mended, nil
 	}
@@ -232,14 +237,14 @@ var (
 	errOtherScan  = errors.New("an earlier release may have sent the job another answer with the same noise, and the two would give the noise away")
 )
 
-func prepareUnder(sampler uint32, statement *Statement, table *schema.Schema, charge Charge) (plan *Plan, err error) {
+func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset, charge Charge) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
-	p := newPlanner(statement, table, charge.Days)
+	p := newPlanner(statement, statement.tableOf(dataset), charge.Days)
 	p.rules.Sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
 	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()
 	if charge.Slice != "" {
-		if err := checkSlice(table, charge.Slice); err != nil {
+		if err := checkSlice(p.table, charge.Slice); err != nil {
 			return nil, err
 		}
 		p.restrictTo(charge.Slice)

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"ration/internal/schema"
 )
 
 const (
@@ -99,7 +101,7 @@ func TestTheWorkOfADeepConstantDoesNotOverflow(t *testing.T) {
 func TestAChargedJobIsNotRefusedForRounding(t *testing.T) {
 	like := must(prepare(countIf+"age >= 4", clinic, clinicDays, hugeRho))
 	for sampler := uint32(1); sampler <= Sampler; sampler++ {
-		plan, err := PrepareCharged(must(Parse(countIf+"age > 3 - 1e-20")), clinic, Charge{Sampler: sampler, Days: clinicDays, Noises: like.Noises, Slice: like.Slice})
+		plan, err := PrepareCharged(must(Parse(countIf+"age > 3 - 1e-20")), schema.Of(clinic), Charge{Sampler: sampler, Days: clinicDays, Noises: like.Noises, Slice: like.Slice})
 		if err != nil || !reflect.DeepEqual(plan.Scan.Where, like.Scan.Where) {
 			t.Errorf("sampler %d lost its rows: %v", sampler, err)
 		}
@@ -109,7 +111,7 @@ func TestAChargedJobIsNotRefusedForRounding(t *testing.T) {
 func TestAJobThatWaitedThroughAnUpgradeIsToldOfRounding(t *testing.T) {
 	like := planOfSampler(1, countIf+"age > 3")
 	for condition, rounded := range map[string]bool{"age > 3 - 1e-20": true, "age > 3 + 1e-20": false} {
-		plan := must(PrepareCharged(must(Parse(countIf+condition)), clinic, Charge{1, like.Days, like.Noises, true, 0, ""}))
+		plan := must(PrepareCharged(must(Parse(countIf+condition)), schema.Of(clinic), Charge{1, like.Days, like.Noises, true, 0, ""}))
 		if strings.Contains(strings.Join(plan.Notes, ""), "more than 18 digits") != rounded {
 			t.Errorf("%s has the notes %q", condition, plan.Notes)
 		}

@@ -48,14 +48,14 @@ func TestACapBuysThousandsOfPatientCounts(t *testing.T) {
 func TestWhoeverFinishesAJobGivesItTheJitterThatItPaidFor(t *testing.T) {
 	visits, statement := usualVisits(), must(Parse(patientCount))
 	finished := func(priced *Plan) time.Duration {
-		return must(PrepareCharged(statement, visits, Charge{Sampler: Sampler, Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost, Slice: priced.Slice})).Scan.Jitter
+		return must(PrepareCharged(statement, schema.Of(visits), Charge{Sampler: Sampler, Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost, Slice: priced.Slice})).Scan.Jitter
 	}
 	for _, ask := range []privacy.Ask{{Error: "500"}, {Error: "5"}, {Rho: "0.01"}, {Epsilon: "0.3"}} {
-		if plan := must(Prepare(statement, visits, threeYears, ask)); finished(plan) != plan.Scan.Jitter {
+		if plan := must(Prepare(statement, schema.Of(visits), threeYears, ask)); finished(plan) != plan.Scan.Jitter {
 			t.Errorf("%+v paid for %v and gets %v", ask, plan.Scan.Jitter, finished(plan))
 		}
 		const givenBy030 = 64 * time.Microsecond
-		if plan := must(PrepareBeside030(statement, visits, threeYears, ask)); min(givenBy030, finished(plan)) < plan.Scan.Jitter {
+		if plan := must(PrepareBeside030(statement, schema.Of(visits), threeYears, ask)); min(givenBy030, finished(plan)) < plan.Scan.Jitter {
 			t.Errorf("during an upgrade, %+v paid for %v and gets %v or %v", ask, plan.Scan.Jitter, givenBy030, finished(plan))
 		}
 	}
@@ -65,12 +65,12 @@ func TestARepeatedRequestTakesItsEarlierAnswerButNoWorseNewOne(t *testing.T) {
 	visits, statement := usualVisits(), must(Parse(patientCount))
 	takes := func(job, source *Plan) bool { return answers(source, job) }
 	for _, ask := range []privacy.Ask{{Error: "500"}, {Rho: "0.004"}, {Epsilon: "0.1"}} {
-		if !takes(must(Prepare(statement, visits, threeYears, ask)), must(PrepareBeside030(statement, visits, threeYears, ask))) {
+		if !takes(must(Prepare(statement, schema.Of(visits), threeYears, ask)), must(PrepareBeside030(statement, schema.Of(visits), threeYears, ask))) {
 			t.Errorf("%+v pays again after the upgrade", ask)
 		}
 	}
 	at := func(rho json.Number) *Plan {
-		return must(Prepare(statement, visits, threeYears, privacy.Ask{Rho: rho}))
+		return must(Prepare(statement, schema.Of(visits), threeYears, privacy.Ask{Rho: rho}))
 	}
 	if takes(at("0.004"), at("0.003")) || !takes(at("0.003"), at("0.004")) {
 		t.Error("only the dearer of two new answers may stand in for the other")

@@ -23,14 +23,14 @@ func (p *Plan) ColumnOfOneValue() *schema.Column {
 		slice = sliceOf(p.table, p.Scan) // a very cheap job is charged without its slice
 	}
 	if values := slice.Ranges(); len(values) == 1 && values[0].First == values[0].Last {
-		return &p.table.Columns[slice.Column()-1]
+		return &p.table.Columns[positionOf(p.table, slice)]
 	}
 	return nil
 }
 
 // CostsTheSameGroupedBy reports whether the plan's statement would have about the same cost and
 // noise with GROUP BY a column in place of WHERE's conditions on that column.
-func (p *Plan) CostsTheSameGroupedBy(column string, statement *Statement, ask privacy.Ask) bool {
+func (p *Plan) CostsTheSameGroupedBy(column string, statement *Statement, dataset *schema.Dataset, ask privacy.Ask) bool {
 	tree, finder := *statement.tree, columnFinder{column, map[*syntax.Expr]columnReads{}}
 	tree.Where = finder.withoutItsTerms(tree.Where)
 	tree.GroupBy = append(slices.Clone(tree.GroupBy), &syntax.Expr{Kind: syntax.Column, Text: column})
@@ -42,7 +42,7 @@ func (p *Plan) CostsTheSameGroupedBy(column string, statement *Statement, ask pr
 	if p.rules.Sampler == SamplerBeside030 {
 		prepare = PrepareBeside030
 	}
-	grouped, err := prepare(&Statement{tree: &tree, sharer: statement.sharer}, p.table, p.Days, ask)
+	grouped, err := prepare(&Statement{tree: &tree, sharer: statement.sharer}, dataset, p.Days, ask)
 	asAccurate := func(all, one privacy.Noise) bool {
 		return all.Mechanism == one.Mechanism && all.Scale <= sameWithin*one.Scale
 	}

@@ -82,7 +82,7 @@ func TestARequestThatRelease030AnsweredStaysFree(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, table := range []*schema.Schema{clinic, &strict} {
-			plan, err := Prepare(must(Parse(pinned.SQL)), table, clinicDays, pinned.Ask)
+			plan, err := Prepare(must(Parse(pinned.SQL)), schema.Of(table), clinicDays, pinned.Ask)
 			if err == nil && !privacy.ScalesOf(pinned.Noises).Within(plan.Searches[1].Limits) {
 				t.Errorf("%s for %v: %v is not within %v", pinned.SQL, pinned.Ask, pinned.Noises, plan.Searches[1].Limits)
 			}

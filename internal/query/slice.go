@@ -100,12 +100,22 @@ func toSlice(table *schema.Schema, index int, codes []column.Span) slicing.Slice
 			values = append(values, slicing.Range{First: max(1, (span.First+1)&^step), Last: min((span.Last+1)|step, c.Size())})
 		}
 	}
-	return slicing.New(uint32(index+1), values...)
+	return slicing.New(table.ColumnNumber(index), values...)
+}
+
+// positionOf returns the position of a slice's column in a table, or -1.
+func positionOf(table *schema.Schema, slice slicing.Slice) int {
+	for position := range table.Columns {
+		if table.ColumnNumber(position) == slice.Column() {
+			return position
+		}
+	}
+	return -1
 }
 
 // filterOf passes the rows of a slice.
 func filterOf(table *schema.Schema, slice slicing.Slice) *column.Filter {
-	index, values := int(slice.Column())-1, slice.Ranges()
+	index, values := positionOf(table, slice), slice.Ranges()
 	var codes []column.Span
 	for _, r := range values {
 		if r.Last > 0 {
@@ -124,7 +134,7 @@ func checkSlice(table *schema.Schema, slice slicing.Slice) error {
 	if _, err := slicing.Parse([]byte(slice)); err != nil {
 		return err
 	}
-	if values := slice.Ranges(); int(slice.Column()) > len(table.Columns) || values[len(values)-1].Last > table.Columns[slice.Column()-1].Size() {
+	if values := slice.Ranges(); positionOf(table, slice) < 0 || values[len(values)-1].Last > table.Columns[positionOf(table, slice)].Size() {
 		return errOtherSlice
 	}
 	return nil
@@ -139,7 +149,7 @@ func breadthOf(table *schema.Schema, slice slicing.Slice) float64 {
 	for _, r := range slice.Ranges() {
 		values += float64(r.Last-r.First) + 1
 	}
-	return values / (float64(table.Columns[slice.Column()-1].Size()) + 1)
+	return values / (float64(table.Columns[positionOf(table, slice)].Size()) + 1)
 }
 
 // slicedPatients is the sensitivity of a count of patients that is charged on a slice. Each of a day's

@@ -39,7 +39,7 @@ func TestAJobsSliceFollowsFromItsRequest(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", sql, got, want)
 		}
 		charge := Charge{Sampler: Sampler, Days: plan.Days, Noises: plan.Noises, Cost: plan.Cost, Slice: plan.Slice}
-		if again := must(PrepareCharged(must(Parse("SELECT "+sql)), table, charge)); again.Scan.Jitter != plan.Scan.Jitter {
+		if again := must(PrepareCharged(must(Parse("SELECT "+sql)), schema.Of(table), charge)); again.Scan.Jitter != plan.Scan.Jitter {
 			t.Errorf("%s: another node would add a jitter of %v, and not %v", sql, again.Scan.Jitter, plan.Scan.Jitter)
 		}
 	}
@@ -56,8 +56,8 @@ func TestASliceChangesNoAnswer(t *testing.T) {
 		if err != nil {
 			continue
 		}
-		plan, err := Prepare(statement, table, clinicDays, privacy.Ask{Rho: "0.05"})
-		whole, wholeErr := PrepareBeside030(statement, table, clinicDays, privacy.Ask{Rho: "0.05"})
+		plan, err := Prepare(statement, schema.Of(table), clinicDays, privacy.Ask{Rho: "0.05"})
+		whole, wholeErr := PrepareBeside030(statement, schema.Of(table), clinicDays, privacy.Ask{Rho: "0.05"})
 		if err != nil || wholeErr != nil || plan.Slice == "" || plan.Cells > 5000 {
 			continue
 		}
@@ -249,9 +249,9 @@ func TestPlantedErrorsInSlicesAreCaught(t *testing.T) {
 
 func TestTheScanReadsOnlyTheChargedSlice(t *testing.T) {
 	statement := must(Parse("SELECT COUNT(*) FROM visits WHERE a < 2"))
-	plan := must(Prepare(statement, tiny, day.Range{}, privacy.Ask{Rho: "0.01"}))
+	plan := must(Prepare(statement, schema.Of(tiny), day.Range{}, privacy.Ask{Rho: "0.01"}))
 	charge := Charge{Sampler: Sampler, Noises: plan.Noises, Cost: plan.Cost, Slice: slicing.New(1, slicing.Range{First: 1, Last: 1})}
-	mistaken := must(PrepareCharged(statement, tiny, charge))
+	mistaken := must(PrepareCharged(statement, schema.Of(tiny), charge))
 	program := must(column.Compile(tiny, mistaken.Scan))
 	exact := program.NewPartial()
 	if program.Add(exact, 0, tinyBlock(0, [2]int{0, 2})); exact.Cells(0)[0].Low != 1 {

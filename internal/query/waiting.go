@@ -15,19 +15,19 @@ var ErrOutdated = errors.New("the job was priced under rules that are wrong for 
 // ReplanWaiting takes a job that an older sampler priced, and that still waits. It returns the sampler to charge the job
 // under, and the plan that its request would get today, whose Searches and Fingerprint are to replace the job's.
 // If the error is ErrOutdated or a refusal, the job must end uncharged.
-func ReplanWaiting(statement *Statement, table *schema.Schema, ask privacy.Ask, priced Charge) (sampler uint32, today *Plan, err error) {
-	if today, err = Prepare(statement, table, priced.Days, ask); err != nil {
+func ReplanWaiting(statement *Statement, dataset *schema.Dataset, ask privacy.Ask, priced Charge) (sampler uint32, today *Plan, err error) {
+	if today, err = Prepare(statement, dataset, priced.Days, ask); err != nil {
 		return 0, nil, err
 	}
 	priced.Waited = priced.Sampler == expr.Sampler010
-	older, err := PrepareCharged(statement, table, priced)
+	older, err := PrepareCharged(statement, dataset, priced)
 	if err == nil && older.rules.Has(today.rules.Oldest()) {
 		return priced.Sampler, today, nil
 	}
 	var mended *Plan
 	if err == nil {
 		priced.Sampler, priced.Waited = Sampler, false
-		mended, err = PrepareCharged(statement, table, priced)
+		mended, err = PrepareCharged(statement, dataset, priced)
 	}
 	if errors.Is(err, errOtherNoise) ||
 		err == nil && (!slices.EqualFunc(mended.aggregates, older.aggregates, sameNoise) || mended.hasPickedIntervals() && ask.Error != "") {

@@ -14,6 +14,7 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
 func nest(format, inner string, depth int) string {
@@ -75,7 +76,7 @@ func TestAChargedJobIsPlannedPastTheLimitsOnWork(t *testing.T) {
 	short := threeYears
 	short.First = short.Last
 	noises := must(prepare(distinctCounts(100), synth.Schema(), short, hugeRho)).Noises
-	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), synth.Schema(), Charge{Sampler, threeYears, noises, false, 0, ""}); err != nil {
+	if _, err := PrepareCharged(must(Parse(distinctCounts(100))), schema.Of(synth.Schema()), Charge{Sampler, threeYears, noises, false, 0, ""}); err != nil {
 		t.Error(err)
 	}
 }
@@ -149,7 +150,7 @@ func (s *countingSharer) Compute(_ time.Duration, work func()) error {
 
 func TestLongPlanningPausesAndCanBeEnded(t *testing.T) {
 	plan := func(sql string, sharer *countingSharer) error {
-		_, err := Prepare(must(ParseSharing(sql, sharer)), synth.Schema(), threeYears, modestRho)
+		_, err := Prepare(must(ParseSharing(sql, sharer)), schema.Of(synth.Schema()), threeYears, modestRho)
 		return err
 	}
 	var short, long, intricate countingSharer

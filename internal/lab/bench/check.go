@@ -117,7 +117,7 @@ func (c *checker) checkJob(o *outcome) error {
 	if err != nil {
 		return err
 	}
-	plan, err := query.Prepare(statement, c.dataset.Schema.Tables[0], o.request.Days(), privacy.Ask{Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error})
+	plan, err := query.Prepare(statement, c.dataset.Schema, o.request.Days(), privacy.Ask{Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error})
 	if err != nil {
 		return err
 	}

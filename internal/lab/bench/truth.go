@@ -67,7 +67,7 @@ func newTruth(ctx context.Context, cluster *client.Client, dataset client.Datase
 
 // exact answers a query with the least noise that can be bought.
 func (t *truth) exact(statement *query.Statement, days day.Range) (exact answer, err error) {
-	plan, err := query.Prepare(statement, t.schema, days, privacy.Ask{Rho: json.Number(privacy.MaxRho.String())})
+	plan, err := query.Prepare(statement, schema.Of(t.schema), days, privacy.Ask{Rho: json.Number(privacy.MaxRho.String())})
 	if err != nil {
 		return exact, err
 	}

@@ -68,7 +68,7 @@ func (p *pricer) price(job workload.Job) (price, error) {
 	if err != nil {
 		return price{}, err
 	}
-	plan, err := query.Prepare(statement, p.table, asked.days, asked.ask)
+	plan, err := query.Prepare(statement, schema.Of(p.table), asked.days, asked.ask)
 	if _, refused := errors.AsType[*query.Error](err); refused {
 		return price{Claim: budget.Claim{Days: asked.days}}, nil
 	}

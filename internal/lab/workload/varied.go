@@ -12,6 +12,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
 // variedWidths weigh the standard widths so that a job has 70 days on average.
@@ -72,7 +73,7 @@ func variedWhere(random *rand.Rand) string {
 	}
 	statement, err := query.Parse("SELECT COUNT(*) FROM visits WHERE " + where)
 	if err == nil {
-		_, err = query.Prepare(statement, visits(), day.Range{}, privacy.Ask{Rho: "0.01"})
+		_, err = query.Prepare(statement, schema.Of(visits()), day.Range{}, privacy.Ask{Rho: "0.01"})
 	}
 	if refusal, refused := errors.AsType[*query.Error](err); refused && refusal.Code == syntax.NoRows {
 		return variedWhere(random)

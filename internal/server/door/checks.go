@@ -65,7 +65,7 @@ func (c Checks) takeRangeFromWhere(ctx context.Context, request *apitypes.JobReq
 	if err != nil {
 		return err
 	}
-	first, last, err := statement.Days(dataset.Schema.Tables[0])
+	first, last, err := statement.Days(dataset.Schema)
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (c Checks) Describe(ctx context.Context, sql string) (columns []query.Colum
 		if err != nil {
 			return err
 		}
-		columns, err = statement.Describe(dataset.Schema.Tables[0])
+		columns, err = statement.Describe(dataset.Schema)
 		return err
 	})
 	return columns, err

@@ -38,7 +38,7 @@ func (w worker) replanWaiting(job *client.Request) error {
 	if err != nil {
 		return err
 	}
-	sampler, today, err := query.ReplanWaiting(statement, dataset.Schema.Tables[0], askOf(request), priced)
+	sampler, today, err := query.ReplanWaiting(statement, dataset.Schema, askOf(request), priced)
 	if err == nil {
 		job.Sampler, job.Fingerprint, job.Searches = sampler, today.Fingerprint[:], searchesOf(today, dataset, request.SQL)
 	}

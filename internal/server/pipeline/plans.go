@@ -26,8 +26,8 @@ type planKey struct {
 
 type keptPlan struct {
 	planKey
-	table *schema.Schema
-	plan  *query.Plan
+	schema *schema.Dataset
+	plan   *query.Plan
 }
 
 // plans keeps recent plans, since dashboards repeat their questions. A key has one slot, and
@@ -50,8 +50,8 @@ func (p *plans) find(key planKey) *keptPlan {
 	return nil
 }
 
-func (p *plans) keep(key planKey, table *schema.Schema, plan *query.Plan) {
+func (p *plans) keep(key planKey, schema *schema.Dataset, plan *query.Plan) {
 	if plan.Work.PlanBytes <= mostKeptPlanBytes {
-		p.slot(key).Store(&keptPlan{key, table, plan})
+		p.slot(key).Store(&keptPlan{key, schema, plan})
 	}
 }

@@ -81,7 +81,7 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
 	key := planKey{request.SQL, request.Days(), askOf(request), view.Allows(catalog.Release040)}
 	if kept := s.plans.find(key); kept != nil {
-		if dataset := view.Dataset(kept.table.Name); dataset != nil && dataset.Schema.Tables[0] == kept.table && sharesPlans(dataset) {
+		if dataset := view.Dataset(kept.schema.Name); dataset != nil && dataset.Schema == kept.schema && sharesPlans(dataset) {
 			return kept.plan, dataset, nil
 		}
 	}
@@ -100,14 +100,14 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 		if key.upgraded {
 			prepare = query.Prepare
 		}
-		plan, err = prepare(statement, dataset.Schema.Tables[0], key.days, key.ask)
+		plan, err = prepare(statement, dataset.Schema, key.days, key.ask)
 		return err
 	})
 	if err != nil {
 		return nil, nil, refusal(err)
 	}
 	if sharesPlans(dataset) {
-		s.plans.keep(key, dataset.Schema.Tables[0], plan)
+		s.plans.keep(key, dataset.Schema, plan)
 	}
 	return plan, dataset, nil
 }
@@ -200,7 +200,7 @@ func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query
 	if err != nil {
 		return nil, err
 	}
-	plan, err := query.PrepareCharged(statement, dataset.Schema.Tables[0], charge)
+	plan, err := query.PrepareCharged(statement, dataset.Schema, charge)
 	if err != nil {
 		return nil, err
 	}
