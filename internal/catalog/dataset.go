@@ -35,6 +35,8 @@ type Dataset struct {
 	feeds        []*feed
 	expected     *expectations // nil if nothing ever was
 	resumptions  []resumption
+
+	lastBlockLoad uint64 // its version, once the dataset has begun to migrate
 }
 
 // Load is a committed upload, with a block for each of its days.

@@ -134,6 +134,8 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 		return refuse(CodeInvalid, "a load needs at least one day")
 	case change.Delivery != nil:
 		return v.checkTrial(d, change)
+	case d.OnSegments():
+		return refuse(CodeConflict, "%s moved to a newer format during this load, so the load changed nothing: run it again", d.Schema.Name)
 	case change.Counted != 0 && !v.StillHasCopiesOf(change.Counted):
 		return refuse(CodeConflict, "a node was removed, or a vault was attached, just as this load ended, so it changed nothing: run it again")
 	case change.Begun >= v.Version || change.BaseVersion != nil && current != *change.BaseVersion:

@@ -87,6 +87,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
 	case *catalogpb.Entry_AttachVault:
 		r.Kind, r.Allowance = "attach_vault", decodeAllowance(change.AttachVault.Allowance).String()
+	case *catalogpb.Entry_Migrate:
+		r.Kind, r.Dataset = "migrate", change.Migrate.Dataset
 	case *catalogpb.Entry_Checkpoint:
 		r.Kind = "checkpoint"
 	case *catalogpb.Entry_Backfill:

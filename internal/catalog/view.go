@@ -114,6 +114,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.acknowledgeLosses(change.AcknowledgeLosses)
 	case *catalogpb.Entry_AttachVault:
 		err = next.attachVault(change.AttachVault)
+	case *catalogpb.Entry_Migrate:
+		err = next.migrate(change.Migrate)
 	case *catalogpb.Entry_Checkpoint:
 		err = next.commitCheckpoint(change.Checkpoint)
 	case *catalogpb.Entry_Backfill:

@@ -65,6 +65,7 @@ type Entry struct {
 	//	*Entry_SetAllowance
 	//	*Entry_Backfill
 	//	*Entry_UpdateDataset
+	//	*Entry_Migrate
 	//	*Entry_Checkpoint
 	//	*Entry_ExpectSources
 	Change        isEntry_Change `protobuf_oneof:"change"`
@@ -361,6 +362,15 @@ func (x *Entry) GetUpdateDataset() *UpdateDataset {
 	return nil
 }
 
+func (x *Entry) GetMigrate() *Migrate {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Migrate); ok {
+			return x.Migrate
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetCheckpoint() *Checkpoint {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_Checkpoint); ok {
@@ -467,6 +477,10 @@ type Entry_UpdateDataset struct {
 	UpdateDataset *UpdateDataset `protobuf:"bytes,100,opt,name=update_dataset,json=updateDataset,proto3,oneof"`
 }
 
+type Entry_Migrate struct {
+	Migrate *Migrate `protobuf:"bytes,78,opt,name=migrate,proto3,oneof"`
+}
+
 type Entry_Checkpoint struct {
 	Checkpoint *Checkpoint `protobuf:"bytes,79,opt,name=checkpoint,proto3,oneof"`
 }
@@ -516,6 +530,8 @@ func (*Entry_SetAllowance) isEntry_Change() {}
 func (*Entry_Backfill) isEntry_Change() {}
 
 func (*Entry_UpdateDataset) isEntry_Change() {}
+
+func (*Entry_Migrate) isEntry_Change() {}
 
 func (*Entry_Checkpoint) isEntry_Change() {}
 
@@ -1120,6 +1136,78 @@ func (x *CreateDataset) GetOnSegments() bool {
 	return false
 }
 
+// Migrate gives the loads of a dataset on day blocks the parcels that hold their rows.
+type Migrate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// The history of the dataset's last load. The change is refused if there has been another.
+	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	// The catalog's version before the parcels' copies were counted.
+	Counted uint64 `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
+	// One for each load, in order, with only its parcels.
+	Loads         []*Delivery `protobuf:"bytes,4,rep,name=loads,proto3" json:"loads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migrate) Reset() {
+	*x = Migrate{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migrate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migrate) ProtoMessage() {}
+
+func (x *Migrate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
+func (*Migrate) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Migrate) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *Migrate) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Migrate) GetCounted() uint64 {
+	if x != nil {
+		return x.Counted
+	}
+	return 0
+}
+
+func (x *Migrate) GetLoads() []*Delivery {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
 // Checkpoint changes a dataset's catalog.Storage.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1141,7 +1229,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1241,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1254,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -1238,7 +1326,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1338,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1351,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Configure) GetDataset() string {
@@ -1322,7 +1410,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1422,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1435,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -1484,7 +1572,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1584,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1597,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -1569,7 +1657,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1669,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1682,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -1654,7 +1742,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1754,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1767,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -1741,7 +1829,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1841,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1854,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -1837,7 +1925,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1937,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1950,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -1914,7 +2002,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2014,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2027,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -2001,7 +2089,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2101,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2114,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -2070,7 +2158,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2170,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2183,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -2125,7 +2213,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2225,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2238,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -2184,7 +2272,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2284,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2297,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -2238,7 +2326,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2338,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2351,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -2296,7 +2384,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2396,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2409,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -2365,7 +2453,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2465,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2478,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -2425,7 +2513,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2525,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2538,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -2473,7 +2561,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2573,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2586,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -2535,7 +2623,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2635,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2648,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Node) GetId() uint32 {
@@ -2608,7 +2696,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2708,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2721,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -2653,7 +2741,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2753,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2766,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -2702,7 +2790,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2802,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2815,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -2779,7 +2867,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2879,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2892,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -2853,7 +2941,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc7\r\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xfc\r\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -2889,7 +2977,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
 	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x126\n" +
 	"\bbackfill\x18> \x01(\v2\x18.ration.catalog.BackfillH\x00R\bbackfill\x12F\n" +
-	"\x0eupdate_dataset\x18d \x01(\v2\x1d.ration.catalog.UpdateDatasetH\x00R\rupdateDataset\x12<\n" +
+	"\x0eupdate_dataset\x18d \x01(\v2\x1d.ration.catalog.UpdateDatasetH\x00R\rupdateDataset\x123\n" +
+	"\amigrate\x18N \x01(\v2\x17.ration.catalog.MigrateH\x00R\amigrate\x12<\n" +
 	"\n" +
 	"checkpoint\x18O \x01(\v2\x1a.ration.catalog.CheckpointH\x00R\n" +
 	"checkpoint\x12F\n" +
@@ -2937,7 +3026,12 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\bhash_key\x18\x02 \x01(\fR\ahashKey\x12\x1a\n" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x1f\n" +
 	"\von_segments\x18O \x01(\bR\n" +
-	"onSegments\"\xe1\x01\n" +
+	"onSegments\"\x87\x01\n" +
+	"\aMigrate\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x18\n" +
+	"\acounted\x18\x03 \x01(\x04R\acounted\x12.\n" +
+	"\x05loads\x18\x04 \x03(\v2\x18.ration.catalog.DeliveryR\x05loads\"\xe1\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x16\n" +
@@ -3095,7 +3189,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*UpdateDataset)(nil),     // 1: ration.catalog.UpdateDataset
@@ -3108,30 +3202,31 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*AddToken)(nil),          // 8: ration.catalog.AddToken
 	(*RevokeTokens)(nil),      // 9: ration.catalog.RevokeTokens
 	(*CreateDataset)(nil),     // 10: ration.catalog.CreateDataset
-	(*Checkpoint)(nil),        // 11: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 12: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 13: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 14: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 15: ration.catalog.ExpectSources
-	(*Parcel)(nil),            // 16: ration.catalog.Parcel
-	(*Tally)(nil),             // 17: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 18: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 19: ration.catalog.Arrange
-	(*Settle)(nil),            // 20: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 21: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 22: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 23: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 24: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 25: ration.catalog.Barrier
-	(*Restore)(nil),           // 26: ration.catalog.Restore
-	(*RotateKey)(nil),         // 27: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 28: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 29: ration.catalog.Node
-	(*Members)(nil),           // 30: ration.catalog.Members
-	(*Batch)(nil),             // 31: ration.catalog.Batch
-	(*Outcome)(nil),           // 32: ration.catalog.Outcome
-	(*Exchange)(nil),          // 33: ration.catalog.Exchange
-	nil,                       // 34: ration.catalog.Settle.DisksEntry
+	(*Migrate)(nil),           // 11: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 12: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 13: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 14: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 15: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 16: ration.catalog.ExpectSources
+	(*Parcel)(nil),            // 17: ration.catalog.Parcel
+	(*Tally)(nil),             // 18: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 19: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 20: ration.catalog.Arrange
+	(*Settle)(nil),            // 21: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 22: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 23: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 24: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 25: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 26: ration.catalog.Barrier
+	(*Restore)(nil),           // 27: ration.catalog.Restore
+	(*RotateKey)(nil),         // 28: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 29: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 30: ration.catalog.Node
+	(*Members)(nil),           // 31: ration.catalog.Members
+	(*Batch)(nil),             // 32: ration.catalog.Batch
+	(*Outcome)(nil),           // 33: ration.catalog.Outcome
+	(*Exchange)(nil),          // 34: ration.catalog.Exchange
+	nil,                       // 35: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	2,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -3139,44 +3234,46 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	8,  // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
 	9,  // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
 	10, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	12, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	13, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	18, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	19, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	24, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	25, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	27, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	28, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	20, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	21, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	23, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	26, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	13, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	14, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	19, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	20, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	25, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	26, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	28, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	29, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	21, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	22, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	24, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	27, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
 	3,  // 17: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	5,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	4,  // 19: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
 	1,  // 20: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	11, // 21: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	15, // 22: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	19, // 23: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	7,  // 24: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	3,  // 25: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	5,  // 26: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	6,  // 27: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	6,  // 28: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	32, // 29: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	17, // 30: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	14, // 31: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	16, // 32: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	29, // 33: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	30, // 34: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	34, // 35: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	22, // 36: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 37: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	11, // 21: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	12, // 22: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	16, // 23: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	20, // 24: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	7,  // 25: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	3,  // 26: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	5,  // 27: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	6,  // 28: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	6,  // 29: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	15, // 30: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	33, // 31: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	18, // 32: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	15, // 33: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	17, // 34: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	30, // 35: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	31, // 36: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	35, // 37: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	23, // 38: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 39: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -3206,18 +3303,19 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_SetAllowance)(nil),
 		(*Entry_Backfill)(nil),
 		(*Entry_UpdateDataset)(nil),
+		(*Entry_Migrate)(nil),
 		(*Entry_Checkpoint)(nil),
 		(*Entry_ExpectSources)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

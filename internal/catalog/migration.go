@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog/catalogpb"
+)
+
+// A dataset moves from day blocks to segments in two steps. First each of its loads is given parcels with the
+// rows of its blocks, and keeps its version and its history. Then the nodes apply those loads like any others,
+// and agree on a first checkpoint. Jobs read the blocks until then. journal/migration.md has the argument.
+
+// KeepsBlocks reports whether jobs still read day blocks. Once it is false, every block of the dataset may be deleted.
+// While both it and OnSegments are true, the dataset takes no load.
+func (d *Dataset) KeepsBlocks() bool {
+	return !d.OnSegments() || d.Storage.Newest.Version < d.lastBlockLoad
+}
+
+// CommitMigration gives a dataset's loads their parcels, which are listed by the load's version.
+// counted is the catalog's version before their copies were counted.
+func (c *Catalog) CommitMigration(ctx context.Context, dataset *Dataset, parcels map[uint64][]Parcel, counted uint64) error {
+	change := &catalogpb.Migrate{Dataset: dataset.Schema.Name, Counted: counted}
+	for _, load := range dataset.Loads {
+		change.History, change.Loads = load.History, append(change.Loads, encodeDelivery(Delivery{Parcels: parcels[load.Version]}))
+	}
+	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_Migrate{Migrate: change}})
+	return err
+}
+
+func (v *View) migrate(change *catalogpb.Migrate) error {
+	v.lastLoad = v.Version // a removal must count the parcels' copies too
+	return v.alterDataset(change.Dataset, func(d *Dataset) error {
+		if d.OnSegments() || len(change.Loads) != len(d.Loads) || change.History != d.History(v.Version) || !v.StillHasCopiesOf(change.Counted) {
+			return refuse(CodeConflict, "the dataset, the nodes or the vault changed while its rows were copied")
+		}
+		d.Unshare()
+		d.Storage = newStorage()
+		for i := range d.Loads {
+			load := &d.Loads[i]
+			load.Delivery = Delivery{Kind: LoadKind(bucket.Adopt), Seed: d.seedOf(load), Parcels: decodeDelivery(change.Loads[i]).Parcels}
+			d.lastBlockLoad = load.Version
+		}
+		return nil
+	})
+}
+
+// seedOf derives the seed of a load of day blocks. Its history doesn't cover a seed, so a random
+// one would let a catalog that was rolled back give two different states the same history.
+func (d *Dataset) seedOf(load *Load) bucket.Seed {
+	hash := hmac.New(sha256.New, d.HashKey)
+	fmt.Fprint(hash, "the seed of a migrated load ", load.ID, load.History)
+	return bucket.Seed(hash.Sum(nil))
+}
