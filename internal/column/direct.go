@@ -1,10 +1,9 @@
 package column
 
-import "math"
-
 // directCounter takes each row straight to its cell. It serves what running
 // totals cannot hold: distinct patients of day blocks, and sums of very wide codes.
 type directCounter struct {
+	noTotals
 	cells  []int32
 	slots  []operand // above one bit that says whether the row counts
 	values []operand // 0 in rows that don't count
@@ -20,8 +19,6 @@ func (c *compiler) newDirect(t *tally, s slots) counter {
 	}
 	return d
 }
-
-func (d *directCounter) size() counterSize { return counterSize{0, math.MaxInt / 2} }
 
 func (d *directCounter) add(w *worker, t *totals) {
 	w.decodeSteps(d.slots, w.present, func(firstRow int, lanes []uint32) {
@@ -43,5 +40,3 @@ func (d *directCounter) add(w *worker, t *totals) {
 		t.patients.add(w.block.patientBytes(min(w.tile*tileRows+firstRow, w.block.rows)), lanes)
 	})
 }
-
-func (d *directCounter) flush(*totals) {}

@@ -83,15 +83,22 @@ func resident[T any](length int) []T {
 	return values
 }
 
-// keepWarm reads the next quarter of a table. Planes stream through the cache,
-// and would push out the slots that few rows have, making those rows slow.
-func (w *worker) keepWarm(t *totals) {
+// warmer keeps a table in the cache. Planes stream through the cache, and would
+// push out the parts of the table that few rows reach, making those rows slow.
+type warmer struct {
+	next int
+	sum  uint64 // of what was read, so that the compiler keeps the reads
+}
+
+// keepWarm reads the next quarter of the table. It is called for each tile.
+func (w *warmer) keepWarm(table []uint64) {
 	const lineWords = chunkBytes / 8
-	for range ceilingDivide(len(t.words), 4*lineWords) {
-		if t.warmed >= len(t.words) {
-			t.warmed = 0
+	next, sum := w.next, w.sum
+	for range ceilingDivide(len(table), 4*lineWords) {
+		if next >= len(table) {
+			next = 0
 		}
-		w.warmth += t.words[t.warmed]
-		t.warmed += lineWords
+		next, sum = next+lineWords, sum+table[next]
 	}
+	w.next, w.sum = next, sum
 }

@@ -10,6 +10,8 @@ const (
 	mostLookupBits   = 24
 	// Once a program's bitmaps take this much, further lists get gates.
 	mostLookupBytes = 24 << 20
+	// A scan of periods keeps narrow bitmaps warm. So many of them fit the core's cache.
+	mostWarmLookupBits, mostWarmLookups = 17, 16
 )
 
 func (d domains) looksUp(column, spans int) bool {

@@ -74,3 +74,15 @@ func (w *worker) takeShare(firstRow int) []*vector {
 	rowsLeft := w.chunks*chunkRows - firstRow
 	return w.takeAhead(min(ceilingDivide(len(w.ahead), ceilingDivide(rowsLeft, stepRows)), min(rowsLeft, stepRows)/fetchRows))
 }
+
+// whileFetching calls work for every fetchRows rows of a step, and fetches the step's share of planes in between.
+func (w *worker) whileFetching(firstRow, rows int, work func(row int)) {
+	ahead := w.takeShare(firstRow)
+	for row := 0; row < rows; row += fetchRows {
+		if len(ahead) > 0 {
+			w.kernels.prefetch(ahead[:1])
+			ahead = ahead[1:]
+		}
+		work(row)
+	}
+}

@@ -2,6 +2,7 @@ package column
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -179,6 +180,13 @@ type counter interface {
 	flush(t *totals)
 }
 
+// noTotals is part of a counter that keeps no running totals.
+type noTotals struct{}
+
+func (noTotals) size() counterSize { return counterSize{0, math.MaxInt / 2} }
+
+func (noTotals) flush(*totals) {}
+
 type counterSize struct {
 	words int
 	rows  int // that the words can count without overflow; at least tileRows
@@ -247,6 +255,12 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 		place(&keys[i])
 	}
 
+	if t.distinct && c.onPeriods() {
+		if marks := c.newMarkCounter(t, slices.Concat(sorted, unsorted)); marks != nil {
+			t.cost = c.costs.scatterSums
+			return marks
+		}
+	}
 	// Sorted keys go first, which keeps the slots of neighbouring rows close together.
 	s := c.slots(slices.Concat(sorted, unsorted))
 	s.mask = c.and(t.mask, s.mask)

@@ -124,7 +124,7 @@ func halfWords(words []uint64) []uint32 {
 
 func (s *scatterCounter) add(w *worker, t *totals) {
 	if w.warm {
-		w.keepWarm(t)
+		t.keepWarm(t.words)
 	}
 	w.dealt[0].set(s.slots, w.operands)
 	w.dealt[1].set(s.values, w.operands)

@@ -2,7 +2,6 @@ package column
 
 import (
 	"errors"
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -104,7 +103,7 @@ type gathering struct {
 	mask    vector
 	numbers [][]uint32 // room for the patients, and then for each column
 	values  [][]uint32
-	days    [tileRows]day.Day
+	days    [tileRows + 8]day.Day
 	batch   Batch
 }
 
@@ -112,14 +111,11 @@ var gatherings = sync.Pool{New: func() any { return new(gathering) }}
 
 // gatherer takes a counter's place, and makes a Batch of each tile.
 type gatherer struct {
+	noTotals
 	mask     operand
 	patients []operand
 	columns  [][]operand
 }
-
-func (r *gatherer) size() counterSize { return counterSize{0, math.MaxInt / 2} }
-
-func (r *gatherer) flush(*totals) {}
 
 func (r *gatherer) add(w *worker, _ *totals) {
 	g := w.gathering
@@ -154,10 +150,13 @@ func (g *gathering) maskPart(passing *vector, patients []*vector) {
 // gather returns the numbers of the rows in the mask.
 func (g *gathering) gather(w *worker, planes []operand, room []uint32) []uint32 {
 	vectors, count := w.vectors(0, planes), 0
-	for first := 0; first < w.chunks*chunkRows; first += chunkRows {
-		w.kernels.prefetch(w.takeAhead(ceilingDivide(len(w.stored), tileChunks*(1+len(g.shapes)))))
-		w.kernels.decode(vectors, &g.mask, first/chunkRows, w.lanes[:chunkRows])
-		count += w.kernels.pack(room[count:count+chunkRows], w.lanes[:chunkRows], g.mask[first/64:])
+	fetches := ceilingDivide(len(w.stored), tileRows/stepRows*(1+len(g.shapes)))
+	for first := 0; first < w.chunks*chunkRows; first += stepRows {
+		lanes := w.lanes[:min(stepRows, w.chunks*chunkRows-first)]
+		w.kernels.prefetch(w.takeAhead((fetches + 1) / 2))
+		w.kernels.decode(vectors, &g.mask, first/chunkRows, lanes)
+		w.kernels.prefetch(w.takeAhead(fetches / 2))
+		count += w.kernels.pack(room[count:count+len(lanes)], lanes, g.mask[first/64:])
 	}
 	return room[:count]
 }
@@ -172,9 +171,10 @@ func (g *gathering) passingDays(w *worker) []day.Day {
 	for i, start := range w.dayStarts[1:][:w.days] {
 		end := min(max(0, int(start-w.start)-w.tile*tileRows), tileRows)
 		upTo := before[end/64] + bits.OnesCount64(g.mask[end/64%tileWords]&(1<<(end%64)-1))
-		ofDay, d := g.days[done:upTo], w.scan.Days.First+day.Day(int(w.firstDay)+i)
-		for row := range ofDay {
-			ofDay[row] = d
+		d := w.scan.Days.First + day.Day(int(w.firstDay)+i)
+		eight := [...]day.Day{d, d, d, d, d, d, d, d}
+		for row := done; row < upTo; row += len(eight) { // the next day writes over the excess
+			*(*[len(eight)]day.Day)(g.days[row:]) = eight
 		}
 		done = upTo
 	}

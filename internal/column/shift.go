@@ -34,22 +34,14 @@ const (
 func (s *Scan) Shift(table *schema.Schema) time.Duration {
 	r := reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
 	r.scan(s)
-	planes := 0
-	for column, read := range r.columns {
-		if read {
-			planes += bits.Len32(r.null(column))
-		}
-	}
+	planes := r.planes()
 	row, warm := rowShift+time.Duration(r.lookups)*coldShift, r.keepsWarm(s)
 	row += time.Duration(max(0, s.Instructions-fewInstructions) / instructionsPerNanosecond)
 	for i := range s.Measures {
-		switch {
-		case s.Measures[i].Kind == Distinct:
+		if s.Measures[i].Kind == Distinct {
 			row += patientShift
-		case warm && !r.isWide(&s.Measures[i]):
-			row += warmShift
-		default:
-			row += coldShift
+		} else {
+			row += accessShift(warm && !r.isWide(&s.Measures[i]))
 		}
 	}
 	rows := table.Unit.RowsPerDay
@@ -122,11 +114,12 @@ func (d domains) mostSlots(s *Scan, m *Measure) int {
 // reads finds what a scan reads of each row.
 type reads struct {
 	domains
-	columns []bool
-	day     bool
-	tests   int
-	spans   int // that stored columns are tested for
-	lookups int // tests that look a code up in a table
+	columns     []bool
+	day         bool
+	tests       int
+	spans       int  // that stored columns are tested for
+	lookups     int  // tests that look a code up in a table
+	wideLookups bool // whether any such table is too large to be kept warm
 }
 
 func (r *reads) scan(s *Scan) {
@@ -143,6 +136,20 @@ func (r *reads) scan(s *Scan) {
 			r.key(m.Buckets)
 		}
 	}
+}
+
+func (r *reads) planes() (planes int) {
+	for column, read := range r.columns {
+		if read {
+			planes += bits.Len32(r.null(column))
+		}
+	}
+	return planes
+}
+
+func (r *reads) lookUp(column, tables int) {
+	r.lookups += tables
+	r.wideLookups = r.wideLookups || bits.Len32(r.null(column)) > mostWarmLookupBits
 }
 
 func (r *reads) column(column, spans int) {
@@ -162,7 +169,7 @@ func (r *reads) key(k *Key) {
 	}
 	r.column(k.Column, len(k.Bands))
 	if r.looksUp(k.Column, len(k.Bands)) {
-		r.lookups += 1 + bits.Len(uint(k.Groups-1)) // whether a row has a group, and each bit of it
+		r.lookUp(k.Column, 1+bits.Len(uint(k.Groups-1))) // whether a row has a group, and each bit of it
 	}
 }
 
@@ -174,7 +181,7 @@ func (r *reads) filter(f *Filter) {
 	if f.Op == OpIn {
 		r.column(f.Column, len(f.Spans))
 		if r.looksUp(f.Column, len(f.Spans)) {
-			r.lookups++
+			r.lookUp(f.Column, 1)
 		}
 	}
 	for _, term := range f.Terms {

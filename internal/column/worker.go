@@ -12,6 +12,7 @@ type worker struct {
 	memory   *[]uint64
 	operands []*vector
 	fillers  []runFiller // by computed input
+	warmers  []warmer    // likewise
 	totals   []totals    // by tally
 	lanes    []uint32    // two steps' worth
 	lists    [2][]*vector
@@ -28,7 +29,6 @@ type worker struct {
 	tile, rows int     // rows of the tile
 	chunks     int     // of the tile that are worked on, which may be more than its rows fill
 	owedRows   int     // for which no empty tile has been run yet
-	warmth     uint64  // what keepWarm read, so that the compiler keeps the reads
 	present    *vector // the rows that the tile has
 	lastTile   *vector // scratch for present
 
@@ -44,7 +44,7 @@ type totals struct {
 	rows, flushRows int
 	stretch         int                      // for a runCounter: the first that has not ended in the window
 	stretchEnds     []uint32                 // and the row after each stretch of each day
-	warmed          int                      // for a scatterCounter: the next word for keepWarm
+	warmer                                   // for a scatterCounter
 	offset          int                      // what the day adds to a cell's position
 	cells           [SumOfSquares + 1][]Cell // by kind; nil if it isn't asked for
 	patients        *patientSet
@@ -93,6 +93,7 @@ func (p *Program) newWorker(partial *Partial) *worker {
 		memory:   workerMemory.Get().(*[]uint64),
 		operands: make([]*vector, p.machine.operands),
 		fillers:  make([]runFiller, len(p.computed)),
+		warmers:  make([]warmer, len(p.computed)),
 		totals:   make([]totals, len(p.tallies)),
 	}
 	w.owedRows = p.dither(tileRows) + p.dither(tileRows)
@@ -218,6 +219,9 @@ func (w *worker) computeInputs() {
 		case inputPresent:
 			w.operands[in.operand] = w.present
 		case inputLookup:
+			if w.block == nil && len(in.members) <= 1<<mostWarmLookupBits/64 {
+				w.warmers[i].keepWarm(in.members)
+			}
 			w.lookUp(w.operands[in.operand], in.column, in.members)
 		case inputPage:
 			w.lookUpPage(in)

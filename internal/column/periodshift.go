@@ -1,0 +1,53 @@
+package column
+
+import (
+	"time"
+
+	"ration/internal/schema"
+)
+
+// What one more row can add to a scan of periods, beside the figures in shift.go. A period's layout has
+// no step that one row can cause. journal/segment-format.md has the argument and the measurements.
+const (
+	// periodRowShift is the row's share of the work that every tile takes.
+	periodRowShift = 2 * time.Nanosecond
+	// planesPerNanosecond is for the row's bits, from memory that other cores keep busy.
+	planesPerNanosecond = 32
+	// sharedCacheShift is one access to the cache that the cores share.
+	sharedCacheShift = 20 * time.Nanosecond
+	// listedShift is an entry of patientLists, apart from its group's counter.
+	listedShift = 40 * time.Nanosecond
+
+	// GatherShift is what a Selection adds for each row's patient, and for each chosen column.
+	GatherShift = 2 * time.Nanosecond
+)
+
+// PeriodShift is Shift for a scan of periods. With no keys or measures, it covers a Selection's filter.
+func (s *Scan) PeriodShift(table *schema.Schema) time.Duration {
+	r := reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
+	r.scan(s)
+	row := periodRowShift + time.Duration(s.Instructions/instructionsPerNanosecond+r.planes()/planesPerNanosecond)
+	row += time.Duration(r.lookups) * accessShift(r.lookups <= mostWarmLookups && !r.wideLookups)
+	var patientDay time.Duration
+	groups, warm := s.Groups(), r.keepsWarm(s)
+	for i := range s.Measures {
+		switch {
+		case s.Measures[i].Kind != Distinct:
+			row += accessShift(warm && !r.isWide(&s.Measures[i]))
+		case groups <= mostWarmGroups:
+			row, patientDay = row+warmShift, patientDay+sharedCacheShift
+		case groups <= mostMarkedGroups:
+			row, patientDay = row+accessShift(warm), patientDay+coldShift
+		default: // a table gives the row's group, which has a counter
+			row += listedShift + accessShift(warm) + coldShift
+		}
+	}
+	return time.Duration(table.Unit.RowsPerDay)*row + patientDay
+}
+
+func accessShift(warm bool) time.Duration {
+	if warm {
+		return warmShift
+	}
+	return coldShift
+}
