@@ -4,6 +4,7 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -19,6 +20,7 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/segment"
 	"ration/internal/schema"
 )
 
@@ -27,17 +29,20 @@ const (
 	copies = 48
 	// criticalZ is that of bench/timing.
 	criticalZ = 4.6
+	// patients is the limit on the numbers of a segment's patients.
+	patients = 1 << 19
 )
 
 var (
 	patience = flag.Duration("each", time.Second, "time for each pair of blocks")
+	onBlocks = flag.Bool("blocks", false, "time day blocks, and not segments")
 	only     = flag.String("only", "", "a pattern for the names of the cases to run")
 
 	visits = synth.Schema()
 	today  = day.Date(2024, 1, 1)
 
-	// sizes end a word, a chunk, a class of allocations or a tile.
-	sizes = []int{0, 64, 448, 511, 512, 1024, 3584, 4096, 7680, 8191, 8192}
+	// sizes end a word, a chunk, a class of allocations, a tile or a plane's page.
+	sizes = []int{0, 64, 448, 511, 512, 1024, 3584, 4096, 7680, 8191, 8192, 40448}
 )
 
 func must[T any](value T, err error) T {
@@ -80,12 +85,14 @@ func queries() [][2]string {
 		{"squared stretches", "SELECT " + everyOther + ", VARIANCE(length_of_stay) FROM visits GROUP BY 1"},
 		{"sorted squares", "SELECT visit_type, payer, sex, VARIANCE(wait_minutes) FROM visits GROUP BY 1, 2, 3"},
 		{"patients", "SELECT COUNT(DISTINCT patient_id) FROM visits"},
+		{"patients in few groups", "SELECT payer, COUNT(DISTINCT patient_id) FROM visits GROUP BY 1"},
+		{"patients in many groups", "SELECT diagnosis, COUNT(DISTINCT patient_id) FROM visits GROUP BY 1"},
 	}
 }
 
-// blocks returns copies of a day. Its rows are all alike, or all drawn at random. The
+// dayRows returns a day. Its rows are all alike, or all drawn at random. The
 // added row has the least code in every column, so that it moves every other row along.
-func blocks(count int, alike, added bool) []*column.Block {
+func dayRows(count int, alike, added bool) column.Rows {
 	random, rows := rand.New(rand.NewPCG(2, 2)), column.Rows{Codes: make([][]uint32, len(visits.Columns))}
 	add := func(code func(size uint32) uint32) {
 		rows.Patients = append(rows.Patients, random.Uint64())
@@ -103,29 +110,61 @@ func blocks(count int, alike, added bool) []*column.Block {
 	if added {
 		add(func(uint32) uint32 { return 0 })
 	}
-	data, opened := must(column.Build(visits, rows)), make([]*column.Block, copies)
-	for i := range opened {
-		opened[i] = must(column.Open(visits, slices.Clone(data)))
+	return rows
+}
+
+// scans returns a function for each copy of a day, which scans that copy.
+func scans(program *column.Program, scanner *segment.Scanner, rows column.Rows) (all []func()) {
+	if *onBlocks {
+		for data := must(column.Build(visits, rows)); len(all) < copies; {
+			block := must(column.Open(visits, slices.Clone(data)))
+			all = append(all, func() {
+				partial := program.NewPartial()
+				program.Add(partial, today, block)
+				partial.Cells(0)
+			})
+		}
+		return all
 	}
-	return opened
+	for data := segmentOf(rows); len(all) < copies; {
+		s := must(segment.Open(slices.Clone(data)))
+		all = append(all, func() {
+			pass := scanner.Start(program.NewPartial(), patients, func() bool { return true })
+			must(0, errors.Join(pass.Add(s), pass.Finish()))
+		})
+	}
+	return all
+}
+
+// segmentOf returns a segment in which the rows are those of its last day, so that a scan reads on into its tail.
+func segmentOf(rows column.Rows) []byte {
+	numbered := segment.Rows{Values: rows.Codes}
+	for _, hash := range rows.Patients {
+		numbered.Patients = append(numbered.Patients, uint32(hash%patients))
+	}
+	for _, codes := range rows.Codes {
+		for row := range codes {
+			codes[row]++
+		}
+	}
+	header := segment.Header{Days: day.Range{First: today - 1, Last: today}, Patients: patients}
+	return must(segment.Build(visits, header, map[day.Day]segment.Rows{today: numbered})).Bytes()
 }
 
 // estimate is in nanoseconds.
 type estimate struct{ value, standardError float64 }
 
-func (e estimate) String() string { return fmt.Sprintf("%+.0f ± %.0f", e.value, e.standardError) }
+func (e estimate) String() string { return fmt.Sprintf("%+.1f ± %.1f", e.value, e.standardError) }
 
 func (e estimate) exceeds(limit float64) bool {
 	return math.Abs(e.value) > limit+criticalZ*e.standardError
 }
 
 // difference returns how much longer a scan takes with the row. The median sees past the random number of tiles.
-func difference(program *column.Program, without, with []*column.Block) (mean, median estimate) {
-	scan := func(blocks []*column.Block) float64 {
-		block, start := blocks[rand.IntN(copies)], time.Now()
-		partial := program.NewPartial()
-		program.Add(partial, today, block)
-		partial.Cells(0)
+func difference(without, with []func()) (mean, median estimate) {
+	scan := func(copies []func()) float64 {
+		run, start := copies[rand.IntN(len(copies))], time.Now()
+		run()
 		return float64(time.Since(start))
 	}
 	var differences []float64
@@ -153,25 +192,43 @@ func difference(program *column.Program, without, with []*column.Block) (mean, m
 	return mean, median
 }
 
+// report times two days, which differ by some rows, and reports whether each of those took more than was paid for.
+func report(name string, without, with func() []func(), rows, paid float64) (leaks bool) {
+	if !regexp.MustCompile(*only).MatchString(name) {
+		return false
+	}
+	mean, median := difference(without(), with())
+	mean, median = estimate{mean.value / rows, mean.standardError / rows}, estimate{median.value / rows, median.standardError / rows}
+	verdict := ""
+	if leaks = mean.exceeds(paid) || median.exceeds(paid); leaks {
+		verdict = ": LEAKS"
+	}
+	fmt.Printf("%s: mean %v ns, median %v, of %.0f paid for%s\n", name, mean, median, paid, verdict)
+	return leaks
+}
+
 func main() {
 	flag.Parse()
+	visits.OnSegments = !*onBlocks
 	leaks := false
 	for _, q := range queries() {
 		scan := must(query.Prepare(must(query.Parse(q[1])), schema.Of(visits), day.Range{First: today, Last: today}, privacy.Ask{Rho: "1"})).Scan
 		program, paid := must(column.Compile(visits, scan)), float64(scan.Shift(visits))
-		for _, size := range sizes {
-			for _, alike := range []bool{true, false} {
-				name := fmt.Sprintf("%s, %d rows %s", q[0], size, map[bool]string{true: "alike", false: "at random"}[alike])
-				if size == 0 && !alike || !regexp.MustCompile(*only).MatchString(name) {
-					continue
-				}
-				mean, median := difference(program, blocks(size, alike, false), blocks(size, alike, true))
-				verdict := ""
-				if mean.exceeds(paid) || median.exceeds(paid) {
-					verdict, leaks = ": LEAKS", true
-				}
-				fmt.Printf("%s: mean %v ns, median %v, of %.0f paid for%s\n", name, mean, median, paid, verdict)
+		scanner := segment.NewScanner(program.Checked)
+		for _, alike := range []bool{true, false} {
+			kind := map[bool]string{true: "alike", false: "at random"}[alike]
+			dayOf := func(size int, added bool) func() []func() {
+				return func() []func() { return scans(program, scanner, dayRows(size, alike, added)) }
 			}
+			for _, size := range sizes {
+				if size > 0 || alike {
+					leaks = report(fmt.Sprintf("%s, %d rows %s", q[0], size, kind), dayOf(size, false), dayOf(size, true), 1, paid) || leaks
+				}
+			}
+			// One row's own work is too small to see, so time many.
+			const many = 1 << 15
+			name := fmt.Sprintf("%s, each of %d more rows %s", q[0], many, kind)
+			leaks = report(name, dayOf(many, false), dayOf(2*many, false), many, paid/float64(visits.Unit.RowsPerDay)) || leaks
 		}
 	}
 	if leaks {

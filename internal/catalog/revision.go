@@ -84,7 +84,15 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
 	updated.Share(d.Schema)
+	markOnSegments(updated)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
 	d.Schema, d.Revision = updated, version
 	return nil
+}
+
+// markOnSegments marks a revision that no view has yet.
+func markOnSegments(revision *schema.Dataset) {
+	for _, table := range revision.Tables {
+		table.OnSegments = true
+	}
 }

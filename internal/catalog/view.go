@@ -258,6 +258,7 @@ func (v *View) createDataset(change *catalogpb.CreateDataset) error {
 	}
 	if change.OnSegments {
 		dataset.Storage = newStorage()
+		markOnSegments(dataset.Schema)
 	}
 	v.datasets = append(v.datasets, dataset)
 	return nil

@@ -1,10 +1,6 @@
 package column
 
-import (
-	"time"
-
-	"ration/internal/schema"
-)
+import "time"
 
 // What one more row can add to a scan of periods, beside the figures in shift.go. A period's layout has
 // no step that one row can cause. journal/segment-format.md has the argument and the measurements.
@@ -17,15 +13,10 @@ const (
 	sharedCacheShift = 20 * time.Nanosecond
 	// listedShift is an entry of patientLists, apart from its group's counter.
 	listedShift = 40 * time.Nanosecond
-
-	// GatherShift is what a Selection adds for each row's patient, and for each chosen column.
-	GatherShift = 2 * time.Nanosecond
 )
 
-// PeriodShift is Shift for a scan of periods. With no keys or measures, it covers a Selection's filter.
-func (s *Scan) PeriodShift(table *schema.Schema) time.Duration {
-	r := reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
-	r.scan(s)
+// periodShift is Shift for a scan of periods. With no keys or measures, it covers a Selection's filter.
+func (r *reads) periodShift(s *Scan) time.Duration {
 	row := periodRowShift + time.Duration(s.Instructions/instructionsPerNanosecond+r.planes()/planesPerNanosecond)
 	row += time.Duration(r.lookups) * accessShift(r.lookups <= mostWarmLookups && !r.wideLookups)
 	var patientDay time.Duration
@@ -42,7 +33,7 @@ func (s *Scan) PeriodShift(table *schema.Schema) time.Duration {
 			row += listedShift + accessShift(warm) + coldShift
 		}
 	}
-	return time.Duration(table.Unit.RowsPerDay)*row + patientDay
+	return time.Duration(r.schema.Unit.RowsPerDay)*row + patientDay
 }
 
 func accessShift(warm bool) time.Duration {

@@ -8,7 +8,7 @@ import (
 	"ration/internal/schema"
 )
 
-// What one more row can add to a scan's time, once its steps are evened out.
+// What one more row can add to the time of a scan of day blocks, once its steps are evened out.
 // They are estimates, from the speed and the latency of memory.
 const (
 	// rowShift is the row's own share of the counts, and of fewInstructions.
@@ -34,6 +34,9 @@ const (
 func (s *Scan) Shift(table *schema.Schema) time.Duration {
 	r := reads{domains: domains{table, s.Days.Len()}, columns: make([]bool, len(table.Columns))}
 	r.scan(s)
+	if table.OnSegments {
+		return r.periodShift(s)
+	}
 	planes := r.planes()
 	row, warm := rowShift+time.Duration(r.lookups)*coldShift, r.keepsWarm(s)
 	row += time.Duration(max(0, s.Instructions-fewInstructions) / instructionsPerNanosecond)
