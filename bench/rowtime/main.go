@@ -20,8 +20,8 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query"
-	"ration/internal/segment"
 	"ration/internal/schema"
+	"ration/internal/segment"
 )
 
 const (

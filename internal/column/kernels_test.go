@@ -211,3 +211,16 @@ func TestDeal(t *testing.T) {
 		return slices.Equal(got, want)
 	})
 }
+
+func TestPackKeepsTheLanesInTheMask(t *testing.T) {
+	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		mask, lanes, packed := randomVectors(random, 4)[random.IntN(4)], make([]uint32, stepRows), make([]uint32, stepRows+1)
+		var want []uint32
+		for row := range lanes {
+			if lanes[row] = random.Uint32(); mask.bit(row) == 1 {
+				want = append(want, lanes[row])
+			}
+		}
+		return slices.Equal(packed[:k.pack(packed[:stepRows], lanes, mask[:])], want) && packed[stepRows] == 0
+	})
+}

@@ -26,7 +26,7 @@ func (r *reads) periodShift(s *Scan) time.Duration {
 		case s.Measures[i].Kind != Distinct:
 			row += accessShift(warm && !r.isWide(&s.Measures[i]))
 		case groups <= mostWarmGroups:
-			row, patientDay = row+warmShift, patientDay+sharedCacheShift
+			row, patientDay = row+accessShift(warm), patientDay+sharedCacheShift
 		case groups <= mostMarkedGroups:
 			row, patientDay = row+accessShift(warm), patientDay+coldShift
 		default: // a table gives the row's group, which has a counter
