@@ -6,6 +6,7 @@ Settings come from the environment:
   CORES=0-15   the cores that the servers and the load share
   SEED         of the traces; a new one each time by default
   VISITS       a file that `ration synth` wrote with these ROWS and seed 1
+  HEALTH       for the cohort mix, a folder that `ration synth health` wrote with the days below
   EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
                shapes, charges, retries and the blocks' spend are always checked
   WAIT=0s      that each job offers; with a wait, a job is sent once and never retried
@@ -35,6 +36,7 @@ from typing import cast
 
 ROOT = Path(__file__).resolve().parent.parent
 FIRST_DAY, LAST_DAY, DAYS = "2024-01-01", "2027-01-04", 1100
+HEALTH_FIRST_DAY, HEALTH_LAST_DAY, HEALTH_DAYS = "2017-01-01", "2026-12-31", 3652
 WARMUP_SECONDS = 2
 
 
@@ -100,16 +102,29 @@ def visits():
     return os.environ.get("VISITS") or synth(WORK / "visits.csv", ROWS)
 
 
+@functools.cache
+def health():
+    """Returns the folder of the cohort mix's tables, in which a patient has about 250 rows."""
+    if "HEALTH" not in os.environ:
+        size = ["--days", HEALTH_DAYS, "--patients", ROWS // 250]
+        run(ration(), "synth", "health", "--from", HEALTH_FIRST_DAY, *size, "--out", WORK / "health")
+    return setting("HEALTH", WORK / "health")
+
+
 def write_trace(spec, seed=None):
-    """Writes the trace for WORKLOAD:JOBS_PER_SECOND[:SECONDS], or for several joined by +, in turn."""
+    """Writes the trace for WORKLOAD:JOBS_PER_SECOND[:SECONDS], or for several joined by +, in turn.
+
+    The workload cohorts/SHAPE is one shape of the cohort mix.
+    """
     path, elapsed = WORK / "trace.jsonl", 0
     with open(path, "w") as trace:
         for phase in spec.split("+"):
             workload, rate, seconds = [*phase.split(":"), "20"][:3]
+            workload, _, shape = workload.partition("/")
             warmup = 0 if elapsed else WARMUP_SECONDS
             text = run(
                 *[ration(), "trace", workload, "--rate", rate, "--seconds", seconds, "--warmup", warmup],
-                *["--analysts", setting("ANALYSTS", 0), "--seed", seed or next(seeds)],
+                *["--analysts", setting("ANALYSTS", 0), "--seed", seed or next(seeds), "--shape", shape],
             )
             if elapsed:
                 for job in map(json.loads, text.splitlines()[1:]):

@@ -42,7 +42,7 @@ other. With --rows, every value is also checked against the exact one.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Dataset, "dataset", "visits", "the dataset that the trace's queries name")
+	flags.StringVar(&options.Dataset, "dataset", "", "the dataset that the trace's queries name (default: the trace's own, or visits)")
 	flags.IntVar(&options.Rows, "rows", 0, "the --rows given to ration synth for the loaded days")
 	flags.Uint64Var(&options.Seed, "seed", 1, "the --seed given to ration synth")
 	flags.BoolVar(&options.Reuse, "reuse", false, "accept earlier releases")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -47,10 +48,11 @@ func traceCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same trace")
 	flags.IntVar(&options.Blocks, "blocks", 0, "blocks at the start (default: the workload's, mostly 1100)")
 	flags.IntVar(&options.Analysts, "analysts", 0, "number of analysts (default: the workload's)")
-	flags.Float64Var(&options.Rate, "rate", 0, "speed: jobs a second (default 200)")
+	flags.Float64Var(&options.Rate, "rate", 0, "speed: jobs a second (default 200, or 50 for cohorts)")
 	flags.Float64Var(&options.Seconds, "seconds", 0, "speed: length after the warm-up (default 60)")
 	flags.Float64Var(&options.Warmup, "warmup", 0, "speed: seconds that are not scored")
 	flags.Float64Var(&options.Rho, "rho", 0, "speed: each job's cost (default 0.001)")
+	flags.StringVar(&options.Shape, "shape", "", "cohorts: ask only one of "+strings.Join(workload.CohortShapes(), ", "))
 	flags.IntVar(&options.Days, "days", 0, "contended: length in days (default 1100, or 56 from reporting on)")
 	flags.Float64Var(&options.JobsPerDay, "jobs-per-day", 0, "contended: jobs a day (default 1200, or 30000 from reporting on)")
 	flags.Float64Var(&options.Load, "load", 0, "contended: demand over supply (default: the workload's)")

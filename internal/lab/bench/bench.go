@@ -4,6 +4,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -78,11 +79,7 @@ type replay struct {
 // counts as an infinite wait.
 func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, options Options) (*Report, error) {
 	r := &replay{Options: options, cluster: admin}
-	var err error
-	if r.dataset, err = admin.Dataset(ctx, options.Dataset); err != nil {
-		return nil, err
-	}
-	if err := r.read(source); err != nil {
+	if err := r.read(ctx, source); err != nil {
 		return nil, err
 	}
 	if err := r.enrol(ctx, direct); err != nil {
@@ -112,12 +109,15 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 }
 
 // read loads the jobs, with the trace's newest block on the newest loaded day.
-func (r *replay) read(source io.Reader) error {
+func (r *replay) read(ctx context.Context, source io.Reader) error {
 	header, jobs, err := workload.Read(source)
 	if err != nil {
 		return err
 	}
-	r.header = header
+	r.header, r.Dataset = header, cmp.Or(r.Dataset, header.Dataset, "visits")
+	if r.dataset, err = r.cluster.Dataset(ctx, r.Dataset); err != nil {
+		return err
+	}
 	oldest, newest := header.Blocks-1, header.Blocks-1
 	for job, err := range jobs {
 		if err != nil {

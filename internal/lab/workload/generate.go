@@ -21,6 +21,7 @@ type Options struct {
 	Seconds float64 // after the warm-up
 	Warmup  float64
 	Rho     float64 // each job's cost
+	Shape   string  // keeps one of CohortShapes from the cohort mix
 
 	// For contended workloads.
 	Days       int
@@ -57,6 +58,9 @@ func Generate(name string, options Options) (Header, iter.Seq[Job], error) {
 	}
 	if o.Intruder != "" && intruders[o.Intruder] == nil {
 		return Header{}, nil, fmt.Errorf("there is no intruder %q: choose flood, split or fill", o.Intruder)
+	}
+	if o.Shape != "" && (name != "cohorts" || !slices.Contains(CohortShapes(), o.Shape)) {
+		return Header{}, nil, fmt.Errorf("a shape is for the workload cohorts, and is one of %s", strings.Join(CohortShapes(), ", "))
 	}
 	var names []string
 	for _, workload := range Workloads() {

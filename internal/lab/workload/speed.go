@@ -13,6 +13,8 @@ import (
 type speed struct {
 	widths lottery
 	query  func(*rand.Rand) string
+	// question, if it is set, draws a query with its number of days, in place of those two.
+	question func(*rand.Rand) (sql string, width int)
 	// bursty gives one second in ten, ten times the rate of the others.
 	bursty bool
 	// The chances that a line repeats a recent job, and that it is the flooder's.
@@ -29,6 +31,7 @@ func speedWorkloads() []Workload {
 		{Name: "cells", Summary: "results of thousands of cells", generate: speed{query: cellsQuery}.generate},
 		{Name: "shapes", Summary: "every aggregate and grouping", generate: speed{query: shapeQuery}.generate},
 		{Name: "varied", Summary: "any conditions, keys and aggregates", generate: speed{query: variedQuery, widths: variedWidths}.generate},
+		{Name: "cohorts", Summary: "the cohort mix, for the tables of ration synth health", generate: cohorts},
 		{Name: "pages", Summary: "the standard mix, and bursts of dashboards at --rate", generate: pages},
 		{Name: "retries", Summary: "three lines in four retry a recent job", generate: speed{retries: 0.75}.generate},
 		{Name: "flood", Summary: "one analyst sends two jobs in three", generate: speed{flood: 2.0 / 3}.generate},
@@ -54,6 +57,9 @@ func (s speed) generate(o Options) (Header, iter.Seq[Job]) {
 	if s.query == nil {
 		s.query = standardQuery
 	}
+	if s.question == nil {
+		s.question = func(random *rand.Rand) (string, int) { return s.query(random), 0 }
+	}
 	peak := rate
 	if s.bursty {
 		peak = rate * 100 / 19 // so that the mean stays at rate
@@ -70,12 +76,17 @@ func (s speed) generate(o Options) (Header, iter.Seq[Job]) {
 			if len(recent) > 0 && random.Float64() < s.retries {
 				job = pick(random, recent)
 			} else {
-				job = Job{Analyst: analystName(analysts.draw(random)), Rho: rho, Patience: DefaultPatience, SQL: s.query(random)}
+				job = Job{Analyst: analystName(analysts.draw(random)), Rho: rho, Patience: DefaultPatience}
+				var width int
+				job.SQL, width = s.question(random)
 				if random.Float64() < s.flood {
 					job.Analyst = Flooder
 				}
 				job.ID = ids.id(job.Analyst)
-				job.First, job.Last = place(random, widths[s.widths.draw(random)], header.Blocks-1, 0.85)
+				if width == 0 {
+					width = widths[s.widths.draw(random)]
+				}
+				job.First, job.Last = place(random, width, header.Blocks-1, 0.85)
 				recent = append(recent[max(0, len(recent)+1-retriedJobs):], job)
 			}
 			job.At = microseconds(at)

@@ -35,6 +35,8 @@ type Header struct {
 	DaySeconds float64 `json:"day_seconds"`
 	Cap        Cap     `json:"cap"`
 	Warmup     float64 `json:"warmup"`
+	// Dataset, if it is set, is the one that the queries are for. Otherwise they are for the synthetic visits.
+	Dataset string `json:"dataset,omitempty"`
 	// Accounts, if it is set, is how many analysts have an account at any one time. Otherwise all have one throughout.
 	Accounts int `json:"accounts,omitempty"`
 	// DaysPerYear, if it is set, makes Cap a patient's. Every job is then a query on the synthetic visits.
