@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -111,60 +110,4 @@ func (a *applier) listEntries(sent []DayRows) (entries []entry, everybody dayMas
 	a.entries, a.spare = entries, slices.Grow(a.spare[:0], count)
 	sortByPatient(entries, a.spare[:len(entries)], a.state.hashes)
 	return entries, everybody
-}
-
-// doubtLostDays refuses a load that needs to know what lost days held. If the load replaces those days, it
-// records who may have been kept on them. That comes first, since a later lost day limits an earlier one.
-func (a *applier) doubtLostDays() error {
-	limitsDays := a.load.Table.Unit.ProtectsPatient()
-	replaces := a.load.Kind == ReplaceAll || a.load.Kind == Replace && a.load.Source == 0
-	lost := map[day.Run]dayMask{}
-	for key, part := range a.state.parts {
-		if part.lost == 0 || a.load.Kind == Adopt {
-			continue
-		}
-		var covered dayMask
-		if days := a.load.Days.Intersect(key.run.Days()); days.Len() > 0 && key.table == a.load.Table.Position {
-			covered = maskOf(days)
-		}
-		if limitsDays && part.lost&^covered != 0 || !replaces && part.lost&covered != 0 {
-			return fmt.Errorf("%w; first replace all lost days, which are within %s, in one load that names no source", ErrLostDays, a.state.LostDays())
-		}
-		lost[key.run] = part.lost
-	}
-	switch {
-	case !limitsDays || len(lost) == 0:
-		return nil
-	case a.load.Restore != RestoreAll && a.load.Restore != RestoreSome:
-		return fmt.Errorf("%w within %s, and days_per_year needs to know who was kept on it; give --restore all if the file "+
-			"has every row that the lost days were ever given, or else --restore some, which counts those days against every patient "+
-			"for good, and so can drop all rows on them and near them (see --dry-run)", ErrLostDays, a.state.LostDays())
-	}
-	return a.eachRun(func(run day.Run, _ day.Range, sent []DayRows) error {
-		for i, rows := range sent {
-			sent[i] = DayRows{Day: rows.Day}
-			if lost[run]&maskOfDay(rows.Day) == 0 {
-				continue
-			}
-			if sent[i].Doubted = rows.Patients; a.load.Restore == RestoreSome {
-				sent[i].Doubted = []uint64{column.Everybody}
-			}
-		}
-		_, err := a.admit(run, sent)
-		return err
-	})
-}
-
-// LostDays returns the shortest range that holds all days of ErrLostDays. It is empty if there are none.
-func (s *State) LostDays() day.Range {
-	var lost []day.Day
-	for key, part := range s.parts {
-		for mask := part.lost; mask != 0; mask &= mask - 1 {
-			lost = append(lost, mask.first(key.run))
-		}
-	}
-	if lost == nil {
-		return noDays
-	}
-	return day.Range{First: slices.Min(lost), Last: slices.Max(lost)}
 }

@@ -55,22 +55,26 @@ func (a *applier) start(before *State) (err error) {
 	if a.state, err = before.readPatients(a.files); err != nil {
 		return err
 	}
-	if isFirst := len(before.firstNulls) == 0; isFirst || load.Days.First < before.begins {
-		a.state.begins = load.Days.First
-	}
-	if _, found := before.firstNulls[table]; !found {
-		a.state.firstNulls[table] = nullCodes(load.Table)
-	}
-	a.state.seed = load.Seed
+	a.state.noteLoad(load)
 	a.record, a.chooser = newRecord(a.state, load.Table.Unit, load.Days, a.files), newChooser(load, a.state.firstNulls[table])
 	return nil
+}
+
+func (s *State) noteLoad(load Load) {
+	if isFirst := len(s.firstNulls) == 0; isFirst || load.Days.First < s.begins {
+		s.begins = load.Days.First
+	}
+	if _, found := s.firstNulls[load.Table.Position]; !found {
+		s.firstNulls[load.Table.Position] = nullCodes(load.Table)
+	}
+	s.seed = load.Seed
 }
 
 func (a *applier) apply(before *State) error {
 	if err := a.start(before); err != nil {
 		return err
 	}
-	if err := a.doubtLostDays(); err != nil {
+	if err := a.settleLostDays(); err != nil {
 		return err
 	}
 	// A correction may move a row to another day, so every day must know all of the load's keys.
@@ -152,6 +156,9 @@ func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
 	}
 	if replacesRun {
 		e.touched, e.part.file = true, stored{}
+	}
+	if a.load.Kind == Adopt && a.load.Table.Unit.ProtectsPatient() {
+		a.state.setUnrecorded(run, lost) // a block was its day's record too
 	}
 	e.setLost(lost)
 	e.finish()

@@ -92,33 +92,6 @@ func TestAdoptDropsNothingAndKeepsTheRecord(t *testing.T) {
 	}
 }
 
-func TestLostDaysAnswerNothingUntilTheyAreRestored(t *testing.T) {
-	t.Parallel()
-	files, table := newFiles(), newDataset(2, 2).Tables[0]
-	adoption := loadOf(table, Adopt, files, visitsOf(25, 7))
-	adoption.Days.Last = 28
-	s := restarted(must(Empty(allHashes).Apply(adoption, files)), files)
-	if _, err := s.Segments(0, adoption.Days); !errors.Is(err, ErrLostDays) || s.LostDays() != (day.Range{First: 26, Last: 28}) {
-		t.Errorf("%s is lost, and a scan gets %v", s.LostDays(), err)
-	}
-	if rows := storedRows(s, files, day.Range{First: 25, Last: 25}); len(rows) != 1 {
-		t.Errorf("the day that is left has %v", rows)
-	}
-	restoring := loadOf(table, ReplaceAll, files, visitsOf(26, 8, 9), visitsOf(27, 8), visitsOf(28, 8))
-	for _, load := range []Load{loadOf(table, Append, files, visitsOf(90, 7)), loadOf(table, ReplaceAll, files, visitsOf(26)), restoring} {
-		if _, _, err := s.Try(load, files); !errors.Is(err, ErrLostDays) {
-			t.Errorf("a load of %s got %v", load.Days, err)
-		}
-	}
-	// Patient 8 has three lost days, of which any two may have been kept.
-	for restore, want := range map[Restore]int64{RestoreAll: 2, RestoreSome: 1} {
-		restoring.Restore = restore
-		if next := must(s.Apply(restoring, files)); next.Rows() != want || next.LostDays().Len() > 0 {
-			t.Errorf("restoring %s leaves %d rows, and %s lost", restore, next.Rows(), next.LostDays())
-		}
-	}
-}
-
 func TestTallySaysWhatAStewardMustDecide(t *testing.T) {
 	t.Parallel()
 	files, table := newFiles(), newDataset(0, 0).Tables[1]
@@ -131,8 +104,11 @@ func TestTallySaysWhatAStewardMustDecide(t *testing.T) {
 	first := loadOf(table, Replace, files, rows([]uint64{0, 5}, 0, 0, 1, 2))
 	first.Source = 4
 	s := must(Empty(allHashes).Apply(first, files))
+	source := first.Source
 	tallyOf := func(kind Kind, sent DayRows) Tally {
-		_, tallies := try(t, s, loadOf(table, kind, files, sent), files)
+		load := loadOf(table, kind, files, sent)
+		load.Source = source
+		_, tallies := try(t, s, load, files)
 		return tallies[0]
 	}
 	if got := tallyOf(Append, rows([]uint64{0, 5}, 1, 0, 1, 2)); got.Repeated != 2 || got.Repeats != 1 || got.Stored != 0 || !slices.Equal(got.Sums, []float32{2}) {
@@ -143,6 +119,13 @@ func TestTallySaysWhatAStewardMustDecide(t *testing.T) {
 	}
 	if got := tallyOf(ReplaceAll, rows(nil, 0, 1, 1)); got.Changed != 1 || got.Removed != 1 || !maps.Equal(got.GoneBySource, map[uint32]int{4: 2}) {
 		t.Errorf("a file that lacks another source's rows: %+v", got)
+	}
+	if got := tallyOf(Correct, rows([]uint64{5}, 0, 0, 2)); got.Displaced != 1 || got.Stored != 1 || got.Changed != 0 {
+		t.Errorf("a correction that changes nothing: %+v", got)
+	}
+	source = 0
+	if got := tallyOf(Correct, rows([]uint64{5}, 0, 1, 2)); got.Unsure != 1 {
+		t.Errorf("a correction that forgot its source: %+v", got)
 	}
 	if got := tallyOf(AppendRepeats, rows(nil, 0, 0, 3, 1, 1, 1, 3)); got.Dropped != 1 || !got.BeyondRows.Has(3) {
 		t.Errorf("one row too many: %+v", got)

@@ -89,6 +89,9 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		}
 	}
 	after, stored := c.remove(before, visiting)
+	if c.load.Kind == Correct || c.load.Kind == Delete {
+		tally.Displaced = int64(before.len() - after.len())
+	}
 	for i, one := range stored {
 		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})
 	}
@@ -194,10 +197,9 @@ func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
 	isPaired := func(r row) bool { return r.paired }
 	c.staying, c.rivals = slices.DeleteFunc(c.staying, isPaired), slices.DeleteFunc(c.rivals, isPaired)
 	switch {
-	case c.load.Kind != Append || len(c.rivals) == 0:
 	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):
 		tally.Unsure += pairOff(c.staying, c.rivals, nil)
-	case len(c.ownColumns) < len(c.visitColumns) && c.load.Table.Unit.RowsPerDay > 1:
+	case c.load.Kind == Append && len(c.ownColumns) < len(c.visitColumns) && c.load.Table.Unit.RowsPerDay > 1:
 		tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
 	}
 }

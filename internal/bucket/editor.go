@@ -67,6 +67,18 @@ func (e *editor) clear() {
 	e.touched, e.part.file, e.part.rows, e.part.withRows = true, stored{}, 0, 0
 }
 
+// clearDays removes the rows of some days.
+func (e *editor) clearDays(days day.Range) error {
+	for of := days.First; of <= days.Last; of++ {
+		rows, err := e.day(of)
+		if err != nil {
+			return err
+		}
+		e.set(of, rows, nil)
+	}
+	return nil
+}
+
 func (e *editor) setLost(lost dayMask) {
 	e.touched, e.part.lost = e.touched || lost != e.part.lost, lost
 }

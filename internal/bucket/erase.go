@@ -109,22 +109,17 @@ func (s *State) Retire(dataset *schema.Dataset, before day.Day, files Files) (*S
 	}
 	for _, key := range s.partKeys() {
 		days := key.run.Days()
-		if days.Last < before && s.parts[key].lost == 0 {
+		if days.Last < before {
 			delete(next.parts, key)
-			continue
-		}
-		if days.First >= before {
-			continue
-		}
-		e := next.edit(dataset.Tables[key.table], key.run, files)
-		for of := days.First; of <= min(before-1, days.Last); of++ {
-			rows, err := e.day(of)
-			if err != nil {
+		} else if days.First < before {
+			retired := day.Range{First: days.First, Last: before - 1}
+			e := next.edit(dataset.Tables[key.table], key.run, files)
+			if err := e.clearDays(retired); err != nil {
 				return nil, err
 			}
-			e.set(of, rows, nil)
+			e.setLost(e.part.lost &^ maskOf(retired))
+			e.finish()
 		}
-		e.finish()
 	}
 	return next, nil
 }

@@ -80,8 +80,8 @@ type Tally struct {
 	// Repeats counts the repeats that rows_per_day had room for. Nothing can tell whether they are further visits.
 	// A repeat that has a key is not counted, since the key does tell.
 	Repeats int `json:"repeats,omitempty"`
-	// Unsure counts appended rows that may be a stored row with corrected values. Such a row has that row's key, or
-	// differs from it only in columns that come from the patient file.
+	// Unsure counts rows that may be a correction of a stored row which stays. Such a row has that row's key, or
+	// is appended and differs from it only in columns that come from the patient file.
 	Unsure int `json:"unsure,omitempty"`
 	// Changed and Removed count the stored rows that go, and that the load doesn't bring again.
 	// A row is changed if another row of its patient takes its place.

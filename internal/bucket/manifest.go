@@ -10,8 +10,8 @@ import (
 )
 
 // ManifestFormat holds the bucket's range, its first day, its last seed and the file of its erased patients.
-// Four lists follow, each after its length: the areas of numbers, the runs of kept days, each table's first
-// codes of NULL, and the segments. A file is its name and its size.
+// Five lists follow, each after its length: the areas of numbers, the runs of kept days, the unrecorded days,
+// each table's first codes of NULL, and the segments. A file is its name and its size.
 const ManifestFormat = 1
 
 // Encode returns the manifest of a State that Merge, Split or Decode returned. It is secret.
@@ -29,6 +29,10 @@ func (s *State) Encode() ([]byte, error) {
 	for _, run := range slices.Sorted(maps.Keys(s.kept)) {
 		data = s.kept[run].file.appendTo(appendUint32s(data, uint32(run)))
 		merged = merged && s.kept[run].file.exists()
+	}
+	data = appendUint32s(data, uint32(len(s.unrecorded)))
+	for _, run := range slices.Sorted(maps.Keys(s.unrecorded)) {
+		data = appendUint32s(data, uint32(run), uint32(s.unrecorded[run]))
 	}
 	data = appendUint32s(data, uint32(len(s.firstNulls)))
 	for _, table := range slices.Sorted(maps.Keys(s.firstNulls)) {
@@ -64,6 +68,10 @@ func Decode(manifest []byte) (*State, error) {
 	for range d.count {
 		run := day.Run(d.uint32())
 		s.kept[run] = &keptRun{file: d.stored()}
+	}
+	for range d.count {
+		run := day.Run(d.uint32())
+		s.unrecorded[run] = dayMask(d.uint32())
 	}
 	for range d.count {
 		table, nulls := int(d.uint32()), []uint32{}

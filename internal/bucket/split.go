@@ -55,7 +55,7 @@ const inOtherHalf = math.MaxUint32
 
 func (s *State) newHalf(hashes Range) *half {
 	h := &half{Empty(hashes), slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
-	h.begins, h.seed, h.firstNulls, h.erased = s.begins, s.seed, s.firstNulls, s.erased.with(nil, hashes)
+	h.begins, h.seed, h.firstNulls, h.unrecorded, h.erased = s.begins, s.seed, s.firstNulls, s.unrecorded, s.erased.with(nil, hashes)
 	patients := slices.DeleteFunc(s.numbers.list(0, s.Numbers()), func(one numbered) bool { return !hashes.Contains(one.patient) })
 	visitors := make([]visitor, len(patients))
 	for i, one := range patients {

@@ -2,7 +2,6 @@ package bucket
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -20,9 +19,6 @@ type Range struct{ First, Last uint64 }
 // Contains reports whether a patient is in the range.
 func (r Range) Contains(patient uint64) bool { return r.First <= patient && patient <= r.Last }
 
-// ErrLostDays says that every copy of some days is lost, and that no load has replaced them yet.
-var ErrLostDays = errors.New("every copy of a day is lost")
-
 // A State is a bucket after some loads. It is immutable, and safe for concurrent use.
 type State struct {
 	hashes Range
@@ -33,6 +29,8 @@ type State struct {
 	numbers numbering
 	kept    map[day.Run]*keptRun
 	parts   map[partKey]*Part
+	// unrecorded has the days of which kept may lack some patients, since files were lost. It has no empty mask.
+	unrecorded map[day.Run]dayMask
 	// firstNulls has, for each table, the codes that NULL had at its first load: see rank.
 	firstNulls map[int][]uint32
 	erased     erasedPatients
@@ -47,13 +45,17 @@ type partKey struct {
 
 // Empty returns a bucket before its first load.
 func Empty(hashes Range) *State {
-	return &State{hashes: hashes, kept: map[day.Run]*keptRun{}, parts: map[partKey]*Part{}, firstNulls: map[int][]uint32{}}
+	return &State{
+		hashes: hashes, kept: map[day.Run]*keptRun{}, parts: map[partKey]*Part{},
+		unrecorded: map[day.Run]dayMask{}, firstNulls: map[int][]uint32{},
+	}
 }
 
 // clone returns a State whose maps can be changed. The values in them stay shared.
 func (s *State) clone() *State {
 	next := *s
-	next.kept, next.parts, next.firstNulls = maps.Clone(s.kept), maps.Clone(s.parts), maps.Clone(s.firstNulls)
+	next.kept, next.parts = maps.Clone(s.kept), maps.Clone(s.parts)
+	next.unrecorded, next.firstNulls = maps.Clone(s.unrecorded), maps.Clone(s.firstNulls)
 	return &next
 }
 

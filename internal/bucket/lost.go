@@ -1,0 +1,183 @@
+package bucket
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// A day can lose two things. Without a table's rows, no job can read that table on that day until a load has replaced
+// them. Without its record of who was kept, no load can apply days_per_year until a steward has said whom it counts against.
+
+// ErrLostDays says that every copy of some days is lost, and that no load has replaced them yet.
+var ErrLostDays = errors.New("every copy of a day is lost")
+
+// LostDays returns, in order, the days that lack some table's rows or their record.
+func (s *State) LostDays() []day.Range {
+	lost := maps.Clone(s.unrecorded)
+	for key, part := range s.parts {
+		if part.lost != 0 {
+			lost[key.run] |= part.lost
+		}
+	}
+	return rangesOf(lost)
+}
+
+func rangesOf(masks map[day.Run]dayMask) (ranges []day.Range) {
+	for _, run := range slices.Sorted(maps.Keys(masks)) {
+		for left := masks[run]; left != 0; left &= left - 1 {
+			if of, last := left.first(run), len(ranges)-1; last >= 0 && ranges[last].Last == of-1 {
+				ranges[last].Last = of
+			} else {
+				ranges = append(ranges, day.Range{First: of, Last: of})
+			}
+		}
+	}
+	return ranges
+}
+
+func (s *State) setUnrecorded(run day.Run, days dayMask) {
+	if s.unrecorded[run] = days; days == 0 {
+		delete(s.unrecorded, run)
+	}
+}
+
+// Lose returns a State that needs no lost file, and has marked as lost the days that those files held. It reads none of them.
+//
+// loaded is the days that the loads up to this State covered. If the manifest itself is lost, call Lose on Empty.
+// later is the loads after this State that can't be applied. Their days are lost in their own tables, and their parcels are not read.
+func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, isLost func(Name) bool, files Files) (*State, error) {
+	lacks := func(file stored) bool { return file.exists() && isLost(file.name) }
+	if len(s.firstNulls) == 0 || slices.ContainsFunc(s.numbers.areas, func(a area) bool { return lacks(a.file) }) {
+		// Nobody can tell whose any row is.
+		erased, seed := s.erased, s.seed
+		s = Empty(s.hashes)
+		var err error
+		if s.erased, err = erased.read(files); err != nil {
+			return nil, err
+		}
+		for _, table := range dataset.Tables {
+			for _, days := range loaded {
+				later = append([]Load{{Table: table, Days: days, Seed: seed}}, later...)
+			}
+		}
+	}
+	next, err := s.readPatients(files)
+	if err != nil {
+		return nil, err
+	}
+	loadedIn := map[day.Run]dayMask{}
+	for _, days := range loaded {
+		for run, within := range days.Runs() {
+			loadedIn[run] |= maskOf(within)
+		}
+	}
+	for key, part := range s.parts {
+		if lacks(part.file) {
+			e := next.edit(dataset.Tables[key.table], key.run, files)
+			e.clear()
+			e.setLost(loadedIn[key.run] | part.withRows)
+			e.finish()
+		}
+	}
+	for _, run := range slices.Sorted(maps.Keys(s.kept)) {
+		if lacks(s.kept[run].file) && err == nil {
+			next.setUnrecorded(run, loadedIn[run])
+			err = next.recordStoredRows(dataset, run, files)
+		}
+	}
+	for _, load := range later {
+		err = errors.Join(err, next.loseLoad(load, files))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// recordStoredRows replaces a run's record with what its rows still show of it.
+func (s *State) recordStoredRows(dataset *schema.Dataset, run day.Run, files Files) error {
+	var kept maskTable
+	for _, table := range dataset.Tables {
+		e := s.edit(table, run, files)
+		for left := e.part.withRows; left != 0; left &= left - 1 {
+			rows, err := e.day(left.first(run))
+			if err != nil {
+				return err
+			}
+			var added []numberedMask
+			for _, number := range slices.Sorted(slices.Values(rows.joined().Patients)) {
+				added = append(added, numberedMask{number, left & -left})
+			}
+			kept = kept.with(added)
+		}
+	}
+	s.kept[run] = newKeptRun(&keptDays{kept: kept}, stored{})
+	return nil
+}
+
+func (s *State) loseLoad(load Load, files Files) error {
+	s.noteLoad(load)
+	s.numbers = s.numbers.withRoomFor(0, newDraws(load.Seed, s.hashes, 0))
+	for run, days := range load.Days.Runs() {
+		e := s.edit(load.Table, run, files)
+		if err := e.clearDays(days); err != nil {
+			return err
+		}
+		e.setLost(e.part.lost | maskOf(days))
+		e.finish()
+		if load.Table.Unit.ProtectsPatient() {
+			s.setUnrecorded(run, s.unrecorded[run]|maskOf(days))
+		}
+	}
+	return nil
+}
+
+// settleLostDays refuses a load that needs to know what lost days held. If the load restores the unrecorded
+// days, it records who may have been kept on them. That comes first, since a later day limits an earlier one.
+func (a *applier) settleLostDays() error {
+	load := a.load
+	if load.Kind == Adopt {
+		return nil
+	}
+	replaces := load.Kind == ReplaceAll || load.Kind == Replace && load.Source == 0
+	if _, err := a.state.Segments(load.Table.Position, load.Days); err != nil && !replaces {
+		return fmt.Errorf("%w; first replace it, in a load that names no source", err)
+	}
+	ranges := rangesOf(a.state.unrecorded)
+	if ranges == nil {
+		return nil
+	}
+	switch all := (day.Range{First: ranges[0].First, Last: ranges[len(ranges)-1].Last}); {
+	case !replaces || all.Intersect(load.Days) != all:
+		return fmt.Errorf("%w, and days_per_year needs to know who was kept on it; first replace all of %s, in one load that names no source", ErrLostDays, all)
+	case load.Restore == RestoreAll && len(a.state.firstNulls) > 1:
+		return fmt.Errorf("%w within %s, and one table's file can't show who was kept there in the other tables; give --restore some", ErrLostDays, all)
+	case load.Restore != RestoreAll && load.Restore != RestoreSome:
+		return fmt.Errorf("%w within %s, and days_per_year needs to know who was kept on it; give --restore all if the file "+
+			"has every row that the lost days were ever given, or else --restore some, which counts those days against every patient "+
+			"for good, and so can drop all rows on them and near them (see --dry-run)", ErrLostDays, all)
+	}
+	return a.eachRun(a.doubt)
+}
+
+// doubt counts a run's unrecorded days against the patients whom the load's Restore says.
+func (a *applier) doubt(run day.Run, _ day.Range, sent []DayRows) error {
+	for i, rows := range sent {
+		sent[i] = DayRows{Day: rows.Day}
+		if a.state.unrecorded[run]&maskOfDay(rows.Day) == 0 {
+			continue
+		}
+		if sent[i].Doubted = rows.Patients; a.load.Restore == RestoreSome {
+			sent[i].Doubted = []uint64{column.Everybody}
+		}
+	}
+	delete(a.state.unrecorded, run)
+	_, err := a.admit(run, sent)
+	return err
+}
