@@ -41,8 +41,8 @@ var (
 	visits = synth.Schema()
 	today  = day.Date(2024, 1, 1)
 
-	// sizes end a word, a chunk, a class of allocations, a tile or a plane's page.
-	sizes = []int{0, 64, 448, 511, 512, 1024, 3584, 4096, 7680, 8191, 8192, 40448}
+	// sizes end a word, a chunk, a class of allocations, a tile or a plane's page. A segment's planes are likeliest to grow at 4,608 and 37,376.
+	sizes = []int{0, 64, 448, 511, 512, 1024, 3584, 4096, 4608, 7680, 8191, 8192, 37376, 40448}
 )
 
 func must[T any](value T, err error) T {
@@ -126,8 +126,7 @@ func scans(program *column.Program, scanner *segment.Scanner, rows column.Rows) 
 		}
 		return all
 	}
-	for data := segmentOf(rows); len(all) < copies; {
-		s := must(segment.Open(slices.Clone(data)))
+	for _, s := range segmentsOf(rows) {
 		all = append(all, func() {
 			pass := scanner.Start(program.NewPartial(), patients, func() bool { return true })
 			must(0, errors.Join(pass.Add(s), pass.Finish()))
@@ -136,8 +135,8 @@ func scans(program *column.Program, scanner *segment.Scanner, rows column.Rows) 
 	return all
 }
 
-// segmentOf returns a segment in which the rows are those of its last day, so that a scan reads on into its tail.
-func segmentOf(rows column.Rows) []byte {
+// segmentsOf returns a segment for each of many seeds. The rows are of its last day, so that a scan reads on into its tail.
+func segmentsOf(rows column.Rows) (built []*segment.Segment) {
 	numbered := segment.Rows{Values: rows.Codes}
 	for _, hash := range rows.Patients {
 		numbered.Patients = append(numbered.Patients, uint32(hash%patients))
@@ -147,8 +146,11 @@ func segmentOf(rows column.Rows) []byte {
 			codes[row]++
 		}
 	}
-	header := segment.Header{Days: day.Range{First: today - 1, Last: today}, Patients: patients}
-	return must(segment.Build(visits, header, map[day.Day]segment.Rows{today: numbered})).Bytes()
+	for seed := range byte(copies) {
+		header := segment.Header{Days: day.Range{First: today - 1, Last: today}, Patients: patients, Seed: [16]byte{seed}}
+		built = append(built, must(segment.Build(visits, header, map[day.Day]segment.Rows{today: numbered})))
+	}
+	return built
 }
 
 // estimate is in nanoseconds.

@@ -30,7 +30,7 @@ func (s *State) edit(table *schema.Schema, run day.Run, files Files) *editor {
 	maps.Copy(changed, e.part.changed)
 	e.touched = e.part.shape != shape
 	e.part.shape, e.part.changed, e.part.schema = shape, changed, table
-	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: s.Numbers()}
+	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: s.Numbers(), Seed: s.seed}
 	return e
 }
 

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type fixedHeader struct {
 	Format, HeaderBytes uint32
 	Bucket              Bucket
 	Version             uint64
+	Seed                [16]byte
 	Days                day.Range
 	Table, Patients     uint32
 	Widths              [labels]uint32
@@ -55,10 +57,18 @@ func (h *Header) check() error {
 	return nil
 }
 
+// spareRows returns how many more rows the planes have room for. It is the sum of two uniform
+// draws, so one row changes the chance of any stride by less than 1 in 3,000.
+func (h *Header) spareRows() int {
+	const mostOfEach = 3072
+	drawn := sha256.Sum256(fmt.Append(h.Seed[:], h.Table, h.Bucket.First, int32(h.Days.First)))
+	return int(binary.LittleEndian.Uint32(drawn[:])%mostOfEach + binary.LittleEndian.Uint32(drawn[4:])%mostOfEach)
+}
+
 // seal writes the checksums and the header, once the sections are complete.
 func (s *Segment) seal() error {
 	fixed := fixedHeader{
-		Format: Format, HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Version: s.Version, Days: s.Days,
+		Format: Format, HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Version: s.Version, Seed: s.Seed, Days: s.Days,
 		Table: uint32(s.Table), Patients: s.Patients, Columns: uint32(len(s.period.Shape)),
 	}
 	for label, width := range s.widths {
@@ -127,7 +137,7 @@ func parseHeader(data []byte) (*Segment, error) {
 	if fixed.Format > Format {
 		return nil, format.Newer("a segment", uint64(fixed.Format), Format)
 	}
-	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Version, fixed.Patients}
+	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Version, fixed.Patients, fixed.Seed}
 	if errors.Join(fixedErr, numbersErr, h.check()) != nil || fixed.Format != Format || slices.Max(fixed.Widths[:]) > 32 ||
 		fixed.Columns > schema.MaxColumns || 2*int(fixed.Columns)+h.Days.Len()+1 > len(numbers) {
 		return nil, errHeader
@@ -149,7 +159,7 @@ func parseHeader(data []byte) (*Segment, error) {
 	for label, width := range fixed.Widths {
 		widths[label] = int(width)
 	}
-	c := layOut(period, widths)
+	c := layOut(&h, period, widths)
 	if c.headerBytes() != len(data) {
 		return nil, errHeader
 	}

@@ -39,7 +39,7 @@ type section struct {
 	runs           int // of each day, if it holds their starts
 }
 
-func layOut(period column.Period, widths [labels]int) *contents {
+func layOut(h *Header, period column.Period, widths [labels]int) *contents {
 	period.Orders = period.Shape.Orders()
 	c := &contents{period: period, widths: widths}
 	add := func(s section) *section {
@@ -51,7 +51,7 @@ func layOut(period column.Period, widths [labels]int) *contents {
 		return &s
 	}
 	_, rows := c.rowsOf(period.Days)
-	stride := column.ScanStride(rows)
+	stride := column.ScanStride(rows + h.spareRows())
 	for _, order := range period.Orders {
 		c.runStarts = append(c.runStarts, add(section{runs: order.Runs()}))
 		columns := make([]*section, len(period.Shape))

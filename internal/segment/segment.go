@@ -25,6 +25,9 @@ type Header struct {
 	Version uint64 // of the last load that the rows include
 	// Patients is above every patient's number. It sizes a scan's work, so it must not be an exact count.
 	Patients uint32
+	// Seed is secret randomness, such as that of the last load. It decides how much spare room the planes
+	// have, so that nobody knows which row makes them grow by a page.
+	Seed [16]byte
 }
 
 // Segment is an open file. It is immutable and safe for concurrent use.

@@ -123,6 +123,29 @@ func TestTheSameRowsGiveTheSameBytes(t *testing.T) {
 	}
 }
 
+func TestNoKnownRowMakesAFileGrow(t *testing.T) {
+	const seeds = 2000
+	for rows := 0; rows < 9000; rows += 512 {
+		grown := 0
+		for seed := range seeds {
+			spare := (&Header{Seed: [16]byte{byte(seed), byte(seed >> 8)}}).spareRows()
+			if column.ScanStride(rows+1+spare) != column.ScanStride(rows+spare) {
+				grown++
+			}
+		}
+		if grown > 5 {
+			t.Errorf("row %d moves the planes under %d seeds of %d", rows+1, grown, seeds)
+		}
+	}
+	sizes, rows := map[int]bool{}, map[day.Day]Rows{0: {Patients: make([]uint32, 4600)}}
+	for seed := range byte(10) {
+		sizes[len(must(Open(must(Build(visits(40), Header{Patients: 1, Seed: [16]byte{seed}}, rows)).Bytes())).Bytes())] = true
+	}
+	if len(sizes) != 2 {
+		t.Errorf("ten seeds gave the sizes %v", sizes)
+	}
+}
+
 func TestBuildRefusesRowsThatDoNotFit(t *testing.T) {
 	for name, days := range map[string]map[day.Day]Rows{
 		"an undeclared value":  {100: {Patients: []uint32{0}, Values: [][]uint32{{4}}}},
@@ -224,7 +247,7 @@ func TestALaterFormatIsNotTakenForDamage(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	table := visits(40)
 	built := must(Build(table, week, someDays(table, 1)))
-	for at := 0; at < 140; at += 4 {
+	for at := 0; at < 160; at += 4 {
 		f.Add(uint32(at), []byte{0xff})
 		f.Add(uint32(at), []byte{1})
 	}
@@ -232,7 +255,7 @@ func FuzzOpen(f *testing.F) {
 		f.Add(uint32(section.offset), bytes.Repeat([]byte{0xff}, section.length))
 	}
 	f.Fuzz(func(t *testing.T, at uint32, change []byte) {
-		forged := &Segment{Header: week, contents: layOut(built.period, built.widths), data: slices.Clone(built.data)}
+		forged := &Segment{Header: week, contents: layOut(&week, built.period, built.widths), data: slices.Clone(built.data)}
 		copy(forged.data[int(at)%len(forged.data):], change)
 		if err := forged.seal(); err != nil {
 			t.Fatal(err)
