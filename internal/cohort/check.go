@@ -8,7 +8,6 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/schema"
-	"ration/internal/segment"
 )
 
 const (
@@ -49,8 +48,7 @@ func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
 		return nil, errNoDays
 	}
 	for _, r := range c.readings {
-		c.priceReading(r)
-		if r.reader, err = segment.NewReader(r.Table, r.Days, r.Where, r.Columns); err != nil {
+		if err := c.finish(r); err != nil {
 			return nil, err
 		}
 	}

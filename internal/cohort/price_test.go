@@ -20,7 +20,7 @@ var tenYears = day.Range{Last: 3649}
 // eventTables has one table, with a code and a value, of which a patient can have 1,000 days in tenYears.
 func eventTables(rowsPerDay int) []*schema.Schema {
 	return []*schema.Schema{{
-		Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: rowsPerDay, DaysPerYear: 109, Burst: 10},
+		Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: rowsPerDay, DaysPerYear: 109, Burst: 10}, OnSegments: true,
 		Columns: []schema.Column{{Type: schema.Integer, Max: 73_999}, {Type: schema.Integer, Max: 99_999}},
 	}}
 }
@@ -159,6 +159,7 @@ func BenchmarkWorstPatient(b *testing.B) {
 		with, _ := busyPatients(b, tables[0], 8) // one would let the processor learn all their branches
 		if rowsPerDay > 2 {
 			delete(programs, "all pairs")
+			delete(programs, "near pairs")
 		}
 		for _, name := range slices.Sorted(maps.Keys(programs)) {
 			b.Run(name, func(b *testing.B) {

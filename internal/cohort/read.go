@@ -1,6 +1,7 @@
 package cohort
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -172,13 +173,22 @@ func (c *compiler) read(n *Node) *step {
 	}}
 }
 
-// priceReading adds the time of the pass itself. A patient's rows of one day are read together, so only the first
+// finish makes a reading ready once its columns are known, and adds the time of the pass itself.
+// A patient's rows of one day are read together, so only the first
 // of them has to fetch each piece of the patient's state.
-func (c *compiler) priceReading(r *Reading) {
-	c.time(r.days(), int64((&column.Scan{Days: r.Days, Where: r.Where}).Shift(r.Table))+sharedCacheTime)
-	c.time(r.rows(), int64(2+len(r.Columns))*passTime)
+func (c *compiler) finish(r *Reading) (err error) {
+	filter := &column.Scan{Days: r.Days, Where: r.Where, Measures: []column.Measure{{Kind: column.Count}}}
+	if err := filter.Weigh(r.Table, column.MaxProgramBytes-c.tableBytes); err != nil {
+		return fmt.Errorf("%w: its conditions list too many values", ErrTooLarge)
+	}
+	filter.Measures = nil
+	c.tableBytes += filter.ProgramBytes
+	c.time(r.days(), int64(filter.Shift(r.Table))+sharedCacheTime)
+	c.time(r.rows(), int64(2+2*len(r.Columns))*passTime)
 	if r.shelved {
 		c.time(r.days(), 3*sharedCacheTime)
-		c.time(r.rows(), int64(4+2*len(r.Columns))*passTime)
+		c.time(r.rows(), int64(8+4*len(r.Columns))*passTime)
 	}
+	r.reader, err = segment.NewReader(r.Table, r.Days, r.Where, r.Columns)
+	return err
 }

@@ -1,0 +1,47 @@
+# Running a patient's operators in a bounded time
+
+## The problem
+
+A cohort query joins, groups and sorts the rows of each patient. Three things are asked of the engine at once.
+
+- **Time is a channel.** A job's delay must hide all that one patient adds to its time. Under (10, 10⁻⁷) [the proof](../docs/privacy.md#why-a-delay-is-worth-its-price) needs a mean delay of
+  about 600 times that. A patient can have 17,500 rows in ten years, so each nanosecond for a row is 10 ms of delay. Testing every pair of a patient's visits and lab results would need minutes.
+- **No row may cause a failure,** since a failed job tells of that row for free. So nothing may overflow, spill or run out of memory.
+- **Speed.** A skeleton written by hand for each shape takes 0.8 to 1.5 ns for a stored row.
+
+## The argument about time
+
+Time is priced from a *shift* *d*. What the price needs is this: **a patient whose rows lie on *k* of the job's days adds at most *k*·*d* to the mean time.** It needs no bound for one day by itself. So a single
+diagnosis may switch on the work for all of a patient's other rows, as long as that work is within their own days' share.
+
+1. **Every loop is over something whose amount is bounded for each day.** A read yields at most `rows_per_day` rows a day. No other operator yields more rows than it takes, except a join. A join's pairs are bounded by
+   one side's rows for a day, times the most rows of the other side that one row can match. That is all of them, unless the condition limits the days between the two, or a side has one row for each key.
+2. **The compiler that picks a loop also adds its price.** Methods follow from the program and the schema. No method is picked by looking at rows, such as "skip the sort if the batch is in order", because one
+   patient would then change the time of their neighbours in the batch.
+3. **A row's time does not depend on other patients' rows.** Sorts are by radix, or by insertion among at most 16 of one patient's rows. Searches stay within a patient. There are no hash tables, so there are no collisions.
+4. **Steps are evened out.** One row in 128 starts a page, and one in 2,048 a batch. The first page and the first batch of each shelf have random lengths, so a row raises the chance of a step by its share,
+   as [for tiles](paying-once-for-size.md#a-fixed-layout-with-random-ends-survives).
+5. **The rest is the same with and without the patient.** Arrays of state and the loops over them follow from the bucket's padded number of patients. Tables of codes are built before the first row is read.
+
+The constants in `cohort/price.go` are estimates, as those of a plain scan are. Two of them rest on an assumption. A patient's state is priced as one read of the shared cache for each day, and not
+of memory, because the job wrote that array just before it read the rows. A result of up to 8 MB is priced likewise. A neighbour who floods the shared cache could make those reads ten times slower.
+
+A table of patients is read whole, after the anchors, and only anchored patients' rows are kept. A patient with no anchor then costs the reader's few nanoseconds once, and no day pays for that.
+
+## The argument about failure
+
+`Check` works out the range of every expression and every sum from the declared domains, and refuses a program in which one could pass 2⁶⁰. Division by zero is NULL. The same sums that bound a
+patient's time bound the words that their batch can take. All other memory is the bucket's arrays of state, and at most one copy of the rows that are read.
+
+## Avoiding pairs
+
+| The question | Method | For each row |
+|---|---|---|
+| Has any, how many, first or last day, total | A *fold*: an array by patient, updated while the rows are read. Nothing is stored or sorted. | One access |
+| Any such row before this one | A fold of the first day, and one comparison | The same |
+| Rows within some days of this one | Both sides are in the order of their days, so two pointers walk them. | Constant |
+| Rows with the same visit or code, perhaps within some days | A radix sort of one side, and binary searches | log *n* |
+| A count or sum over those rows | The difference of two running totals | Constant |
+| Their least or greatest value | A running extreme if the window is open at one end, and otherwise doubling | Constant, or log *n* |
+| Any such row that also passes one more comparison, as in `day BETWEEN start AND end` or `a.id <> b.id` | The least or greatest of that value | As above |
+| Anything else, such as an `OR` across both rows | Pairs, a thousand at a time, at their true price | The rows that can match |
