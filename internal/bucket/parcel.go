@@ -203,7 +203,14 @@ func (r *parcelReader) read(days day.Range) ([]DayRows, error) {
 	return found, nil
 }
 
-// add appends those of some rows whose patients are in a range. Both sides hold value numbers.
+// Within returns the part of a day that belongs to a bucket.
+func (r DayRows) Within(hashes Range) DayRows {
+	own := DayRows{Day: r.Day}
+	own.add(r, hashes)
+	return own
+}
+
+// add appends those of some rows whose patients are in a range.
 func (r *DayRows) add(more DayRows, hashes Range) {
 	var wanted []int32
 	for row, patient := range more.Patients {

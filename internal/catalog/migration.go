@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
@@ -18,6 +19,13 @@ import (
 // While both it and OnSegments are true, the dataset takes no load.
 func (d *Dataset) KeepsBlocks() bool {
 	return !d.OnSegments() || d.Storage.Newest.Version < d.lastBlockLoad
+}
+
+// WithEmptyStorage returns a dataset on day blocks as if it had the buckets that a migration will give it.
+func (d *Dataset) WithEmptyStorage() *Dataset {
+	target := *d
+	target.Storage = newStorage()
+	return &target
 }
 
 // CommitMigration gives a dataset's loads their parcels, which are listed by the load's version.
@@ -38,14 +46,31 @@ func (v *View) migrate(change *catalogpb.Migrate) error {
 			return refuse(CodeConflict, "the dataset, the nodes or the vault changed while its rows were copied")
 		}
 		d.Unshare()
-		d.Storage = newStorage()
 		for i := range d.Loads {
 			load := &d.Loads[i]
 			load.Delivery = Delivery{Kind: LoadKind(bucket.Adopt), Seed: d.seedOf(load), Parcels: decodeDelivery(change.Loads[i]).Parcels}
 			d.lastBlockLoad = load.Version
 		}
+		d.setStorage(newStorage(), v.Version)
 		return nil
 	})
+}
+
+// setStorage moves the checkpoints on. If that ends a migration, the schema gets a revision that
+// differs only in its price of time. A job that was planned before may read blocks, and keeps their price.
+func (d *Dataset) setStorage(next *Storage, version uint64) {
+	keptBlocks := d.KeepsBlocks()
+	if d.Storage = next; !keptBlocks || d.KeepsBlocks() {
+		return
+	}
+	marked := *d.Schema
+	marked.Tables = nil
+	for _, table := range d.Schema.Tables {
+		marked.Tables = append(marked.Tables, new(*table))
+	}
+	markOnSegments(&marked)
+	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
+	d.Schema, d.Revision = &marked, version
 }
 
 // seedOf derives the seed of a load of day blocks. Its history doesn't cover a seed, so a random

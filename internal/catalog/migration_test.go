@@ -54,5 +54,8 @@ func TestAMigrationKeepsEveryPinAndRacesWithNoLoad(t *testing.T) {
 	if !before.KeepsBlocks() || !after.KeepsBlocks() || view.datasets[0].AsOf(11).KeepsBlocks() {
 		t.Error("blocks must be kept exactly until the first checkpoint")
 	}
+	if last := view.datasets[0]; !last.Schema.Tables[0].OnSegments || last.SchemaAt(after.Revision).Tables[0].OnSegments {
+		t.Error("only the revision after the migration may have the price of segments")
+	}
 	step("a load of parcels", true, load(&catalogpb.CommitLoad{Delivery: &catalogpb.Delivery{}}))
 }

@@ -73,7 +73,7 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 }
 
 func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error {
-	if !d.OnSegments() {
+	if d.KeepsBlocks() {
 		return refuse(CodeUpgrading, `%s can be updated once its rows have moved to this release's format: wait for the upgrade, which "ration status" shows`, d.Schema.Name)
 	}
 	if change.BaseRevision != d.Revision {

@@ -83,7 +83,7 @@ func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
 	}
 	next.Oldest = candidates[oldest]
 	return v.alterDataset(dataset.Schema.Name, func(d *Dataset) error {
-		d.Storage = &next
+		d.setStorage(&next, v.Version)
 		d.forgetLoads(next.Oldest.Version)
 		return nil
 	})

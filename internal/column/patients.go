@@ -47,6 +47,13 @@ func (b *Block) EverKept(filter PatientFilter) []byte {
 	return joinRecord(kept, filter.appendTo(nil, b.doubted))
 }
 
+// RowsAndRecord is Rows with the former and the doubted patients: all that the block holds.
+func (b *Block) RowsAndRecord() Rows {
+	rows := b.Rows()
+	rows.Former, rows.Doubted = ListedPatients(b.former), ListedPatients(b.doubted)
+	return rows
+}
+
 func (f PatientFilter) appendTo(listed, words []byte) []byte {
 	if len(f) < 8 {
 		return append(listed, words...)
