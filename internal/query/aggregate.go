@@ -55,7 +55,7 @@ func lookUpAggregate(call *syntax.Expr) (aggregateForm, bool) {
 	case "corr", "covar_samp", "covar_pop", "regr_slope":
 		syntax.Refuse(syntax.Unsupported, call.Offset, "statistics of two columns are not supported: take the AVG of one, grouped by bands of the other")
 	case "now":
-		refuseClock(call)
+		syntax.RefuseClock(call.Offset)
 	}
 	form, ok := aggregateForms[call.Text]
 	return form, ok

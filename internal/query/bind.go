@@ -2,12 +2,11 @@ package query
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
-	"ration/internal/schema"
+	"ration/internal/query/tree"
 )
 
 // Expressions number their variables so: the day is 0, the columns follow, and
@@ -15,10 +14,6 @@ import (
 const dayVariable = 0
 
 func (p *Plan) firstSlot() int { return len(p.table.Columns) + 1 }
-
-var columnTypes = map[schema.Type]expr.Type{
-	schema.Integer: expr.Integer, schema.Decimal: expr.Numeric, schema.Boolean: expr.Boolean,
-}
 
 func (p *planner) binder(resolve func(*syntax.Expr) *expr.Node) expr.Binder {
 	binder := expr.Binder{Steps: &p.bindSteps, Spent: p.countBinding, Rules: &p.rules, Declared: p.declaredRanges, Resolve: resolve}
@@ -63,62 +58,56 @@ func (p *planner) isColumn(name string) bool {
 }
 
 func (p *planner) isUnit(e *syntax.Expr) bool {
-	return e.Kind == syntax.Column && strings.EqualFold(e.Text, p.table.Unit.Column) &&
-		(e.Table == "" || e.Table == p.tree.Alias)
+	if resolved := tree.ColumnOf(e); resolved != nil {
+		return resolved.Position == tree.PatientPosition
+	}
+	return e.Kind == syntax.Column && strings.EqualFold(e.Text, p.table.Unit.Column) && (e.Table == "" || e.Table == p.tree.From.Alias)
 }
 
+// column binds a column that the tree has resolved, or one that a flat statement names.
 func (p *planner) column(e *syntax.Expr) *expr.Node {
-	if e.Table != "" && e.Table != p.tree.Alias {
-		syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s is not in FROM: write %s.%s, or the column alone", e.Table, p.tree.Alias, e.Text)
-	}
-	if strings.EqualFold(e.Text, p.table.Day.Column) {
-		return expr.NewVariable(dayVariable, expr.Date, 0, e.Offset)
-	}
-	if i := p.table.Index(e.Text); i >= 0 {
-		c := &p.table.Columns[i]
-		if c.Type == schema.Category {
-			return expr.NewTextVariable(i+1, p.widthOf(i), e.Offset)
-		}
-		return expr.NewVariable(i+1, columnTypes[c.Type], c.Places, e.Offset).Within(max(-c.Min, c.Min+int64(c.Size())))
-	}
-	switch {
+	switch resolved := tree.ColumnOf(e); {
 	case p.isUnit(e):
 		syntax.Refuse(syntax.ProtectedColumn, e.Offset, "%s is the protected unit and can only be counted: use COUNT(DISTINCT %[1]s)", e.Text)
-	case strings.HasPrefix(e.Text, "current_") || e.Text == "localtimestamp":
-		refuseClock(e)
-	case p.itemNamed(e) != nil && p.itemNamed(e).Kind != syntax.Column:
+	case resolved != nil:
+		return p.variable(resolved.Position-tree.DayPosition, e.Offset)
+	case e.Table != "" && e.Table != p.tree.From.Alias:
+		syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s is not in FROM: write %s.%s, or the column alone", e.Table, p.tree.From.Alias, e.Text)
+	case strings.EqualFold(e.Text, p.table.Day.Column):
+		return p.variable(dayVariable, e.Offset)
+	}
+	if i := p.table.Index(e.Text); i >= 0 {
+		return p.variable(i+1, e.Offset)
+	}
+	if p.itemNamed(e) != nil && p.itemNamed(e).Kind != syntax.Column {
 		syntax.Refuse(syntax.UnknownColumn, e.Offset, "the result column %s can be named only on its own, in GROUP BY or ORDER BY: repeat its expression here", e.Text)
 	}
 	names := []string{p.table.Day.Column}
 	for i := range p.table.Columns {
 		names = append(names, p.table.Columns[i].Name)
 	}
-	syntax.Refuse(syntax.UnknownColumn, e.Offset, "%s has no column %.40q: use one of %s; text goes in single quotes", p.table.Name, e.Text, strings.Join(names, ", "))
+	tree.RefuseUnknownColumn(e, p.table.Name, names)
 	return nil
 }
 
-// widthOf returns the expr.TextWidth of a category's longest value.
-func (p *planner) widthOf(column int) int {
-	if p.widths[column] == 0 {
-		values := p.table.Columns[column].Values
-		p.pauser.count(len(values) / valuesPerStep)
-		for _, value := range values {
-			p.widths[column] = max(p.widths[column], expr.TextWidth(value))
-		}
-		earned := len(values) * (p.widths[column] / bytesPerExtraStep)
-		p.steps = max(p.steps, min(p.steps+earned, maxSteps+maxStepsForValues))
+// variable returns a reference to the day or a column. The first one to a category of long values earns more steps.
+func (p *planner) variable(number, offset int) *expr.Node {
+	if number == dayVariable {
+		return expr.NewVariable(dayVariable, expr.Date, 0, offset)
 	}
-	return p.widths[column]
-}
-
-func refuseClock(e *syntax.Expr) {
-	syntax.Refuse(syntax.Unsupported, e.Offset, "a query must mean the same whenever it is retried: write the date out, as '2026-12-01'")
+	c := &p.table.Columns[number-1]
+	n := tree.VariableOf(c, number, offset)
+	if !p.named[number-1] {
+		earned := len(c.Values) * (n.Width / bytesPerExtraStep)
+		p.steps, p.named[number-1] = max(p.steps, min(p.steps+earned, maxSteps+maxStepsForValues)), true
+	}
+	return n
 }
 
 // itemNamed returns the selected expression that a bare name stands for, or nil.
 func (p *planner) itemNamed(e *syntax.Expr) *syntax.Expr {
 	for _, item := range p.tree.Items {
-		if e.Kind == syntax.Column && e.Table == "" && item.Name == e.Text {
+		if e.Kind == syntax.Column && e.Table == "" && e.Bound == nil && item.Name == e.Text {
 			return item.Expr
 		}
 	}
@@ -129,11 +118,7 @@ func (p *planner) itemNamed(e *syntax.Expr) *syntax.Expr {
 // names by position or alias, or else the term itself.
 func (p *planner) referent(e *syntax.Expr) *syntax.Expr {
 	if e.Kind == syntax.Number {
-		position, err := strconv.Atoi(e.Text)
-		if err != nil || position < 1 || position > len(p.tree.Items) {
-			syntax.Refuse(syntax.UnknownColumn, e.Offset, "no column has this position: give one from 1 to %d", len(p.tree.Items))
-		}
-		return p.tree.Items[position-1].Expr
+		return p.tree.Items[tree.ItemAt(e, len(p.tree.Items))].Expr
 	}
 	if item := p.itemNamed(e); item != nil {
 		return item

@@ -25,9 +25,9 @@ func (s *Statement) days(dataset *schema.Dataset, sampler uint32) (first, last *
 	defer syntax.Catch(s.tree.SQL, &err)
 	// An end in the outermost year comes from a test that recurs, such as one of the month.
 	searched, plausible := day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}, day.Range{First: day.Date(1900, 1, 1), Last: day.Date(2199, 12, 31)}
-	p := newPlanner(s, s.tableOf(dataset), searched)
+	p := s.bind(dataset).planner(searched)
 	p.rules.Sampler, p.unchecked, p.seeksDays = sampler, true, true
-	p.narrowDays(p.rowBinder("WHERE").Condition(s.tree.Where))
+	p.narrowDays(p.rowBinder("WHERE").Condition(p.tree.Where))
 	if plausible.Contains(p.Days.First) {
 		first = &p.Days.First
 	}

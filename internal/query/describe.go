@@ -4,6 +4,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
 	"ration/internal/schema"
 )
 
@@ -18,9 +19,9 @@ type Column struct {
 // Describe returns the names and types of a statement's result. Prepare may still refuse the statement.
 func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
-	p := newPlanner(s, s.tableOf(dataset), day.Range{})
+	p := s.bind(dataset).planner(day.Range{})
 	p.unchecked = true
-	p.rowBinder("WHERE").Condition(s.tree.Where)
+	p.rowBinder("WHERE").Condition(p.tree.Where)
 	p.bindResult()
 	for _, o := range p.outputs {
 		columns = append(columns, Column{o.name, o.value.Type, o.noisy && o.value.Type.IsNumber()})
@@ -32,11 +33,7 @@ func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err err
 func ColumnsOf(table *schema.Schema) []Column {
 	columns := []Column{{Name: table.Unit.Column, Type: expr.Text}, {Name: table.Day.Column, Type: expr.Date}}
 	for i := range table.Columns {
-		column := Column{Name: table.Columns[i].Name, Type: expr.Text}
-		if declared := table.Columns[i].Type; declared != schema.Category {
-			column.Type = columnTypes[declared]
-		}
-		columns = append(columns, column)
+		columns = append(columns, Column{Name: table.Columns[i].Name, Type: tree.VariableOf(&table.Columns[i], 0, 0).Type})
 	}
 	return columns
 }

@@ -185,3 +185,7 @@ func covers(interval *[2]*float64, value float64) bool {
 }
 
 func near(a, b float64) bool { return math.Abs(a-b) <= 1e-7*(1+math.Abs(b)) }
+
+func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *planner {
+	return statement.bind(schema.Of(table)).planner(days)
+}

@@ -4,12 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"runtime"
-	"sync"
-	"weak"
 
 	"ration/internal/column"
 	"ration/internal/privacy"
+	"ration/internal/query/memo"
 	"ration/internal/schema"
 )
 
@@ -30,15 +28,8 @@ func (p *Plan) Hash() [16]byte {
 	return [16]byte(sum[:])
 }
 
-// meanings holds the digest of each schema in use, since a list of codes can run to megabytes.
-var meanings sync.Map
-
 // meaningOf hashes the parts of a schema that a query sees. How files are read is not among them.
-func meaningOf(table *schema.Schema) [sha256.Size]byte {
-	key := weak.Make(table)
-	if known, ok := meanings.Load(key); ok {
-		return known.([sha256.Size]byte)
-	}
+var meaningOf = memo.Of(func(table *schema.Schema) [sha256.Size]byte {
 	text := appendTexts(nil, table.Name, table.Day.Column, table.Unit.Column)
 	text = binary.AppendVarint(text, int64(table.Unit.RowsPerDay))
 	for _, c := range table.Columns {
@@ -51,11 +42,8 @@ func meaningOf(table *schema.Schema) [sha256.Size]byte {
 			text = binary.AppendVarint(text, number)
 		}
 	}
-	meaning := sha256.Sum256(text)
-	meanings.Store(key, meaning)
-	runtime.AddCleanup(table, meanings.Delete, any(key))
-	return meaning
-}
+	return sha256.Sum256(text)
+})
 
 func appendTexts(text []byte, values ...string) []byte {
 	text = binary.AppendUvarint(text, uint64(len(values)))

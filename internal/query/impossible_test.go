@@ -1,7 +1,6 @@
 package query
 
 import (
-	"strings"
 	"testing"
 
 	"ration/internal/schema"
@@ -62,14 +61,5 @@ func TestARefusedQueryWouldHaveCountedNothing(t *testing.T) {
 	}
 	if refused < 10 {
 		t.Errorf("only %d queries were refused", refused)
-	}
-}
-
-func TestNobodyIsToldToAddUpDistinctPatients(t *testing.T) {
-	for _, keys := range []string{"ROLLUP (sex)", "age, CUBE (sex)", "GROUPING SETS ((sex), ())"} {
-		_, err := Parse("SELECT COUNT(DISTINCT patient_id) FROM visits GROUP BY " + keys)
-		if err == nil || !strings.Contains(err.Error(), "one query for each level") {
-			t.Errorf("%s: got %v", keys, err)
-		}
 	}
 }

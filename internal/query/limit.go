@@ -32,8 +32,8 @@ const (
 	acceptedSteps = 100_000_000
 	// Long values earn one more step each for every bytesPerExtraStep.
 	bytesPerExtraStep = 8
-	// valuesPerStep are measured in the time of one step, and binding takes stepsPerBinding.
-	valuesPerStep, stepsPerBinding = 16, 3
+	// Binding a node takes the time of stepsPerBinding.
+	stepsPerBinding = 3
 )
 
 func stepsFor(table *schema.Schema) int {

@@ -38,7 +38,7 @@ func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
 		return linear{p.decode(n.Reads, 0), []linearTerm{{n.Reads, unit}}}, true
 	case (n.Function == expr.ToFloat || n.Function == expr.ToNumeric) && floats:
 		return p.linearize(n.Args[0], floats)
-	case n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.Times && n.Function != expr.Over:
+	case n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.Times && n.Function != expr.Over && !n.AddsDays():
 		return form, false
 	}
 	a, aOK := p.linearize(n.Args[0], floats)
@@ -48,6 +48,9 @@ func (p *planner) linearize(n *expr.Node, floats bool) (form linear, ok bool) {
 		return form, false
 	case n.Function == expr.Plus:
 		form = a.plus(b)
+	case n.AddsDays(): // which is NULL outside the calendar
+		form = a.plus(b)
+		return form, form.isExact() && p.reach(form) < -float64(expr.FirstDay)
 	case n.Function == expr.Minus:
 		form = a.plus(b.times(expr.Whole(-1)))
 	case n.Function == expr.Times && a.terms == nil:

@@ -10,13 +10,11 @@
 package query
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"ration/internal/column"
@@ -24,42 +22,13 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
 	"ration/internal/schema"
 	"ration/internal/slicing"
 )
 
 // Error is the type of every refusal that the package returns.
 type Error = syntax.Error
-
-// Statement is a parsed query. It is immutable.
-type Statement struct {
-	tree   *syntax.Select
-	sharer Sharer // may be nil
-}
-
-// Parse reads one SELECT statement.
-func Parse(sql string) (*Statement, error) {
-	tree, err := syntax.Parse(sql)
-	if err != nil {
-		return nil, err
-	}
-	return &Statement{tree: tree}, nil
-}
-
-// ParseSharing is Parse, for a statement whose parsing and planning give way through sharer.
-func ParseSharing(sql string, sharer Sharer) (*Statement, error) {
-	statement := &Statement{sharer: sharer}
-	var fault error
-	parse := func() { statement.tree, fault = syntax.Parse(sql) }
-	ended := sharer.Compute(time.Duration(len(sql))*byteTime, parse)
-	if err := cmp.Or(ended, fault); err != nil {
-		return nil, err
-	}
-	return statement, nil
-}
-
-// Dataset returns the name after FROM.
-func (s *Statement) Dataset() string { return s.tree.Table }
 
 // Plan is a priced query. It is immutable, and depends on no row.
 type Plan struct {
@@ -83,12 +52,13 @@ type Plan struct {
 	Notes []string
 
 	table         *schema.Schema
-	digest        [sha256.Size]byte // of the statement
+	digest        [sha256.Size]byte // see boundStatement
+	normalForm    [sha256.Size]byte
 	rules         expr.Rules
 	dimensions    []dimension
 	statistics    []statistic // one for each of Noises
 	aggregates    []aggregate
-	trees         []tree
+	trees         []quantileTree
 	partialRows   partialRows
 	cutEnds       ends    // at which samplers 1 and 2 find a period cut short
 	quotientError float64 // that was promised for the means and rates, or 0
@@ -126,8 +96,8 @@ type planner struct {
 	noteSteps        int // left, see maySearch
 	values           []expr.Value
 	ranges           []expr.Range
-	widths           []int // by column, once widthOf has been asked
-	bound            int   // steps of binding so far
+	named            []bool // by column, see variable
+	bound            int    // steps of binding so far
 	accepted         bool
 	seeksDays        bool // among all days, as no range was given
 	pauser           pauser
@@ -142,22 +112,15 @@ type planner struct {
 	keyTruths    map[int]map[expr.Value]expr.Range // by slot, see recheckKey
 }
 
-// tableOf returns the table that the statement reads, or else any, which newPlanner refuses.
-func (s *Statement) tableOf(dataset *schema.Dataset) *schema.Schema {
-	return cmp.Or(dataset.Table(s.Dataset()), dataset.Tables[0])
-}
-
-func newPlanner(statement *Statement, table *schema.Schema, days day.Range) *planner {
-	if statement.tree.Table != table.Name {
-		syntax.Refuse(syntax.UnknownDataset, statement.tree.TableOffset, "this is not the dataset at hand: write FROM %s", table.Name)
-	}
-	plan := &Plan{table: table, digest: statement.tree.Digest, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: statement.tree.Limit, skip: statement.tree.Skip}
-	p := &planner{
-		Plan: plan, tree: statement.tree, bindSteps: maxBindSteps, steps: stepsFor(table),
+// newPlanner returns the planner of an aggregate whose Input is a Table.
+func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner {
+	table := a.Input.Table
+	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
+	return &planner{
+		Plan: plan, tree: a.Select, bindSteps: maxBindSteps, steps: stepsFor(table) * (1 + min(len(s.Lookups), 2)),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
-		widths: make([]int, len(table.Columns)), pauser: pauser{sharer: statement.sharer},
+		named: make([]bool, len(table.Columns)), pauser: s.pauser,
 	}
-	return p
 }
 
 // Prepare plans and prices a statement over the days asked for.
@@ -174,11 +137,16 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
 // gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, no searches, and no later sampler than its own.
 func PrepareBeside030(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	if !statement.tree.Flat || statement.tree.From.Dataset != "" || statement.onlyTable(dataset) == nil {
+		return nil, &Error{Code: syntax.Unsupported, Message: awaitsUpgrade}
+	}
 	return planThen(SamplerBeside030, statement, dataset, asked, func(p *planner) {
 		p.price(ask, p.timePrice030())
 		p.Searches = nil
 	})
 }
+
+const awaitsUpgrade = "release 0.3.0 could not finish this query: ask again once every node has been upgraded"
 
 func planThen(sampler uint32, statement *Statement, dataset *schema.Dataset, asked day.Range, price func(*planner)) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
@@ -186,7 +154,7 @@ func planThen(sampler uint32, statement *Statement, dataset *schema.Dataset, ask
 	if at := strings.IndexRune(statement.tree.SQL, utf8.RuneError); at >= 0 {
 		syntax.Refuse(syntax.BadSyntax, at, "a character here was lost on its way, since the query was not UTF-8 text: save it as UTF-8")
 	}
-	p := newPlanner(statement, statement.tableOf(dataset), asked)
+	p := statement.bind(dataset).planner(asked)
 	p.rules.Sampler = sampler
 	p.plan()
 	p.refuseImpossible()
@@ -239,7 +207,7 @@ var (
 
 func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset, charge Charge) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
-	p := newPlanner(statement, statement.tableOf(dataset), charge.Days)
+	p := statement.bind(dataset).planner(charge.Days)
 	p.rules.Sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
 	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()

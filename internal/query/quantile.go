@@ -10,11 +10,11 @@ import (
 	"ration/internal/query/syntax"
 )
 
-// tree answers quantiles from a histogram. Ranks read off a noisy histogram of
+// quantileTree answers quantiles from a histogram. Ranks read off a noisy histogram of
 // B buckets err by √B draws, so the buckets are the leaves of a tree whose
 // every level is a noisy histogram of its own, and a rank takes a few draws
 // from each level.
-type tree struct {
+type quantileTree struct {
 	measure, buckets int
 	fanout, levels   int
 	firstLevel       int   // index of a statistic; the others follow
@@ -38,7 +38,7 @@ const (
 func (p *planner) planQuantile(index int, when *column.Filter) {
 	a := &p.aggregates[index]
 	most := p.bucketsPerTree()
-	var t tree
+	var t quantileTree
 	var key column.Key
 	if form, ok := p.linearize(a.argument, true); ok && len(form.terms) == 1 && form.terms[0].factor.Float() > 0 {
 		variable := form.terms[0].variable
@@ -64,7 +64,7 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 		t.buckets = key.Groups
 	}
 	t.measure = p.measure(column.Measure{Kind: column.Histogram, Where: when, Buckets: &key})
-	if i := slices.IndexFunc(p.trees, func(other tree) bool {
+	if i := slices.IndexFunc(p.trees, func(other quantileTree) bool {
 		return other.measure == t.measure && expr.Equal(p.aggregates[other.aggregates[0]].argument, a.argument)
 	}); i >= 0 {
 		p.trees[i].aggregates = append(p.trees[i].aggregates, index)
@@ -126,7 +126,7 @@ func bandedKey(codes column.Span, most int, growing bool) (key column.Key) {
 }
 
 // valueAt returns the value that lies a fraction of the way through a bucket.
-func (t *tree) valueAt(bucket int, fraction float64) expr.Value {
+func (t *quantileTree) valueAt(bucket int, fraction float64) expr.Value {
 	if t.values != nil {
 		return t.values[bucket]
 	}

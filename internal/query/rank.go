@@ -17,7 +17,7 @@ const searchesPerQuantile = 4
 // distribution as noising them all. The draws are made beforehand, enough for
 // the worst case, so that their number does not depend on the paths.
 type noisyTree struct {
-	*tree
+	*quantileTree
 	below  []uint64 // exact rows before each bucket
 	levels []noisyLevel
 }
@@ -133,8 +133,8 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 }
 
 // release estimates the tree's aggregates for every group.
-func (t *tree) release(cells []column.Cell, groups int, noises []privacy.Noise, source *privacy.Source, estimators []estimator) {
-	noisy := noisyTree{tree: t, below: make([]uint64, t.buckets+1), levels: make([]noisyLevel, t.levels)}
+func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy.Noise, source *privacy.Source, estimators []estimator) {
+	noisy := noisyTree{quantileTree: t, below: make([]uint64, t.buckets+1), levels: make([]noisyLevel, t.levels)}
 	for i, span := t.levels-1, 1; i >= 0; i, span = i-1, span*t.fanout {
 		families := min((t.buckets+span*t.fanout-1)/(span*t.fanout), searchesPerQuantile*len(t.aggregates))
 		noisy.levels[i] = noisyLevel{span: span, counts: make([]privacy.Int128, families*t.fanout)}

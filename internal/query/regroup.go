@@ -31,6 +31,9 @@ func (p *Plan) ColumnOfOneValue() *schema.Column {
 // CostsTheSameGroupedBy reports whether the plan's statement would have about the same cost and
 // noise with GROUP BY a column in place of WHERE's conditions on that column.
 func (p *Plan) CostsTheSameGroupedBy(column string, statement *Statement, dataset *schema.Dataset, ask privacy.Ask) bool {
+	if !statement.tree.Flat {
+		return false
+	}
 	tree, finder := *statement.tree, columnFinder{column, map[*syntax.Expr]columnReads{}}
 	tree.Where = finder.withoutItsTerms(tree.Where)
 	tree.GroupBy = append(slices.Clone(tree.GroupBy), &syntax.Expr{Kind: syntax.Column, Text: column})

@@ -129,7 +129,7 @@ func (r *result) selectGroups() []int32 {
 	sortKeys := make([]expr.Value, r.groups*len(r.order))
 	order := func(a, b int32) int {
 		for i, o := range r.order {
-			if order := o.compare(sortKeys[int(a)*len(r.order)+i], sortKeys[int(b)*len(r.order)+i]); order != 0 {
+			if order := expr.CompareInOrder(sortKeys[int(a)*len(r.order)+i], sortKeys[int(b)*len(r.order)+i], o.descending, o.nullsFirst); order != 0 {
 				return order
 			}
 		}
@@ -159,15 +159,4 @@ func (r *result) selectGroups() []int32 {
 	}
 	groups = groups[min(r.skip, len(groups)):]
 	return groups[:min(r.limit, len(groups))]
-}
-
-func (o ordering) compare(a, b expr.Value) int {
-	reversed := o.descending
-	if a.IsNull() || b.IsNull() {
-		reversed = o.nullsFirst
-	}
-	if reversed {
-		return expr.Compare(b, a)
-	}
-	return expr.Compare(a, b)
 }

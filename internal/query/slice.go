@@ -88,7 +88,7 @@ func codesPassing(f *column.Filter, steps *int) map[int][]column.Span {
 func toSlice(table *schema.Schema, index int, codes []column.Span) slicing.Slice {
 	c := &table.Columns[index]
 	var step uint32 // less 1
-	if c.Numeric() {
+	if c.Numeric() || c.Type == schema.Date {
 		step = 1<<max(0, bits.Len32(c.Size())-numberBits) - 1
 	}
 	var values []slicing.Range

@@ -76,6 +76,8 @@ func (b Binder) bind(e *syntax.Expr) *Node {
 		return b.cast(e)
 	case syntax.Case:
 		return choose(b.all(e.Args)...)
+	case syntax.Computed:
+		return b.computed(e)
 	}
 	if n := b.Resolve(e); n != nil {
 		return n
@@ -143,6 +145,8 @@ func (b Binder) operator(e *syntax.Expr) *Node {
 			return logic(And, args...)
 		}
 		return logic(Or, args...)
+	case "row":
+		syntax.Refuse(syntax.Unsupported, e.Offset, "a list in parentheses can only be compared with = or IN: write a condition for each of its parts")
 	case "not":
 		return not(Coerce(args[0], Boolean))
 	case "is null":

@@ -41,7 +41,7 @@ func monthsStart(d day.Day, months time.Month) int {
 }
 
 func ofDate(f func(day.Day) int, monotone func(a, b Range) bool, periodic bool) *Function {
-	return &Function{func(v, _ Value) Value { return Whole(int64(f(v.Day()))) }, monotone, periodic}
+	return &Function{apply: func(v, _ Value) Value { return Whole(int64(f(v.Day()))) }, monotone: monotone, Periodic: periodic}
 }
 
 var truncations = map[string]*Function{
@@ -74,6 +74,9 @@ var (
 	dateToText = unary(func(v Value) Value { return String(v.Day().String()) }, nil)
 	toChar     = &Function{apply: formatDate, monotone: formatAscends, Periodic: true}
 )
+
+// AddsDays reports whether n is a date plus a number of days.
+func (n *Node) AddsDays() bool { return n.Function == addDays }
 
 // ascendingFormat matches the patterns of to_char whose text sorts as the dates do.
 var ascendingFormat = regexp.MustCompile(`^(YYYY([-/. ]?(MM([-/. ]?DD)?|("Q")?Q))?|IYYY([-/. ]?("W")?IW)?)$`)

@@ -43,6 +43,8 @@ func (n *Node) width() (width int) {
 	switch {
 	case n.Type != Text:
 		return 0
+	case n.Function != nil && n.Function.results != nil:
+		return n.Function.results.Width
 	case n.Function == concatenate:
 		return n.Args[0].Width + n.Args[1].Width
 	case n.Function == numberToText || n.Function == exactToText:
@@ -98,11 +100,23 @@ func digestOf(set []Value) string {
 	if len(set) <= shortSet {
 		return ""
 	}
+	return Digest(set)
+}
+
+// Digest hashes lists of values.
+func Digest(lists ...[]Value) string {
 	var encoded []byte
-	for _, v := range set {
-		encoded = binary.AppendVarint(binary.AppendVarint(encoded, v.numerator), v.denominator)
-		encoded = append(binary.AppendUvarint(encoded, uint64(len(v.text))), v.text...)
+	for _, list := range lists {
+		for _, v := range list {
+			encoded = v.Append(encoded)
+		}
 	}
 	digest := sha256.Sum256(encoded)
 	return string(digest[:])
+}
+
+// Append appends bytes that stand for v alone.
+func (v Value) Append(encoded []byte) []byte {
+	encoded = binary.AppendVarint(binary.AppendVarint(encoded, v.numerator), v.denominator)
+	return append(binary.AppendUvarint(encoded, uint64(len(v.text))), v.text...)
 }

@@ -96,7 +96,7 @@ func (b Binder) refuseUnfaithful(e *syntax.Expr) {
 	switch {
 	case isForm(e, syntax.Cast, "text", "varchar") && e != b.cutToDate, isForm(e, syntax.Operator, "||"), isForm(e, syntax.Call, "concat"),
 		isForm(e, syntax.Operator, "-") && !isInterval(e.Args[1]):
-		if i := slices.IndexFunc(e.Args, isTimestamp); i >= 0 {
+		if i := slices.IndexFunc(e.Args, IsTimestamp); i >= 0 {
 			syntax.Refuse(syntax.Unsupported, e.Args[i].Offset, "in PostgreSQL this is a timestamp, whose text has a time of day and whose differences are intervals: "+
 				"cast it to date first, as in (visit_date + INTERVAL '1 month')::date")
 		}
@@ -126,15 +126,18 @@ func isWholeWithin(e *syntax.Expr, low, high int) bool {
 	return e.Kind == syntax.Number && err == nil && low <= number && number <= high
 }
 
-// isTimestamp reports whether PostgreSQL gives e that type.
-func isTimestamp(e *syntax.Expr) bool {
+// IsTimestamp reports whether PostgreSQL gives e that type.
+func IsTimestamp(e *syntax.Expr) bool {
+	if bound, ok := e.Bound.(interface{ IsTimestamp() bool }); ok {
+		return bound.IsTimestamp()
+	}
 	switch {
 	case isForm(e, syntax.Operator, "+", "-"):
 		return isInterval(e.Args[1])
 	case isForm(e, syntax.Call, "date_trunc"):
 		return !strings.HasPrefix(strings.ToLower(e.Args[0].Text), "epiweek") // which only Ration has
 	case e.Kind == syntax.Case || isForm(e, syntax.Call, "coalesce", "nullif", "greatest", "least"):
-		return slices.ContainsFunc(e.Args, isTimestamp)
+		return slices.ContainsFunc(e.Args, IsTimestamp)
 	}
 	return isForm(e, syntax.Cast, "timestamp", "timestamptz")
 }

@@ -18,6 +18,8 @@ type Function struct {
 	// Periodic marks a function of a date that is constant over a calendar
 	// period, such as a week.
 	Periodic bool
+	// results, unless it is nil, is a variable that can hold every result. See ComputedFunction.
+	results *Node
 }
 
 func always(a, b Range) bool { return true }

@@ -102,6 +102,9 @@ func NewConstant(v Value, t Type, offset int) *Node {
 	return &Node{Type: t, Value: v, Reads: NoVariable, Size: 1 + len(v.text)/8, Offset: offset, Width: TextWidth(v.text), terms: v.terms()}
 }
 
+// Places returns the decimal places with which PostgreSQL would print n, or a negative number if they can vary.
+func (n *Node) Places() int { return n.places }
+
 // StandIn returns a variable that can take n's place.
 func (n *Node) StandIn(number int) *Node {
 	variable := NewVariable(number, n.Type, n.places, n.Offset)

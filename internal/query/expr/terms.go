@@ -58,6 +58,9 @@ func (f *Function) terms(a, b terms) terms {
 	case ToNumeric, textToNumber:
 		return unbounded
 	}
+	if f.results != nil {
+		return f.results.terms
+	}
 	if exactFunctions[f] != nil { // a step to a whole number
 		return terms{a.above, 1}
 	}

@@ -117,6 +117,18 @@ func Compare(a, b Value) int {
 	return cmp.Compare(a.Float(), b.Float())
 }
 
+// CompareInOrder is Compare for a term of ORDER BY.
+func CompareInOrder(a, b Value, descending, nullsFirst bool) int {
+	reversed := descending
+	if a.IsNull() || b.IsNull() {
+		reversed = nullsFirst
+	}
+	if reversed {
+		return Compare(b, a)
+	}
+	return Compare(a, b)
+}
+
 // compareFractions multiplies each numerator by the other denominator, in 128 bits.
 func compareFractions(a, b Value) int {
 	sign, otherSign := cmp.Compare(a.numerator, 0), cmp.Compare(b.numerator, 0)

@@ -15,6 +15,7 @@ const (
 	Subquery        = "subquery_unsupported"
 	UnknownDataset  = "unknown_dataset"
 	UnknownColumn   = "unknown_column"
+	AmbiguousName   = "ambiguous_name"
 	UnknownFunction = "unknown_function"
 	ProtectedColumn = "protected_column"
 	WrongType       = "wrong_type"
@@ -57,6 +58,11 @@ type refusal struct {
 // in between an error result.
 func Refuse(code string, offset int, format string, args ...any) {
 	panic(refusal{code, offset, fmt.Sprintf(format, args...)})
+}
+
+// RefuseClock refuses such as CURRENT_DATE.
+func RefuseClock(offset int) {
+	Refuse(Unsupported, offset, "a query must mean the same whenever it is retried: write the date out, as '2026-12-01'")
 }
 
 type abandoned struct{ err error }

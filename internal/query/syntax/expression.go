@@ -113,7 +113,13 @@ func (p *parser) infix(left *Expr, level int) *Expr {
 	case test:
 		return p.test(left, t)
 	case membership:
+		if (t.is("like") || t.is("ilike")) && p.atQuantifier() {
+			return p.quantified(left, t, negated)
+		}
 		return p.notIf(negated, p.membership(left, t))
+	}
+	if level == comparison && p.atQuantifier() {
+		return p.quantified(left, t, false)
 	}
 	e := p.node(Operator, t.offset, t.text, left, p.expr(level+1))
 	for level <= conjunction && p.accept(t.text) {
@@ -140,6 +146,9 @@ func (p *parser) membership(left *Expr, t token) *Expr {
 	e := p.node(Operator, t.offset, t.text, left)
 	switch t.text {
 	case "in":
+		if p.atSubquery() {
+			return p.nested(t.offset, "=", left)
+		}
 		p.expect("(")
 		e.Args = p.list(e.Args)
 		p.expect(")")
@@ -165,8 +174,9 @@ func (p *parser) prefix() *Expr {
 	case t.kind == text:
 		return p.node(String, t.offset, p.take().text)
 	case t.is("exists") && p.second().is("("):
-		p.next += 2
-		p.expected("a subquery")
+		return p.nested(p.take().offset, "exists")
+	case t.is("(") && p.atSubquery():
+		return p.nested(t.offset, "")
 	case t.kind == word && p.second().kind == text && (t.text == "date" || t.text == "timestamp" || t.text == "interval"):
 		return p.typedLiteral()
 	case p.second().is("(") && (t.isName() || t.is("left") || t.is("right")):
@@ -175,6 +185,9 @@ func (p *parser) prefix() *Expr {
 		return p.column()
 	case p.accept("("):
 		e := p.expr(lowest)
+		if p.accept(",") {
+			e, p.flat = p.node(Operator, t.offset, "row", p.list([]*Expr{e})...), false
+		}
 		p.expect(")")
 		return e
 	case p.accept("not"):
@@ -194,29 +207,66 @@ func (p *parser) prefix() *Expr {
 		e = p.castTo(e)
 		p.expect(")")
 		return e
-	case t.is("*"):
-		refuseStar(t.offset)
+	case p.accept("*"):
+		p.flat = false
+		return p.node(Star, t.offset, "")
 	case t.is("any") || t.is("all") || t.is("some") || t.is("array"):
-		Refuse(Unsupported, t.offset, "arrays, ANY and ALL are not supported: use IN (...), LIKE with OR, or one call for each percentile")
+		Refuse(Unsupported, t.offset, "an array can stand only in ANY or ALL, as in code LIKE ANY (ARRAY['J1%%', 'J2%%']): write one call for each percentile")
 	}
 	p.expected("a value, a column or a function; a column that is named like a keyword needs double quotes")
 	return nil
 }
 
-func refuseStar(offset int) {
-	Refuse(RawRows, offset, "rows cannot be selected, only statistics about them: try SELECT COUNT(*), with GROUP BY for a breakdown")
+// nested reads a subquery that stands in an expression.
+func (p *parser) nested(offset int, test string, args ...*Expr) *Expr {
+	first, e := p.next, p.node(Nested, offset, test, args...)
+	e.Clauses = &Clauses{Query: p.subquery()}
+	e.Query.Digest = digestOf(p.tokens[first:p.next])
+	return e
 }
 
+func (p *parser) atQuantifier() bool {
+	t := p.peek()
+	return t.kind == word && (t.text == "any" || t.text == "some" || t.text == "all")
+}
+
+var opposites = map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}
+
+// quantified reads the rest of a comparison with ANY or ALL of a subquery or an array.
+func (p *parser) quantified(left *Expr, operator token, negated bool) *Expr {
+	all := p.take().is("all")
+	if opposite := opposites[operator.text]; opposite != "" && p.atSubquery() {
+		if all {
+			operator.text = opposite
+		}
+		return p.notIf(all, p.nested(operator.offset, operator.text, left))
+	}
+	if !p.accept("(") || !p.accept("array") || !p.accept("[") {
+		Refuse(Unsupported, p.peek().offset, "list the values here, as in ANY (ARRAY['J10', 'J11']), or use IN (...)")
+	}
+	e := p.node(Operator, operator.offset, "or")
+	if all {
+		e.Text = "and"
+	}
+	for _, element := range p.list(nil) {
+		e.Args = append(e.Args, p.notIf(negated, p.node(Operator, operator.offset, operator.text, left, element)))
+	}
+	p.expect("]")
+	p.expect(")")
+	return e
+}
+
+// column reads such as age, v.age, health.visits.age or v.*.
 func (p *parser) column() *Expr {
 	t := p.take()
 	e := p.node(Column, t.offset, t.text)
-	if p.accept(".") {
+	for parts := 1; parts < 3 && e.Kind == Column && p.accept("."); parts++ {
 		if p.peek().is("*") {
-			refuseStar(t.offset)
+			e.Kind, p.flat = Star, false
 		} else if p.peek().kind != word && p.peek().kind != quotedName {
 			p.expected("the name of a column")
 		}
-		e.Table, e.Text = t.text, p.take().text
+		e.Table, e.Text = e.Text, p.take().text
 	}
 	return e
 }
@@ -294,7 +344,9 @@ func (p *parser) call() *Expr {
 		clauses.Star = true
 	case !p.peek().is(")"):
 		clauses.Distinct = !p.accept("all") && p.accept("distinct")
-		e.Args = p.list(nil)
+		if e.Args = p.list(nil); clauses.Distinct && t.is("count") {
+			p.counted = append(p.counted, e.Args[0])
+		}
 		if t.is("substring") && len(e.Args) == 1 {
 			p.substring(e)
 		}
@@ -315,9 +367,8 @@ func (p *parser) call() *Expr {
 		clauses.Filter = p.expr(lowest)
 		p.expect(")")
 	}
-	if p.peek().is("over") {
-		Refuse(Unsupported, p.peek().offset, "window functions are not supported: work out ranks, and shares and running totals of row counts and sums from the answer, which is free. "+
-			"Distinct patients, means and percentiles over several groups need a query of their own")
+	if p.accept("over") {
+		clauses.Over, p.flat = p.window(), false
 	}
 	if clauses != (Clauses{}) {
 		e.Clauses = new(clauses)

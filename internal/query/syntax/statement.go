@@ -2,24 +2,34 @@ package syntax
 
 import (
 	"crypto/sha256"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// Parse reads one SELECT statement. Its error is an *Error.
+// Parse reads one query. Its error is an *Error.
 func Parse(sql string) (statement *Select, err error) {
 	defer Catch(sql, &err)
-	p := parser{tokens: lex(sql)}
-	statement = p.statement()
-	statement.SQL = sql
+	p := parser{tokens: lex(sql), flat: true}
+	statement = p.query()
+	for p.accept(";") {
+	}
+	if p.peek().kind != end {
+		p.expected("the end of the query; clauses go in the order WHERE, GROUP BY, HAVING, ORDER BY, LIMIT")
+	}
+	statement.SQL, statement.Digest = sql, digestOf(p.tokens)
+	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
+	return statement, nil
+}
+
+func digestOf(tokens []token) [sha256.Size]byte {
 	canonical := make([]byte, 0, 512)
-	for _, t := range p.tokens {
+	for _, t := range tokens {
 		if !t.is(";") {
 			canonical = t.appendCanonical(canonical)
 		}
 	}
-	statement.Digest = sha256.Sum256(canonical)
-	return statement, nil
+	return sha256.Sum256(canonical)
 }
 
 type parser struct {
@@ -27,6 +37,14 @@ type parser struct {
 	next   int // never past the end token
 	depth  int
 	spare  []Expr // allocated in batches
+
+	commons []*Common // that a name in FROM can mean here, innermost last
+	windows []*Window // of this SELECT, that name another
+
+	// See the fields of Select.
+	tables  []*Source
+	counted []*Expr
+	flat    bool
 }
 
 // is reports whether t is the given keyword or symbol.
@@ -60,16 +78,7 @@ func (p *parser) expect(text string) {
 	}
 }
 
-func (p *parser) expected(what string) {
-	switch t := p.peek(); {
-	case t.is("select") || t.is("with") || t.is("lateral"):
-		Refuse(Subquery, t.offset, "subqueries and WITH are not supported: write one SELECT on the dataset, with FILTER (WHERE ...) on an aggregate that needs its own rows, or run two queries")
-	case t.is("union") || t.is("intersect") || t.is("except"):
-		Refuse(Unsupported, t.offset, "%s is not supported: run the queries one by one, or merge them with GROUP BY or FILTER (WHERE ...)", strings.ToUpper(t.text))
-	default:
-		Refuse(BadSyntax, t.offset, "expected %s", what)
-	}
-}
+func (p *parser) expected(what string) { Refuse(BadSyntax, p.peek().offset, "expected %s", what) }
 
 func (p *parser) name(what string) string {
 	if !p.peek().isName() {
@@ -78,50 +87,156 @@ func (p *parser) name(what string) string {
 	return p.take().text
 }
 
-func (p *parser) statement() *Select {
-	if !p.accept("select") {
-		p.expected("SELECT, as in SELECT COUNT(*) FROM visits; no other statement is supported")
+// query reads a whole query, from WITH to LIMIT.
+func (p *parser) query() *Select {
+	outer := len(p.commons)
+	if p.accept("with") {
+		p.with()
 	}
-	if p.peek().is("distinct") {
-		Refuse(RawRows, p.peek().offset, "SELECT DISTINCT would show which values occur: use GROUP BY with COUNT(*), which lists every declared value")
-	}
-	p.accept("all")
-	s := &Select{Limit: NoLimit, Items: make([]Item, 0, 4)}
-	p.terms(func() { s.Items = append(s.Items, p.item()) })
-	if !p.accept("from") {
-		p.expected("a comma or FROM")
-	}
-	p.table(s)
-	if p.accept("where") {
-		s.Where = p.expr(lowest)
-	}
-	if p.accept("group") {
-		p.expect("by")
-		p.terms(func() { s.GroupBy = append(s.GroupBy, p.key()) })
-	}
-	if p.accept("having") {
-		s.Having = p.expr(lowest)
+	s := p.combination(p.intersection, "union", "except")
+	if t := p.peek(); (s.Limit != NoLimit || s.Skip > 0 || s.OrderBy != nil && t.is("order")) && t.endsQuery() {
+		Refuse(BadSyntax, t.offset, "the query in parentheses has its own ORDER BY or LIMIT: write SELECT * FROM (...) t around it")
 	}
 	if p.accept("order") {
-		p.expect("by")
-		p.terms(func() { s.OrderBy = append(s.OrderBy, p.order()) })
+		s.OrderBy = p.orderBy()
 	}
 	p.limits(s)
-	for p.accept(";") {
+	s.With, p.commons = append(s.With, p.commons[outer:]...), p.commons[:outer]
+	return s
+}
+
+func (t token) endsQuery() bool {
+	return t.is("order") || t.is("limit") || t.is("offset") || t.is("fetch")
+}
+
+func (p *parser) with() {
+	if p.flat = false; p.peek().is("recursive") && p.second().isName() {
+		Refuse(Unsupported, p.peek().offset, "WITH RECURSIVE is not supported: use generate_series for a run of numbers or dates, and LAG to compare a patient's rows")
 	}
-	if p.peek().kind != end {
-		p.expected("the end of the query; clauses go in the order WHERE, GROUP BY, HAVING, ORDER BY, LIMIT")
+	outer := len(p.commons)
+	p.terms(func() {
+		offset := p.peek().offset
+		common := &Common{Name: p.name("a name for the query"), Columns: p.names()}
+		if slices.ContainsFunc(p.commons[outer:], func(other *Common) bool { return other.Name == common.Name }) {
+			Refuse(BadSyntax, offset, "WITH has two queries of this name: rename one")
+		}
+		if p.expect("as"); p.accept("not") || p.peek().is("materialized") {
+			p.expect("materialized")
+		}
+		common.Query = p.subquery()
+		p.commons = append(p.commons, common)
+	})
+}
+
+// names reads a list of columns in parentheses, if one follows.
+func (p *parser) names() (names []string) {
+	if p.accept("(") {
+		p.flat = false
+		p.terms(func() { names = append(names, p.name("the name of a column")) })
+		p.expect(")")
+	}
+	return names
+}
+
+// subquery reads a query in parentheses.
+func (p *parser) subquery() *Select {
+	p.flat = false
+	p.deepen()
+	p.expect("(")
+	s := p.query()
+	p.expect(")")
+	p.depth--
+	return s
+}
+
+// atSubquery reports whether the next token opens a query. In ((SELECT 1) + 2), only the second parenthesis does.
+func (p *parser) atSubquery() bool {
+	rest, open := p.tokens[p.next:], 0
+	for open <= MaxDepth && rest[open].is("(") {
+		open++
+	}
+	if first := rest[open]; open == 0 || !first.is("select") && !first.is("with") && (!first.is("values") || !rest[open+1].is("(")) {
+		return false
+	}
+	for at, depth := open, open; open > 1 && rest[at].kind != end; at++ {
+		if rest[at].is("(") {
+			depth++
+		} else if rest[at].is(")") {
+			depth--
+		}
+		if next := rest[at+1]; depth < open && !next.is(")") && !next.is("union") && !next.is("intersect") && !next.is("except") && !next.endsQuery() {
+			return false
+		}
+		open = min(open, depth)
+	}
+	return true
+}
+
+// combination reads operands that are joined by set operators of one precedence.
+func (p *parser) combination(operand func() *Select, operators ...string) *Select {
+	s := operand()
+	for slices.ContainsFunc(operators, p.peek().is) {
+		t := p.take()
+		c := &Combination{Operator: t.text, Offset: t.offset, Left: s, All: !p.accept("distinct") && p.accept("all")}
+		c.Right, p.flat = operand(), false
+		s = &Select{Combination: c, Limit: NoLimit}
 	}
 	return s
 }
 
-// key reads one term of GROUP BY.
-func (p *parser) key() *Expr {
-	if t := p.peek(); t.is("grouping") && p.second().is("sets") || (t.is("rollup") || t.is("cube")) && p.second().is("(") {
-		Refuse(Unsupported, t.offset, "ROLLUP, CUBE and GROUPING SETS are not supported: run one query for each level. "+
-			"A patient can be in several groups, and a level's distinct patients, means and percentiles do not follow from those of a finer one")
+func (p *parser) intersection() *Select { return p.combination(p.operand, "intersect") }
+
+func (p *parser) operand() *Select {
+	switch {
+	case p.accept("select"):
+		return p.selection()
+	case p.peek().is("("):
+		return p.subquery()
+	case !p.accept("values"):
+		p.expected("SELECT, as in SELECT COUNT(*) FROM visits; no other statement is supported")
 	}
-	return p.expr(lowest)
+	s := &Select{Limit: NoLimit}
+	for more := true; more; more = p.accept(",") {
+		p.expect("(")
+		s.Values = append(s.Values, p.list(nil))
+		p.expect(")")
+	}
+	return s
+}
+
+// selection reads what follows the word SELECT, up to ORDER BY.
+func (p *parser) selection() *Select {
+	s, outerWindows := &Select{Limit: NoLimit, Items: make([]Item, 0, 4)}, p.windows
+	p.windows = nil
+	if !p.accept("all") && p.accept("distinct") {
+		if p.flat, s.Distinct = false, !p.accept("on"); !s.Distinct {
+			p.expect("(")
+			p.terms(func() { s.DistinctOn = append(s.DistinctOn, p.expr(lowest)) })
+			p.expect(")")
+		}
+	}
+	if t := p.peek(); t.is("from") && p.depth > 0 && p.tokens[max(p.next-3, 0)].is("exists") {
+		s.Items = append(s.Items, Item{Expr: p.node(Null, t.offset, "")})
+	} else {
+		p.terms(func() { s.Items = append(s.Items, p.item()) })
+	}
+	if p.accept("from") {
+		s.From = p.from()
+	} else if t := p.peek(); t.kind != end && t.kind != symbol && (t.kind != word || t.isName()) {
+		p.expected("a comma or FROM")
+	}
+	if p.accept("where") {
+		s.Where = p.expr(lowest)
+	}
+	if p.accept("group") {
+		p.groupBy(s)
+	}
+	if p.accept("having") {
+		s.Having = p.expr(lowest)
+	}
+	p.namedWindows()
+	p.windows = outerWindows
+	return s
 }
 
 // terms reads a clause's list.
@@ -145,20 +260,10 @@ func (p *parser) item() Item {
 	return item
 }
 
-func (p *parser) table(s *Select) {
-	p.accept("(") // so that a subquery is refused as one
-	s.TableOffset = p.peek().offset
-	s.Table = p.name("the name of a dataset")
-	if p.tokens[p.next-2].is("(") {
-		Refuse(BadSyntax, s.TableOffset, "name the dataset without parentheses")
-	}
-	if s.Alias = s.Table; p.accept("as") || p.peek().isName() {
-		s.Alias = p.name("an alias for the dataset")
-	}
-	switch t := p.peek(); t.text {
-	case ",", "join", "inner", "left", "right", "full", "cross", "natural":
-		Refuse(Join, t.offset, "joins are not supported: query one dataset, and ask its steward to add the columns that you need when it is loaded")
-	}
+func (p *parser) orderBy() (terms []Order) {
+	p.expect("by")
+	p.terms(func() { terms = append(terms, p.order()) })
+	return terms
 }
 
 func (p *parser) order() Order {

@@ -10,24 +10,73 @@ const (
 	MaxDepth = 64
 	// MaxTerms bounds the lists after SELECT, GROUP BY and ORDER BY.
 	MaxTerms = 256
+	// MaxSets bounds the grouping sets of one GROUP BY. A CUBE of four keys has that many.
+	MaxSets = 16
 )
 
-// Select is a parsed statement.
+// Select is a parsed statement, or a query within one. It has Items, Values or a Combination.
 type Select struct {
+	// Only a whole statement has the fields down to Counted.
 	SQL string
 	// Digest is the same for statements that differ only in spacing, comments
-	// and the case of keywords and names.
+	// and the case of keywords and names. A subquery in an expression has one too.
 	Digest [32]byte
+	// Tables are the stored tables and lookups that the statement names, in order.
+	Tables []*Source
+	// Flat says that the statement is one SELECT from one table, with no subquery, window, star, DISTINCT or grouping set.
+	Flat bool
+	// Counted has the argument of each COUNT(DISTINCT ...).
+	Counted []*Expr
 
-	Items       []Item
-	Table       string
-	TableOffset int
-	Alias       string // the table's, or its name if it has none
-	Where       *Expr
-	GroupBy     []*Expr
-	Having      *Expr
+	With        []*Common
+	Values      [][]*Expr
+	Combination *Combination
+
+	Distinct   bool
+	DistinctOn []*Expr
+	Items      []Item
+	From       *Source // nil if there is none
+	Where      *Expr
+	GroupBy    []*Expr
+	Sets       [][]int // of indexes in GroupBy; nil without ROLLUP, CUBE or GROUPING SETS
+	Having     *Expr
+
 	OrderBy     []Order
 	Limit, Skip int // Limit is NoLimit if there is none
+}
+
+// Combination is a UNION, an INTERSECT or an EXCEPT.
+type Combination struct {
+	Operator    string // in lower case
+	Offset      int
+	All         bool
+	Left, Right *Select
+}
+
+// Common is a query that WITH names.
+type Common struct {
+	Name    string
+	Columns []string // new names for its first columns
+	Query   *Select
+}
+
+// Source is what stands after FROM. It has a Table, a Common, a Query, a Call or a Join.
+type Source struct {
+	Offset  int
+	Alias   string   // or else its own name, if it has one
+	Columns []string // new names for its first columns
+
+	Dataset, Table string // Dataset is empty unless it is written, as in health.labs
+	Common         *Common
+	Query          *Select
+	Lateral        bool
+	Call           *Expr
+
+	Join        string // "inner", "left", "right" or "full"; a comma or CROSS JOIN is "inner" with no condition
+	Left, Right *Source
+	On          *Expr
+	Using       []string
+	Natural     bool
 }
 
 // NoLimit is the Limit of a statement without one.
@@ -60,6 +109,8 @@ const (
 	Call                 // Text(Args)
 	Cast                 // Args[0] as the type Text, with its modifiers in Args[1:]
 	Case                 // Args are condition, result, condition, result, ..., and the ELSE result
+	Star                 // all columns, or those of Table
+	Nested               // a subquery, in Query; Text is "" for its value, "exists", or the comparison of Args[0] with ANY of its rows
 	Computed             // never parsed: what a public table gave, in Bound, as a constant or a function of Args
 )
 
@@ -73,15 +124,16 @@ type Expr struct {
 	// Bound is what a later step found a Column or a Computed part to be. The parser leaves it nil.
 	Bound any
 
-	*Clauses // nil unless a Call has any
+	*Clauses // nil unless it has any
 }
 
-// Clauses are what only a call of an aggregate may have.
+// Clauses are what only a subquery, or a call of an aggregate or a window function, may have.
 type Clauses struct {
 	Star, Distinct bool
 	Within         *Order
 	Filter         *Expr
 	Over           *Window
+	Query          *Select
 }
 
 // Window is an OVER clause.
@@ -92,6 +144,8 @@ type Window struct {
 	// It counts Rows, or else it is a distance in the value of Order, and then includes the rows that tie.
 	Rows     bool
 	From, To int
+
+	base token // the name of the window that it extends, until the parser has found that
 }
 
 // Unbounded is the place of a partition's last row in a Window's frame.
@@ -103,6 +157,16 @@ func (e *Expr) name() (name string, strong bool) {
 	switch e.Kind {
 	case Column, Call:
 		return e.Text, true
+	case Nested:
+		first := e.Query
+		for first.Combination != nil {
+			first = first.Combination.Left
+		}
+		if e.Text == "exists" {
+			return e.Text, true
+		} else if e.Text == "" && first.Items != nil {
+			return first.Items[0].Name, true
+		}
 	case Cast:
 		if name, strong = e.Args[0].name(); !strong {
 			name = e.Text

@@ -25,6 +25,8 @@ type Query struct {
 	Aggregates []*Aggregate
 	// Outer makes the answer from their noisy results. It is nil if the answer is the result of the only one.
 	Outer *Result
+	// Lookups are those that it read.
+	Lookups []*schema.Lookup
 }
 
 // Aggregate is one SELECT of aggregates across patients.
@@ -34,6 +36,8 @@ type Aggregate struct {
 	// Select has only Items, Where, GroupBy, Having, OrderBy, Limit and Skip, beside the whole statement's SQL and Digest.
 	// Its expressions read the columns of Input, and no term names an item by its alias or position.
 	Select *syntax.Select
+
+	keys int // how many of the Items are keys, until the query is complete
 }
 
 // Result is a relation with the list of columns that a SELECT shows of it.
@@ -102,12 +106,15 @@ type Relation struct {
 	// The correlated conditions of a plain EXISTS are the Join's own.
 	Lateral bool
 
-	Keys int       // of a Group
+	Keys int       // of a Group or a Noisy relation
 	Arms [][]*Expr // of a Union: by input, then by column
 
 	Partition   []*Expr // of a Top
 	Order       []syntax.Order
 	Limit, Skip int
+
+	lookup *parsedLookup // of a Public relation that still has all of its rows
+	scalar bool          // of a Left join that has yet to be shown to match at most one row
 }
 
 // Role says whether a column identifies a patient.
@@ -131,6 +138,9 @@ type Column struct {
 	Of       *Relation // that adds it
 	Position int       // in Of.Columns
 	Value    *Expr     // nil unless Of is a Compute, a Group or a Window
+
+	timestamp bool
+	padded    bool // an outer join above it can make it NULL
 }
 
 // The positions of a Table's first columns. The declared ones follow in their order.

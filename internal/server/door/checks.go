@@ -3,6 +3,7 @@
 package door
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/query"
+	"ration/internal/server/pipeline"
 )
 
 // MaxRequestBytes bounds a job as it is sent.
@@ -61,7 +63,7 @@ func (c Checks) takeRangeFromWhere(ctx context.Context, request *apitypes.JobReq
 	if err != nil {
 		return err
 	}
-	dataset, err := c.Dataset(ctx, statement.Dataset())
+	dataset, err := c.DatasetWith(ctx, statement.Tables()...)
 	if err != nil {
 		return err
 	}
@@ -97,6 +99,19 @@ func (c Checks) Dataset(ctx context.Context, name string) (*catalog.Dataset, err
 	return nil, apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
 }
 
+// DatasetWith finds the one dataset that has some tables or lookups. It says that there is none only once the catalog's majority agrees.
+func (c Checks) DatasetWith(ctx context.Context, names ...string) (*catalog.Dataset, error) {
+	if dataset, err := pipeline.DatasetWith(c.Catalog.View(), names...); err == nil {
+		return dataset, nil
+	}
+	doubt := c.Catalog.Recheck(ctx, "dataset")
+	dataset, refusal := pipeline.DatasetWith(c.Catalog.View(), names...)
+	if refusal != nil {
+		return nil, cmp.Or(doubt, error(refusal))
+	}
+	return dataset, nil
+}
+
 // CheckOrder refuses a range that ends before it starts.
 func CheckOrder(days day.Range) error {
 	if days.Len() == 0 {
@@ -112,7 +127,7 @@ func (c Checks) Describe(ctx context.Context, sql string) (columns []query.Colum
 		if err != nil {
 			return err
 		}
-		dataset, err := c.Dataset(ctx, statement.Dataset())
+		dataset, err := c.DatasetWith(ctx, statement.Tables()...)
 		if err != nil {
 			return err
 		}

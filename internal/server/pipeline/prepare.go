@@ -92,9 +92,9 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 		if err != nil {
 			return err
 		}
-		if dataset = view.Dataset(statement.Dataset()); dataset == nil {
-			return notInCatalog{version: view.Version, refusal: apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset,
-				"There is no dataset %q. List them with: ration dataset list", statement.Dataset())}
+		var refusal *apitypes.Error
+		if dataset, refusal = DatasetWith(view, statement.Tables()...); refusal != nil {
+			return notInCatalog{version: view.Version, refusal: refusal}
 		}
 		prepare := query.PrepareBeside030
 		if key.upgraded {

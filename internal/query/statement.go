@@ -1,0 +1,121 @@
+package query
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+	"ration/internal/schema"
+)
+
+// Statement is a parsed query. It is immutable.
+type Statement struct {
+	tree   *syntax.Select
+	sharer Sharer // may be nil
+}
+
+// Parse reads one SELECT statement.
+func Parse(sql string) (*Statement, error) {
+	parsed, err := syntax.Parse(sql)
+	if err != nil {
+		return nil, err
+	}
+	return &Statement{tree: parsed}, nil
+}
+
+// ParseSharing is Parse, for a statement whose parsing and planning give way through sharer.
+func ParseSharing(sql string, sharer Sharer) (*Statement, error) {
+	statement := &Statement{sharer: sharer}
+	var fault error
+	parse := func() { statement.tree, fault = syntax.Parse(sql) }
+	ended := sharer.Compute(time.Duration(len(sql))*byteTime, parse)
+	if err := cmp.Or(ended, fault); err != nil {
+		return nil, err
+	}
+	return statement, nil
+}
+
+// Tables returns the names of the tables and lookups that the statement reads, as it writes them: labs, or health.labs.
+func (s *Statement) Tables() (names []string) {
+	for _, source := range s.tree.Tables {
+		if source.Dataset == "" {
+			names = append(names, source.Table)
+		} else {
+			names = append(names, source.Dataset+"."+source.Table)
+		}
+	}
+	return names
+}
+
+// boundStatement is a statement with its meaning in a dataset.
+type boundStatement struct {
+	*tree.Query
+	dataset *schema.Dataset
+	pauser  pauser
+	// digest covers the statement's words, and the lookups that it reads.
+	digest [sha256.Size]byte
+	// normalForm is a hash that all spellings of the question share.
+	normalForm [sha256.Size]byte
+}
+
+// bind gives the statement its meaning. It reports faults through syntax.Refuse.
+func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
+	bound := &boundStatement{dataset: dataset, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
+	if table := s.onlyTable(dataset); table != nil {
+		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
+		return bound
+	}
+	bound.Query = tree.Bind(s.tree, dataset, bound.pauser.count)
+	bound.normalForm = sha256.Sum256([]byte(bound.String()))
+	for _, lookup := range bound.Lookups {
+		rows := lookup.Digest()
+		bound.digest = sha256.Sum256(append(bound.digest[:], rows[:]...))
+	}
+	return bound
+}
+
+// onlyTable returns the table of a statement that a plain scan can answer as it is written, or else nil. Most are such, and they need no tree.
+func (s *Statement) onlyTable(dataset *schema.Dataset) *schema.Schema {
+	if !s.tree.Flat || cmp.Or(s.tree.From.Dataset, dataset.Name) != dataset.Name {
+		return nil
+	}
+	table := dataset.Table(s.tree.From.Table)
+	isOther := func(counted *syntax.Expr) bool { return !isUnitOrNull(counted, table) }
+	mayBeRead := func(c schema.Column) bool {
+		return (c.Type == schema.ID || c.Type == schema.Date) && strings.Contains(strings.ToLower(s.tree.SQL), c.Name)
+	}
+	if table == nil || slices.ContainsFunc(s.tree.Counted, isOther) || slices.ContainsFunc(table.Columns, mayBeRead) {
+		return nil
+	}
+	return table
+}
+
+func isUnitOrNull(e *syntax.Expr, table *schema.Schema) bool {
+	for i, arg := range e.Args {
+		if isResult := i%2 == 1 || i == len(e.Args)-1; e.Kind != syntax.Case || isResult && !isUnitOrNull(arg, table) {
+			return false
+		}
+	}
+	return e.Kind == syntax.Case || e.Kind == syntax.Null || e.Kind == syntax.Column && strings.EqualFold(e.Text, table.Unit.Column)
+}
+
+// planner returns the planner of the statement's aggregate.
+func (s *boundStatement) planner(days day.Range) *planner {
+	if s.Outer != nil {
+		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "an outer query can only filter, compute, sort and cut one aggregate's result: do the rest with the answer")
+	}
+	return s.plannerOf(s.Aggregates[0], days)
+}
+
+// plannerOf returns a planner for one of the statement's aggregates.
+func (s *boundStatement) plannerOf(a *tree.Aggregate, days day.Range) *planner {
+	if !a.IsPlain() {
+		syntax.Refuse(syntax.Join, a.Input.Offset, "this needs more than a scan of one table, which is not supported: query one table")
+	}
+	return s.newPlanner(a, days)
+}

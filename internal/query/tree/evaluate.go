@@ -1,0 +1,209 @@
+package tree
+
+import (
+	"slices"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// The operators in this file run on public rows while a query is bound, and on noisy results when its answer is released.
+// None ever sees a patient's row.
+
+const (
+	// maxCells bounds the rows times the columns of any one operator's output.
+	maxCells = 1_000_000
+	// maxOuterSteps bounds the work of an outer query, which is paid for.
+	maxOuterSteps = 16_000_000
+)
+
+// Results gives the noisy rows of each Aggregate. The caller of a Results does not change them.
+type Results func(*Aggregate) []Row
+
+// step is an operator that is ready to run.
+type step struct {
+	layout
+	rows        int // at most
+	work, cells int // with those of its inputs
+	run         func(Results) []Row
+}
+
+// Program is the Outer of a Query, ready to run. It is immutable.
+type Program struct {
+	Columns []ProgramColumn
+	// MostRows bounds the answer's rows, Steps the work of Run, and Cells the values that it makes.
+	MostRows, Steps, Cells int
+	// Joint says that the answer's intervals are right only if those of all the noisy results hold together.
+	Joint bool
+	// ReadsAcrossRows says that it aggregates or numbers the rows of a result, so that a group without patients can matter.
+	ReadsAcrossRows bool
+	// Run makes the answer. It cannot fail.
+	Run func(Results) []Row
+}
+
+// ProgramColumn is a column of the answer.
+type ProgramColumn struct {
+	Name  string
+	Value *expr.Node // for its type and width
+	Noisy bool
+}
+
+// Compile prepares the query's Outer, given the number of rows that each Aggregate will have.
+func (q *Query) Compile(rows func(*Aggregate) int, spent func(steps int)) *Program {
+	b := &binder{spent: spent, terms: maxTerms, steps: maxSteps}
+	last := b.stepOf(q.Outer.Input, rows)
+	items := b.project(last, q.Outer.expressions())
+	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, Run: last.run}
+	for i, item := range items {
+		p.Columns = append(p.Columns, ProgramColumn{q.Outer.Items[i].Name, item.Node, item.noise != exact})
+	}
+	if p.ReadsAcrossRows = q.Outer.Input.has(Group) || q.Outer.Input.has(Window); p.Steps > maxOuterSteps {
+		refuseLarge(q.Outer.Input.Offset)
+	}
+	return p
+}
+
+func refuseLarge(offset int) {
+	syntax.Refuse(syntax.TooLarge, offset, "this can have too many rows for the query around it: group more coarsely, or join on equal columns")
+}
+
+// project makes a step give the values of some expressions in place of its rows.
+func (b *binder) project(s *step, expressions []*Expr) []formula {
+	formulas, input := b.compile(&s.layout, expressions...), s.run
+	s.work, s.cells = s.work+s.rows*stepsOf(formulas...), s.cells+s.rows*len(formulas)
+	s.run = func(results Results) (rows []Row) {
+		for _, row := range input(results) {
+			rows = append(rows, evaluate(formulas, row))
+		}
+		return rows
+	}
+	return formulas
+}
+
+func (b *binder) stepOf(r *Relation, rows func(*Aggregate) int) *step {
+	// It starts as its inputs side by side, with the rows of the first.
+	s, inputs := &step{}, make([]*step, len(r.Inputs))
+	for i, input := range r.Inputs {
+		in := b.stepOf(input, rows)
+		inputs[i], s.work, s.cells = in, s.work+in.work, s.cells+in.cells
+		s.layout = layout{slices.Concat(s.columns, in.columns), slices.Concat(s.noises, in.noises), s.paid || in.paid, s.doubtful || in.doubtful, s.joint || in.joint}
+		s.rows = inputs[0].rows
+	}
+	switch r.Op {
+	case Public:
+		s.layout, s.rows, s.run = *layoutOf(r.Columns), len(r.Rows), func(Results) []Row {
+			rows := make([]Row, len(r.Rows))
+			for i := range rows {
+				rows[i].Values = r.Rows[i]
+			}
+			return rows
+		}
+		return s
+	case Noisy:
+		s.noises, s.paid, s.rows = noisesOf(r), true, rows(r.Aggregate)
+		s.run = func(results Results) []Row { return results(r.Aggregate) }
+	case Filter:
+		b.filterStep(r, s, inputs[0])
+	case Compute:
+		b.computeStep(r, s, inputs[0])
+	case Top:
+		b.topStep(r, s, inputs[0])
+	case Union:
+		b.unionStep(r, s, inputs)
+	case Join:
+		b.joinStep(r, s, inputs[0], inputs[1])
+	case Group:
+		b.groupStep(r, s, inputs[0])
+	case Window:
+		b.windowStep(r, s, inputs[0])
+	}
+	if s.columns = r.Visible(); r.Op != Filter {
+		cells := s.rows * max(1, len(s.columns))
+		if s.work, s.cells = s.work+cells, s.cells+cells; cells > maxCells {
+			refuseLarge(r.Offset)
+		}
+	}
+	return s
+}
+
+func noisesOf(noisy *Relation) []noise {
+	noises := make([]noise, noisy.Keys)
+	for _, item := range noisy.Aggregate.Select.Items[noisy.Keys:] {
+		if item.Expr.Text == "count" || item.Expr.Text == "sum" {
+			noises = append(noises, additive)
+		} else {
+			noises = append(noises, derived)
+		}
+	}
+	return noises
+}
+
+// choosesBy notes that some formulas decide which rows there are.
+func (l *layout) choosesBy(formulas ...formula) {
+	if isNoisy(formulas...) {
+		l.doubtful, l.joint = true, true
+	}
+}
+
+func (b *binder) filterStep(r *Relation, s, input *step) {
+	test := b.compileCondition(&s.layout, r.Offset, r.Conditions...)
+	s.choosesBy(test)
+	s.work += s.rows * test.Size
+	s.run = func(results Results) (rows []Row) {
+		for _, row := range input.run(results) {
+			if test.on(row.Values).IsTrue() {
+				rows = append(rows, row)
+			}
+		}
+		return rows
+	}
+}
+
+func (b *binder) computeStep(r *Relation, s, input *step) {
+	formulas := b.compile(&s.layout, r.definitions()...)
+	for _, f := range formulas {
+		s.noises = append(s.noises, f.noise)
+	}
+	s.work += s.rows * stepsOf(formulas...)
+	s.run = func(results Results) (rows []Row) {
+		for _, row := range input.run(results) {
+			rows = append(rows, row.beside(evaluate(formulas, row)))
+		}
+		return rows
+	}
+}
+
+func (b *binder) topStep(r *Relation, s, input *step) {
+	sorted := b.newSorter(&s.layout, r.Partition, r.Order)
+	if !r.onlySorts() {
+		s.choosesBy(sorted.keys...)
+	}
+	if s.work += s.rows * sorted.steps(); len(r.Partition) == 0 {
+		s.rows = min(s.rows, r.Limit)
+	}
+	s.run = func(results Results) (rows []Row) {
+		for partition := range sorted.split(input.run(results)) {
+			partition = partition[min(r.Skip, len(partition)):]
+			for _, row := range partition[:min(r.Limit, len(partition))] {
+				rows = append(rows, row.Row)
+			}
+		}
+		return rows
+	}
+}
+
+func (b *binder) unionStep(r *Relation, s *step, inputs []*step) {
+	s.rows, s.work, s.noises = 0, 0, make([]noise, len(r.Columns))
+	for i, input := range inputs {
+		for position, f := range b.project(input, r.Arms[i]) {
+			s.noises[position] = max(s.noises[position], f.noise)
+		}
+		s.rows, s.work, s.joint = s.rows+input.rows, s.work+input.work, s.joint || input.joint
+	}
+	s.run = func(results Results) (rows []Row) {
+		for _, input := range inputs {
+			rows = append(rows, input.run(results)...)
+		}
+		return rows
+	}
+}

@@ -1,0 +1,130 @@
+package tree
+
+import (
+	"slices"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// index finds the rows of a Public relation by the value of one expression. A NULL finds none.
+type index struct {
+	rows map[expr.Value][]int32
+	most int            // rows of any one value
+	set  *expr.Computed // of the values
+}
+
+func newIndex(values []expr.Value) *index {
+	sorted := make([]int32, 0, len(values))
+	for row, value := range values {
+		if !value.IsNull() {
+			sorted = append(sorted, int32(row))
+		}
+	}
+	slices.SortFunc(sorted, func(a, b int32) int { return expr.Compare(values[a], values[b]) })
+	x, distinct := &index{rows: map[expr.Value][]int32{}}, []expr.Value(nil)
+	for run := range runs(sorted, func(a, b int32) bool { return values[a] == values[b] }) {
+		x.rows[values[run[0]]], x.most, distinct = run, max(x.most, len(run)), append(distinct, values[run[0]])
+	}
+	x.set = expr.ComputedSet(distinct)
+	return x
+}
+
+const stepsPerIndexedRow = 10
+
+func (b *binder) indexBy(r *Relation, key *Expr) *index {
+	if column := ColumnOf(key); column != nil && r.lookup != nil {
+		return r.lookup.indexes[column.Position]()
+	}
+	b.spend(key.Offset, stepsPerIndexedRow*len(r.Rows))
+	return newIndex(b.eachRow(r, key))
+}
+
+// inPublic returns the test for being among the values of a public subquery.
+func (b *binder) inPublic(operand *Expr, rows *Result, wanted interest) *Expr {
+	both := b.unified(operand, rows.Items[0].Expr)
+	rows.Items[0].Expr = both[1]
+	values := b.valuesOf(rows)
+	b.spend(operand.Offset, stepsPerIndexedRow*len(values))
+	hasNull, set := slices.Contains(values, expr.Null), slices.DeleteFunc(values, expr.Value.IsNull)
+	slices.SortFunc(set, expr.Compare)
+	switch test := expr.ComputedSet(slices.Compact(set)).Of(operand.Offset, both[0]); {
+	case len(values) == 0: // not even a NULL is among none
+		return call("coalesce", test, boolean(false, operand.Offset))
+	case hasNull && wanted != whetherTrue:
+		return operator("or", test, null(operand.Offset))
+	default:
+		return test
+	}
+}
+
+// dissolve turns a join whose right input is Public into functions of its left input's columns, if each left row can match at most
+// one row or only matching matters. It replaces the join's other columns, and returns the conditions that take its place.
+//
+// JOIN codes c ON c.code = v.diagnosis becomes the test that v.diagnosis is in a set, and c.chapter a function of v.diagnosis.
+func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok bool) {
+	right := join.Inputs[1]
+	equal, rest := b.equalities(join.Conditions, right)
+	var values []*Expr // of the right row that can match
+	matches := boolean(true, join.Offset)
+	if right.isOneRow() && (!padded || right.Columns == nil) {
+		for i, column := range right.Columns {
+			values = append(values, b.constantLike(column.At(join.Offset), right.Rows[0][i]))
+		}
+		equal, rest, ok = nil, join.Conditions, true
+	}
+	for _, e := range equal {
+		both := b.unified(e.own, e.other)
+		x := b.indexBy(right, both[0])
+		onlyMatches := join.Kind >= Semi && len(equal) == 1 && !slices.ContainsFunc(rest, func(e *Expr) bool { return b.reads(e, right) })
+		// Where an outer join pads the left row with NULLs, a function of it must be NULL too.
+		isFunction := x.most <= 1 && (!padded || needs(e.other, func(c *Column) bool { return join.contains(c.Of) }))
+		if ok || !onlyMatches && !isFunction {
+			rest = append(rest, operator("=", both...))
+			continue
+		}
+		if matches, ok = x.set.Of(join.Offset, both[1]), true; !onlyMatches {
+			values = b.functionsOf(right, x, both[0], both[1])
+		}
+	}
+	if !ok {
+		return nil, false
+	}
+	rest = slices.Clone(rest)
+	for i := range rest {
+		rest[i] = b.substitute(rest[i], right, values)
+	}
+	matched := call("coalesce", And(append(rest, matches)...), boolean(false, join.Offset))
+	for i, value := range values {
+		if join.Kind == Left && len(rest) > 0 {
+			value = &Expr{Kind: syntax.Case, Offset: join.Offset, Args: []*Expr{And(rest...), value, null(join.Offset)}}
+		}
+		b.replaced[right.Columns[i]] = value
+	}
+	switch join.Kind {
+	case Mark:
+		b.replaced[join.Columns[0]] = matched
+	case Anti:
+		conditions = []*Expr{operator("not", matched)}
+	case Inner, Semi:
+		conditions = []*Expr{matched}
+	}
+	return conditions, true
+}
+
+// functionsOf returns each column of a Public relation as a function of the value that its unique key is to have.
+func (b *binder) functionsOf(r *Relation, x *index, key, argument *Expr) (values []*Expr) {
+	rows, names := r.Rows, newPrinter()
+	table := names.relation(r) + names.expression(key)
+	for position, column := range r.Columns {
+		function := expr.ComputedFunction(table+names.expression(column.At(0)), column.Variable, func(v expr.Value) expr.Value {
+			if found := x.rows[v]; found != nil {
+				return rows[found[0]][position]
+			}
+			return expr.Null
+		})
+		function.Timestamp = column.timestamp
+		values = append(values, function.Of(argument.Offset, argument))
+	}
+	return values
+}

@@ -1,0 +1,197 @@
+package tree
+
+import (
+	"slices"
+	"strconv"
+	"sync"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/memo"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// maxSeries allows every day of a hundred years.
+const maxSeries = 40_000
+
+// parsedLookup is a lookup in the form that queries use. All queries share it.
+type parsedLookup struct {
+	rows      [][]expr.Value
+	variables []*expr.Node
+	indexes   []func() *index // by column, each built at its first use
+	digest    string
+}
+
+var parsed = memo.Of(func(lookup *schema.Lookup) *parsedLookup {
+	width, digest := len(lookup.Columns), lookup.Digest()
+	p := &parsedLookup{rows: slices.Collect(slices.Chunk(make([]expr.Value, width*lookup.Len()), width)), digest: string(digest[:])}
+	for i, column := range lookup.Columns {
+		values, variable := expr.ReadColumn(column.Values, types[column.Type])
+		for row, value := range values {
+			p.rows[row][i] = value
+		}
+		p.variables, p.indexes = append(p.variables, variable), append(p.indexes, sync.OnceValue(func() *index { return newIndex(values) }))
+	}
+	return p
+})
+
+func (b *binder) lookup(lookup *schema.Lookup, offset int) *Relation {
+	if !slices.Contains(b.query.Lookups, lookup) {
+		b.query.Lookups = append(b.query.Lookups, lookup)
+		b.steps += stepsPerLookupRow * lookup.Len()
+	}
+	r := b.relation(Public, offset)
+	r.lookup = parsed(lookup)
+	r.Rows = r.lookup.rows
+	for i, variable := range r.lookup.variables {
+		b.addColumn(r, lookup.Columns[i].Name, variable)
+	}
+	return r
+}
+
+// digest stands for the rows of a Public relation.
+func (r *Relation) digest() string {
+	if r.lookup != nil {
+		return r.lookup.digest
+	}
+	return expr.Digest(r.Rows...)
+}
+
+// oneRow returns what a SELECT without FROM reads.
+func (b *binder) oneRow(offset int) *Relation {
+	r := b.relation(Public, offset)
+	r.Rows = make([][]expr.Value, 1)
+	return r
+}
+
+// constants resolves expressions that may read no column.
+func (b *binder) constants(written []*Expr, names *scope, refusal string) (list []*Expr) {
+	k := &block{binder: b, scope: &scope{outer: names}}
+	for _, e := range written {
+		e = k.resolve(e, anyValue).Rewrite(func(part *Expr) *Expr {
+			if c := ColumnOf(part); c != nil && c.Of.Op == Public && c.Of.isOneRow() && !c.padded {
+				return b.constantLike(part, c.Of.Rows[0][c.Position])
+			}
+			return nil
+		})
+		if refuseAggregates(e, "FROM"); !isConstant(e) {
+			syntax.Refuse(syntax.Unsupported, e.Offset, "%s", refusal)
+		}
+		list = append(list, e)
+	}
+	return list
+}
+
+// values binds VALUES.
+func (b *binder) values(written [][]*Expr, outer *scope) *Result {
+	r, rows := b.relation(Public, written[0][0].Offset), make([][]*Expr, len(written))
+	for i, row := range written {
+		if rows[i] = b.constants(row, outer, "VALUES can hold only constants: write SELECT ... UNION ALL SELECT ..."); len(row) != len(written[0]) {
+			syntax.Refuse(syntax.BadSyntax, row[0].Offset, "the first row of VALUES has %d values: give this one as many", len(written[0]))
+		}
+	}
+	for field := range rows[0] {
+		b.addCommonColumn(r, "column"+strconv.Itoa(field+1), rows, field)
+	}
+	for _, row := range rows {
+		r.Rows = append(r.Rows, evaluate(b.compile(&layout{}, row...), Row{}).Values)
+	}
+	return r.all()
+}
+
+// series binds generate_series, the only function that can stand in FROM.
+func (b *binder) series(written *Expr, name string, beside *scope) *Result {
+	const example = "generate_series(DATE '2026-01-01', DATE '2026-12-01', INTERVAL '1 month')"
+	if written.Text != "generate_series" || len(written.Args) < 2 || len(written.Args) > 3 {
+		syntax.Refuse(syntax.Unsupported, written.Offset, "the only function that can stand in FROM is %s: use that, or VALUES", example)
+	}
+	args := b.constants(written.Args, beside, "a series cannot depend on a row: join one of constants, as in JOIN "+example+" g(m) ON m BETWEEN ... AND ...")
+	args = append(args, &Expr{Kind: syntax.Number, Offset: written.Offset, Text: "1"})
+	r, ends := b.relation(Public, written.Offset), [][]*Expr{{args[0]}, {args[1]}, {args[2]}}
+	if b.typeOf(args[0]).Type.IsNumber() {
+		b.addCommonColumn(r, name, ends, 0)
+	} else {
+		for i, to := range []string{"timestamp", "timestamp", "interval"} {
+			if args[i].Kind != syntax.Cast || args[i].Text != to {
+				ends[i][0] = &Expr{Kind: syntax.Cast, Offset: args[i].Offset, Text: to, Args: args[i : i+1]}
+			}
+		}
+		b.addCommonColumn(r, name, ends[:2], 0)
+	}
+	nodes := b.compile(layoutOf(r.Columns), ends[0][0], ends[1][0], operator("+", r.Columns[0].At(r.Offset), ends[2][0]))
+	row, last, next := []expr.Value{nodes[0].Value}, nodes[1].Value, nodes[2]
+	direction := expr.Compare(next.Eval(row), row[0])
+	for ; !last.IsNull() && !next.Eval(row).IsNull() && direction*expr.Compare(row[0], last) <= 0; row = []expr.Value{next.Eval(row)} {
+		if b.spend(r.Offset, 2*next.Size); len(r.Rows) == maxSeries {
+			syntax.Refuse(syntax.TooLarge, r.Offset, "a series has at most %d values: take longer steps", maxSeries)
+		}
+		r.Rows = append(r.Rows, row)
+	}
+	return r.all()
+}
+
+// isPublic reports whether a result can be computed at once.
+func (b *binder) isPublic(result *Result) bool {
+	r := result.Input
+	return !r.has(Table) && !r.has(Noisy) && !b.isCorrelated(r) && b.readsOnly(operator("row", result.expressions()...), r)
+}
+
+// valuesOf computes the first column of a public result.
+func (b *binder) valuesOf(result *Result) []expr.Value {
+	b.simplify(result)
+	if result.Input.Op != Public {
+		refuseLateral(result.Input.Offset)
+	}
+	return b.eachRow(result.Input, result.Items[0].Expr)
+}
+
+// eachRow computes an expression for each row of a Public relation.
+func (b *binder) eachRow(r *Relation, e *Expr) []expr.Value {
+	node, values := b.compile(layoutOf(r.Columns), e)[0], make([]expr.Value, len(r.Rows))
+	for i, row := range r.Rows {
+		b.spend(e.Offset, node.Size)
+		values[i] = node.on(row)
+	}
+	return values
+}
+
+// computed returns the rows of an operator all of whose inputs are Public, and any other relation as it is.
+func (b *binder) computed(r *Relation) *Relation {
+	if r.Inputs == nil || slices.ContainsFunc(r.Inputs, func(input *Relation) bool { return input.Op != Public }) || b.isCorrelated(r) {
+		return r
+	}
+	if r.Op == Filter && r.Inputs[0].lookup != nil {
+		b.narrow(r.Inputs[0], r.Conditions)
+	}
+	step := b.stepOf(r, nil)
+	b.spend(r.Offset, step.work)
+	public := &Relation{Op: Public, Offset: r.Offset, Columns: step.columns}
+	for position, column := range public.Columns {
+		column.Of, column.Position, column.Value = public, position, nil
+	}
+	for _, row := range step.run(nil) {
+		public.Rows = append(public.Rows, row.Values)
+	}
+	return public
+}
+
+// narrow drops rows of a lookup that a condition such as set_name = 'asthma' rules out, without reading them.
+func (b *binder) narrow(r *Relation, conditions []*Expr) {
+	for _, test := range b.compile(layoutOf(r.Columns), conditions...) {
+		if test.Op != expr.In || test.Args[0].Op != expr.Variable {
+			continue
+		}
+		var kept []int32
+		for _, value := range slices.Compact(slices.Clone(test.Set)) {
+			kept = append(kept, r.lookup.indexes[test.Reads]().rows[value]...)
+		}
+		b.spend(r.Offset, len(test.Set)+len(kept))
+		slices.Sort(kept)
+		r.Rows = make([][]expr.Value, len(kept))
+		for i, row := range kept {
+			r.Rows[i] = r.lookup.rows[row]
+		}
+		r.lookup = nil
+		return
+	}
+}

@@ -1,0 +1,203 @@
+package tree
+
+import (
+	"iter"
+	"slices"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// Row is a row of a public table, of a noisy result, or of what an operator made of those. It holds nothing exact about patients.
+type Row struct {
+	Values []expr.Value
+	// Ranges has an interval for what each value would be without noise. It is nil if no value is noisy.
+	Ranges []expr.Range
+	// Partial says that the row covers part of a period, and Occupied that an interval shows its group to have rows.
+	Partial, Occupied bool
+}
+
+// unknown is the interval of a value for which no bound can be given.
+var unknown = expr.Range{HasValue: true, HasNull: true}
+
+func (r Row) intervals() []expr.Range {
+	if r.Ranges != nil {
+		return r.Ranges
+	}
+	ranges := make([]expr.Range, len(r.Values))
+	for i, v := range r.Values {
+		ranges[i] = expr.Only(v)
+	}
+	return ranges
+}
+
+// beside returns a row with the values of both.
+func (r Row) beside(other Row) Row {
+	both := Row{slices.Concat(r.Values, other.Values), nil, r.Partial || other.Partial, r.Occupied || other.Occupied}
+	if r.Ranges != nil || other.Ranges != nil {
+		both.Ranges = slices.Concat(r.intervals(), other.intervals())
+	}
+	return both
+}
+
+// noise says how noise reaches a column.
+type noise uint8
+
+const (
+	exact    noise = iota
+	additive       // a count or a sum: its error is as often up as down, so the errors of many rows partly cancel
+	derived
+)
+
+// layout says what the values of some rows are.
+type layout struct {
+	columns []*Column
+	noises  []noise
+	// paid says that the rows will exist only once a job has been charged. Nothing may then fail.
+	paid bool
+	// doubtful says that noise decides which rows there are.
+	doubtful bool
+	// joint says that the intervals are right only if those of all the noisy results hold together.
+	joint bool
+}
+
+func layoutOf(columns []*Column) *layout {
+	return &layout{columns: columns, noises: make([]noise, len(columns))}
+}
+
+// formula is an expression that reads a row's values by their positions.
+type formula struct {
+	*expr.Node
+	noise noise
+	casts []expr.TextCast // to be checked on each row
+}
+
+func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
+	typer := b.typer(func(c *Column) *expr.Node {
+		b.spend(syntax.Nowhere, len(l.columns)/32)
+		if !slices.Contains(l.columns, c) {
+			refuseLateral(c.Of.Offset)
+		}
+		return c.Variable.StandIn(slices.Index(l.columns, c))
+	})
+	isNoisy := func(n *expr.Node) bool { return n.Op == expr.Variable && l.noises[n.Reads] != exact }
+	formulas := make([]formula, len(expressions))
+	for i, e := range expressions {
+		f := &formulas[i]
+		typer.CheckCast = func(cast expr.TextCast) {
+			if f.casts = append(f.casts, cast); l.paid {
+				syntax.Refuse(syntax.Unsupported, cast.From.Offset, "text cannot be cast, nor a float made text, at this level: do it in the subquery that reads the table")
+			}
+		}
+		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long {
+			syntax.Refuse(syntax.Unsupported, e.Offset, "this needs more than 18 digits: shorten its constants")
+		}
+		if f.Op == expr.Variable {
+			f.noise = l.noises[f.Reads]
+		} else if f.Find(isNoisy) != nil {
+			f.noise, l.joint = derived, l.joint || f.Reads == expr.ManyVariables && f.Type.IsNumber() && !f.IsSmooth(isNoisy)
+		}
+	}
+	return formulas
+}
+
+// compileCondition returns the conjunction of some conditions.
+func (b *binder) compileCondition(l *layout, offset int, conditions ...*Expr) formula {
+	return b.compile(l, operator("and", append([]*Expr{boolean(true, offset)}, conditions...)...))[0]
+}
+
+func refuseLateral(offset int) {
+	syntax.Refuse(syntax.Subquery, offset, "a correlated subquery cannot aggregate, sort or number the rows of a noisy result or a public table: "+
+		"join it to a subquery with GROUP BY, or use a window function")
+}
+
+func (f formula) on(values []expr.Value) expr.Value {
+	for _, cast := range f.casts {
+		cast.Check(values)
+	}
+	return f.Eval(values)
+}
+
+// evaluate returns the row of some formulas' values.
+func evaluate(formulas []formula, row Row) Row {
+	result := Row{make([]expr.Value, len(formulas)), nil, row.Partial, row.Occupied}
+	for i, f := range formulas {
+		result.Values[i] = f.on(row.Values)
+	}
+	for i, f := range formulas {
+		if f.noise != exact {
+			result.Ranges = result.intervals()
+			result.Ranges[i] = f.Bound(row.intervals()).Union(result.Ranges[i])
+		}
+	}
+	return result
+}
+
+func isNoisy(formulas ...formula) bool {
+	return slices.ContainsFunc(formulas, func(f formula) bool { return f.noise != exact })
+}
+
+func stepsOf(formulas ...formula) (steps int) {
+	for _, f := range formulas {
+		if steps += f.Size; f.noise != exact {
+			steps += 3 * f.Size
+		}
+	}
+	return steps
+}
+
+// runs yields the longest stretches of a list whose elements are the same as their first.
+func runs[T any](list []T, same func(a, b T) bool) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for start, end := 0, 1; start < len(list); start, end = end, end+1 {
+			for end < len(list) && same(list[start], list[end]) {
+				end++
+			}
+			if !yield(list[start:end:end]) {
+				return
+			}
+		}
+	}
+}
+
+// sorter divides rows into partitions, and sorts each.
+type sorter struct {
+	keys       []formula // of the partition, and then of the order
+	partitions int       // how many keys are the partition's
+	order      []syntax.Order
+}
+
+// keyedRow is a row with the values of a sorter's keys.
+type keyedRow struct {
+	Row
+	keys []expr.Value
+}
+
+func (b *binder) newSorter(l *layout, partition []*Expr, order []syntax.Order) sorter {
+	return sorter{b.compile(l, slices.Concat(partition, sortKeys(order))...), len(partition), append(make([]syntax.Order, len(partition)), order...)}
+}
+
+// steps returns the work for each row.
+func (s sorter) steps() int {
+	const comparisons = 10
+	return stepsOf(s.keys...) + comparisons*len(s.keys)
+}
+
+func (s sorter) compare(a, b []expr.Value) int {
+	for i := range a {
+		if order := expr.CompareInOrder(a[i], b[i], s.order[i].Descending, s.order[i].NullsFirst); order != 0 {
+			return order
+		}
+	}
+	return 0
+}
+
+// split yields the partitions. Rows that tie keep their order.
+func (s sorter) split(rows []Row) iter.Seq[[]*keyedRow] {
+	sorted := make([]*keyedRow, len(rows))
+	for i, row := range rows {
+		sorted[i] = &keyedRow{row, evaluate(s.keys, row).Values}
+	}
+	slices.SortStableFunc(sorted, func(a, b *keyedRow) int { return s.compare(a.keys, b.keys) })
+	return runs(sorted, func(a, b *keyedRow) bool { return s.compare(a.keys[:s.partitions], b.keys) == 0 })
+}

@@ -1,0 +1,317 @@
+package tree
+
+import (
+	"slices"
+
+	"ration/internal/query/syntax"
+)
+
+// simplify brings a result to its normal form. Two passes take turns, as each can give the other more to do:
+// push moves conditions down and computes what is public, and prune drops what nothing reads.
+func (b *binder) simplify(result *Result) {
+	const mostRounds = 4
+	for round := 1; ; round++ {
+		result.Input = b.push(result.Input, nil, false)
+		b.settle(result)
+		samePatients(result)
+		p := &pruner{binder: b, read: map[*Column]bool{}}
+		p.note(result.expressions()...)
+		if round == mostRounds {
+			return
+		}
+		isAggregate := slices.ContainsFunc(result.expressions(), IsAggregate)
+		if result.Input = p.prune(result.Input, isAggregate && ignoreDuplicates(result.expressions())); !p.changed {
+			return
+		}
+		b.settle(result)
+	}
+}
+
+// settle writes out what has replaced columns.
+func (b *binder) settle(result *Result) {
+	result.Input.rewrite(b.current)
+	for i, item := range result.Items {
+		result.Items[i].Expr = b.current(item.Expr)
+	}
+}
+
+func (b *binder) current(e *Expr) *Expr {
+	b.spend(e.Offset, 1+sizeOf(e)/4)
+	return e.Rewrite(func(part *Expr) *Expr {
+		if replacement := b.replaced[ColumnOf(part)]; replacement != nil {
+			return b.current(b.useAt(replacement, part.Offset))
+		}
+		return nil
+	})
+}
+
+func (b *binder) currentConditions(conditions []*Expr) (current []*Expr) {
+	for _, e := range conditions {
+		current = append(current, conjuncts(b.current(e))...)
+	}
+	return current
+}
+
+// substitute puts values in place of a relation's own columns.
+func (b *binder) substitute(e *Expr, r *Relation, values []*Expr) *Expr {
+	return e.Rewrite(func(part *Expr) *Expr {
+		if column := ColumnOf(part); column != nil && column.Of == r {
+			return b.useAt(values[column.Position], part.Offset)
+		}
+		return nil
+	})
+}
+
+func (r *Relation) definitions() (values []*Expr) {
+	for _, column := range r.Columns {
+		values = append(values, column.Value)
+	}
+	return values
+}
+
+// push returns r under some conditions, with each of those and of its own as low as it can stand.
+// padded says that an outer join above r can put NULLs in place of its rows.
+func (b *binder) push(r *Relation, conditions []*Expr, padded bool) *Relation {
+	conditions = b.currentConditions(conditions)
+	switch r.Op {
+	case Filter:
+		return b.push(r.Inputs[0], slices.Concat(r.Conditions, conditions), padded)
+	case Join:
+		return b.pushJoin(r, conditions, padded)
+	case Union:
+		for i, arm := range r.Arms {
+			var own []*Expr
+			for _, e := range conditions {
+				own = append(own, b.substitute(b.use(e), r, arm))
+			}
+			r.Inputs[i] = b.push(r.Inputs[i], own, false)
+		}
+		conditions = nil
+	case Compute, Group, Window, Top:
+		if top, rest := b.firstRows(r, conditions); top != nil {
+			r, conditions = top, rest
+		}
+		var below []*Expr
+		conditions = slices.DeleteFunc(conditions, func(e *Expr) bool {
+			passes := r.letsPass(e)
+			if passes {
+				below = append(below, b.substitute(e, r, r.definitions()))
+			}
+			return passes
+		})
+		r.Inputs[0] = b.push(r.Inputs[0], below, padded && r.Op != Group)
+		if r.Op == Compute && !padded {
+			return b.inline(r)
+		}
+		r = mergeTops(r)
+	}
+	r.rewriteOwn(b.current)
+	return b.computed(b.filter(b.computed(r), b.currentConditions(conditions)...))
+}
+
+// rewriteOwn changes only r's own expressions.
+func (r *Relation) rewriteOwn(change func(*Expr) *Expr) {
+	alone := *r
+	alone.Inputs = nil
+	alone.rewrite(change)
+}
+
+// inline removes an operator, and has its columns replaced by their values.
+func (b *binder) inline(r *Relation) *Relation {
+	for _, column := range r.Columns {
+		b.replaced[column] = column.Value
+	}
+	return r.Inputs[0]
+}
+
+// letsPass reports whether a condition keeps the same rows under r as above it.
+func (r *Relation) letsPass(condition *Expr) bool {
+	readsOnly := func(keys []*Expr) bool {
+		return len(keys) > 0 && condition.Find(func(part *Expr) bool {
+			return part.Kind == syntax.Column && !slices.ContainsFunc(keys, func(key *Expr) bool { return Same(key, part) })
+		}) == nil
+	}
+	switch r.Op {
+	case Group:
+		return readsOnly(r.all().expressions()[:r.Keys])
+	case Window:
+		return !slices.ContainsFunc(r.Columns, func(c *Column) bool { return !readsOnly(c.Value.Over.Partition) })
+	case Top:
+		return r.onlySorts() || readsOnly(r.Partition)
+	}
+	return true
+}
+
+func (r *Relation) onlySorts() bool { return r.Limit == syntax.NoLimit && r.Skip == 0 }
+
+// firstRows turns a Window of ROW_NUMBER() under the condition that this is 1 into the Top that DISTINCT ON gives.
+// It returns that and the other conditions, or nil.
+func (b *binder) firstRows(r *Relation, conditions []*Expr) (*Relation, []*Expr) {
+	if r.Op != Window || len(r.Columns) != 1 || r.Columns[0].Value.Text != "row_number" {
+		return nil, nil
+	}
+	number, one := r.Columns[0], &Expr{Kind: syntax.Number, Offset: r.Offset, Text: "1"}
+	i := b.indexOf(conditions, operator("=", number.At(r.Offset), one))
+	if i < 0 {
+		return nil, nil
+	}
+	b.replaced[number] = b.unified(one, number.At(r.Offset))[0]
+	top := b.top(r.Inputs[0], slices.Clone(number.Value.Over.Partition), slices.Clone(number.Value.Over.Order), 1, 0)
+	top.Offset = r.Offset
+	return top, slices.Delete(conditions, i, i+1)
+}
+
+// mergeTops makes one Top of two, if the inner one only sorts or the outer one only cuts.
+func mergeTops(outer *Relation) *Relation {
+	switch inner := outer.Inputs[0]; {
+	case outer.Op != Top || inner.Op != Top || outer.Partition != nil || inner.Partition != nil:
+	case inner.onlySorts():
+		outer.Inputs, outer.Order = inner.Inputs, slices.Concat(outer.Order, inner.Order)
+	case outer.Order == nil:
+		if inner.Limit != syntax.NoLimit {
+			outer.Limit = min(outer.Limit, max(0, inner.Limit-outer.Skip))
+		}
+		outer.Inputs, outer.Order, outer.Skip = inner.Inputs, inner.Order, min(inner.Skip+outer.Skip, syntax.NoLimit-1)
+	}
+	return outer
+}
+
+func (b *binder) pushJoin(join *Relation, above []*Expr, padded bool) *Relation {
+	join.Conditions = b.currentConditions(join.Conditions)
+	above = b.currentConditions(b.narrowKind(join, above))
+	isPublic := func(r *Relation) bool { return !r.has(Table) && !r.has(Noisy) }
+	left, right := join.Inputs[0], join.Inputs[1]
+	if join.Kind == Inner {
+		join.Conditions, above = slices.Concat(join.Conditions, above), nil
+		if isPublic(left) && !isPublic(right) && !b.relationReads(right, left) {
+			left, right = right, left
+		}
+	}
+
+	var ofLeft, ofRight []*Expr
+	move := func(from, to *[]*Expr, belongs func(*Expr) bool) {
+		*from = slices.DeleteFunc(*from, func(e *Expr) bool {
+			moves := join.Kind != Full && belongs(e)
+			if moves {
+				*to = append(*to, e)
+			}
+			return moves
+		})
+	}
+	ignoresRight := func(e *Expr) bool {
+		return !b.reads(e, right) && e.Find(func(part *Expr) bool { return slices.Contains(join.Columns, ColumnOf(part)) }) == nil
+	}
+	if move(&above, &ofLeft, ignoresRight); join.Kind == Inner || join.Kind == Semi {
+		move(&join.Conditions, &ofLeft, ignoresRight)
+	}
+	move(&join.Conditions, &ofRight, func(e *Expr) bool { return b.readsOnly(e, right) || !b.reads(e, left) && !isPublic(right) })
+
+	right = b.push(right, ofRight, join.Kind == Left || join.Kind == Full || join.Kind == Inner && padded)
+	join.Inputs, join.Conditions = []*Relation{left, right}, b.currentConditions(join.Conditions)
+	if join.scalar && !b.matchesOnce(right, join.Conditions) {
+		refuseManyRows(join.Offset)
+	}
+	join.scalar = false
+	if right.Op == Public && join.Kind != Full && !left.has(Noisy) {
+		if conditions, ok := b.dissolve(join, padded); ok {
+			return b.push(left, slices.Concat(ofLeft, conditions, above), padded)
+		}
+	}
+	left = b.push(left, ofLeft, padded || join.Kind == Full)
+	join.Inputs[0], join.Conditions = left, b.currentConditions(join.Conditions)
+	right.rewrite(b.current)
+	if left.Columns == nil && left.isOneRow() && join.Conditions == nil && (join.Kind == Inner || join.Kind == Left && right.isOneRow()) {
+		return b.push(right, above, padded)
+	}
+	join.Lateral = b.relationReads(right, left)
+	return b.computed(b.filter(b.computed(join), b.currentConditions(above)...))
+}
+
+// narrowKind gives a join the simplest kind that the conditions above it allow, and returns those that it still needs.
+func (b *binder) narrowKind(join *Relation, above []*Expr) []*Expr {
+	right := join.Inputs[1]
+	isRight := func(c *Column) bool { return right.contains(c.Of) }
+	if join.scalar {
+		return above
+	}
+	if join.Kind == Left && rejectsNull(above, isRight) {
+		join.Kind = Inner
+	}
+	for i, e := range above {
+		negated := isOperator(e, "not")
+		if negated {
+			e = e.Args[0]
+		}
+		switch {
+		case join.Kind == Mark && ColumnOf(e) == join.Columns[0]:
+			b.replaced[join.Columns[0]] = boolean(!negated, e.Offset)
+			if join.Kind, join.Columns = Semi, nil; negated {
+				join.Kind = Anti
+			}
+		case join.Kind == Left && !negated && isOperator(e, "is null") && isNullOnlyIfPadded(e.Args[0], join):
+			for _, column := range right.Visible() {
+				b.replaced[column] = b.nullLike(column.At(e.Offset))
+			}
+			join.Kind = Anti
+			b.renew(join)
+		default:
+			continue
+		}
+		return slices.Delete(above, i, i+1)
+	}
+	return above
+}
+
+// isNullOnlyIfPadded reports whether e is a column of a Left join's right input that has a value in every row that matches.
+func isNullOnlyIfPadded(e *Expr, join *Relation) bool {
+	column, right := ColumnOf(e), join.Inputs[1]
+	if column == nil || !right.contains(column.Of) {
+		return false
+	}
+	return rejectsNull(join.Conditions, func(c *Column) bool { return c == column }) || column.Of == right && right.Op == Table && column.Position < FirstDeclared
+}
+
+// renew gives a join's right input new columns in place of those that it passed on, which are about to be replaced everywhere else.
+func (b *binder) renew(join *Relation) {
+	renewed := map[*Column]*Column{}
+	for _, column := range join.Inputs[1].Visible() {
+		renewed[column] = new(*column)
+		column.Of.Columns[column.Position] = renewed[column]
+	}
+	join.rewrite(func(e *Expr) *Expr { return swapColumns(e, renewed) })
+}
+
+func swapColumns(e *Expr, others map[*Column]*Column) *Expr {
+	return e.Rewrite(func(part *Expr) *Expr {
+		if other := others[ColumnOf(part)]; other != nil {
+			return swapColumns(other.At(part.Offset), others)
+		}
+		return nil
+	})
+}
+
+// samePatients makes whatever stands above an inner join on the patient read the left input's patient.
+// The right input is then often read by nothing, and the join becomes a Semi.
+func samePatients(result *Result) {
+	equal := map[*Column]*Column{}
+	swap := func(e *Expr) *Expr { return swapColumns(e, equal) }
+	var visit func(r *Relation)
+	visit = func(r *Relation) {
+		for _, input := range r.Inputs {
+			visit(input)
+		}
+		r.rewriteOwn(swap)
+		for _, e := range r.Conditions {
+			for side := 0; side < 2 && r.Op == Join && r.Kind == Inner && isOperator(e, "="); side++ {
+				left, right := ColumnOf(e.Args[side]), ColumnOf(e.Args[1-side])
+				if left != nil && right != nil && left.Role == Patient && right.Role == Patient && r.Inputs[0].contains(left.Of) && r.Inputs[1].contains(right.Of) {
+					equal[right] = left
+				}
+			}
+		}
+	}
+	visit(result.Input)
+	for i, item := range result.Items {
+		result.Items[i].Expr = swap(item.Expr)
+	}
+}
