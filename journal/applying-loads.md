@@ -23,7 +23,7 @@ A load names a table, some days, a source and a kind. A bucket takes the days ol
 | Between two folds, at most R different rows of a patient-day are ever stored in a table. | Only step 1 frees a place. Every kind that can remove a row folds all of its days, whether or not it removed one. |
 | An erasure needs no fold. | The patient gets no row again, so no place of theirs is used twice. Their hash is in a file of the bucket, and never in the catalog. |
 | Every copy keeps the same rows. | A lot is a hash of the row. It depends on no order of rows, no division into parcels and no seed. |
-| Every copy writes the same bytes. | A segment is always one run of 28 days. Its bytes follow from its rows, and from the table's revision and the bound on numbers at the last load of that run. Merging decides only *when* they are written. |
+| Every copy writes the same bytes. | A segment is always one run of 28 days. Its bytes follow from its rows, the first load's seed, and the table's revision and the bound on numbers at the last load of that run. Merging decides only *when* they are written. |
 | A scan can't see whether a load had rows in some run. | Every run that a load covers gets a segment in that load's layout. An unmerged segment is built in memory, with the same bytes. |
 
 `history_test.go` gives random histories to two copies and a naive twin. Eleven mistakes are planted in the twin, and the histories show each of them.

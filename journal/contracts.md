@@ -81,7 +81,7 @@ attached, and the allowance, are in the catalog, and reach each shard through it
 | Term | Meaning |
 |---|---|
 | Bucket | A range of patients' 64-bit keyed hashes. A dataset's buckets cover all hashes, and are the same for all of its tables. A bucket grows by being cut in two. |
-| Period | A range of whole runs of 28 days, or one part of a run while it still takes loads |
+| Period | One run of 28 days: [longer ones cost too much to rewrite](applying-loads.md#periods) |
 | Parcel | One load's rows for one bucket, as they were sent: before the limits on a patient, and marked with their source |
 | Segment | The kept rows of one table, bucket and period, as of one place in the catalog's order of loads |
 | Manifest | The list of a dataset's buckets, segments and unmerged parcels |
@@ -92,7 +92,7 @@ attached, and the allowance, are in the catalog, and reach each shard through it
    planes above those stored are all 0. Other orders of the same rows are further sections, which any holder can rebuild.
 3. **Order.** The catalog gives each load a version, and refuses none for another's sake. A bucket's rows as of a version are a pure function of the parcels up to that version, in order, so every copy keeps the same rows and writes the same bytes.
    Any randomness that this needs, such as padding, comes from a secret seed in the load's entry.
-4. **Kept days** are one more section of each bucket's newest state, shared by its tables, so applying a load reads no history.
+4. **Kept days** are in [a file for each bucket and run](applying-loads.md#kept-days), shared by its tables, so applying a load reads no old rows. The patients' hashes are in files of their own too.
 5. **A pin** stays a version and a hash of the history up to it, so the ledger's records do not change. A holder answers a pin from the segments at or before that version, and the parcels after them. It deletes a replaced file only when the
    ledger's oldest pin has passed it.
 6. **The catalog** has the root of the manifest as of some version, and the loads since. A merge moves that root on, changes no row, and so folds nothing and changes no day's version. A day's version and history are kept by day, so nothing on a job's path walks loads.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"fmt"
 
 	"ration/internal/day"
@@ -67,7 +68,7 @@ func (s *State) noteLoad(load Load) {
 	if _, found := s.firstNulls[load.Table.Position]; !found {
 		s.firstNulls[load.Table.Position] = nullCodes(load.Table)
 	}
-	s.seed = load.Seed
+	s.seed = cmp.Or(s.seed, load.Seed)
 }
 
 func (a *applier) apply(before *State) error {

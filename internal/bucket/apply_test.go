@@ -245,3 +245,16 @@ func TestOnlyAWholeManifestOfAMergedStateIsRead(t *testing.T) {
 		t.Errorf("the listed files alone give %d rows", next.Rows())
 	}
 }
+
+func TestALateRowDrawsNoNewLayout(t *testing.T) {
+	t.Parallel()
+	files, s := newFiles(), Empty(allHashes)
+	for patient := range byte(2) {
+		load := loadOf(newDataset(0, 0).Tables[0], Append, files, visitsOf(1, uint64(patient)))
+		load.Seed = Seed{patient + 1}
+		s = restarted(must(s.Apply(load, files)), files)
+		if built := must(must(s.Segments(0, load.Days))[0].Build(files)); built.Seed != (Seed{1}) {
+			t.Errorf("the segment is laid out by the seed %v", built.Seed)
+		}
+	}
+}

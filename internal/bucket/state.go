@@ -24,7 +24,8 @@ type State struct {
 	hashes Range
 	// begins is the first day of any load. Patients start to earn days soon after it: see dayLimit.staggered.
 	begins day.Day
-	// seed is the last load's. Split draws from it.
+	// seed is the first load's. Split draws from it, and so does each segment's spare room. If that
+	// were drawn again whenever a segment's rows change, a scan's time would show that they had.
 	seed    Seed
 	numbers numbering
 	kept    map[day.Run]*keptRun
