@@ -50,7 +50,7 @@ func TestAMigrationKeepsEveryPinAndRacesWithNoLoad(t *testing.T) {
 		}
 	}
 	first := &Checkpoint{Number: 1, Version: 12, Manifests: after.Storage.Newest.Manifests}
-	step("a checkpoint", true, StorageEntry(after, Storage{after.Storage.Oldest, first}, view.Version))
+	step("a checkpoint", true, StorageEntry(after, Storage{Oldest: after.Storage.Oldest, Newest: first}, view.Version))
 	if !before.KeepsBlocks() || !after.KeepsBlocks() || view.datasets[0].AsOf(11).KeepsBlocks() {
 		t.Error("blocks must be kept exactly until the first checkpoint")
 	}

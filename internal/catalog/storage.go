@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/schema"
 )
 
 // FirstBuckets is the number of buckets in a new dataset. It grows only by doubling.
@@ -16,6 +17,7 @@ const FirstBuckets = 5
 type Storage struct {
 	// Oldest is the earliest checkpoint that a charged job may need. It is often the same as Newest.
 	Oldest, Newest *Checkpoint
+	Changed        uint64 // the version that last changed either
 }
 
 // A Checkpoint names the files that hold all loads up to a version.
@@ -32,7 +34,7 @@ type Checkpoint struct {
 
 func newStorage() *Storage {
 	empty := &Checkpoint{Manifests: make([][sha256.Size]byte, FirstBuckets)}
-	return &Storage{empty, empty}
+	return &Storage{Oldest: empty, Newest: empty}
 }
 
 // OnSegments is false for a dataset whose rows are still in day blocks.
@@ -81,10 +83,19 @@ func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
 	if oldest < 0 || next.Newest.Number != change.Number {
 		return overtaken
 	}
-	next.Oldest = candidates[oldest]
+	next.Oldest, next.Changed = candidates[oldest], v.Version
 	return v.alterDataset(dataset.Schema.Name, func(d *Dataset) error {
 		d.setStorage(&next, v.Version)
 		d.forgetLoads(next.Oldest.Version)
 		return nil
 	})
+}
+
+// SchemaAsOf returns the revision that was in force at a version of the catalog.
+func (d *Dataset) SchemaAsOf(version uint64) *schema.Dataset {
+	inForce := d.Schema
+	for i := 0; i < len(d.earlier) && d.Revision > version && d.earlier[i].version <= version; i++ {
+		inForce = d.earlier[i].schema
+	}
+	return inForce
 }

@@ -106,3 +106,6 @@ func (c *Cost) addKey(k *Key) int64 {
 func testTime(spans int) int64 {
 	return int64(min(testPicoseconds+spans*spanPicoseconds, mostTestPicoseconds))
 }
+
+// Cost estimates what the checked scan takes.
+func (c *Checked) Cost() Cost { return c.scan.Cost(c.schema) }

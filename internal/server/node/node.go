@@ -32,6 +32,8 @@ import (
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/blockstore"
+	"ration/internal/store/scanning"
+	"ration/internal/store/segmentstore"
 )
 
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
@@ -49,6 +51,7 @@ type node struct {
 	transport *transport.Transport
 	catalog   *catalog.Catalog
 	store     *blockstore.Store
+	segments  *segmentstore.Store
 	answers   *answerstore.Store
 	ledger    *client.Client
 	accounts  *account.Service
@@ -186,16 +189,21 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	defer stopCalls()
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.frozenShards, n.shardIsFenced, size.MemoryBytes
 	n.accounts = account.New(n.catalog, n.ledger)
+	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.store, err = blockstore.Open(blockstore.Config{
 		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
-		Spared:      n.ledger.Spared,
-		OldestPin:   n.ledger.OldestPin,
-		MemoryBytes: blockMemory(n.config, size), Admission: n.admission, Logger: n.logger,
+		Spared:    n.ledger.Spared,
+		OldestPin: n.ledger.OldestPin,
+		Memory:    memory, Admission: n.admission, Logger: n.logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer n.store.Close()
+	if n.segments, err = n.openSegments(memory); err != nil {
+		return err
+	}
+	defer n.segments.Close()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
 		Linger: answerstore.DefaultLinger, Logger: n.logger,
@@ -207,7 +215,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.answerChecker = n.answers.NewChecker()
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
-		Catalog:   n.catalog, Blocks: n.store, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
+		Catalog:   n.catalog, Blocks: rows{n.store, n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
 		Registry: n.metrics.registry, Logger: n.logger,
 	})
 	defer n.jobs.Close()

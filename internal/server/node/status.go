@@ -14,7 +14,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/shipping"
-	"ration/internal/store/blockstore"
+	"ration/internal/store/segmentstore"
 )
 
 const (
@@ -47,21 +47,21 @@ type report struct {
 	// OutOfTouch is true if it has had no recent word that its catalog is the newest.
 	OutOfTouch bool
 	Answers    answersReport
-	LostDays   []blockstore.LostDays
+	LostDays   []segmentstore.LostDays
 	Vault      vaultReport
 }
 
 func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
 
 func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
-	blocks, view := n.store.Status(), n.catalog.View()
+	blocks, view := n.rowsStatus(), n.catalog.View()
 	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: view.Version, BlocksMissing: blocks.Missing,
 	}}
 	r.Rollbacks, r.Node.Release = n.host.Rollbacks(), uint32(catalog.ThisRelease)
 	slow, outpaced := n.host.Slowness()
-	r.Node.Slow, r.Outpaced = slow || n.store.DiskHangs(), outpaced
+	r.Node.Slow, r.Outpaced = slow || n.store.DiskHangs() || n.segments.DiskHangs(), outpaced
 	r.Node.Checking = r.Scrubbing || !n.answers.Scrubbed()
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	if certificate := n.certificate(); certificate != nil {
@@ -233,8 +233,8 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 // newestLoad returns the catalog version of the last load of any dataset.
 func newestLoad(view *catalog.View) (version uint64) {
 	for _, dataset := range view.Datasets() {
-		for _, span := range dataset.Spans() {
-			version = max(version, span.Load.Version)
+		if count := len(dataset.Loads); count > 0 {
+			version = max(version, dataset.Loads[count-1].Version)
 		}
 	}
 	return version
@@ -242,7 +242,7 @@ func newestLoad(view *catalog.View) (version uint64) {
 
 // checkLostDays has nothing at stake, since no node has a copy to lose.
 func checkLostDays(reports []report) (found problems) {
-	var known []blockstore.LostDays
+	var known []segmentstore.LostDays
 	for _, r := range reports {
 		for _, lost := range r.LostDays {
 			if !slices.Contains(known, lost) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ const (
 	choreInterval = 500 * time.Millisecond
 	// The vault's blocks are compared with the catalog after each load, and otherwise this often.
 	blockCheckInterval = time.Hour
+	tidyRetryInterval  = 5 * time.Second
 	// While superseded blocks are pinned, the pause is this part of the time since the last load.
 	pinnedPauseDivisor = 4
 )
@@ -29,6 +31,7 @@ func (n *node) tendVault(ctx context.Context) {
 		"copy recent answers to the vault":         func(*catalog.View) error { return n.jobs.SaveUnvaulted(ctx, n.answers) },
 		"copy older rows and answers to the vault": n.ifCatalogLeader(n.backfiller(ctx)),
 		"fetch answers from the vault":             n.ifCatalogLeader(n.refiller(ctx)),
+		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
 		"tidy the vault's blocks":                  n.ifCatalogLeader(n.blockTidier(ctx)),
 	} {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
@@ -75,7 +78,7 @@ func (n *node) backfiller(ctx context.Context) chore {
 		if started != view.Vault.BackfillStarted {
 			answers, started = n.answers.NewBackfill(), view.Vault.BackfillStarted
 		}
-		if err := errors.Join(n.store.FillVault(ctx), n.backfillAnswers(ctx, view, answers)); err != nil {
+		if err := errors.Join(n.store.FillVault(ctx), n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers)); err != nil {
 			return err
 		}
 		return n.catalog.EndBackfill(ctx, started)
@@ -106,6 +109,31 @@ func (n *node) refiller(ctx context.Context) chore {
 		}
 		refilledFor = missing
 		return nil
+	}
+}
+
+// segmentTidier deletes the files that are no longer needed, and replaces any that have gone missing. It does so after each checkpoint, and hourly.
+func (n *node) segmentTidier(ctx context.Context) chore {
+	cleaner := n.segments.NewVaultCleaner()
+	var tidied uint64
+	var dueAt time.Time
+	return func(view *catalog.View) error {
+		isChanged := func(dataset *catalog.Dataset) bool { return dataset.OnSegments() && dataset.Storage.Changed > tidied }
+		if !slices.ContainsFunc(view.Datasets(), isChanged) && time.Now().Before(dueAt) {
+			return nil
+		}
+		// A cluster that is fenced off would otherwise put back what the restored one has deleted.
+		if _, err := n.catalog.ConfirmShipped(ctx); err != nil {
+			return err
+		}
+		err := cleaner.Clean(ctx)
+		if !view.Vault.Backfilling {
+			err = errors.Join(err, n.segments.FillVault(ctx))
+		}
+		if tidied, dueAt = view.Version, time.Now().Add(blockCheckInterval); err != nil {
+			dueAt = time.Now().Add(tidyRetryInterval)
+		}
+		return err
 	}
 }
 

@@ -114,7 +114,7 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 	if s.Ledger.HasGivenUp(release) {
 		return answer, client.ErrFinishing
 	}
-	exact, err := s.Blocks.Scan(t.ctx, dataset, plan.Scan)
+	exact, err := s.Blocks.Scan(t.ctx, dataset, 0, plan.Scan)
 	if err != nil {
 		return answer, err
 	}

@@ -25,7 +25,7 @@ import (
 
 // Blocks computes exact results, which must never leave the cluster.
 type Blocks interface {
-	Scan(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error)
+	Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error)
 	ScanBytes(cost column.Cost) int64
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool

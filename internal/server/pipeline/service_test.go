@@ -90,7 +90,7 @@ func (f *fixture) load(id uint64) {
 	f.must(err)
 }
 
-func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
+func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, _ int, scan *column.Scan) (*column.Partial, error) {
 	f.scans.Add(1)
 	f.scanning.RLock()
 	defer f.scanning.RUnlock()

@@ -7,6 +7,7 @@ import (
 
 	"ration/internal/store/answerstore"
 	"ration/internal/store/blockstore"
+	"ration/internal/store/segmentstore"
 )
 
 // A Drill is what a rehearsal of a whole restore has found.
@@ -28,7 +29,11 @@ func (s Source) Drill(ctx context.Context) (drill Drill, err error) {
 	}
 	blocks, lost, blocksErr := blockstore.CheckVault(ctx, s.Store, view)
 	answers, damaged, answersErr := answerstore.CheckVault(ctx, s.Store)
-	faults := []error{blocksErr, answersErr}
+	files, lostDays, filesErr := segmentstore.CheckVault(ctx, s.Store, view)
+	for _, days := range lostDays {
+		lost = append(lost, blockstore.LostDays(days))
+	}
+	faults := []error{blocksErr, filesErr, answersErr}
 	for _, days := range lost {
 		faults = append(faults, fmt.Errorf("the vault lacks the rows of %s for %s", days.Dataset, days.Days))
 	}
@@ -38,5 +43,5 @@ func (s Source) Drill(ctx context.Context) (drill Drill, err error) {
 	if view.Vault.Backfilling {
 		faults = append(faults, ErrBackfilling)
 	}
-	return Drill{plans, blocks, answers}, errors.Join(faults...)
+	return Drill{plans, blocks + files, answers}, errors.Join(faults...)
 }

@@ -31,6 +31,7 @@ import (
 	"ration/internal/server/httpapi"
 	"ration/internal/server/upload"
 	"ration/internal/store/blockstore"
+	"ration/internal/store/scanning"
 )
 
 var first = day.Date(2020, 12, 1)
@@ -63,7 +64,7 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 		store, err := blockstore.Open(blockstore.Config{
 			Dir: t.TempDir(), Transport: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
 			OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) { return 0, nil },
-			Admission: admissiontest.New(2), MemoryBytes: 1 << 30,
+			Admission: admissiontest.New(2), Memory: scanning.NewMemory(1 << 30),
 		})
 		c.check(err)
 		t.Cleanup(func() { store.Close() })

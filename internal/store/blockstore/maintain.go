@@ -127,7 +127,7 @@ func (s *Store) survey(view *catalog.View, retired map[key]retirement, kept map[
 }
 
 func allCurrentKeys(view *catalog.View) (keys []key) {
-	for _, dataset := range view.Datasets() {
+	for _, dataset := range datasetsOf(view) {
 		for _, span := range dataset.Spans() {
 			keys = appendKeys(keys, dataset.ID, span.Load.ID, span.Days)
 		}

@@ -125,60 +125,20 @@ func (s *Store) replicate(ctx context.Context, p *placement, ranking []transport
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type outcome struct {
-		node transport.NodeID
-		err  error
-	}
-	ranking = append(slices.DeleteFunc(slices.Clone(ranking), func(node transport.NodeID) bool { return !p.IsActive(node) }), p.Draining...)
-	outcomes, flying := make(chan outcome, len(ranking)), 0
-	startNext := func() {
-		for ; len(ranking) > 0; ranking = ranking[1:] {
-			if node := ranking[0]; s.transport.Up(node) {
-				ranking, flying = ranking[1:], flying+1
-				go func() {
-					_, err := s.transport.CallWithin(ctx, transferTimeout, node, transport.Block, payload)
-					outcomes <- outcome{node, err}
-				}()
-				return
-			}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err = p.Replicate(ctx, ranking, s.transport.Up, func(ctx context.Context, node transport.NodeID) error {
+		_, err := s.transport.CallWithin(ctx, transferTimeout, node, transport.Block, payload)
+		if err == transport.RemoteError(ErrAltered.Error()) {
+			cancel(ErrAltered) // a substitute would take it, and copies would differ
 		}
-	}
-	for range p.Durable {
-		startNext()
-	}
-	var synced []transport.NodeID
-	cause := transport.ErrUnreachable
-	ticker := time.NewTicker(stragglerTime)
-	defer ticker.Stop()
-	for flying > 0 {
-		select {
-		case o := <-outcomes:
-			flying--
-			if o.err == transport.RemoteError(ErrAltered.Error()) {
-				return ErrAltered // a substitute would take it, and copies would differ
-			}
-			if o.err == nil {
-				synced = append(synced, o.node)
-			} else {
-				cause = o.err
-			}
-			if o.err != nil && ctx.Err() == nil || flying == 0 && !p.Survives(synced) {
-				startNext()
-			}
-		case <-ticker.C:
-			if p.Survives(synced) {
-				return nil
-			}
-			startNext()
-		}
-		if len(synced) >= p.Durable && p.Survives(synced) {
-			return nil
-		}
-	}
-	if !p.Survives(synced) {
-		return fmt.Errorf("%w: only %d nodes stored the blocks, and %d in %d or more zones must: %w", ErrUnavailable, len(synced), p.Quorum, p.QuorumZones, cause)
+		return err
+	})
+	switch {
+	case context.Cause(ctx) == ErrAltered:
+		return ErrAltered
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return nil
 }

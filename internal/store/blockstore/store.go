@@ -59,8 +59,8 @@ type Config struct {
 	OldestPin func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (catalogVersion uint64, err error)
 	// Admission shares the cores and the memory of scans among users.
 	Admission *admission.Controller
-	// MemoryBytes bounds the blocks kept in memory.
-	MemoryBytes int64
+	// Memory holds the newest blocks.
+	Memory *scanning.Memory
 	// Spared, unless it is nil, names the nodes that should scan only what no other holder
 	// can. This node may be one. It is called for every scan, so it must be quick.
 	Spared func(transport.NodeID) bool
@@ -127,7 +127,7 @@ func Open(config Config) (*Store, error) { return open(config, standardLimits) }
 func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		self: config.Transport.Self(), transport: config.Transport, catalog: config.Catalog, limits: limits,
-		memory:    scanning.NewMemory(config.MemoryBytes),
+		memory:    config.Memory,
 		admission: config.Admission,
 		isSpared:  config.Spared,
 		wake:      make(chan struct{}, 1),
@@ -228,4 +228,9 @@ func (s *Store) placementOf(view *catalog.View) *placement {
 		s.placement.Store(p)
 	}
 	return p
+}
+
+// datasetsOf returns the datasets that have yet to move to segments.
+func datasetsOf(view *catalog.View) []*catalog.Dataset {
+	return slices.DeleteFunc(slices.Clone(view.Datasets()), func(dataset *catalog.Dataset) bool { return !dataset.KeepsBlocks() })
 }

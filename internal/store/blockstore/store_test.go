@@ -22,6 +22,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/store/scanning"
 	"ration/internal/vault"
 )
 
@@ -83,7 +84,7 @@ func (c *cluster) open(node transport.NodeID) {
 	store, err := open(Config{
 		Vault: c.vault,
 		Dir:   filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
-		Logger: slog.New(slog.DiscardHandler), MemoryBytes: cmp.Or(c.memoryBytes, 8<<30), OldestPin: c.oldestPin, Spared: c.spared,
+		Logger: slog.New(slog.DiscardHandler), Memory: scanning.NewMemory(cmp.Or(c.memoryBytes, 8<<30)), OldestPin: c.oldestPin, Spared: c.spared,
 		Admission: admissiontest.New(cmp.Or(c.cores, runtime.GOMAXPROCS(0))),
 	}, c.limits)
 	if err != nil {

@@ -47,7 +47,7 @@ type history struct {
 func (x *superseded) follow(view *catalog.View) map[key]retirement {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for _, dataset := range view.Datasets() {
+	for _, dataset := range datasetsOf(view) {
 		h := x.histories[dataset.ID]
 		if h == nil {
 			h = &history{current: map[day.Day]uint64{}}
@@ -135,7 +135,7 @@ func (s *Store) followPins() {
 		}
 		due = nil
 		view := s.catalog.View()
-		for _, dataset := range view.Datasets() {
+		for _, dataset := range datasetsOf(view) {
 			if s.askPins(dataset, view.Version) {
 				due = time.After(min(max(time.Since(grewAt)/pauseDivisor, s.limits.round/leastPauseOfEach), s.limits.round))
 			}

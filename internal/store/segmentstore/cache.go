@@ -1,0 +1,148 @@
+package segmentstore
+
+import (
+	"cmp"
+	"errors"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"ration/internal/bucket"
+	"ration/internal/column"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+)
+
+// Scans read private memory that was checked after it was filled. A mapping of the file would be
+// cheaper to set up, but damage done to the file later would show through it, into answers.
+//
+// A section stays in memory if there is room when a scan reads it, and makes way only once it has not been used for a
+// round of maintenance. So a scan of more than fits keeps what it has, and reads the same rest from the disk each time.
+
+// A span is a part of a file, such as one column of a segment.
+type span struct {
+	file           *fileCopy
+	offset, length int
+}
+
+// wholeFile is the length of the span that readCopy reads.
+const wholeFile = -1
+
+// A section is a span's checked bytes. They are valid only while the section itself is reachable.
+type section struct {
+	data []byte
+	used atomic.Int64 // shelf.clock when a scan last asked for it
+}
+
+// A reading holds the sections that one piece of a scan has asked for. It is for one goroutine.
+type reading struct {
+	shelf      *shelf
+	mostChecks int64 // see scanning.Reader.Read
+	held       []*section
+}
+
+// openFile returns one of a bucket's segments, and first fetches it if the node lacks it.
+func (r *reading) openFile(files *bucketFiles, file bucket.File) (*segment.Segment, error) {
+	c := r.shelf.find(key{name: file.Name, dataset: files.dataset.ID})
+	if c == nil {
+		if _, err := files.Read(file.Name); err != nil {
+			return nil, err
+		}
+		if c = r.shelf.find(key{name: file.Name, dataset: files.dataset.ID}); c == nil {
+			return nil, errAbsent
+		}
+	}
+	opened, err := r.open(c)
+	// A scan checks only the sections that it reads, against the header. So the header must be that of this very segment.
+	if err == nil && (c.sizeBytes != file.SizeBytes || opened.Table != file.Table || opened.Days != file.Days || bucket.Range(opened.Bucket) != files.bucket.hashes()) {
+		return nil, r.shelf.noteDamage(c, errDamaged)
+	}
+	if errors.Is(err, column.ErrDamaged) {
+		return nil, r.shelf.noteDamage(c, err)
+	}
+	return opened, err
+}
+
+// open returns a segment that reads through r.
+func (r *reading) open(c *fileCopy) (*segment.Segment, error) {
+	source := func(offset, length int, check func([]byte) error) ([]byte, error) {
+		read, err := r.shelf.section(span{c, offset, length}, r.mostChecks, check)
+		if err != nil {
+			return nil, err
+		}
+		r.held = append(r.held, read)
+		return read.data, nil
+	}
+	header := c.header.Load()
+	if header == nil {
+		opened, err := segment.OpenFrom(int(c.sizeBytes), source)
+		if err != nil {
+			return nil, err
+		}
+		header = opened.From(nil)
+		c.header.Store(header)
+	}
+	return header.From(source), nil
+}
+
+// release says that the bytes read so far are no longer in use.
+func (r *reading) release() {
+	clear(r.held)
+	r.held = r.held[:0]
+}
+
+func (s *shelf) section(wanted span, mostChecks int64, check func([]byte) error) (*section, error) {
+	if kept, found := wanted.file.sections.Load(wanted); found {
+		read := kept.(*section)
+		if now := s.clock.Load(); read.used.Load() != now {
+			read.used.Store(now)
+		}
+		return read, nil
+	}
+	return s.reader.Read(wanted, mostChecks, func(step func()) (_ *section, err error) {
+		read, keep := new(section), s.memory.HasRoom(wanted.length)
+		if !keep {
+			s.wantedBytes.Add(int64(wanted.length))
+			read.data = make([]byte, wanted.length)
+		} else if read.data, err = scanning.Allocate(s.memory, read, wanted.length); err != nil {
+			return nil, err
+		}
+		if _, err = s.readAt(wanted.file, read.data, wanted.offset, step); err == nil {
+			err = check(read.data)
+		}
+		if err != nil {
+			return nil, s.noteDamage(wanted.file, err)
+		}
+		if keep {
+			read.used.Store(s.clock.Load())
+			wanted.file.sections.Store(wanted, read)
+		}
+		return read, nil
+	})
+}
+
+// evict begins a new round of the cache. If scans have lacked room, it first frees the sections that have been idle longest.
+func (s *shelf) evict() {
+	now, wanted := s.clock.Add(1)-1, s.wantedBytes.Swap(0)
+	if wanted == 0 {
+		return
+	}
+	type idleSpan struct {
+		span
+		used int64
+	}
+	var idle []idleSpan
+	for _, c := range s.list() {
+		for kept, read := range c.sections.Range {
+			if used := read.(*section).used.Load(); used < now {
+				idle = append(idle, idleSpan{kept.(span), used})
+			}
+		}
+	}
+	slices.SortFunc(idle, func(a, b idleSpan) int { return cmp.Compare(a.used, b.used) })
+	for ; len(idle) > 0 && wanted > 0; idle = idle[1:] {
+		idle[0].file.sections.Delete(idle[0].span)
+		wanted -= int64(idle[0].length)
+	}
+	runtime.GC() // which frees their memory, and that of deleted files
+}

@@ -1,0 +1,259 @@
+package segmentstore
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/admission"
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/column"
+	"ration/internal/store/scanning"
+	"ration/internal/store/segmentstore/segmentstorepb"
+)
+
+const (
+	// A scan may call as many nodes at once as helpersBytes has room for their results, and at least leastCallsAtOnce.
+	leastCallsAtOnce = 2
+	// A scan that needs more nodes calls only some, which each call a few others and add up their results.
+	mostDirectCalls = 12
+	// mostStuckCalls is how many nodes are given up for a bucket, if they are alive but make no
+	// progress. The last is waited for, since its reply may only be slow to arrive.
+	mostStuckCalls = 2
+)
+
+// gather collects the answer to one question from several nodes.
+//
+// A bucket is in one call at a time, and is asked for again only after that call has
+// failed. So it is counted once, a charge pays for the time of one scan, and slow
+// nodes never cause more work. The transport fails a call when its node falls silent.
+type gather struct {
+	*question
+	store                            *Store
+	dataset                          uint32
+	revision, pinVersion, pinHistory uint64
+	// isLastResort has nodes fetch the files that they lack, and wait longer for their disks.
+	isLastResort bool
+	isServed     bool // for another node, so no job here has reserved its memory
+	isPatient    bool // see mostStuckCalls
+
+	mutex  sync.Mutex
+	total  *column.Partial // nil until some bucket is answered
+	worked time.Duration   // by the node that worked longest
+}
+
+// A batch is the buckets that one node is asked for.
+type batch struct {
+	node    transport.NodeID
+	buckets []bucketID
+}
+
+// collect adds buckets to the total. It returns those that none of their holders has answered.
+func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []bucketID, err error) {
+	s := g.store
+	tried := map[bucketID][]transport.NodeID{}
+	for round := 0; len(buckets) > 0; round++ {
+		view := s.view()
+		dataset := view.DatasetByID(g.dataset)
+		at, err := pointFor(dataset, g.days, g.pinVersion)
+		if err != nil {
+			return nil, err
+		}
+		p := s.placementOf(view, dataset)
+		batches, unassigned := g.assign(dataset, p, at, buckets, tried)
+		g.isPatient = round >= min(mostStuckCalls, p.Holders-1)
+		perCall := 1
+		if len(batches) > mostDirectCalls && round == 0 {
+			perCall = int(math.Sqrt(float64(len(batches))))
+		}
+		skipped, err := g.run(ctx, batches, perCall)
+		if err != nil {
+			return nil, err
+		}
+		buckets, unanswered = nil, append(unanswered, unassigned...)
+		for _, left := range skipped {
+			buckets = append(buckets, left.buckets...)
+			s.peers.Failed(left.node)
+			for _, b := range left.buckets {
+				tried[b] = append(tried[b], left.node)
+			}
+		}
+	}
+	return unanswered, nil
+}
+
+// assign picks a node for each bucket. This node takes what it can scan, unless it is spared and a holder that isn't can be asked.
+func (g *gather) assign(
+	dataset *catalog.Dataset, p *placement, at point, buckets []bucketID, tried map[bucketID][]transport.NodeID,
+) (batches []batch, unassigned []bucketID) {
+	s := g.store
+	var b bucketID
+	indexOf := func(node transport.NodeID) int {
+		return slices.IndexFunc(batches, func(other batch) bool { return other.node == node })
+	}
+	choice := scanning.Choice{
+		Holders: p.Holders, Favourite: int(s.self), Spared: s.config.Spared,
+		Usable: func(node transport.NodeID) bool {
+			return node != s.self && !slices.Contains(tried[b], node) && s.config.Network.Up(node)
+		},
+		Called: func(node transport.NodeID) bool { return indexOf(node) >= 0 },
+	}
+	if at.isDerived() || len(tried) > 0 || g.isLastResort {
+		choice.Holders = p.Durable // the keepers apply loads, and are the first to have new files
+	}
+	for _, b = range currentBuckets(dataset, buckets) {
+		var node transport.NodeID
+		mayTake := !slices.Contains(tried[b], s.self)
+		canTake := mayTake && (g.isLastResort && p.isKeeper(s.self, b) || g.isReady(dataset, p, at, b))
+		isWilling := false
+		if !canTake || s.config.Spared(s.self) {
+			node, isWilling = s.peers.Choose(p.ranking(b)[:choice.Holders], choice)
+		}
+		if canTake && !isWilling || node == 0 && mayTake && g.isLastResort {
+			node = s.self
+		}
+		if i := indexOf(node); node == 0 {
+			unassigned = append(unassigned, b)
+		} else if i < 0 {
+			batches = append(batches, batch{node, []bucketID{b}})
+		} else {
+			batches[i].buckets = append(batches[i].buckets, b)
+		}
+	}
+	return batches, unassigned
+}
+
+// run adds the results of some batches to the total, and returns what they left out. Each call carries up to perCall batches.
+func (g *gather) run(ctx context.Context, batches []batch, perCall int) (skipped []batch, err error) {
+	note := func(left []batch, err error) error {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		skipped = append(skipped, those(left, func(one batch) bool { return len(one.buckets) > 0 })...)
+		return err
+	}
+	isOwn := func(one batch) bool { return one.node == g.store.self }
+	if len(batches) == 1 && isOwn(batches[0]) {
+		err = note(g.scanHere(ctx, batches[0]))
+		return skipped, cmp.Or(context.Cause(ctx), err)
+	}
+	var calls errgroup.Group
+	calls.SetLimit(1 + max(leastCallsAtOnce, int(helpersBytes/max(1, g.cost.PartialBytes()))))
+	for _, own := range those(batches, isOwn) {
+		calls.Go(func() error { return note(g.scanHere(ctx, own)) })
+	}
+	for carried := range slices.Chunk(slices.DeleteFunc(batches, isOwn), perCall) {
+		calls.Go(func() error { return note(g.scanThrough(ctx, carried)) })
+	}
+	err = calls.Wait()
+	return skipped, cmp.Or(context.Cause(ctx), err)
+}
+
+// scanThrough calls the node of the first batch, which passes the others on.
+func (g *gather) scanThrough(ctx context.Context, batches []batch) (skipped []batch, err error) {
+	s := g.store
+	request, err := g.request(batches)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := g.call(ctx, batches[0].node, request)
+	if err != nil {
+		for i := 1; i < len(batches); i++ {
+			batches[i].node = 0 // which may never have been asked
+		}
+		return batches, nil
+	}
+	if len(reply.Skipped) > 0 { // perhaps for a change that this node has yet to hear of
+		_, _ = s.awaitDataset(ctx, g.dataset, reply.CatalogVersion)
+	}
+	if len(reply.Partial) > 0 {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.worked = max(g.worked, time.Duration(reply.WorkedMicros)*time.Microsecond)
+		err = s.overCells(ctx, g.cost, func() error {
+			if g.total == nil {
+				g.total = g.result.NewPartial()
+			}
+			return g.total.MergeBinary(reply.Partial)
+		})
+	}
+	return decodeBatches(reply.Skipped), err
+}
+
+func (g *gather) request(batches []batch) (request *segmentstorepb.ScanRequest, err error) {
+	// A node whose catalog is a little behind can still answer, once it has the loads, the schema and the buckets.
+	view := g.store.view()
+	request = &segmentstorepb.ScanRequest{
+		Dataset: g.dataset, CatalogVersion: max(g.pinVersion, g.revision, view.DatasetByID(g.dataset).Storage.Changed),
+		PinVersion: g.pinVersion, PinHistory: g.pinHistory, Revision: g.revision, Table: uint32(g.table),
+		Batches: encodeBatches(batches), LastResort: g.isLastResort,
+	}
+	if g.program != nil {
+		request.Program, err = g.program.MarshalBinary()
+	} else {
+		request.Scan, err = g.scan.MarshalBinary()
+	}
+	return request, err
+}
+
+func (g *gather) call(ctx context.Context, node transport.NodeID, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
+	s, began := g.store, time.Now()
+	request.User = admission.UserOf(ctx)
+	if !g.isPatient {
+		var end func()
+		ctx, end = scanning.WhileAdvancing(ctx, s.limits.stuck, func(ctx context.Context) bool { return s.isAdvancing(ctx, node, len(request.Batches) > 1) })
+		defer end()
+	}
+	s.peers.Begin(node)
+	reply, err := s.callForScan(ctx, node, request)
+	s.peers.End(node, time.Since(began)-time.Duration(reply.GetWorkedMicros())*time.Microsecond)
+	return reply, err
+}
+
+// isAdvancing reports whether a node has lately finished some work for any scan, or waits for another node that it watches.
+func (s *Store) isAdvancing(ctx context.Context, node transport.NodeID, isRelay bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reply, err := s.callForScan(ctx, node, &segmentstorepb.ScanRequest{OnlyProgress: true})
+	return err == nil && (time.Duration(reply.IdleMillis)*time.Millisecond < s.limits.stuck || isRelay && reply.IsWaiting)
+}
+
+func (s *Store) callForScan(ctx context.Context, node transport.NodeID, request *segmentstorepb.ScanRequest) (*segmentstorepb.ScanReply, error) {
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	if payload, err = s.config.Network.Call(ctx, node, transport.BucketScan, payload); err != nil {
+		return nil, err
+	}
+	reply := new(segmentstorepb.ScanReply)
+	return reply, proto.Unmarshal(payload, reply)
+}
+
+func encodeBatches(batches []batch) (encoded []*segmentstorepb.Batch) {
+	for _, one := range batches {
+		message := &segmentstorepb.Batch{Node: uint32(one.node)}
+		for _, b := range one.buckets {
+			message.Buckets = append(message.Buckets, uint32(b))
+		}
+		encoded = append(encoded, message)
+	}
+	return encoded
+}
+
+func decodeBatches(encoded []*segmentstorepb.Batch) (batches []batch) {
+	for _, message := range encoded {
+		one := batch{node: transport.NodeID(message.Node)}
+		for _, b := range message.Buckets {
+			one.buckets = append(one.buckets, bucketID(b))
+		}
+		batches = append(batches, one)
+	}
+	return batches
+}

@@ -1,0 +1,76 @@
+package segmentstore
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"ration/internal/catalog"
+)
+
+const (
+	// Each size class has this many times the rows of the one before, and twice its groups.
+	classRatio = 4
+	// classNoise is the scale of the noise on a class's end, as a share of that end.
+	classNoise = 0.02
+)
+
+// classRows returns about how many rows a dataset has when it leaves a size class.
+func (l limits) classRows(class int) float64 {
+	return l.firstClassRows * math.Pow(classRatio, float64(class))
+}
+
+// growthOf returns the size class that the newest checkpoint should have, and whether its buckets should be cut.
+// Both are public, so they follow only from noisy counts: see journal/segment-store.md.
+func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
+	newest := dataset.Storage.Newest
+	var rows float64
+	for _, b := range bucketsOf(dataset) {
+		m := s.knownManifest(dataset.ID, newest, b)
+		if m == nil {
+			return newest.SizeClass, false
+		}
+		rows, cut = rows+float64(m.state.Rows()), cut || m.state.Numbers() > s.limits.bucketNumbers
+	}
+	for class = newest.SizeClass; newest.Number > 0; class++ {
+		noise := secretNoise(dataset, class, 0) + secretNoise(dataset, class, newest.Version)
+		if rows < s.limits.classRows(class)*(1+classNoise*noise) {
+			break
+		}
+	}
+	return class, cut || len(newest.Manifests) < catalog.FirstBuckets<<class
+}
+
+// secretNoise returns Laplace noise of scale 1, which is the same whenever any node draws it for the same arguments.
+func secretNoise(dataset *catalog.Dataset, class int, version uint64) float64 {
+	hash := hmac.New(sha256.New, dataset.HashKey)
+	fmt.Fprintln(hash, "size class", class, version)
+	random := rand.New(rand.NewChaCha8([sha256.Size]byte(hash.Sum(nil))))
+	return random.ExpFloat64() - random.ExpFloat64()
+}
+
+// isGrowing reports whether grow has something to do. Both checkpoints must have
+// the same buckets, so a dataset grows only while it has just one.
+func (s *Store) isGrowing(dataset *catalog.Dataset) bool {
+	class, cut := s.growthOf(dataset)
+	return dataset.Storage.Oldest == dataset.Storage.Newest && (cut || class > dataset.Storage.Newest.SizeClass) && !s.hasLostFiles(dataset)
+}
+
+// grow replaces a dataset's checkpoint with one that has the same rows, and a higher size class or twice the buckets.
+func (s *Store) grow(ctx context.Context, id uint32) error {
+	view := s.view()
+	dataset := view.DatasetByID(id)
+	if !s.isGrowing(dataset) {
+		return nil
+	}
+	class, cut := s.growthOf(dataset)
+	next, err := s.seal(ctx, view, dataset, sealing{version: dataset.Storage.Newest.Version, cut: cut})
+	if err != nil {
+		return err
+	}
+	next.SizeClass = class
+	return s.config.Catalog.CommitStorage(ctx, dataset, catalog.Storage{Oldest: next, Newest: next}, view.Version)
+}

@@ -1,0 +1,274 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cohort"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+)
+
+const (
+	// Estimates of time may not tell of the rows, so they take a day of the first size class to have typicalDayRows.
+	// column.Cost is several times too high, so these are fewer rows than such a day really has.
+	typicalDayRows = 10_000
+	leastRowTime   = time.Nanosecond
+	// helpersBytes bounds the results that a scan's borrowed cores work on.
+	helpersBytes = 16 << 20
+	// partialCopies is how many results a scan is expected to have at once beside those: its total, and other nodes'.
+	partialCopies = 3
+	// blurBytes is the least spread of the random margin on memory that follows the number of rows.
+	blurBytes = 1 << 20
+)
+
+// ScanBytes estimates the memory of a scan's results. The store itself reserves what a scan needs for each patient or row.
+func (s *Store) ScanBytes(cost column.Cost) int64 {
+	return cost.WorkerBytes + cost.PartialBytes()*int64(partialCopies+s.mostHelpers(cost.PartialBytes()))
+}
+
+// mostHelpers returns how many cores a scan may borrow, if each needs this much memory.
+// A helper has working memory only while it has a core, so only its result is reserved.
+func (s *Store) mostHelpers(bytes int64) int {
+	return min(s.config.Admission.Cores.Count()-1, int(helpersBytes/max(1, bytes)))
+}
+
+// isReady reports whether this node has the segments that the question reads of a bucket. Only a keeper derives later states.
+func (g *gather) isReady(dataset *catalog.Dataset, p *placement, at point, b bucketID) bool {
+	s := g.store
+	m := s.knownManifest(dataset.ID, at.base, b)
+	if m == nil || at.isDerived() && !p.isKeeper(s.self, b) {
+		return false
+	}
+	for table, days := range g.reads {
+		parts, _ := m.state.Segments(table, days) // a lost day fails the scan itself
+		for _, part := range parts {
+			if file, _ := part.File(); !s.shelf.has(key{name: file.Name, dataset: dataset.ID}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// scanHere adds to the total those of a batch's buckets that this node can read.
+func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err error) {
+	s := g.store
+	defer s.shelf.beginTask()()
+	view := s.view()
+	dataset := view.DatasetByID(g.dataset)
+	at, err := pointFor(dataset, g.days, g.pinVersion)
+	if err != nil {
+		return nil, err
+	}
+	p, left := s.placementOf(view, dataset), batch{node: s.self}
+	local := &localScan{gather: g, dayRows: typicalDayRows << (2 * at.base.SizeClass) / int64(len(at.base.Manifests))}
+	for _, b := range own.buckets {
+		if !b.isOf(dataset) || !g.isLastResort && !g.isReady(dataset, p, at, b) || local.addBucket(ctx, dataset, at, b) != nil {
+			left.buckets = append(left.buckets, b)
+		}
+	}
+	if len(left.buckets) == len(own.buckets) {
+		return []batch{own}, nil
+	}
+	partial, worked, err := local.run(ctx)
+	if errors.Is(err, errUnread) {
+		if at.isDerived() && !errors.Is(err, scanning.ErrDiskHangs) {
+			for _, b := range own.buckets {
+				s.states.forget(bucketKey{g.dataset, b})
+			}
+		}
+		return []batch{own}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.worked = max(g.worked, worked); g.total == nil {
+		g.total = partial
+		return []batch{left}, nil
+	}
+	return []batch{left}, g.merge(ctx, g.total, partial)
+}
+
+func (g *gather) merge(ctx context.Context, total, other *column.Partial) error {
+	return g.store.overCells(ctx, g.cost, func() error {
+		total.Merge(other)
+		return nil
+	})
+}
+
+// errUnread means that a scan failed part of the way, so that another node must take all of its buckets.
+var errUnread = errors.New("a segment could not be read")
+
+// localScan is one node's work on a question.
+type localScan struct {
+	*gather
+	dayRows int64 // that a bucket's table is taken to have
+	pieces  []piece
+	time    time.Duration    // estimated, of all pieces
+	scanner *segment.Scanner // of a plain scan
+}
+
+// A piece is what one core takes at a time: a whole bucket if the question follows patients, and otherwise one segment.
+type piece struct {
+	tables  cohort.Segments
+	reading *reading
+}
+
+func (q *question) followsPatients() bool { return q.program != nil || q.cost.Distinct }
+
+// addBucket opens a bucket's segments. It adds no piece unless it succeeds.
+func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at point, b bucketID) error {
+	s := l.store
+	base, err := s.manifestOf(ctx, dataset, at.base, b)
+	if err != nil {
+		return err
+	}
+	state, err := s.stateAt(ctx, dataset, b, at)
+	if err != nil {
+		return err
+	}
+	files, pieces := s.filesOf(ctx, dataset, b, base), l.pieces
+	for table, days := range l.reads {
+		parts, err := state.Segments(table, days)
+		if err != nil {
+			return err
+		}
+		for _, part := range parts {
+			if len(pieces) == len(l.pieces) || !l.followsPatients() {
+				pieces = append(pieces, l.newPiece())
+			}
+			last := pieces[len(pieces)-1]
+			var opened *segment.Segment
+			if file, isWritten := part.File(); isWritten {
+				opened, err = last.reading.openFile(files, file)
+			} else {
+				opened, err = s.build(files, at.base, part)
+			}
+			if err != nil {
+				return err
+			}
+			last.tables[table] = append(last.tables[table], opened)
+		}
+	}
+	l.pieces, l.time = pieces, l.time+l.bucketTime(state.Numbers())
+	return nil
+}
+
+func (l *localScan) newPiece() piece {
+	r := &reading{shelf: l.store.shelf, mostChecks: scanning.StallChecks}
+	if l.isLastResort {
+		r.mostChecks = scanning.LastResortChecks
+	}
+	return piece{make(cohort.Segments, len(l.reads)), r}
+}
+
+// bucketTime estimates the work on one bucket, from public and noisy numbers alone.
+func (l *localScan) bucketTime(patientNumbers uint32) time.Duration {
+	rowsOn := func(days day.Range) int64 { return int64(days.Len()) * l.dayRows }
+	if l.program != nil {
+		return l.cohort.Time(int(patientNumbers), func(r *cohort.Reading) int64 { return rowsOn(r.Days) })
+	}
+	return max(time.Duration(rowsOn(l.days))*leastRowTime, l.cost.Time(rowsOn(l.days)))
+}
+
+// patientBytes returns the memory that one core needs for the largest piece's patients. It has a
+// random margin, so that no row decides whether the scan waits for memory or gets another core.
+func (l *localScan) patientBytes() (most int64) {
+	for _, p := range l.pieces {
+		rowsOn := func(table int, days day.Range) (rows int64) {
+			for _, opened := range p.tables[table] {
+				rows += int64(opened.Len(days))
+			}
+			return rows
+		}
+		if l.program != nil {
+			most = max(most, l.cohort.Bytes(p.tables.Patients(), func(r *cohort.Reading) int64 { return rowsOn(r.Table.Position, r.Days) }))
+		} else {
+			most = max(most, l.scanner.PassBytes(uint32(p.tables.Patients()), rowsOn(l.table, l.days)))
+		}
+	}
+	return most + 1 + rand.Int64N(blurBytes+most/8) + rand.Int64N(blurBytes+most/8)
+}
+
+// A worker is what one core has added up.
+type worker struct {
+	partial *column.Partial
+	pass    *segment.Pass // that all of its pieces share, unless the question follows patients
+	err     error
+}
+
+func (w *worker) finish() {
+	if w.pass != nil {
+		w.err, w.pass = errors.Join(w.err, w.pass.Finish()), nil
+	}
+}
+
+// run returns the result of all pieces, and for how long the first core worked on them.
+func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, error) {
+	s, shared := l.store, l.store.config.Admission
+	work := scanning.Spread[*worker]{
+		Cores: shared.Cores, Progress: &s.progress, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
+		Jitter: l.scan.Jitter, MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
+		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Do: l.do, Rest: (*worker).finish,
+	}
+	if l.program == nil {
+		l.scanner = segment.NewScanner(l.result)
+	}
+	if l.followsPatients() {
+		each := l.patientBytes()
+		work.MostTotals = max(1, min(work.MostTotals, len(l.pieces), int(shared.Patients.LargestTake()/each)))
+		memory, err := shared.Patients.Take(ctx, each*int64(work.MostTotals))
+		if err != nil {
+			return nil, 0, err
+		}
+		defer memory.Release()
+	}
+	if l.isServed {
+		memory, err := shared.Serving.Take(ctx, s.ScanBytes(l.cost))
+		if err != nil {
+			return nil, 0, err
+		}
+		defer memory.Release()
+	}
+	workers, err := work.Run(ctx)
+	for i := 0; i < len(workers) && err == nil; i++ {
+		if workers[i].err != nil {
+			err = errors.Join(errUnread, workers[i].err)
+		} else if i > 0 {
+			err = l.merge(ctx, workers[0].partial, workers[i].partial)
+		}
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return workers[0].partial, work.Worked, nil
+}
+
+func (l *localScan) do(w *worker, index int, proceed func() bool) {
+	p := l.pieces[index]
+	defer p.reading.release()
+	if w.err != nil {
+		return
+	}
+	if l.program != nil {
+		w.err = l.cohort.Add(w.partial, p.tables, proceed)
+		return
+	}
+	if w.pass == nil {
+		w.pass = l.scanner.Start(w.partial, uint32(p.tables.Patients()), proceed)
+	}
+	for segments := p.tables[l.table]; len(segments) > 0 && w.err == nil; segments = segments[1:] {
+		w.err = w.pass.Add(segments[0])
+	}
+	if l.followsPatients() {
+		w.finish()
+	}
+}

@@ -1,0 +1,103 @@
+package segmentstore
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+)
+
+// A lost file may only be on a disk that is mounted late, so the store waits for it. Once a steward loads one of its days
+// again, a checkpoint gives the file up. That checkpoint marks the file's days as lost, until loads have replaced them all.
+
+func (s *Store) hasLostFiles(dataset *catalog.Dataset) bool {
+	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool { return len(s.doubts.of(bucketKey{dataset.ID, b}).lost) > 0 })
+}
+
+func (s *Store) hasGivenUpDays(dataset *catalog.Dataset, b bucketID) bool {
+	return slices.ContainsFunc(checkpointsOf(dataset), func(checkpoint *catalog.Checkpoint) bool {
+		m := s.knownManifest(dataset.ID, checkpoint, b)
+		return m != nil && len(m.givenUp) > 0
+	})
+}
+
+// lostDays returns the loaded days on which a new job could never be answered.
+func (s *Store) lostDays() (lost []LostDays) {
+	for _, dataset := range datasetsOf(s.view()) {
+		var days []day.Range
+		for _, span := range dataset.Loaded() {
+			days = s.appendLost(days, dataset, day.Range{First: span.From, Last: span.To})
+		}
+		for _, joined := range days {
+			lost = append(lost, LostDays{dataset.Schema.Name, joined})
+		}
+	}
+	return lost
+}
+
+// appendLost finds the lost ones among some days by halving.
+func (s *Store) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.Range) []day.Range {
+	switch last := len(lost) - 1; {
+	case !s.Lost(dataset, days):
+		return lost
+	case days.Len() > 1:
+		middle := days.First + day.Day(days.Len()/2)
+		lost = s.appendLost(lost, dataset, day.Range{First: days.First, Last: middle - 1})
+		return s.appendLost(lost, dataset, day.Range{First: middle, Last: days.Last})
+	case last >= 0 && lost[last].Last+1 == days.First:
+		lost[last].Last = days.Last
+		return lost
+	}
+	return append(lost, days)
+}
+
+// giveUpLostFiles makes a checkpoint without the dataset's lost files, if a load is to replace a day that needs one.
+func (s *Store) giveUpLostFiles(ctx context.Context, id uint32, load catalog.Load) error {
+	view := s.view()
+	dataset := view.DatasetByID(id)
+	if load.Kind.OnlyAppends() || !s.hasLostFiles(dataset) {
+		return nil
+	}
+	if !slices.ContainsFunc(s.lostDays(), func(lost LostDays) bool { return lost.Dataset == dataset.Schema.Name && overlap(lost.Days, load.Days) }) {
+		return nil
+	}
+	head := headOf(dataset)
+	how := sealing{version: head.version, lost: map[bucketID][]key{}}
+	for _, b := range bucketsOf(dataset) {
+		lost := s.doubts.of(bucketKey{id, b}).lost
+		if absent, _ := s.needs(dataset, b, head, dataset.LoadedDays()); slices.ContainsFunc(absent, func(k key) bool { return lost[k] }) {
+			how.lost[b] = slices.Collect(maps.Keys(lost))
+		}
+	}
+	if len(how.lost) == 0 {
+		return nil
+	}
+	next, err := s.seal(ctx, view, dataset, how)
+	if err == nil {
+		err = s.config.Catalog.CommitStorage(ctx, dataset, catalog.Storage{Oldest: dataset.Storage.Oldest, Newest: next}, view.Version)
+	}
+	if err != nil {
+		return fmt.Errorf("%w to give up the lost days: %w", ErrUnavailable, err)
+	}
+	return nil
+}
+
+// withoutLost returns a bucket's state at a point, in which the days that need some lost files are marked as lost.
+// What a load keeps depends on all that came before it, so that includes the days of every load after the checkpoint.
+func withoutLost(files *bucketFiles, at point, lost map[key]bool) (*bucket.State, error) {
+	dataset, revision := files.dataset, files.dataset.SchemaAsOf(at.version)
+	var loaded []day.Range
+	for _, span := range dataset.AsOf(at.base.Version).Loaded() {
+		loaded = append(loaded, day.Range{First: span.From, Last: span.To})
+	}
+	var later []bucket.Load
+	for _, load := range at.loads(dataset) {
+		later = append(later, bucketLoad(revision, files.bucket, load))
+	}
+	isLost := func(name bucket.Name) bool { return lost[key{name: name, dataset: dataset.ID}] }
+	return files.base.state.Lose(revision, loaded, later, isLost, files)
+}

@@ -1,0 +1,277 @@
+package segmentstore
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/catalog"
+	"ration/internal/pagecache"
+	"ration/internal/store/segmentstore/segmentstorepb"
+)
+
+const (
+	parallelFetches = 4
+	// leastRoundPause keeps a stream of loads from causing a round each.
+	leastRoundPause = 20 * time.Millisecond
+	// Each scrub reads this many bytes of files that were not read for limits.scrubAge.
+	scrubBytes = 64 << 20
+	// A night's loads come all the time, and leave a node healthy while it merges them or copies the result for scans.
+	// A load of more days than this does not, and nor does the lack of more of a bucket's files than this.
+	routineDays, routineFiles = 62, 16
+)
+
+// steering is what the latest round of maintenance to begin wants on this node.
+type steering struct {
+	version uint64 // of the catalog
+	wanted  map[key]bool
+}
+
+// A survey sorts the live files of one bucket.
+type survey struct {
+	dataset   *catalog.Dataset
+	placement *placement
+	bucket    bucketID
+	// wanted are the files that belong on this node, and others the rest.
+	wanted, others []liveFile
+	// isComplete is false if a manifest is out of reach. Nobody can then tell which files are live.
+	isComplete bool
+}
+
+// maintain is one round of bringing this node's files in line with the catalog.
+// Each node fetches and deletes only its own copies, so there is no coordinator.
+func (s *Store) maintain() (pause time.Duration) {
+	ended := s.shelf.endedTasks()
+	view := s.view()
+	s.doubtSilentHolders()
+	surveys := s.surveyAll(view)
+	wanted, status := map[key]bool{}, Status{Version: view.Version}
+	for _, v := range surveys {
+		for _, file := range v.wanted {
+			wanted[file.key] = true
+		}
+	}
+	s.steering.Store(&steering{view.Version, wanted})
+	status.Missing = s.countMissing(view, surveys)
+	s.report.Store(new(status))
+
+	isDone := true
+	for _, v := range surveys {
+		isDone = s.fetch(view, v) && isDone
+	}
+	useful := s.usefulFiles(view, surveys)
+	for _, v := range surveys {
+		surplus := those(keysOf(v.others), func(k key) bool { return !wanted[k] && s.shelf.hasAnyCopy(k) })
+		for _, k := range without(surplus, s.handOver(view, v, surplus)) {
+			useful[k], status.Surplus = true, status.Surplus+1
+		}
+	}
+	var useless []key
+	for _, c := range s.shelf.list() {
+		if !wanted[c.key] && !useful[c.key] {
+			useless = append(useless, c.key)
+		}
+	}
+	condemned := s.shelf.sweep(useless, ended)
+	for k := range s.manifests.Range {
+		if !wanted[k.(key)] && !s.shelf.has(k.(key)) {
+			s.manifests.Delete(k)
+		}
+	}
+	status.Missing = s.countMissing(view, surveys)
+	s.report.Store(&status)
+	if sleep(s.ctx, leastRoundPause) != nil || isDone && status.Missing+status.Surplus+condemned == 0 {
+		return s.limits.round
+	}
+	return s.limits.round / 10
+}
+
+// surveyAll first fetches the manifests. Every node has all of them, so that it knows which files a job needs.
+func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
+	var buckets errgroup.Group
+	buckets.SetLimit(parallelFetches)
+	for _, dataset := range datasetsOf(view) {
+		p, everywhere := s.placementOf(view, dataset), s.everywhere(dataset)
+		for _, b := range bucketsOf(dataset) {
+			v := &survey{dataset: dataset, placement: p, bucket: b}
+			surveys = append(surveys, v)
+			buckets.Go(func() error {
+				err := s.learnManifests(s.ctx, dataset, b)
+				var files []liveFile
+				files, v.isComplete = s.liveFiles(dataset, b)
+				if s.hasGivenUpDays(dataset, b) {
+					s.suspect(bucketKey{dataset.ID, b})
+				}
+				isHolder := slices.Contains(p.holders(b), s.self)
+				for _, file := range files {
+					if isHolder || file.kind == manifestFile || file.isSegment && p.IsActive(s.self) && overlap(file.days, everywhere) {
+						v.wanted = append(v.wanted, file)
+					} else {
+						v.others = append(v.others, file)
+					}
+				}
+				return err
+			})
+		}
+	}
+	_ = buckets.Wait() // a failure leaves its survey incomplete
+	return surveys
+}
+
+// countMissing counts what keeps the node from being healthy: files to fetch, and large merges or cuts to wait for.
+func (s *Store) countMissing(view *catalog.View, surveys []*survey) (missing int) {
+	for _, v := range surveys {
+		if absent := len(s.absentFiles(v)); absent > routineFiles || v.placement.isKeeper(s.self, v.bucket) {
+			missing += absent
+		}
+	}
+	for _, dataset := range datasetsOf(view) {
+		isLarge := func(load catalog.Load) bool { return load.Days.Len() > routineDays }
+		if s.isGrowing(dataset) || slices.ContainsFunc(headOf(dataset).loads(dataset), isLarge) && !s.hasLostFiles(dataset) {
+			missing += len(bucketsOf(dataset))
+		}
+	}
+	return missing
+}
+
+// absentFiles leaves out the lost ones, since waiting for those would never end.
+func (s *Store) absentFiles(v *survey) []liveFile {
+	lost := s.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost
+	return those(v.wanted, func(file liveFile) bool { return s.shelf.lacks(file) && !lost[file.key] })
+}
+
+// fetch copies the files that a bucket lacks, the newest days first, and reports whether it now has them all.
+func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool) {
+	absent := s.absentFiles(v)
+	slices.SortStableFunc(absent, func(a, b liveFile) int { return cmp.Compare(b.days.Last, a.days.Last) })
+	nodes := s.locate(s.ctx, v.placement, v.bucket, keysOf(absent))
+	var unfound atomic.Bool
+	fetches, ctx := errgroup.WithContext(s.ctx)
+	fetches.SetLimit(parallelFetches)
+	for _, file := range absent {
+		fetches.Go(func() error {
+			if !s.shelf.lacks(file) {
+				return nil
+			}
+			data := s.downloadFrom(ctx, nodes[file.key], v.bucket, file.key)
+			if data == nil {
+				data = s.downloadFromVault(ctx, view, file)
+			}
+			if data == nil {
+				unfound.Store(true)
+				return nil
+			}
+			return s.shelf.write(file.key, data)
+		})
+	}
+	err := fetches.Wait()
+	if err == nil && v.placement.isKeeper(s.self, v.bucket) {
+		err = s.shelf.sync(s.shelf.findAll(v.wanted))
+	}
+	if err != nil {
+		s.cannotStore.Do(func() { s.config.Logger.Error("cannot store rows", "error", err) })
+	}
+	if unfound.Load() {
+		s.suspect(bucketKey{v.dataset.ID, v.bucket})
+	} else if len(absent) > 0 {
+		s.searching.ring()
+		s.applying.ring()
+	}
+	return err == nil && !unfound.Load() && v.isComplete
+}
+
+// usefulFiles returns the files on this node that must stay although the view may not name them.
+func (s *Store) usefulFiles(view *catalog.View, surveys []*survey) map[key]bool {
+	useful, isUnsure := setOf(s.pruneStates(view)), map[uint32]bool{}
+	for _, v := range surveys {
+		isUnsure[v.dataset.ID] = isUnsure[v.dataset.ID] || !v.isComplete
+	}
+	copies := s.shelf.list()
+	for _, c := range copies {
+		dataset := view.DatasetByID(c.key.dataset)
+		if dataset == nil || !dataset.OnSegments() { // the view is behind
+			isUnsure[c.key.dataset] = true
+		} else if c.key.kind == manifestFile && c.key.owner > dataset.Storage.Newest.Number { // so it is, or this checkpoint may yet be committed
+			m, err := s.ownManifest(c.key)
+			if useful[c.key] = true; err != nil {
+				isUnsure[dataset.ID] = true
+				continue
+			}
+			for _, file := range m.files {
+				useful[file.key] = true
+			}
+		}
+	}
+	mayCommit := s.loadsThatMayCommit(view, copies)
+	for _, c := range copies {
+		if c.key.kind == parcelFile && mayCommit[loadKey{c.key.dataset, c.key.owner}] || c.key.kind != parcelFile && isUnsure[c.key.dataset] {
+			useful[c.key] = true
+		}
+	}
+	return useful
+}
+
+type loadKey struct {
+	dataset uint32
+	id      uint64
+}
+
+// loadsThatMayCommit returns the loads with parcels here that are not committed, and whose lease has not run out.
+func (s *Store) loadsThatMayCommit(view *catalog.View, copies []*fileCopy) map[loadKey]bool {
+	// A view that is behind would take a committed load for an abandoned one. A fresh one was the newest long
+	// after any lease that has run out was last renewed, and so after the commit that may have followed.
+	isFresh := s.config.Catalog.Age() < s.limits.lease/4 && s.view() == view
+	loads := map[loadKey]bool{}
+	for _, c := range copies {
+		if c.key.kind == parcelFile && (!isFresh || time.Since(*c.renewed.Load()) < s.limits.lease) {
+			loads[loadKey{c.key.dataset, c.key.owner}] = true
+		}
+	}
+	for _, dataset := range datasetsOf(view) {
+		for i := range dataset.Loads {
+			delete(loads, loadKey{dataset.ID, dataset.Loads[i].ID})
+		}
+	}
+	return loads
+}
+
+// handOver returns those of a bucket's files that all of its keepers vouch for.
+//
+// A keeper vouches only if it steers by a catalog at least as new as this node's, and wants the file there. So it can drop
+// its own copy only under a newer one still, on the word of other keepers: no two nodes drop a file on each other's word.
+func (s *Store) handOver(view *catalog.View, v *survey, keys []key) (safe []key) {
+	if len(keys) == 0 || !v.placement.MayHandOver(s.self) {
+		return nil
+	}
+	request, keepers := about(segmentstorepb.FileRequest_VOUCH, v.bucket, keys...), v.placement.keepers(v.bucket)
+	request.CatalogVersion = view.Version
+	vouchers := namedBy(v.dataset.ID, s.askEach(s.ctx, keepers, request))
+	return those(keys, func(k key) bool { return len(vouchers[k]) == len(keepers) })
+}
+
+// vouch returns the keys whose files this node has intact and will keep.
+func (s *Store) vouch(keys []key, version uint64) ([]key, error) {
+	steering := s.steering.Load()
+	return s.shelf.secure(those(keys, func(k key) bool { return steering.version >= version && steering.wanted[k] }))
+}
+
+// scrub reads the files that are not known to be sound or have changed, and some that were not read for long.
+func (s *Store) scrub() (pause time.Duration) {
+	const filesPerRound = 2000 // a scrub looks at every file, so it is rarer where there are many
+	copies, budget := s.shelf.list(), int64(scrubBytes)
+	for _, c := range copies {
+		if s.ctx.Err() != nil {
+			break
+		}
+		if last := c.checked.Load(); last != nil && budget > 0 && time.Since(last.at) > s.limits.scrubAge {
+			budget -= c.sizeBytes
+			pagecache.Drop(s.config.Disk, s.shelf.path(c.key))
+			c.checked.Store(nil)
+		}
+		s.shelf.isSound(c)
+	}
+	return s.limits.round * time.Duration(1+len(copies)/filesPerRound)
+}

@@ -1,0 +1,264 @@
+package segmentstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/day"
+	"ration/internal/store/segmentstore/segmentstorepb"
+)
+
+// Nearly always every file is where it should be, and a node keeps no list. When it has a reason
+// to doubt a bucket, it asks the other nodes for that bucket's files until all of them are found.
+
+// pausePerCall spaces out searches, to 500 calls a second.
+const pausePerCall = 2 * time.Millisecond
+
+// A doubt is what a node knows of a bucket that it searches for. Its maps never change.
+type doubt struct {
+	since time.Time
+	// alarms counts the reasons, since the last search began, to take all of the bucket's files as out of reach.
+	alarms int
+	// isSilent says that all of its holders are down.
+	isSilent bool
+	// unfound has the files that the last search found on no node, and denied those of them that all nodes and the vault said they lack.
+	// A file is lost once it was denied twice in a row, since one search could miss a copy that is being handed over.
+	unfound, denied, lost map[key]bool
+	// via is a node that found all the unfound files. Only this node's own links are then at fault.
+	via transport.NodeID
+}
+
+// doubts is safe for concurrent use.
+type doubts struct {
+	count   atomic.Int64
+	mutex   sync.Mutex
+	buckets map[bucketKey]doubt
+}
+
+func (x *doubts) of(k bucketKey) doubt {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.buckets[k]
+}
+
+// update changes a bucket's doubt, and keeps it if change returns true.
+func (x *doubts) update(k bucketKey, change func(*doubt) (remains bool)) (isNew bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	d, found := x.buckets[k]
+	if !found {
+		d.since = time.Now()
+	}
+	if change(&d) {
+		x.buckets[k] = d
+	} else {
+		delete(x.buckets, k)
+	}
+	x.count.Store(int64(len(x.buckets)))
+	return !found
+}
+
+// suspect starts a search for a bucket's files, which still count as reachable meanwhile.
+func (s *Store) suspect(k bucketKey) {
+	if s.doubts.update(k, func(*doubt) bool { return true }) {
+		s.searching.ring()
+	}
+}
+
+// suspectAll is for a node that starts, and has not heard of the others' searches.
+func (s *Store) suspectAll(view *catalog.View) {
+	for _, dataset := range datasetsOf(view) {
+		for _, b := range bucketsOf(dataset) {
+			s.distrust(bucketKey{dataset.ID, b})
+		}
+	}
+}
+
+// distrust starts a search for a bucket's files, which count as out of reach meanwhile.
+func (s *Store) distrust(k bucketKey) {
+	s.doubts.update(k, func(d *doubt) bool {
+		d.alarms++
+		return true
+	})
+	s.searching.ring()
+}
+
+// doubtSilentHolders runs whenever a node goes up or down, or the nodes change.
+func (s *Store) doubtSilentHolders() {
+	view := s.view()
+	for _, dataset := range datasetsOf(view) {
+		p := s.placementOf(view, dataset)
+		for _, b := range bucketsOf(dataset) {
+			k := bucketKey{dataset.ID, b}
+			if !slices.ContainsFunc(p.holders(b), s.config.Network.Up) && !s.doubts.of(k).isSilent {
+				s.distrust(k)
+			}
+		}
+	}
+}
+
+// needs returns the files that a scan of some days of a bucket may read, and that this node lacks.
+// isGivenUp says that one of the days was lost, and has not been loaded again.
+func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.Range) (absent []key, isGivenUp bool) {
+	m := s.knownManifest(dataset.ID, at.base, b)
+	if m == nil {
+		return keysOf(those([]liveFile{manifestFileOf(dataset.ID, at.base, b)}, s.shelf.lacks)), false
+	}
+	loads := at.loads(dataset)
+	isLoaded := func(days day.Range) bool {
+		return slices.ContainsFunc(loads, func(load catalog.Load) bool { return overlap(load.Days, days) })
+	}
+	for _, lost := range m.givenUp {
+		for of := max(lost.First, days.First); of <= min(lost.Last, days.Last); of++ {
+			isGivenUp = isGivenUp || !isLoaded(day.Range{First: of, Last: of})
+		}
+	}
+	files := those(m.files, func(file liveFile) bool {
+		return file.isSegment && (overlap(file.days, days) || isLoaded(file.days)) || !file.isSegment && at.isDerived()
+	})
+	return keysOf(those(append(files, parcelsOf(dataset.ID, b, loads...)...), s.shelf.lacks)), isGivenUp
+}
+
+// anyNeed reports whether a scan of some days needs a day that was given up, or a file that passes a test.
+// The Dataset value may be an earlier one. While all is well, anyNeed only reads one number.
+func (s *Store) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(doubt, key) bool) bool {
+	if s.doubts.count.Load() == 0 {
+		return false
+	}
+	dataset := s.view().DatasetByID(pinned.ID)
+	version, _ := pinned.Version(days)
+	at, err := pointFor(dataset, days, version)
+	if err != nil {
+		return false // no job needs these rows
+	}
+	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
+		d := s.doubts.of(bucketKey{dataset.ID, b})
+		if d.since.IsZero() {
+			return false
+		}
+		absent, isGivenUp := s.needs(dataset, b, at, days)
+		return isGivenUp || slices.ContainsFunc(absent, func(k key) bool { return passes(d, k) })
+	})
+}
+
+// Reachable reports whether a scan of some days can be expected to work now. It is false from when a bucket's holders
+// are all down, or a scan has found no copy, until a search finds the files. It sends no message.
+func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
+	return !s.anyNeed(dataset, days, func(d doubt, k key) bool { return d.alarms > 0 || d.unfound[k] })
+}
+
+// ReachableByAny is also true if only this node's own links are at fault, so that another can scan the days.
+func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
+	return !s.anyNeed(dataset, days, func(d doubt, k key) bool {
+		return (d.alarms > 0 || d.unfound[k]) && (d.via == 0 || !s.config.Network.Up(d.via))
+	})
+}
+
+// Lost reports whether every node has said that it has no sound copy of a file that some days need.
+// A node that is silent may have a copy until it is removed.
+func (s *Store) Lost(dataset *catalog.Dataset, days day.Range) bool {
+	return s.anyNeed(dataset, days, func(d doubt, k key) bool { return d.lost[k] })
+}
+
+// search looks for the files of every doubted bucket. The pause after it is a tenth of the youngest doubt's age, within bounds.
+func (s *Store) search() (pause time.Duration) {
+	s.doubts.mutex.Lock()
+	doubted := maps.Clone(s.doubts.buckets)
+	s.doubts.mutex.Unlock()
+	view := s.view()
+	var calls atomic.Int64
+	var searches sync.WaitGroup
+	pause = s.limits.round
+	for k, before := range doubted {
+		pause = min(pause, max(time.Since(before.since)/10, s.limits.round/50))
+		searches.Go(func() {
+			after, remains := doubt{since: before.since}, false
+			if dataset := view.DatasetByID(k.dataset); dataset != nil && dataset.OnSegments() && k.bucket.isOf(dataset) {
+				after, remains = s.searchBucket(view, dataset, k.bucket, before)
+			}
+			if len(after.unfound) > 0 {
+				calls.Add(int64(len(view.Nodes)))
+			}
+			s.doubts.update(k, func(d *doubt) bool {
+				after.alarms = d.alarms - before.alarms
+				*d = after
+				return remains || d.alarms > 0
+			})
+			if len(after.denied) != len(before.denied) || len(after.lost) != len(before.lost) {
+				s.searching.ring()
+				s.maintenance.ring()
+			}
+		})
+	}
+	searches.Wait()
+	_ = sleep(s.ctx, min(time.Duration(calls.Load())*pausePerCall, s.limits.round)) // it fails only when the store closes
+	return pause
+}
+
+// searchBucket asks a bucket's keepers for the live files that this node lacks, and then all nodes for those that are left.
+func (s *Store) searchBucket(view *catalog.View, dataset *catalog.Dataset, b bucketID, before doubt) (after doubt, remains bool) {
+	p := s.placementOf(view, dataset)
+	after = doubt{since: before.since, isSilent: !slices.ContainsFunc(p.holders(b), s.config.Network.Up)}
+	_ = s.learnManifests(s.ctx, dataset, b) // one that is out of reach is then sought like any file
+	files, _ := s.liveFiles(dataset, b)
+	files = those(files, s.shelf.lacks)
+	unfound := s.seekOnKeepers(s.ctx, p, b, keysOf(files))
+	if len(unfound) > 0 {
+		everyone := slices.Collect(maps.Keys(view.Peers()))
+		replies := s.askEach(s.ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, unfound...))
+		nodes := namedBy(dataset.ID, replies)
+		unfound = those(unfound, func(k key) bool { return nodes[k] == nil })
+		after.unfound = setOf(unfound)
+		// A node that knows of a later arrangement counts as silent, since a copy may be on a node that was not asked.
+		maps.DeleteFunc(replies, func(_ transport.NodeID, reply *fileReply) bool { return reply.Arranged > view.Arranged })
+		if len(replies) == len(everyone) {
+			denied := s.notInVault(view, those(files, func(file liveFile) bool { return after.unfound[file.key] }))
+			after.denied, after.lost = setOf(denied), setOf(those(denied, func(k key) bool { return before.denied[k] }))
+		}
+		after.via = s.raiseAlarm(view, everyone, b, unfound, after.isSilent)
+	}
+	return after, after.isSilent || len(unfound) > 0 || s.hasGivenUpDays(dataset, b)
+}
+
+// seekOnKeepers returns those of the keys that no keeper has.
+func (s *Store) seekOnKeepers(ctx context.Context, p *placement, b bucketID, keys []key) []key {
+	if len(keys) == 0 {
+		return nil
+	}
+	nodes := namedBy(keys[0].dataset, s.askEach(ctx, p.keepers(b), about(segmentstorepb.FileRequest_SEEK, b, keys...)))
+	return those(keys, func(k key) bool { return nodes[k] == nil })
+}
+
+// raiseAlarm has all nodes search for a bucket, before they charge a job on files that this one can't find.
+// If the holders are silent for this node, it returns one that finds the files on them, or else 0.
+func (s *Store) raiseAlarm(view *catalog.View, everyone []transport.NodeID, b bucketID, unfound []key, isSilent bool) (via transport.NodeID) {
+	if len(unfound) == 0 {
+		return 0
+	}
+	request := &fileRequest{Verb: segmentstorepb.FileRequest_SUSPECT, Dataset: unfound[0].dataset, Bucket: uint32(b)}
+	if isSilent {
+		request = about(segmentstorepb.FileRequest_SEEK_ONWARD, b, unfound...)
+		request.CatalogVersion = view.Version
+	}
+	for node, reply := range s.askEach(s.ctx, everyone, request) {
+		if len(reply.Keys) == len(unfound) {
+			return node
+		}
+	}
+	return 0
+}
+
+// serveSeekOnward returns the files that some keeper names now. That this node has no doubt of them would prove nothing.
+func (s *Store) serveSeekOnward(ctx context.Context, request *fileRequest, keys []key) ([]key, error) {
+	dataset, b, err := s.subjectOf(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return without(keys, s.seekOnKeepers(ctx, s.placementOf(s.view(), dataset), b, keys)), nil
+}

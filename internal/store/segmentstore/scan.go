@@ -1,0 +1,170 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/admission"
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/cohort"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/store/segmentstore/segmentstorepb"
+)
+
+// A question is what a scan asks of each bucket: a plain scan of one table, or a program over each patient's rows.
+type question struct {
+	scan    *column.Scan
+	table   int             // of a plain scan
+	program *cohort.Program // nil for a plain scan
+	cohort  *cohort.Checked
+
+	result *column.Checked // whose partial results add up across buckets
+	cost   column.Cost
+	// reads has the days that are read of each table, and days is the range that spans them all.
+	reads []day.Range
+	days  day.Range
+}
+
+func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *question, err error) {
+	if table >= len(revision.Tables) {
+		return nil, errors.New("the dataset has no such table")
+	}
+	q = &question{scan: scan, table: table, days: scan.Days, reads: append(slices.Repeat([]day.Range{noDays}, table), scan.Days)}
+	if q.result, err = column.Check(revision.Tables[table], scan); err != nil {
+		return nil, err
+	}
+	q.cost = scan.Cost(revision.Tables[table])
+	return q, nil
+}
+
+func cohortQuestion(revision *schema.Dataset, program *cohort.Program) (q *question, err error) {
+	q = &question{scan: program.Scan, program: program, days: noDays, reads: slices.Repeat([]day.Range{noDays}, len(revision.Tables))}
+	if q.cohort, err = cohort.Check(revision.Tables, program); err != nil {
+		return nil, err
+	}
+	q.result, q.cost = q.cohort.Result(), q.cohort.Result().Cost()
+	for _, reading := range q.cohort.Readings() {
+		table := reading.Table.Position
+		q.reads[table], q.days = spanning(q.reads[table], reading.Days), spanning(q.days, reading.Days)
+	}
+	return q, nil
+}
+
+func spanning(a, b day.Range) day.Range {
+	switch {
+	case a.Len() == 0:
+		return b
+	case b.Len() == 0:
+		return a
+	}
+	return day.Range{First: min(a.First, b.First), Last: max(a.Last, b.Last)}
+}
+
+// Scan returns the exact result of a scan of one table, over the loads and under the schema of this Dataset value.
+// It counts each bucket exactly once, or fails: with ErrUnavailable, because the context has ended or may queue
+// no longer, or because the scan is invalid. Its work counts against the context's user, on every node.
+func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error) {
+	q, err := plainQuestion(dataset.Schema, table, scan)
+	if err != nil {
+		return nil, err
+	}
+	return s.answer(ctx, dataset, q)
+}
+
+// Run is Scan for a program.
+func (s *Store) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
+	q, err := cohortQuestion(dataset.Schema, program)
+	if err != nil {
+		return nil, err
+	}
+	return s.answer(ctx, dataset, q)
+}
+
+func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question) (*column.Partial, error) {
+	g := &gather{store: s, question: q, dataset: pinned.ID, revision: pinned.Revision}
+	if last := pinned.LastLoad(q.days); last != nil {
+		g.pinVersion, g.pinHistory = last.Version, last.History
+	}
+	unanswered, err := g.collect(ctx, bucketsOf(pinned))
+	if err == nil && len(unanswered) > 0 {
+		g.isLastResort = true
+		unanswered, err = g.collect(ctx, unanswered)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range unanswered {
+		s.distrust(bucketKey{pinned.ID, b})
+	}
+	if len(unanswered) > 0 {
+		return nil, errNoCopy
+	}
+	return g.total, nil
+}
+
+func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+	request := new(segmentstorepb.ScanRequest)
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, err
+	}
+	if request.OnlyProgress {
+		return proto.Marshal(&segmentstorepb.ScanReply{IdleMillis: s.progress.Idle().Milliseconds(), IsWaiting: s.peers.AnyFlying()})
+	}
+	g, err := s.gatherFor(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	ctx = admission.For(ctx, request.User)
+	skipped, err := g.run(ctx, decodeBatches(request.Batches), 1)
+	if err != nil {
+		return nil, err
+	}
+	reply := &segmentstorepb.ScanReply{Skipped: encodeBatches(skipped), WorkedMicros: g.worked.Microseconds(), CatalogVersion: s.view().Version}
+	if g.total != nil {
+		if err := s.overCells(ctx, g.cost, func() (err error) {
+			reply.Partial, err = g.total.MarshalBinary()
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return proto.Marshal(reply)
+}
+
+// gatherFor reads another node's request. It fails unless this node's catalog has the very loads that were pinned.
+func (s *Store) gatherFor(ctx context.Context, request *segmentstorepb.ScanRequest) (*gather, error) {
+	dataset, err := s.awaitDataset(ctx, request.Dataset, request.CatalogVersion)
+	if err != nil {
+		return nil, err
+	}
+	revision := dataset.SchemaAt(request.Revision)
+	if revision == nil || dataset.History(request.PinVersion) != request.PinHistory {
+		return nil, errOtherHistory
+	}
+	g := &gather{
+		store: s, dataset: dataset.ID, revision: request.Revision, pinVersion: request.PinVersion, pinHistory: request.PinHistory,
+		isLastResort: request.LastResort, isServed: true,
+	}
+	if scan, program := new(column.Scan), new(cohort.Program); len(request.Program) > 0 {
+		if err = program.UnmarshalBinary(request.Program); err == nil {
+			g.question, err = cohortQuestion(revision, program)
+		}
+	} else if err = scan.UnmarshalBinary(request.Scan); err == nil {
+		g.question, err = plainQuestion(revision, int(request.Table), scan)
+	}
+	return g, err
+}
+
+// overCells runs work that passes once over a result's cells, such as merging or encoding it.
+func (s *Store) overCells(ctx context.Context, cost column.Cost, work func() error) (err error) {
+	const cellTime = 5 * time.Nanosecond
+	ended := s.config.Admission.Cores.Compute(ctx, time.Duration(cost.Cells)*cellTime, func() { err = work() })
+	return errors.Join(ended, err)
+}

@@ -1,0 +1,356 @@
+package segmentstore
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/durable"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+)
+
+const (
+	// parallelSyncs lets the file system commit several syncs together.
+	parallelSyncs = 16
+	// unfinishedSuffix ends the name of a file that is being written.
+	unfinishedSuffix = ".unfinished"
+)
+
+var (
+	errAbsent  = errors.New("the node has no sound copy of a file")
+	errDamaged = errors.New("a file does not match its name")
+)
+
+// shelf is the folder with a node's own copies. It is safe for concurrent use.
+type shelf struct {
+	disk     vfs.FS
+	dir      string
+	logger   *slog.Logger
+	memory   *scanning.Memory
+	reader   scanning.Reader[span, section]
+	onDamage alarm
+
+	// clock counts rounds of maintenance, and wantedBytes the bytes that found no room in memory during this one.
+	clock, wantedBytes atomic.Int64
+
+	// changing is held while a file gets its name or is deleted. So a deletion never takes a file that was just written.
+	changing sync.Mutex
+	closed   bool // guarded by changing
+
+	mutex  sync.RWMutex
+	copies map[key]*fileCopy
+	// tasks has the numbers of the tasks that are under way, and condemned the last task to begin before each file was found useless.
+	tasks     map[uint64]bool
+	lastTask  uint64
+	condemned map[key]uint64
+}
+
+// fileCopy is this node's copy of a file.
+type fileCopy struct {
+	key       key
+	sizeBytes int64
+	// damaged says that the last read failed. The file stays until it is replaced,
+	// since the fault may pass and the copy may be the last one.
+	damaged atomic.Bool
+	synced  atomic.Bool
+	checked atomic.Pointer[check]     // nil until the whole file was read or written
+	renewed atomic.Pointer[time.Time] // when a parcel's load last showed signs of life
+
+	header   atomic.Pointer[segment.Segment]
+	sections sync.Map // from a span to a *section
+}
+
+// check records when a file was last found sound, and its date then.
+type check struct{ at, modified time.Time }
+
+// openShelf lists the files and reads none of them.
+func openShelf(config Config, patience time.Duration, onDamage alarm) (*shelf, error) {
+	s := &shelf{
+		disk: config.Disk, dir: config.Dir, logger: config.Logger, memory: config.Memory, onDamage: onDamage,
+		copies: map[key]*fileCopy{}, tasks: map[uint64]bool{}, condemned: map[key]uint64{},
+	}
+	s.reader.Patience = patience
+	if err := s.disk.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := s.disk.List(s.dir)
+	for _, name := range names {
+		if k, ok := parseFileName(name); ok {
+			if info, err := s.disk.Stat(s.path(k)); err == nil {
+				s.copies[k] = newCopy(k, info.Size())
+			}
+		} else if strings.HasSuffix(name, unfinishedSuffix) {
+			err = errors.Join(err, s.disk.Remove(s.disk.PathJoin(s.dir, name)))
+		}
+	}
+	return s, errors.Join(err, durable.SyncFolder(s.disk, s.disk.PathDir(s.dir)))
+}
+
+func newCopy(k key, sizeBytes int64) *fileCopy {
+	c := &fileCopy{key: k, sizeBytes: sizeBytes}
+	c.renew()
+	return c
+}
+
+// renew starts a parcel's lease afresh. So does a restart, and no jump of the clock can end one.
+func (c *fileCopy) renew() { c.renewed.Store(new(time.Now())) }
+
+func (s *shelf) path(k key) string { return s.disk.PathJoin(s.dir, k.fileName()) }
+
+// withoutPath returns the cause of a disk's error, which lacks the file's secret name.
+func withoutPath(err error) error {
+	if cause, ok := errors.AsType[*os.PathError](err); ok {
+		return cause.Err
+	}
+	if cause, ok := errors.AsType[*os.LinkError](err); ok {
+		return cause.Err
+	}
+	return err
+}
+
+// find returns a copy that is not known to be damaged, or nil.
+func (s *shelf) find(k key) *fileCopy {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if c := s.copies[k]; c != nil && !c.damaged.Load() {
+		return c
+	}
+	return nil
+}
+
+func (s *shelf) has(k key) bool { return s.find(k) != nil }
+
+func (s *shelf) lacks(file liveFile) bool { return !s.has(file.key) }
+
+// hasAnyCopy is true of a damaged copy too.
+func (s *shelf) hasAnyCopy(k key) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.copies[k] != nil
+}
+
+// findAll returns the copies that the shelf has of some files.
+func (s *shelf) findAll(files []liveFile) (copies []*fileCopy) {
+	for _, file := range files {
+		if c := s.find(file.key); c != nil {
+			copies = append(copies, c)
+		}
+	}
+	return copies
+}
+
+// list returns every copy, damaged ones too.
+func (s *shelf) list() []*fileCopy {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.copies))
+}
+
+// claim is find for a task that has a new use for a file. The file then stays until that task has ended.
+func (s *shelf) claim(k key) *fileCopy {
+	s.mutex.Lock()
+	delete(s.condemned, k)
+	s.mutex.Unlock()
+	return s.find(k)
+}
+
+// write stores a file whose bytes match its key. The file is durable only after sync.
+func (s *shelf) write(k key, data []byte) error {
+	if c := s.claim(k); c != nil && s.isUnchanged(c) {
+		c.renew()
+		return nil
+	}
+	unfinished := s.disk.PathJoin(s.dir, rand.Text()+unfinishedSuffix)
+	err := s.create(unfinished, data)
+	if err == nil {
+		err = s.install(unfinished, newCopy(k, int64(len(data))))
+	}
+	if err != nil {
+		_ = s.disk.Remove(unfinished) // or else the next start does
+	}
+	return withoutPath(err)
+}
+
+func (s *shelf) create(path string, data []byte) error {
+	file, err := s.disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if file.Fd() != vfs.InvalidFd {
+		_ = syscall.Fchmod(int(file.Fd()), 0o600) // where that fails, the folder's own mode keeps others out
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, file.Close())
+}
+
+func (s *shelf) install(unfinished string, c *fileCopy) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if s.closed {
+		return os.ErrClosed
+	}
+	if _, err := s.disk.Stat(s.path(c.key)); err == nil { // which somebody may have counted as a durable copy
+		if err := s.syncFile(unfinished); err != nil {
+			return err
+		}
+	}
+	info, err := s.disk.Stat(unfinished)
+	if err == nil {
+		err = s.disk.Rename(unfinished, s.path(c.key))
+	}
+	if err != nil {
+		return err
+	}
+	c.checked.Store(&check{time.Now(), info.ModTime()})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.copies[c.key] = c
+	delete(s.condemned, c.key)
+	return nil
+}
+
+// close waits for the files that are getting their names, and refuses any more.
+func (s *shelf) close() {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.closed = true
+}
+
+// sync makes copies durable.
+func (s *shelf) sync(copies []*fileCopy) error {
+	copies = those(copies, func(c *fileCopy) bool { return !c.synced.Load() })
+	if len(copies) == 0 {
+		return nil
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(parallelSyncs)
+	for _, c := range copies {
+		syncs.Go(func() error { return s.syncFile(s.path(c.key)) })
+	}
+	if err := errors.Join(syncs.Wait(), durable.SyncFolder(s.disk, s.dir)); err != nil {
+		return withoutPath(err)
+	}
+	for _, c := range copies {
+		c.synced.Store(true)
+	}
+	return nil
+}
+
+func (s *shelf) syncFile(path string) error {
+	file, err := s.disk.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// secure returns those of the keys whose files are intact, and makes these durable.
+func (s *shelf) secure(keys []key) (secured []key, err error) {
+	var copies []*fileCopy
+	for _, k := range keys {
+		if c := s.claim(k); c != nil && s.isSound(c) {
+			c.renew()
+			secured, copies = append(secured, k), append(copies, c)
+		}
+	}
+	if err := s.sync(copies); err != nil {
+		return nil, err
+	}
+	return secured, nil
+}
+
+// secureAll is secure for files that must all be there.
+func (s *shelf) secureAll(keys ...key) error {
+	secured, err := s.secure(keys)
+	if err == nil && len(secured) < len(keys) {
+		return errAbsent
+	}
+	return err
+}
+
+// isUnchanged reports whether a copy was found sound, and has had the same size and date since.
+func (s *shelf) isUnchanged(c *fileCopy) bool {
+	last := c.checked.Load()
+	if last == nil {
+		return false
+	}
+	info, err := s.disk.Stat(s.path(c.key))
+	return err == nil && info.Size() == c.sizeBytes && info.ModTime().Equal(last.modified)
+}
+
+func (s *shelf) isSound(c *fileCopy) bool {
+	if s.isUnchanged(c) {
+		return true
+	}
+	_, err := s.readCopy(c)
+	return err == nil
+}
+
+// read returns a whole file, which has matched its name.
+func (s *shelf) read(k key) ([]byte, error) {
+	if c := s.find(k); c != nil {
+		return s.readCopy(c)
+	}
+	return nil, errAbsent
+}
+
+func (s *shelf) readCopy(c *fileCopy) ([]byte, error) {
+	whole, err := s.reader.Read(span{c, 0, wholeFile}, scanning.LastResortChecks, func(step func()) (*section, error) {
+		data := make([]byte, c.sizeBytes)
+		modified, err := s.readAt(c, data, 0, step)
+		if err == nil && !c.key.matches(data) {
+			err = errDamaged
+		}
+		if err != nil {
+			return nil, s.noteDamage(c, err)
+		}
+		c.checked.Store(&check{time.Now(), modified})
+		c.damaged.Store(false)
+		return &section{data: data}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return whole.data, nil
+}
+
+// readAt fills data from a file, and returns the file's date.
+func (s *shelf) readAt(c *fileCopy, data []byte, offset int, step func()) (modified time.Time, err error) {
+	file, err := s.disk.Open(s.path(c.key))
+	if err != nil {
+		return modified, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return modified, err
+	}
+	if info.Size() != c.sizeBytes {
+		return modified, errDamaged
+	}
+	return info.ModTime(), scanning.ReadInSteps(io.NewSectionReader(file, int64(offset), int64(len(data))), data, step)
+}
+
+// noteDamage has a copy fetched again, and returns the cause without the file's name.
+func (s *shelf) noteDamage(c *fileCopy, cause error) error {
+	cause = withoutPath(cause)
+	c.checked.Store(nil)
+	if !c.damaged.Swap(true) && s.hasAnyCopy(c.key) {
+		s.logger.Error("a file of rows is unreadable, and will be fetched again", "dataset", c.key.dataset, "error", cause)
+		s.onDamage.ring()
+	}
+	return cause
+}

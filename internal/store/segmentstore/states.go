@@ -1,0 +1,343 @@
+package segmentstore
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+const (
+	// A state with more rows in memory is merged at once. That changes when files are written, and never what they hold.
+	mostUnmergedRows = 1 << 20
+	// A derived state or a built segment is forgotten when nothing has used it for this long.
+	derivedLife = 10 * time.Second
+)
+
+var errOtherHistory = errors.New("the node's catalog does not have the loads that were named")
+
+// A point is a place in a dataset's order of loads: a checkpoint, and the later loads up to a version.
+type point struct {
+	base    *catalog.Checkpoint
+	version uint64
+}
+
+func (p point) isDerived() bool { return p.version > p.base.Version }
+
+// loads returns the loads between the checkpoint and the point.
+func (p point) loads(dataset *catalog.Dataset) []catalog.Load {
+	loads := dataset.LoadsAfter(p.base.Version)
+	return loads[:len(loads)-len(dataset.LoadsAfter(p.version))]
+}
+
+// headOf returns the point after all of a dataset's loads.
+func headOf(dataset *catalog.Dataset) point {
+	head := point{dataset.Storage.Newest, dataset.Storage.Newest.Version}
+	if count := len(dataset.Loads); count > 0 {
+		head.version = dataset.Loads[count-1].Version
+	}
+	return head
+}
+
+// pointFor returns a point at which some days have the rows that they had after the load with a
+// version. A load changes only its own days, so any point will do that is before their next load.
+func pointFor(dataset *catalog.Dataset, days day.Range, version uint64) (point, error) {
+	for _, base := range [...]*catalog.Checkpoint{dataset.Storage.Newest, dataset.Storage.Oldest} {
+		if version >= base.Version {
+			return point{base, version}, nil
+		}
+		last, _ := dataset.Version(days)
+		if last > base.Version {
+			last, _ = dataset.AsOf(base.Version).Version(days)
+		}
+		if last == version {
+			return point{base, base.Version}, nil
+		}
+	}
+	return point{}, errors.New("the rows were replaced, and the ledger had said that no job needs them")
+}
+
+// states has what this node has derived from checkpoints. All of it can be derived again.
+type states struct {
+	// working has an item for each bucket that is being worked on, which bounds their memory.
+	working chan struct{}
+
+	mutex sync.Mutex // also guards the maps of each line
+	lines map[lineKey]*line
+}
+
+type bucketKey struct {
+	dataset uint32
+	bucket  bucketID
+}
+
+type lineKey struct {
+	bucketKey
+	checkpoint uint64
+}
+
+// A line has the states of one bucket that follow from one checkpoint.
+type line struct {
+	turn   chan struct{} // is held by whoever applies a load, so that none is applied twice
+	states map[uint64]*recent[*bucket.State]
+	built  map[*bucket.Part]*recent[func() (*segment.Segment, error)]
+	// tried is the outcome of the last trial, which is most likely the next load.
+	tried      *bucket.State
+	triedInput input
+}
+
+// An input is all that the state after a load follows from.
+type input struct {
+	history uint64 // of the loads before it
+	load    bucket.Load
+}
+
+type recent[Value any] struct {
+	value  Value
+	usedAt time.Time
+}
+
+func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *line {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	k := lineKey{bucketKey{dataset, b}, base.Number}
+	if x.lines[k] == nil {
+		x.lines[k] = &line{
+			turn: make(chan struct{}, 1), states: map[uint64]*recent[*bucket.State]{},
+			built: map[*bucket.Part]*recent[func() (*segment.Segment, error)]{},
+		}
+	}
+	return x.lines[k]
+}
+
+// nearest returns the line's last state up to a version, or nil.
+func (x *states) nearest(l *line, version uint64) (state *bucket.State, at uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if at = version; l.states[at] == nil {
+		at = 0
+		for known := range l.states {
+			if known < version {
+				at = max(at, known)
+			}
+		}
+	}
+	if at == 0 {
+		return nil, 0
+	}
+	l.states[at].usedAt = time.Now()
+	return l.states[at].value, at
+}
+
+// hold takes a place in a channel, unless the context ends first.
+func hold(ctx context.Context, places chan struct{}) (release func(), err error) {
+	select {
+	case places <- struct{}{}:
+		return func() { <-places }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// work runs something that reads or writes many of a bucket's rows.
+func (s *Store) work(ctx context.Context, do func() error) error {
+	release, err := hold(ctx, s.states.working)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return do()
+}
+
+// stateAt returns a bucket's state at a point. It fetches the files that deriving it needs. The caller has begun a task.
+func (s *Store) stateAt(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point) (*bucket.State, error) {
+	base, err := s.manifestOf(ctx, dataset, at.base, b)
+	if err != nil {
+		return nil, err
+	}
+	if !at.isDerived() {
+		return base.state, nil
+	}
+	l := s.states.line(dataset.ID, b, at.base)
+	if state, version := s.states.nearest(l, at.version); version == at.version {
+		return state, nil
+	}
+	release, err := hold(ctx, l.turn)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	state, version := s.states.nearest(l, at.version)
+	if state == nil {
+		state = base.state
+	}
+	for _, load := range at.loads(dataset) {
+		if load.Version > version {
+			if state, err = s.apply(s.filesOf(ctx, dataset, b, base, load), l, state, load); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return state, nil
+}
+
+// apply adds the state after one more load to a line.
+func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load catalog.Load) (after *bucket.State, err error) {
+	applied := bucketLoad(files.dataset.SchemaAsOf(load.Version), files.bucket, load)
+	s.states.mutex.Lock()
+	if reflect.DeepEqual(l.triedInput, input{files.dataset.History(load.Version - 1), applied}) {
+		after, l.tried = l.tried, nil
+	}
+	s.states.mutex.Unlock()
+	err = s.work(files.ctx, func() (err error) {
+		if after == nil {
+			after, err = before.Apply(applied, files)
+		}
+		if err == nil && after.UnmergedRows() > mostUnmergedRows {
+			after, err = after.Merge(files)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.states.mutex.Lock()
+	defer s.states.mutex.Unlock()
+	l.states[load.Version] = &recent[*bucket.State]{after, time.Now()}
+	return after, nil
+}
+
+// bucketLoad returns what a bucket must know of a load. revision is the schema as of that load.
+func bucketLoad(revision *schema.Dataset, b bucketID, load catalog.Load) bucket.Load {
+	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: bucket.Kind(load.Kind), Seed: load.Seed}
+	for _, parcel := range parcelsWithin(&load, b.hashes()) {
+		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
+	}
+	return applied
+}
+
+// build returns a segment that loads have changed since it was last written. Scans share the work and the result.
+func (s *Store) build(files *bucketFiles, base *catalog.Checkpoint, part *bucket.Part) (*segment.Segment, error) {
+	l := s.states.line(files.dataset.ID, files.bucket, base)
+	s.states.mutex.Lock()
+	if l.built[part] == nil {
+		l.built[part] = &recent[func() (*segment.Segment, error)]{value: sync.OnceValues(func() (*segment.Segment, error) { return part.Build(files) })}
+	}
+	shared := l.built[part]
+	shared.usedAt = time.Now()
+	s.states.mutex.Unlock()
+	built, err := shared.value()
+	if err != nil {
+		s.states.mutex.Lock()
+		defer s.states.mutex.Unlock()
+		delete(l.built, part)
+	}
+	return built, err
+}
+
+// applyLoads brings the buckets that this node keeps up to the last load, so that no scan or trial has to.
+func (s *Store) applyLoads() (pause time.Duration) {
+	view := s.view()
+	defer s.shelf.beginTask()()
+	var buckets sync.WaitGroup
+	for _, dataset := range datasetsOf(view) {
+		p, head := s.placementOf(view, dataset), headOf(dataset)
+		for _, b := range bucketsOf(dataset) {
+			if head.isDerived() && p.isKeeper(s.self, b) {
+				buckets.Go(func() { _, _ = s.stateAt(s.ctx, dataset, b, head) }) // the checkpoint that fails for it is logged
+			}
+		}
+	}
+	buckets.Wait()
+	return s.limits.round
+}
+
+// pruneStates forgets what is no longer worth its memory, and returns the files that the remaining states read.
+func (s *Store) pruneStates(view *catalog.View) (used []key) {
+	x := &s.states
+	x.mutex.Lock()
+	remaining := map[*bucket.State]uint32{}
+	for k, l := range x.lines {
+		dataset := view.DatasetByID(k.dataset)
+		if dataset == nil || !dataset.OnSegments() || k.checkpoint < dataset.Storage.Newest.Number && k.checkpoint != dataset.Storage.Oldest.Number {
+			delete(x.lines, k)
+			continue
+		}
+		var head uint64 // which the next load will need
+		if len(l.states) > 0 && k.checkpoint >= dataset.Storage.Newest.Number {
+			head = slices.Max(slices.Collect(maps.Keys(l.states)))
+		}
+		for version, state := range l.states {
+			if version != head && time.Since(state.usedAt) > derivedLife {
+				delete(l.states, version)
+			} else {
+				remaining[state.value] = k.dataset
+			}
+		}
+		for part, built := range l.built {
+			if time.Since(built.usedAt) > derivedLife {
+				delete(l.built, part)
+			}
+		}
+	}
+	x.mutex.Unlock()
+	for state, dataset := range remaining {
+		for _, file := range state.Files() {
+			used = append(used, key{name: file.Name, dataset: dataset})
+		}
+	}
+	return used
+}
+
+// forget drops what was derived for a bucket. No other node need have the files that deriving wrote, so if one is damaged they are all made again.
+func (x *states) forget(of bucketKey) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	maps.DeleteFunc(x.lines, func(k lineKey, _ *line) bool { return k.bucketKey == of })
+}
+
+// bucketFiles is the bucket.Files of one task.
+type bucketFiles struct {
+	ctx     context.Context
+	store   *Store
+	dataset *catalog.Dataset
+	bucket  bucketID
+	base    *manifest
+	parcels []liveFile
+}
+
+func (s *Store) filesOf(ctx context.Context, dataset *catalog.Dataset, b bucketID, base *manifest, loads ...catalog.Load) *bucketFiles {
+	return &bucketFiles{ctx, s, dataset, b, base, parcelsOf(dataset.ID, b, loads...)}
+}
+
+func (f *bucketFiles) Read(name bucket.Name) ([]byte, error) {
+	if err := f.ctx.Err(); err != nil {
+		return nil, err
+	}
+	defer f.store.progress.Note() // for the scans that wait for this task
+	for _, files := range [][]liveFile{f.parcels, f.base.files} {
+		if i := slices.IndexFunc(files, func(file liveFile) bool { return file.name == name }); i >= 0 {
+			return f.store.obtain(f.ctx, f.dataset, f.bucket, files[i])
+		}
+	}
+	data, err := f.store.shelf.read(key{name: name, dataset: f.dataset.ID})
+	if err != nil {
+		f.store.states.forget(bucketKey{f.dataset.ID, f.bucket})
+	}
+	return data, err
+}
+
+func (f *bucketFiles) Write(data []byte) (bucket.Name, error) {
+	name := sha256.Sum256(data)
+	return name, errors.Join(f.ctx.Err(), f.store.shelf.write(key{name: name, dataset: f.dataset.ID}, data))
+}

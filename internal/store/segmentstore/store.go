@@ -1,0 +1,275 @@
+// Package segmentstore keeps each dataset's rows on the cluster's nodes, and runs scans on them.
+//
+// A dataset's patients are divided into buckets by their hashes, and each bucket has a few nodes that hold its files.
+// The catalog names every file that matters. Its checkpoints name a manifest for each bucket, which lists that bucket's
+// files, and its later loads name their parcels. These are the live files. They never change, and are named by their hashes.
+//
+// So the store has no replicated state of its own:
+//
+//   - put.go makes a load's parcels durable before the load is committed.
+//   - states.go applies the loads after a checkpoint, in memory, and again after a restart.
+//   - checkpoint.go turns those loads into a new checkpoint, and cuts buckets that have grown.
+//   - maintain.go fetches the live files that belong on this node, and deletes all others.
+//   - gather.go sends a scan to one holder of each bucket, and local.go runs it there.
+//   - reach.go knows which files can't be found, so that no job on them is charged.
+//
+// Exact results travel only between nodes. A file's name and size come from rows, so they
+// are in no error, log line or metric. journal/segment-store.md argues why all this is safe.
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"ration/internal/admission"
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/day"
+	"ration/internal/store/scanning"
+	"ration/internal/vault"
+)
+
+var (
+	// ErrUnavailable means that too few of the nodes that are needed can be reached.
+	ErrUnavailable = errors.New("too few data nodes are reachable")
+	// ErrIncomplete means that a load must not be committed.
+	ErrIncomplete = errors.New("the load is incomplete, so run it again")
+)
+
+// Network is what the store needs of a *transport.Transport.
+type Network interface {
+	Self() transport.NodeID
+	Up(transport.NodeID) bool
+	OnChange(func(node transport.NodeID, up bool))
+	Call(ctx context.Context, to transport.NodeID, kind transport.Kind, payload []byte) ([]byte, error)
+	CallWithin(ctx context.Context, silence time.Duration, to transport.NodeID, kind transport.Kind, payload []byte) ([]byte, error)
+	Serve(transport.Kind, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error))
+}
+
+// Catalog is what the store needs of a *catalog.Catalog.
+type Catalog interface {
+	View() *catalog.View
+	Watch(func(*catalog.View))
+	Await(ctx context.Context, version uint64) error
+	Age() time.Duration
+	ConfirmShipped(ctx context.Context) (uint64, error)
+	CommitStorage(ctx context.Context, dataset *catalog.Dataset, next catalog.Storage, counted uint64) error
+	RefuseLoad(ctx context.Context, actor, dataset string, load catalog.Load, why *catalog.Error) (uint64, error)
+}
+
+// Config is what a Store needs. Its clock is package time's, which testing/synctest can replace.
+type Config struct {
+	Disk    vfs.FS
+	Dir     string
+	Network Network
+	Catalog Catalog
+	Vault   vault.Link // is used only once the catalog has a vault
+	Logger  *slog.Logger
+	// OldestPin returns a version of the catalog. Each job on the days whose answer may still have to be computed,
+	// also after a restore, reads its days as they were at that version or a later one.
+	OldestPin func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error)
+	// Leads is true on the node that should make checkpoints. If it is true on several, they only waste work.
+	Leads func() bool
+	// Spared names the nodes that should scan only what no other holder can. It is called for every scan.
+	Spared    func(transport.NodeID) bool
+	Admission *admission.Controller
+	Memory    *scanning.Memory // for the columns that scans have read
+}
+
+// limits are the same on every node. Only tests change them.
+type limits struct {
+	round    time.Duration // between rounds of maintenance
+	scrubAge time.Duration // before a file is read again
+	lease    time.Duration // for which a load that shows no sign of life may still commit
+	stuck    time.Duration // before a node whose scans make no progress is given up
+	stalled  time.Duration // before a read that makes no progress is given up
+
+	bucketNumbers  uint32  // a bucket with more patients' numbers is cut in two
+	firstClassRows float64 // about where the first size class ends
+}
+
+var standardLimits = limits{
+	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
+	bucketNumbers: 750_000, firstClassRows: 128e6,
+}
+
+// Store is one node's part of the store. It is safe for concurrent use.
+type Store struct {
+	config Config
+	self   transport.NodeID
+	limits limits
+
+	shelf      *shelf
+	manifests  sync.Map // from a key to a *manifest
+	placements sync.Map // from a number of groups to a *placement
+	states     states
+	doubts     doubts
+	peers      scanning.Peers
+	progress   scanning.Progress
+
+	damagedInVault sync.Map // has the key of each file that this node could not read there
+
+	steering    atomic.Pointer[steering]
+	report      atomic.Pointer[Status] // what maintenance last counted
+	cannotStore rate.Sometimes         // limits the log lines about a full disk
+
+	maintenance, applying, searching, checkpointing alarm
+
+	ctx   context.Context // ends at Close
+	stop  context.CancelFunc
+	loops sync.WaitGroup
+}
+
+// Open lists the node's files, and starts to serve and maintain them.
+func Open(config Config) (*Store, error) { return open(config, standardLimits) }
+
+func open(config Config, limits limits) (*Store, error) {
+	s := &Store{
+		config: config, self: config.Network.Self(), limits: limits, cannotStore: rate.Sometimes{Interval: time.Minute},
+		states:      states{lines: map[lineKey]*line{}, working: make(chan struct{}, config.Admission.Cores.Count())},
+		doubts:      doubts{buckets: map[bucketKey]doubt{}},
+		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(),
+	}
+	var err error
+	if s.shelf, err = openShelf(config, limits.stalled, s.maintenance); err != nil {
+		return nil, fmt.Errorf("opening the store of segments: %w", err)
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.steering.Store(new(steering))
+	s.report.Store(new(Status))
+	config.Network.Serve(transport.BucketScan, s.serveScan)
+	config.Network.Serve(transport.BucketFile, s.serveFile)
+	seen := s.view()
+	s.suspectAll(seen)
+	config.Catalog.Watch(func(view *catalog.View) {
+		if view.Arranged != seen.Arranged || !slices.Equal(view.Datasets(), seen.Datasets()) {
+			s.maintenance.ring()
+			s.applying.ring()
+			s.checkpointing.ring()
+			s.searching.ring()
+		}
+		seen = view
+	})
+	config.Network.OnChange(func(transport.NodeID, bool) {
+		s.doubtSilentHolders()
+		s.searching.ring()
+	})
+	s.repeat(s.maintenance, s.maintain)
+	s.repeat(s.applying, s.applyLoads)
+	s.repeat(s.searching, s.search)
+	s.repeat(s.checkpointing, newCheckpointer(s).step)
+	s.repeat(nil, s.scrub)
+	s.repeat(nil, func() time.Duration {
+		s.shelf.evict()
+		return limits.round
+	})
+	return s, nil
+}
+
+// Close stops maintenance and all writing. Calls from other nodes end with the network.
+func (s *Store) Close() {
+	s.stop()
+	s.loops.Wait()
+	s.shelf.close()
+}
+
+func (s *Store) view() *catalog.View { return s.config.Catalog.View() }
+
+// datasetsOf returns the datasets that are on segments.
+func datasetsOf(view *catalog.View) []*catalog.Dataset {
+	return slices.DeleteFunc(slices.Clone(view.Datasets()), func(dataset *catalog.Dataset) bool { return !dataset.OnSegments() })
+}
+
+// catalogPatience bounds a call's wait for the catalog, which a node whose disk hangs may never store.
+const catalogPatience = 5 * time.Second
+
+// awaitDataset returns a dataset as of a version of the catalog, or a later one.
+func (s *Store) awaitDataset(ctx context.Context, id uint32, version uint64) (*catalog.Dataset, error) {
+	if s.view().Version < version {
+		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+		defer cancel()
+		if err := s.config.Catalog.Await(ctx, version); err != nil {
+			return nil, err
+		}
+	}
+	if dataset := s.view().DatasetByID(id); dataset != nil && dataset.OnSegments() {
+		return dataset, nil
+	}
+	return nil, fmt.Errorf("there is no dataset %d on segments", id)
+}
+
+// An alarm wakes a loop early, now or when it next waits.
+type alarm chan struct{}
+
+func newAlarm() alarm { return make(alarm, 1) }
+
+func (a alarm) ring() {
+	select {
+	case a <- struct{}{}:
+	default:
+	}
+}
+
+// repeat runs a step until the store closes. The step returns the pause before the next.
+func (s *Store) repeat(early alarm, step func() (pause time.Duration)) {
+	s.loops.Go(func() {
+		for s.ctx.Err() == nil {
+			pause := time.NewTimer(step())
+			select {
+			case <-s.ctx.Done():
+			case <-early:
+			case <-pause.C:
+			}
+			pause.Stop()
+		}
+	})
+}
+
+// sleep returns the context's error if that ends first.
+func sleep(ctx context.Context, pause time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(pause):
+	}
+	return ctx.Err()
+}
+
+// Status is the state of one node's files.
+type Status struct {
+	// Version is that of the catalog by which the rest was counted.
+	Version uint64
+	// Missing counts the files that the node has yet to fetch or to make. Lost ones are left out.
+	Missing int
+	// Surplus counts the files that belong elsewhere, and are not yet safe there.
+	Surplus int
+	Lost    []LostDays
+}
+
+// LostDays are consecutive days of which no node has a sound copy.
+type LostDays struct {
+	Dataset string
+	Days    day.Range
+}
+
+// Status returns figures for operators.
+func (s *Store) Status() Status {
+	status := *s.report.Load()
+	status.Lost = s.lostDays()
+	return status
+}
+
+// DiskHangs reports whether a read has stalled, and none has ended since.
+func (s *Store) DiskHangs() bool { return s.shelf.reader.Hangs() }
+
+// Advanced reports whether any scan has made progress since the last call. A scan that
+// waits for another node counts too, since that node is watched in turn.
+func (s *Store) Advanced() bool { return s.progress.Advanced() || s.peers.AnyFlying() }

@@ -1,0 +1,253 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/store/scanning"
+	"ration/internal/store/segmentstore/segmentstorepb"
+)
+
+type (
+	fileRequest = segmentstorepb.FileRequest
+	fileReply   = segmentstorepb.FileReply
+)
+
+// These bound silence, and not the time that a slow link takes.
+const (
+	seekTimeout     = 2 * time.Second  // for a call that is answered from memory
+	askTimeout      = 10 * time.Second // for a question to the ledger
+	transferTimeout = 2 * time.Minute  // for a call that reads, writes or moves files
+	workTimeout     = time.Hour        // for a call that applies loads
+)
+
+func timeoutOf(verb segmentstorepb.FileRequest_Verb) time.Duration {
+	switch verb {
+	case segmentstorepb.FileRequest_SEEK, segmentstorepb.FileRequest_SUSPECT, segmentstorepb.FileRequest_DISCARD:
+		return seekTimeout
+	case segmentstorepb.FileRequest_SEEK_ONWARD, segmentstorepb.FileRequest_VOUCH:
+		return askTimeout
+	case segmentstorepb.FileRequest_TRY, segmentstorepb.FileRequest_SEAL, segmentstorepb.FileRequest_SHIP:
+		return workTimeout
+	}
+	return transferTimeout
+}
+
+// ask makes one call, to another node or to this one. It gives up on a node that stays down, such as a paused one.
+func (s *Store) ask(ctx context.Context, node transport.NodeID, request *fileRequest) (*fileReply, error) {
+	const mostChecksDown = 3 // a busy node can seem down for a moment
+	if !s.config.Network.Up(node) {
+		return nil, transport.ErrUnreachable
+	}
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	checksDown := 0
+	watched, end := scanning.WhileAdvancing(ctx, time.Second, func(context.Context) bool {
+		if checksDown++; s.config.Network.Up(node) {
+			checksDown = 0
+		}
+		return checksDown < mostChecksDown
+	})
+	defer end()
+	payload, err = s.config.Network.CallWithin(watched, timeoutOf(request.Verb), node, transport.BucketFile, payload)
+	if err != nil && watched.Err() != nil && ctx.Err() == nil {
+		err = transport.ErrUnreachable
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply := new(fileReply)
+	return reply, proto.Unmarshal(payload, reply)
+}
+
+// askEach asks several nodes at once. It returns the replies of those that gave one.
+func (s *Store) askEach(ctx context.Context, nodes []transport.NodeID, request *fileRequest) map[transport.NodeID]*fileReply {
+	replies, _ := s.askUntil(ctx, nodes, request, func(map[transport.NodeID]*fileReply) bool { return false })
+	return replies
+}
+
+// stragglerTime is how long the last nodes are waited for once enough others have replied.
+const stragglerTime = 2 * time.Second
+
+// askUntil is askEach, but ends soon after the replies are enough. It also returns the last failure.
+func (s *Store) askUntil(
+	ctx context.Context, nodes []transport.NodeID, request *fileRequest, areEnough func(map[transport.NodeID]*fileReply) bool,
+) (replies map[transport.NodeID]*fileReply, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies = map[transport.NodeID]*fileReply{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			reply, err := s.ask(ctx, node, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failure = err
+			} else if replies[node] = reply; areEnough(replies) {
+				time.AfterFunc(stragglerTime, cancel)
+			}
+		})
+	}
+	calls.Wait()
+	return replies, failure
+}
+
+// askInTurn returns the first reply that any of the nodes gives.
+func (s *Store) askInTurn(ctx context.Context, nodes []transport.NodeID, request *fileRequest) (*fileReply, error) {
+	cause := transport.ErrUnreachable
+	for _, node := range nodes {
+		reply, err := s.ask(ctx, node, request)
+		if err == nil || ctx.Err() != nil {
+			return reply, err
+		}
+		if !errors.Is(err, transport.ErrUnreachable) {
+			cause = err
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", ErrUnavailable, cause)
+}
+
+// namedBy returns, for each key, the nodes whose replies name it.
+func namedBy(dataset uint32, replies map[transport.NodeID]*fileReply) map[key][]transport.NodeID {
+	nodes := map[key][]transport.NodeID{}
+	for node, reply := range replies {
+		for k := range setOf(decodeKeys(dataset, reply.Keys)) {
+			nodes[k] = append(nodes[k], node)
+		}
+	}
+	return nodes
+}
+
+// about returns a request about some files of one bucket. There must be at least one.
+func about(verb segmentstorepb.FileRequest_Verb, b bucketID, keys ...key) *fileRequest {
+	return &fileRequest{Verb: verb, Dataset: keys[0].dataset, Bucket: uint32(b), Keys: encodeKeys(keys)}
+}
+
+func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byte) (_ []byte, err error) {
+	request, reply := new(fileRequest), new(fileReply)
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, err
+	}
+	defer s.shelf.beginTask()()
+	keys := decodeKeys(request.Dataset, request.Keys)
+	var named []key
+	switch verb := request.Verb; {
+	case verb == segmentstorepb.FileRequest_STORE && len(keys) == 1:
+		err = s.storeParcel(keys[0], request.Data)
+	case verb == segmentstorepb.FileRequest_FETCH && len(keys) == 1:
+		reply.Data, err = s.shelf.read(keys[0])
+	case verb == segmentstorepb.FileRequest_SEEK:
+		named = those(keys, s.shelf.has)
+	case verb == segmentstorepb.FileRequest_SUSPECT:
+		s.suspect(bucketKey{request.Dataset, bucketID(request.Bucket)})
+	case verb == segmentstorepb.FileRequest_SEEK_ONWARD:
+		named, err = s.serveSeekOnward(ctx, request, keys)
+	case verb == segmentstorepb.FileRequest_RENEW:
+		named, err = s.shelf.secure(keys)
+	case verb == segmentstorepb.FileRequest_VOUCH:
+		named, err = s.vouch(keys, request.CatalogVersion)
+	case verb == segmentstorepb.FileRequest_DISCARD:
+		s.endLease(request.Dataset, request.Load)
+	case verb == segmentstorepb.FileRequest_TRY:
+		reply.Data, err = s.serveTry(ctx, request)
+	case verb == segmentstorepb.FileRequest_SEAL:
+		named, err = s.serveSeal(ctx, request, keys)
+	case verb == segmentstorepb.FileRequest_SHIP:
+		err = s.serveShip(ctx, keys)
+	default:
+		err = fmt.Errorf("node %d does not know the request: upgrade it", s.self)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply.Keys, reply.Arranged = encodeKeys(named), s.view().Arranged
+	return proto.Marshal(reply)
+}
+
+var errCut = errors.New("the bucket has been cut in two")
+
+// subjectOf returns the dataset and the bucket of a request, once this node's catalog is as new as the caller's.
+func (s *Store) subjectOf(ctx context.Context, request *fileRequest) (*catalog.Dataset, bucketID, error) {
+	dataset, err := s.awaitDataset(ctx, request.Dataset, request.CatalogVersion)
+	switch b := bucketID(request.Bucket); {
+	case err != nil:
+		return nil, 0, err
+	case !b.isOf(dataset):
+		return nil, 0, errCut
+	case dataset.History(request.Version) != request.History:
+		return nil, 0, errOtherHistory
+	default:
+		return dataset, b, nil
+	}
+}
+
+// obtain returns a live file of a bucket, and fetches it if this node has no sound copy.
+func (s *Store) obtain(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
+	data, err := s.shelf.read(file.key)
+	if err == nil || errors.Is(err, scanning.ErrDiskHangs) {
+		return data, err
+	}
+	if data, err = s.download(ctx, dataset, b, file); err != nil {
+		return nil, err
+	}
+	return data, s.shelf.write(file.key, data)
+}
+
+var errNoCopy = fmt.Errorf("%w: none has a copy of some rows; retry, or use another node", ErrUnavailable)
+
+// download gets a file from the bucket's keepers, or else from any node that has it, or else from the vault.
+func (s *Store) download(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
+	view := s.view()
+	p := s.placementOf(view, dataset)
+	if data := s.downloadFrom(ctx, p.keepers(b), b, file.key); data != nil {
+		return data, nil
+	}
+	others := s.askEach(ctx, p.ranking(b)[p.Durable:], about(segmentstorepb.FileRequest_SEEK, b, file.key))
+	if data := s.downloadFrom(ctx, namedBy(dataset.ID, others)[file.key], b, file.key); data != nil {
+		return data, nil
+	}
+	if data := s.downloadFromVault(ctx, view, file); data != nil {
+		return data, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	s.suspect(bucketKey{dataset.ID, b})
+	return nil, errNoCopy
+}
+
+// downloadFrom returns nil if none of the nodes sends the file. Each caller starts at another of them, to spread the work.
+func (s *Store) downloadFrom(ctx context.Context, nodes []transport.NodeID, b bucketID, k key) []byte {
+	first := int(s.self) % max(1, len(nodes))
+	for _, node := range slices.Concat(nodes[first:], nodes[:first]) {
+		if reply, err := s.ask(ctx, node, about(segmentstorepb.FileRequest_FETCH, b, k)); err == nil && k.matches(reply.Data) {
+			return reply.Data
+		}
+	}
+	return nil
+}
+
+// locate returns the nodes that have each of some files. It asks all nodes only for the files that no keeper has.
+func (s *Store) locate(ctx context.Context, p *placement, b bucketID, keys []key) map[key][]transport.NodeID {
+	nodes := map[key][]transport.NodeID{}
+	for _, asked := range [][]transport.NodeID{p.keepers(b), p.ranking(b)[p.Durable:]} {
+		if keys = those(keys, func(k key) bool { return nodes[k] == nil }); len(keys) > 0 {
+			for k, found := range namedBy(keys[0].dataset, s.askEach(ctx, asked, about(segmentstorepb.FileRequest_SEEK, b, keys...))) {
+				nodes[k] = found
+			}
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,259 @@
+package segmentstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/vault"
+)
+
+// With a vault, every live file has one more copy there. It is there before the catalog
+// names it, and a node that finds a file on no other node fetches it from there.
+
+// vaultCalls is how many of a task's files are on their way to or from the vault at once.
+const vaultCalls = 8
+
+var errVaultOutage = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
+	`the vault is out of reach, and a load takes effect only once its rows are there: see "ration status"`)
+
+// A parcel's name in the vault has its load's days, without which the catalog could not be asked to refuse that load.
+const (
+	datasetFolderPattern    = "segments/%d/"
+	loadFolderPattern       = datasetFolderPattern + "load_%d_%d_%d/"
+	checkpointFolderPattern = datasetFolderPattern + "checkpoint_%d/"
+)
+
+func (f liveFile) vaultFolder() string {
+	if f.kind == parcelFile {
+		return fmt.Sprintf(loadFolderPattern, f.dataset, f.owner, f.days.First, f.days.Last)
+	}
+	return fmt.Sprintf(checkpointFolderPattern, f.dataset, f.born)
+}
+
+func (f liveFile) vaultName() string { return fmt.Sprintf("%s%x", f.vaultFolder(), f.name) }
+
+var hashText = regexp.MustCompile(`[0-9a-f]{64}`)
+
+// namelessError is an error of the vault, whose text lacks the secret names of files.
+type namelessError struct{ error }
+
+func (e namelessError) Error() string { return hashText.ReplaceAllString(e.error.Error(), "…") }
+func (e namelessError) Unwrap() error { return e.error }
+
+// forEachFile makes calls to the vault for several files at once, until one fails.
+func forEachFile[File any](ctx context.Context, files []File, call func(context.Context, File) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(vaultCalls)
+	for _, file := range files {
+		calls.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+			defer cancel()
+			return call(ctx, file)
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return namelessError{err}
+	}
+	return nil
+}
+
+// listVault returns the names that start with a prefix.
+func (s *Store) listVault(ctx context.Context, prefix string) (map[string]bool, error) {
+	if err := s.config.Vault.Outage(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	names := map[string]bool{}
+	for name, err := range s.config.Vault.List(ctx, prefix) {
+		if err != nil {
+			return nil, namelessError{err}
+		}
+		names[name] = true
+	}
+	return names, nil
+}
+
+// loadNeedsVault explains a failure of the vault to a steward, who may not see its cause.
+func (s *Store) loadNeedsVault(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil || errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	s.config.Logger.Warn("cannot copy a load to the vault", "error", err)
+	return errVaultOutage
+}
+
+func (s *Store) putParcelInVault(ctx context.Context, file liveFile, data []byte) error {
+	if s.view().Vault == nil {
+		return nil
+	}
+	err := s.config.Vault.Outage()
+	if err == nil {
+		err = forEachFile(ctx, []liveFile{file}, func(ctx context.Context, file liveFile) error { return s.config.Vault.Put(ctx, file.vaultName(), data) })
+	}
+	return s.loadNeedsVault(ctx, err)
+}
+
+// confirmInVault covers the parcels that were put before their node knew of the vault.
+func (s *Store) confirmInVault(ctx context.Context, dataset *catalog.Dataset, load *catalog.Load, parcels map[bucketID][]liveFile) error {
+	if s.view().Vault == nil {
+		return nil
+	}
+	return s.loadNeedsVault(ctx, s.copyAbsent(ctx, dataset, parcelFileOf(dataset.ID, load, catalog.Parcel{}).vaultFolder(), parcels))
+}
+
+// serveShip copies new manifests and their new files to the vault.
+func (s *Store) serveShip(ctx context.Context, manifests []key) error {
+	var files []liveFile
+	for _, k := range manifests {
+		m, err := s.ownManifest(k)
+		if err != nil {
+			return err
+		}
+		files = append(append(files, m.bornAt(k.owner)...), manifestWith(k))
+	}
+	return forEachFile(ctx, files, func(ctx context.Context, file liveFile) error {
+		data, err := s.shelf.read(file.key)
+		if err != nil {
+			return err
+		}
+		return s.config.Vault.Put(ctx, file.vaultName(), data)
+	})
+}
+
+// FillVault gives the vault every live file that it lacks, unless all copies are lost.
+func (s *Store) FillVault(ctx context.Context) (err error) {
+	for _, dataset := range datasetsOf(s.view()) {
+		live := map[bucketID][]liveFile{}
+		for _, b := range bucketsOf(dataset) {
+			lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
+			if failure := s.learnManifests(ctx, dataset, b); len(lost) == 0 {
+				err = cmp.Or(err, failure)
+			}
+			files, _ := s.liveFiles(dataset, b)
+			live[b] = those(files, func(file liveFile) bool { return !lost[file.key] })
+		}
+		err = cmp.Or(err, s.copyAbsent(ctx, dataset, fmt.Sprintf(datasetFolderPattern, dataset.ID), live))
+	}
+	return err
+}
+
+// copyAbsent copies from the nodes those of some files, all under one prefix, that the vault lacks.
+func (s *Store) copyAbsent(ctx context.Context, dataset *catalog.Dataset, prefix string, files map[bucketID][]liveFile) error {
+	present, err := s.listVault(ctx, prefix)
+	var isUnfound atomic.Bool // which must not keep the other files out of the vault
+	for b, files := range files {
+		if err != nil {
+			return err
+		}
+		err = forEachFile(ctx, those(files, func(file liveFile) bool { return !present[file.vaultName()] }), func(ctx context.Context, file liveFile) error {
+			data, err := s.download(ctx, dataset, b, file)
+			if err != nil {
+				isUnfound.Store(true)
+				return nil
+			}
+			return s.config.Vault.Put(ctx, file.vaultName(), data)
+		})
+	}
+	if err == nil && isUnfound.Load() {
+		return errNoCopy
+	}
+	return err
+}
+
+func readFromVault(ctx context.Context, store vault.Store, file liveFile) ([]byte, error) {
+	data, _, err := store.Get(ctx, file.vaultName())
+	if err != nil {
+		return nil, namelessError{err}
+	}
+	if !file.matches(data) {
+		return nil, vault.ErrDamaged
+	}
+	return data, nil
+}
+
+// downloadFromVault returns nil if the vault doesn't give the file.
+func (s *Store) downloadFromVault(ctx context.Context, view *catalog.View, file liveFile) []byte {
+	if view.Vault == nil || s.config.Vault.Outage() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	data, err := readFromVault(ctx, s.config.Vault, file)
+	if errors.Is(err, vault.ErrDamaged) {
+		s.damagedInVault.Store(file.key, nil)
+	}
+	return data
+}
+
+// notInVault returns the keys of those of one dataset's files that the vault is known to lack.
+func (s *Store) notInVault(view *catalog.View, files []liveFile) []key {
+	if view.Vault == nil || len(files) == 0 {
+		return keysOf(files)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, askTimeout)
+	defer cancel()
+	present, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, files[0].dataset))
+	return keysOf(those(files, func(file liveFile) bool {
+		_, isDamaged := s.damagedInVault.Load(file.key)
+		return isDamaged || err == nil && !present[file.vaultName()]
+	}))
+}
+
+// CheckVault reads from a vault every file that a view's newest rows need. It returns their number, and the days of those that are missing or damaged.
+func CheckVault(ctx context.Context, store vault.Store, view *catalog.View) (count int, lost []LostDays, err error) {
+	for _, dataset := range datasetsOf(view) {
+		var mutex sync.Mutex
+		var files []liveFile
+		check := func(ctx context.Context, file liveFile) error {
+			data, err := readFromVault(ctx, store, file)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if count++; vault.IsLost(err) {
+				days := LostDays{dataset.Schema.Name, dataset.LoadedDays()}
+				if file.days.Len() > 0 {
+					days.Days = days.Days.Intersect(file.days)
+				}
+				if !slices.Contains(lost, days) {
+					lost = append(lost, days)
+				}
+				return nil
+			}
+			if err != nil || file.kind != manifestFile {
+				return err
+			}
+			m, err := decodeManifest(dataset.ID, data)
+			if err == nil {
+				files = append(files, m.files...)
+			}
+			return err
+		}
+		var roots []liveFile
+		for _, b := range bucketsOf(dataset) {
+			if roots = append(roots, parcelsOf(dataset.ID, b, headOf(dataset).loads(dataset)...)...); dataset.Storage.Newest.Number > 0 {
+				roots = append(roots, manifestFileOf(dataset.ID, dataset.Storage.Newest, b))
+			}
+		}
+		if err = forEachFile(ctx, roots, check); err == nil {
+			err = forEachFile(ctx, files, check)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return count, lost, err
+}

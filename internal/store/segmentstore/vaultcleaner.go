@@ -1,0 +1,101 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+// A VaultCleaner deletes the files in the vault that no restore can need. It deletes only for a reason that is
+// shipped and can never be undone. So it is safe however long it is paused, and in a cluster that a restore has
+// fenced off. journal/segment-store.md has the argument. It is for one goroutine.
+type VaultCleaner struct {
+	store *Store
+	// uncommitted has the time at which each parcel of an undecided load was first listed.
+	uncommitted map[string]time.Time
+}
+
+// NewVaultCleaner returns a cleaner that has listed nothing yet.
+func (s *Store) NewVaultCleaner() *VaultCleaner { return &VaultCleaner{s, map[string]time.Time{}} }
+
+// Clean makes one pass.
+func (c *VaultCleaner) Clean(ctx context.Context) error {
+	s := c.store
+	var garbage []string
+	earlier := maps.Clone(c.uncommitted)
+	clear(c.uncommitted)
+	for _, dataset := range datasetsOf(s.view()) {
+		names, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, dataset.ID))
+		if err != nil {
+			maps.Copy(c.uncommitted, earlier)
+			return err
+		}
+		isSure := true
+		for _, b := range bucketsOf(dataset) {
+			_ = s.learnManifests(ctx, dataset, b) // a failure leaves the list incomplete
+			files, isComplete := s.liveFiles(dataset, b)
+			isSure = isSure && isComplete
+			for _, file := range files {
+				delete(names, file.vaultName())
+			}
+		}
+		if isSure {
+			garbage = append(garbage, c.useless(ctx, dataset, names, earlier)...)
+		}
+	}
+	if len(garbage) == 0 {
+		return nil
+	}
+	if _, err := s.config.Catalog.ConfirmShipped(ctx); err != nil {
+		return err
+	}
+	return forEachFile(ctx, garbage, s.config.Vault.Delete)
+}
+
+// useless takes the names of files that are not live, and returns those that never will be.
+func (c *VaultCleaner) useless(ctx context.Context, dataset *catalog.Dataset, names map[string]bool, earlier map[string]time.Time) (garbage []string) {
+	parcels := map[liveFile][]string{} // by load
+	for name := range names {
+		var file liveFile
+		if _, err := fmt.Sscanf(name, checkpointFolderPattern, &file.dataset, &file.born); err == nil && file.born <= dataset.Storage.Newest.Number {
+			garbage = append(garbage, name)
+		} else if _, err := fmt.Sscanf(name, loadFolderPattern, &file.dataset, &file.owner, &file.days.First, &file.days.Last); err == nil {
+			parcels[file] = append(parcels[file], name)
+		}
+	}
+	for file, names := range parcels {
+		load := catalog.Load{ID: file.owner, Days: file.days}
+		isCommitted := slices.ContainsFunc(dataset.Loads, func(other catalog.Load) bool { return other.ID == load.ID && other.Days == load.Days })
+		if isCommitted || c.isAbandoned(names, earlier) && c.refuse(ctx, dataset, load) {
+			garbage = append(garbage, names...)
+		}
+	}
+	return garbage
+}
+
+// isAbandoned reports whether a load has added no parcel for a lease's time.
+func (c *VaultCleaner) isAbandoned(names []string, earlier map[string]time.Time) bool {
+	isAbandoned := true
+	for _, name := range names {
+		listedAt, wasListed := earlier[name]
+		if !wasListed {
+			listedAt = time.Now()
+		}
+		c.uncommitted[name], isAbandoned = listedAt, isAbandoned && time.Since(listedAt) >= c.store.limits.lease
+	}
+	return isAbandoned
+}
+
+// refuse reports whether the catalog has decided that a load is never committed, or committed it so long ago that its parcels are merged.
+func (c *VaultCleaner) refuse(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) bool {
+	why := &catalog.Error{Code: apitypes.CodeLoadIncomplete, Message: "the load was left unfinished for hours, so its rows were deleted: run it again"}
+	version, err := c.store.config.Catalog.RefuseLoad(ctx, catalog.ClusterActor, dataset.Schema.Name, load, why)
+	refusal, isRefusal := errors.AsType[*catalog.Error](err)
+	return err == nil && version <= dataset.Storage.Oldest.Version || isRefusal && apitypes.LoadRefusals[refusal.Code] != 0
+}
