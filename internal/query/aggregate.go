@@ -6,6 +6,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
 )
 
 type aggregateKind uint8
@@ -26,6 +27,7 @@ type aggregateForm struct {
 	// For ranked.
 	discrete, descending bool
 	fraction             float64
+	extreme              bool // MIN or MAX
 }
 
 var aggregateForms = map[string]aggregateForm{
@@ -41,13 +43,13 @@ var aggregateForms = map[string]aggregateForm{
 	"median":          {kind: ranked, fraction: 0.5},
 	"percentile_cont": {kind: ranked},
 	"percentile_disc": {kind: ranked, discrete: true},
+	"min":             {kind: ranked, discrete: true, extreme: true},
+	"max":             {kind: ranked, discrete: true, extreme: true, descending: true},
 }
 
 // lookUpAggregate also refuses the well-known functions that Ration cannot have.
 func lookUpAggregate(call *syntax.Expr) (aggregateForm, bool) {
 	switch call.Text {
-	case "min", "max":
-		syntax.Refuse(syntax.Unsupported, call.Offset, "an extreme is one patient's value: ask for a percentile, as in PERCENTILE_CONT(0.99) WITHIN GROUP (ORDER BY cost)")
 	case "mode", "array_agg", "string_agg", "json_agg", "any_value":
 		syntax.Refuse(syntax.RawRows, call.Offset, "this would show rows' own values: GROUP BY the column and ORDER BY COUNT(*) DESC")
 	case "bool_or", "bool_and", "every":
@@ -88,7 +90,7 @@ func (p *planner) bindAggregate(call *syntax.Expr, form aggregateForm) *expr.Nod
 	}
 	binder := p.rowBinder("another aggregate")
 	a := aggregate{aggregateForm: form, offset: call.Offset, filter: binder.Condition(clauses.Filter)}
-	ordered := form.kind == ranked && call.Text != "median"
+	ordered := form.kind == ranked && call.Text != "median" && !form.extreme
 	switch {
 	case ordered && (clauses.Within == nil || len(call.Args) != 1):
 		syntax.Refuse(syntax.BadSyntax, call.Offset, "write %s(0.9) WITHIN GROUP (ORDER BY column)", call.Text)
@@ -101,16 +103,17 @@ func (p *planner) bindAggregate(call *syntax.Expr, form aggregateForm) *expr.Nod
 		a.patients, a.argument = clauses.Distinct, p.bindPatients(binder, call.Args[0])
 	case clauses.Distinct:
 		p.refuseDistinct(call)
-	case form.kind == counted:
-		a.argument = binder.Bind(call.Args[0])
 	case ordered:
-		fraction := expr.Coerce(binder.Bind(call.Args[0]), expr.Float)
-		if a.fraction = fraction.Value.Float(); fraction.Op != expr.Constant || !(a.fraction >= 0 && a.fraction <= 1) {
-			syntax.Refuse(syntax.WrongType, fraction.Offset, "a percentile is a constant from 0 to 1: write 0.9 for the 90th")
-		}
-		a.argument, a.descending = expr.Number(binder.Bind(clauses.Within.Expr)), clauses.Within.Descending
+		a.fraction, a.argument, a.descending = tree.Fraction(binder.Bind(call.Args[0])), binder.Bind(clauses.Within.Expr), clauses.Within.Descending
 	default:
-		a.argument = expr.Number(binder.Bind(call.Args[0]))
+		a.argument = binder.Bind(call.Args[0])
+	}
+	if a.extreme && !p.rules.Has(expr.Sampler040) {
+		syntax.Refuse(syntax.Unsupported, call.Offset, awaitsUpgrade)
+	} else if a.extreme {
+		p.note(extremesNote)
+	} else if a.kind != counted && (!a.discrete || a.argument.Type == expr.Untyped || !p.rules.Has(expr.Sampler040)) {
+		a.argument = expr.Number(a.argument)
 	}
 
 	i := slices.IndexFunc(p.aggregates, func(other aggregate) bool { return a.aggregateForm == other.aggregateForm && a.sameRows(&other) })
@@ -124,8 +127,15 @@ func (p *planner) bindAggregate(call *syntax.Expr, form aggregateForm) *expr.Nod
 	}
 	p.recheckSame(a.argument, p.aggregates[i].argument)
 	p.recheckSame(a.filter, p.aggregates[i].filter)
-	return expr.NewVariable(p.firstSlot()+i, a.resultType(), -1, call.Offset)
+	slot := expr.NewVariable(p.firstSlot()+i, a.resultType(), -1, call.Offset)
+	if a.discrete {
+		slot.Width = a.argument.Width
+	}
+	return slot
 }
+
+const extremesNote = "MIN and MAX would be one patient's value, so each is a noisy percentile instead: the one nearest to that end that the noise allows. " +
+	"The true extreme is usually further out, and a number's interval is for that."
 
 // bindPatients binds the unit, or a CASE that gives either the unit or NULL, as
 // an expression that is NULL on the same rows. It is nil for the unit alone.

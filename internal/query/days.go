@@ -12,6 +12,11 @@ import (
 // Days returns the first and the last day that WHERE allows, or nil for an end
 // that it leaves open.
 func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err error) {
+	if s, err = s.boundTo(dataset); err != nil {
+		return nil, nil, err
+	} else if s.bound.Outer != nil {
+		return s.daysOfParts()
+	}
 	first, last, err = s.days(dataset, Sampler)
 	// The days name a request, and this may be the retry of one that an earlier release accepted.
 	// If it is not, Prepare refuses it.

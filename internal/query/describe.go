@@ -19,7 +19,14 @@ type Column struct {
 // Describe returns the names and types of a statement's result. Prepare may still refuse the statement.
 func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
-	p := s.bind(dataset).planner(day.Range{})
+	bound := s.bind(dataset)
+	if bound.Outer != nil {
+		for _, c := range bound.outline().Columns {
+			columns = append(columns, Column{c.Name, c.Value.Type, c.Noisy && c.Value.Type.IsNumber()})
+		}
+		return columns, nil
+	}
+	p := bound.planner(day.Range{})
 	p.unchecked = true
 	p.rowBinder("WHERE").Condition(p.tree.Where)
 	p.bindResult()

@@ -35,25 +35,29 @@ func (r *result) cellWriters() []cellWriter {
 	return writers
 }
 
+// rowWriter appends the cells of a row and their intervals, and says whether the row is partial.
+type rowWriter func(values, intervals []byte, row int) (_, _ []byte, partial bool)
+
 // encode writes the rows and their intervals side by side. In both, each
 // element of a list is followed by a comma until closeList.
-func (r *result) encode(groups []int32, notes []string) []byte {
+func (p *Plan) encode(count int, notes []string, write rowWriter) []byte {
 	rows := append(make([]byte, 0, 512), `{"columns":[`...)
-	for _, o := range r.outputs {
+	for _, o := range p.outputs {
 		rows = append(canonical.AppendString(rows, o.name), ',')
 	}
 	rows = append(closeList(rows), `,"rows":[`...)
 	intervals := append(make([]byte, 0, 256), `,"intervals":[`...)
 
 	var partial []byte
-	writers, headingBytes := r.cellWriters(), len(rows)
-	for row, group := range groups {
+	headingBytes := len(rows)
+	for row := range count {
 		if sampled := 4; row == sampled { // enough to guess the whole answer's size
-			times := 1.15 * float64(len(groups)) / float64(sampled)
+			times := 1.15 * float64(count) / float64(sampled)
 			rows = slices.Grow(rows, 256+int(times*float64(len(rows)-headingBytes+len(intervals))))
 			intervals = slices.Grow(intervals, int(times*float64(len(intervals))))
 		}
-		if rows, intervals = r.appendRow(rows, intervals, writers, int(group)); r.isPartial() {
+		values, ends, isPartial := write(append(rows, '['), append(intervals, '['), row)
+		if rows, intervals = append(closeList(values), ','), append(closeList(ends), ','); isPartial {
 			partial = append(strconv.AppendInt(partial, int64(row), 10), ',')
 		}
 	}
@@ -62,10 +66,10 @@ func (r *result) encode(groups []int32, notes []string) []byte {
 	if partial != nil {
 		text = closeList(append(append(text, `,"partial":[`...), partial...))
 	}
-	if len(groups) == 0 && r.rules.Has(expr.Sampler030) {
-		text = r.appendNoisyColumns(text)
+	if count == 0 && p.rules.Has(expr.Sampler030) {
+		text = p.appendNoisyColumns(text)
 	}
-	text = canonical.AppendString(append(text, `,"unit":`...), r.unit())
+	text = canonical.AppendString(append(text, `,"unit":`...), p.unit())
 	if len(notes) > 0 {
 		text = append(text, `,"notes":[`...)
 		for _, note := range notes {
@@ -99,7 +103,6 @@ func (p *Plan) unit() string {
 
 func (r *result) appendRow(rows, intervals []byte, writers []cellWriter, group int) ([]byte, []byte) {
 	r.loadKeys(group)
-	rows, intervals = append(rows, '['), append(intervals, '[')
 	estimated := false
 	for i := range writers {
 		switch w := &writers[i]; {
@@ -116,7 +119,7 @@ func (r *result) appendRow(rows, intervals []byte, writers []cellWriter, group i
 		}
 		rows, intervals = append(rows, ','), append(intervals, ',')
 	}
-	return append(closeList(rows), ','), append(closeList(intervals), ',')
+	return rows, intervals
 }
 
 func (w *cellWriter) appendKey(rows []byte, v expr.Value) []byte {

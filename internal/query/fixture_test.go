@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"ration/internal/column"
@@ -39,6 +40,27 @@ var clinic = &schema.Schema{
 		{Name: "fever", Type: schema.Decimal, Min: 350, Max: 420, Places: 1},
 		{Name: "readmitted", Type: schema.Boolean, Nullable: true},
 	},
+}
+
+// clinicLookups have a unique key, and none. Both lack some diagnoses, and have others and NULL.
+var clinicLookups = func() []*schema.Lookup {
+	column := func(name string, t schema.Type, values string) schema.LookupColumn {
+		return schema.LookupColumn{Name: name, Type: t, Values: strings.Split(values, ",")}
+	}
+	return []*schema.Lookup{
+		{Name: "codes", Columns: []schema.LookupColumn{
+			column("code", schema.Text, "J10,A00,A01,B10,J09,J11,Q00,"), column("chapter", schema.Text, "J,A,A,,J,J,Q,N"),
+			column("weight", schema.Integer, "3,1,,2,3,-4,5,6"), column("price", schema.Decimal, "1.50,0.25,2.00,,9.75,1.50,3.00,4.00"),
+			column("chronic", schema.Boolean, "true,false,true,false,,true,true,true"), column("since", schema.Date, "2027-01-05,2026-12-20,,2027-01-01,2027-01-05,2020-01-01,,"),
+		}},
+		{Name: "sets", Columns: []schema.LookupColumn{column("name", schema.Text, "A,A,A,F,F,F,F,J10,J10"), column("code", schema.Text, "A00,A01,J10,J10,J11,J11,zz,Z99,")}},
+	}
+}()
+
+func withLookups(table *schema.Schema) *schema.Dataset {
+	dataset := schema.Of(table)
+	dataset.Lookups = clinicLookups
+	return dataset
 }
 
 // clinicDays span a new year with an ISO week 53.
@@ -107,8 +129,8 @@ func prepare(sql string, table *schema.Schema, days day.Range, ask privacy.Ask) 
 	if err != nil {
 		return nil, err
 	}
-	plan, err = Prepare(statement, schema.Of(table), days, ask)
-	if !isImpossible(err) {
+	plan, err = Prepare(statement, withLookups(table), days, ask)
+	if !isImpossible(err) || !statement.tree.Flat {
 		return plan, err
 	}
 	defer syntax.Catch(sql, &err)
@@ -141,6 +163,13 @@ func (d *dataset) scan(plan *Plan) *column.Partial {
 	return partial
 }
 
+func (d *dataset) scanParts(plan *Plan) (results []*column.Partial) {
+	for _, part := range plan.Parts() {
+		results = append(results, d.scan(part))
+	}
+	return results
+}
+
 type answer struct {
 	Columns   []string
 	Rows      [][]any
@@ -163,7 +192,10 @@ func decodeAnswer(text []byte) (a answer) {
 // silenced returns a plan whose noise is so narrow that it is always 0.
 func silenced(plan *Plan) *Plan {
 	quiet := *plan
-	quiet.Noises = nil
+	quiet.Noises, quiet.parts = nil, nil
+	for _, part := range plan.parts {
+		quiet.parts = append(quiet.parts, silenced(part))
+	}
 	for _, noise := range plan.Noises {
 		noise.Scale = 0x1p-20
 		quiet.Noises = append(quiet.Noises, noise)
@@ -175,7 +207,7 @@ func silenced(plan *Plan) *Plan {
 func (d *dataset) exactly(t testing.TB, sql string) answer {
 	t.Helper()
 	plan := d.plan(t, sql, hugeRho)
-	return decodeAnswer(silenced(plan).Release(d.scan(plan), privacy.NewSeed(), nil))
+	return decodeAnswer(silenced(plan).ReleaseParts(d.scanParts(plan), privacy.NewSeed(), nil))
 }
 
 // covers reports whether a cell's interval holds a value, up to float rounding.

@@ -35,8 +35,9 @@ func (d *dimension) load(p *Plan, variables []expr.Value, group int) {
 }
 
 func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
-	groups := 1
 	cutPeriods := sync.OnceValue(func() [2]column.Span { return p.cutPeriods(keys, where) })
+	mayRetry := !p.omitsGroups && p.where != everyRow && p.rules.Has(expr.Sampler040)
+	groups := 1
 	for i, key := range keys {
 		alike := func(other *expr.Node) bool {
 			return other == key || other.Reads == key.Reads && key.Reads != expr.ManyVariables
@@ -51,18 +52,17 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 				together, slots = append(together, other), append(slots, p.keySlot(j))
 			}
 		}
-		var d dimension
-		ok := true
-		if len(together) == 1 && key.Op == expr.Variable {
-			d.key = column.Key{Column: key.Reads - 1, Groups: int(p.size(key.Reads))}
-			if p.isNullable(key.Reads) {
-				d.key.Groups++
-			}
-		} else {
-			d, ok = p.partition(together, MaxGroups, slots...)
+		d, ok := dimensionOf(p, together, slots)
+		groups *= d.key.Groups
+		ok = ok && groups <= p.mostGroups()
+		if mayRetry && (!ok || groups > MaxGroups || min(groups, p.limit)*len(p.outputs) > MaxResultCells) {
+			p.omitsGroups, p.dimensions, p.Scan.Keys = true, nil, nil
+			p.planKeys(keys, where)
+			return
 		}
-		if groups *= d.key.Groups; !ok || groups > MaxGroups {
-			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value gets a row, which here makes more than %d: group by fewer columns, or by bands such as FLOOR(cost / 1000)", MaxGroups)
+		if !ok {
+			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value that WHERE allows gets a row, which here makes more than %d: "+
+				"group by fewer columns, or by bands such as FLOOR(cost / 1000). With a LIMIT, several keys can make up to %d groups", MaxGroups, column.MaxCells)
 		}
 		if d.slots = slots; key.Reads == dayVariable {
 			cutPeriods() // its notes have their place among those of the keys
@@ -71,6 +71,37 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 	}
 	for i := range p.dimensions {
 		p.markGroups(&p.dimensions[i], cutPeriods())
+	}
+}
+
+// dimensionOf returns the groups of keys that read one variable, or of one that reads several. It returns false if they are too many.
+func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d dimension, ok bool) {
+	variable := keys[0].Reads
+	if len(keys) > 1 || keys[0].Op != expr.Variable {
+		return p.partition(keys, MaxGroups, slots...)
+	}
+	d.key = column.Key{Column: variable - 1, Groups: int(p.size(variable))}
+	if p.isNullable(variable) {
+		d.key.Groups++
+	}
+	if p.omitsGroups {
+		all := complement(nil, uint32(d.key.Groups))
+		if codes := intersection(all, p.allowed(p.where, variable)); len(codes) > 0 && !slices.Equal(codes, all) {
+			return p.someCodes(variable, codes)
+		}
+	}
+	return d, true
+}
+
+// omitRuledOut unlists the classes of which WHERE passes no row.
+func omitRuledOut(p *planner, classes []class, variable int) {
+	var allowed []column.Span
+	if variable >= 0 {
+		allowed = p.allowed(p.where, variable)
+	}
+	for i := range classes {
+		c := &classes[i]
+		c.listed = c.listed && (overlaps(allowed, c.span) || variable < 0 && p.all(p.where, c.when) != noRow)
 	}
 }
 
@@ -103,6 +134,10 @@ func (p *planner) partition(nodes []*expr.Node, most int, slots ...int) (d dimen
 	}
 	for i, slot := range slots {
 		p.recheckKey(nodes[i], slot, i, classes)
+	}
+
+	if slots != nil && p.omitsGroups {
+		omitRuledOut(p, classes, variable)
 	}
 
 	sorted := make([]*class, len(classes))

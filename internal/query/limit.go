@@ -63,9 +63,7 @@ func (p *planner) countBinding(steps int) {
 // checkLimits counts the Cells, and refuses a plan whose scan or answer would be too large.
 func (p *planner) checkLimits(keys []*expr.Node) {
 	groups := p.Scan.Groups()
-	if rows := min(groups, p.limit); rows*len(p.outputs) > MaxResultCells {
-		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer would have %d rows of %d columns and the limit is %d cells: group more coarsely, or add LIMIT", rows, len(p.outputs), MaxResultCells)
-	}
+	p.checkResultCells(min(groups, p.limit))
 	terms := filterTerms(MaxFilterTerms)
 	terms.add(p.Scan.Where, 1)
 	for _, key := range p.Scan.Keys {
@@ -82,8 +80,14 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 			}
 		}
 	}
-	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > column.MaxCells || p.resultSteps > maxResultSteps && !p.accepted {
+	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > column.MaxCells || p.resultSteps > maxResultSteps*(p.mostGroups()/MaxGroups) && !p.accepted {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
+	}
+}
+
+func (p *Plan) checkResultCells(rows int) {
+	if rows*len(p.outputs) > MaxResultCells {
+		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer would have %d rows of %d columns and the limit is %d cells: group more coarsely, or add LIMIT", rows, len(p.outputs), MaxResultCells)
 	}
 }
 

@@ -21,7 +21,7 @@ const pickedNote = "Noisy values pick the rows, so the intervals are widened to 
 
 // widenPickedIntervals widens the intervals of a query that picks rows.
 func (p *planner) widenPickedIntervals() {
-	if !p.picksRows() {
+	if p.statement.jointParts == 0 && !p.picksRows() {
 		return
 	}
 	p.rules.ChangedIn(expr.Sampler040)
@@ -29,12 +29,17 @@ func (p *planner) widenPickedIntervals() {
 		return
 	}
 	for i := range p.aggregates {
-		p.aggregates[i].picked, p.aggregates[i].joint = true, p.Scan.Groups()*len(p.aggregates)
+		p.aggregates[i].picked, p.aggregates[i].joint = true, p.Scan.Groups()*len(p.aggregates)*max(1, p.statement.jointParts)
 	}
 	p.note(pickedNote)
 }
 
-func (p *Plan) hasPickedIntervals() bool { return p.aggregates[0].picked }
+func (p *Plan) hasPickedIntervals() bool {
+	if p.outer != nil {
+		return p.outer.Joint
+	}
+	return p.aggregates[0].picked
+}
 
 func (p *planner) picksRows() bool {
 	if p.having != nil && p.having.Find(p.isNoisy) != nil {
@@ -99,11 +104,11 @@ func (r *result) mayBeEmpty(group int32) bool {
 
 // emptyRowsNotes returns the note that lists the picked rows that may be empty, if there are any. It is a
 // note and not a field, so that every verifier can still hash the answer. Clients read its fixed form.
-func (r *result) emptyRowsNotes(groups []int32) []string {
+func (p *Plan) emptyRowsNotes(rows int, mayBeEmpty func(row int) bool) []string {
 	var runs []string
-	for row := 0; row < len(groups) && r.hasPickedIntervals(); row++ {
+	for row := 0; row < rows && p.hasPickedIntervals(); row++ {
 		first := row
-		for row < len(groups) && r.mayBeEmpty(groups[row]) {
+		for row < rows && mayBeEmpty(row) {
 			row++
 		}
 		if row == first+1 {

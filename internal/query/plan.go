@@ -71,6 +71,12 @@ type Plan struct {
 	slots       int
 	limit, skip int
 	resultSteps int // the work of a release
+
+	planningSteps int
+	// Only a plan of parts has these, and it has no Scan. See outer.go.
+	parts []*Plan
+	query *tree.Query
+	outer *tree.Program
 }
 
 type output struct {
@@ -88,6 +94,9 @@ type ordering struct {
 // syntax.Refuse.
 type planner struct {
 	*Plan
+	statement   *boundStatement
+	omitsGroups bool // that WHERE rules out
+
 	tree   *syntax.Select
 	where  *column.Filter
 	merged int // see mergedDays
@@ -117,7 +126,7 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 	table := a.Input.Table
 	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
 	return &planner{
-		Plan: plan, tree: a.Select, bindSteps: maxBindSteps, steps: stepsFor(table) * (1 + min(len(s.Lookups), 2)),
+		Plan: plan, statement: s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps, steps: stepsFor(table) * (1 + min(len(s.Lookups), 2)),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
 		named: make([]bool, len(table.Columns)), pauser: s.pauser,
 	}
@@ -125,9 +134,15 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 
 // Prepare plans and prices a statement over the days asked for.
 func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
+	statement, err := statement.boundTo(dataset)
+	if err != nil {
+		return nil, err
+	} else if statement.bound.Outer != nil {
+		return prepareParts(statement, asked, ask)
+	}
 	return planThen(Sampler, statement, dataset, asked, func(p *planner) {
 		p.price(ask, p.timePrice())
-		if slice := p.worthwhileSlice(); slice != "" {
+		if slice := p.worthwhileSlice(); slice != "" && !statement.bound.unsliced {
 			p.restrictTo(slice)
 			p.price(ask, p.timePrice())
 		}
@@ -159,6 +174,7 @@ func planThen(sampler uint32, statement *Statement, dataset *schema.Dataset, ask
 	p.plan()
 	p.refuseImpossible()
 	price(p)
+	p.planningSteps = p.pauser.total - p.statement.pauser.total
 	return p.Plan, nil
 }
 
@@ -182,6 +198,12 @@ const earlierRulesNote = "This job was priced before an upgrade, and is answered
 // came in under an earlier release's limits on work. It fails unless the noises
 // were made for this plan, since they might then protect too little.
 func PrepareCharged(statement *Statement, dataset *schema.Dataset, charge Charge) (*Plan, error) {
+	statement, err := statement.boundTo(dataset)
+	if err != nil {
+		return nil, err
+	} else if statement.bound.Outer != nil {
+		return prepareChargedParts(statement, charge)
+	}
 	priced, err := prepareUnder(charge.Sampler, statement, dataset, charge)
 	if err == nil && priced.lopsided && charge.Sampler == 1 && !charge.Waited {
 		return nil, errOtherScan
@@ -211,6 +233,9 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 	p.rules.Sampler, p.unchecked = sampler, !charge.Waited || sampler == charge.Sampler
 	p.accepted, p.bindSteps, p.steps = true, acceptedSteps, acceptedSteps
 	p.plan()
+	if p.statement.isPart {
+		charge = charge.forPart(p.Plan)
+	}
 	if charge.Slice != "" {
 		if err := checkSlice(p.table, charge.Slice); err != nil {
 			return nil, err
@@ -270,26 +295,30 @@ type ColumnError struct {
 // Errors returns the accuracy of each noisy column.
 func (p *Plan) Errors() []ColumnError {
 	errors := []ColumnError{}
-	for _, o := range p.outputs {
-		if !o.noisy {
-			continue
+	for i, o := range p.outputs {
+		if o.noisy {
+			errors = append(errors, ColumnError{o.name, p.errorOf(i)})
 		}
-		accuracy := ColumnError{Column: o.name}
-		if i, ok := p.plainTotal(o); ok {
-			accuracy.Error = new(p.aggregates[i].halfWidth(p.Noises) / float64(p.aggregates[i].scale))
-		} else if p.quotientError > 0 {
-			accuracy.Error = new(p.quotientError)
-		}
-		errors = append(errors, accuracy)
 	}
 	return errors
+}
+
+func (p *Plan) errorOf(output int) *float64 {
+	if p.outer != nil {
+		return p.errorOfParts(output)
+	} else if i, ok := p.plainTotal(p.outputs[output]); ok {
+		return new(p.aggregates[i].halfWidth(p.Noises) / float64(p.aggregates[i].scale))
+	} else if p.quotientError > 0 {
+		return new(p.quotientError)
+	}
+	return nil
 }
 
 // plainTotal returns the index of the count or sum that an output shows as it
 // is, or false if it shows anything else.
 func (p *Plan) plainTotal(o output) (int, bool) {
 	i := o.value.Reads - p.firstSlot()
-	return i, o.noisy && o.value.Op == expr.Variable && (p.aggregates[i].kind == counted || p.aggregates[i].kind == summed)
+	return i, p.outer == nil && o.noisy && o.value.Op == expr.Variable && (p.aggregates[i].kind == counted || p.aggregates[i].kind == summed)
 }
 
 // maxNotes keeps a long list of misspelt values from swelling the answer. It holds for each

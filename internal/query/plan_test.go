@@ -32,7 +32,6 @@ func TestRefusalsPointAtThePlaceAndSayWhatToDo(t *testing.T) {
 		{"SELECT COUNT(*) FROM visits GROUP BY ▸patient_id", syntax.ProtectedColumn, "COUNT(DISTINCT patient_id)"},
 		{"SELECT SUM(▸patient_id) FROM visits", syntax.ProtectedColumn, "counted"},
 		{"SELECT COUNT(DISTINCT CASE WHEN ▸patient_id = 7 THEN patient_id END) FROM visits", syntax.ProtectedColumn, "counted"},
-		{"SELECT ▸MAX(cost) FROM visits", syntax.Unsupported, "PERCENTILE_CONT"},
 		{"SELECT ▸sex, COUNT(*) FROM visits", syntax.Ungrouped, "GROUP BY"},
 		{"SELECT COUNT(*) FROM visits WHERE ▸COUNT(*) > 1", syntax.Misplaced, "HAVING"},
 		{"SELECT AVG(▸readmitted) FROM visits", syntax.WrongType, "::int"},

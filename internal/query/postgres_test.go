@@ -88,7 +88,21 @@ func (d *dataset) loadScript() string {
 		}
 		script.WriteString("\n")
 	}
-	return script.String() + "\\.\n"
+	script.WriteString(`\.
+		CREATE TABLE codes (code text, chapter text, weight int, price numeric(4, 2), chronic boolean, since date);
+		CREATE TABLE sets (name text, code text);`)
+	for _, lookup := range clinicLookups {
+		fmt.Fprintf(&script, "COPY %s FROM STDIN (FORMAT csv);\n", lookup.Name)
+		for row := range lookup.Len() {
+			var cells []string
+			for _, c := range lookup.Columns {
+				cells = append(cells, c.Values[row])
+			}
+			script.WriteString(strings.Join(cells, ",") + "\n")
+		}
+		script.WriteString("\\.\n")
+	}
+	return script.String()
 }
 
 // sameCell allows for the one difference in values: a sum of no rows is 0.
@@ -105,7 +119,14 @@ func sameCell(got any, want, heading string) bool {
 	return err == nil && near(got.(float64), number) || want == "NULL" && got == 0.0 && heading == "sum"
 }
 
-func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) {
+func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) { compareRandomQueries(t, randomQuery) }
+
+func TestRandomLookupsAndOuterQueriesAgreeWithPostgreSQL(t *testing.T) {
+	compareRandomQueries(t, randomNestedQuery)
+}
+
+func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
+	t.Parallel()
 	psql, data := startPostgres(t), clinicData(2, 8)
 	script := []string{data.loadScript()}
 	for i := range *postgresQueries {
@@ -124,7 +145,7 @@ func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) {
 		_, err := prepare(sql, clinic, clinicDays, hugeRho)
 		if refusal, ok := errors.AsType[*Error](err); ok {
 			// A query may be too much for Ration, but never wrong in its eyes.
-			if outcomes[refusal.Code]++; !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays}, refusal.Code) {
+			if outcomes[refusal.Code]++; !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays, syntax.NoRows}, refusal.Code) {
 				t.Errorf("%s\n%v", sql, err)
 			}
 			continue

@@ -124,6 +124,10 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 	if high := math.Ceil(rank + reach); high < rows {
 		interval.High = t.search(high, rows, lastCrossing)
 	}
+	if a.extreme { // a rank within the noise's reach of an end would often be found among the empty buckets
+		inwards := min(math.Ceil(2*reach), math.Floor((rows-1)/2))
+		rank = clamp(rank, inwards, rows-1-inwards)
+	}
 	value := t.search(math.Floor(rank), rows, middleCrossing)
 	if !a.discrete {
 		low, high := value.Float(), t.search(math.Ceil(rank), rows, middleCrossing).Float()

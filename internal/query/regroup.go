@@ -19,7 +19,7 @@ const sameWithin = 1.02
 // Of several such columns it returns the one with the most values.
 func (p *Plan) ColumnOfOneValue() *schema.Column {
 	slice := p.Slice
-	if slice == "" {
+	if slice == "" && p.outer == nil {
 		slice = sliceOf(p.table, p.Scan) // a very cheap job is charged without its slice
 	}
 	if values := slice.Ranges(); len(values) == 1 && values[0].First == values[0].Last {

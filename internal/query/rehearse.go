@@ -37,11 +37,27 @@ func (p *Plan) RehearsalBytes() int64 {
 // Rehearse returns what Release would on rows made up from the schema alone,
 // so that an analyst can debug a query for free.
 func (p *Plan) Rehearse() ([]byte, error) {
-	if groups := p.Scan.Groups(); groups > maxDummyGroups || p.Cells > maxDummyCells || p.resultSteps > maxDummySteps ||
+	groups := 0
+	for _, part := range p.Parts() {
+		groups += part.Scan.Groups()
+	}
+	if groups > maxDummyGroups || p.Cells > maxDummyCells || p.resultSteps > maxDummySteps ||
 		p.Work.AnswerBytes > maxDummyBytes {
 		return nil, &Error{Code: syntax.TooLarge, Message: fmt.Sprintf(
 			"%d groups of these columns are too many for a dry run, though not for a job: try it with fewer or coarser groups, or ask for a quote", groups)}
 	}
+	var results []*column.Partial
+	for _, part := range p.Parts() {
+		result, err := part.scanDummies()
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	return p.release(results, privacy.NewSeed(), nil, append([]string{dummyNote}, p.Notes...)), nil
+}
+
+func (p *Plan) scanDummies() (*column.Partial, error) {
 	program, err := column.Compile(p.table, p.Scan)
 	if err != nil {
 		return nil, err
@@ -62,7 +78,7 @@ func (p *Plan) Rehearse() ([]byte, error) {
 	for i := 0; i*step < p.Days.Len(); i++ {
 		program.Add(partial, p.Days.First+day.Day(i*step), blocks[i%len(blocks)])
 	}
-	return p.release(partial, privacy.NewSeed(), nil, append([]string{dummyNote}, p.Notes...)), nil
+	return partial, nil
 }
 
 // dummyDays returns how many days may be given rows.

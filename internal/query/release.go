@@ -29,13 +29,28 @@ func (p *Plan) Sampler() uint32 { return p.rules.Sampler }
 // scanned names the data that the result came from. The same plan, result, seed and
 // name give the same bytes. dataNotes follow the plan's notes, and must be public facts of that data.
 func (p *Plan) Release(exact *column.Partial, seed privacy.Seed, scanned []byte, dataNotes ...string) []byte {
+	return p.ReleaseParts([]*column.Partial{exact}, seed, scanned, dataNotes...)
+}
+
+// ReleaseParts is Release for any plan, given the result of each of its Parts.
+func (p *Plan) ReleaseParts(exact []*column.Partial, seed privacy.Seed, scanned []byte, dataNotes ...string) []byte {
 	return p.release(exact, seed, scanned, slices.Concat(p.Notes, dataNotes))
 }
 
-func (p *Plan) release(exact *column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
-	r := p.addNoise(exact, seed, scanned)
-	groups := r.selectGroups()
-	return r.encode(groups, slices.Concat(notes, r.emptyRowsNotes(groups)))
+func (p *Plan) release(exact []*column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
+	if p.outer != nil {
+		return p.releaseParts(exact, seed, scanned, notes)
+	}
+	return p.addNoise(exact[0], seed, scanned).answer(notes)
+}
+
+func (r *result) answer(notes []string) []byte {
+	groups, writers := r.selectGroups(), r.cellWriters()
+	notes = slices.Concat(notes, r.emptyRowsNotes(len(groups), func(row int) bool { return r.mayBeEmpty(groups[row]) }))
+	return r.encode(len(groups), notes, func(values, intervals []byte, row int) ([]byte, []byte, bool) {
+		values, intervals = r.appendRow(values, intervals, writers, int(groups[row]))
+		return values, intervals, r.isPartial()
+	})
 }
 
 // result is an answer in the making. It holds nothing exact.

@@ -25,7 +25,7 @@ const (
 )
 
 // fingerprint names the plan's question. Both arguments are empty, except in the fingerprints of release 0.3.0.
-func (p *planner) fingerprint(mechanism privacy.Mechanism, division string) [32]byte {
+func (p *Plan) fingerprint(mechanism privacy.Mechanism, division string) [32]byte {
 	question := append(make([]byte, 0, 80), p.normalForm[:]...)
 	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.First))
 	question = binary.BigEndian.AppendUint32(question, uint32(p.Days.Last))

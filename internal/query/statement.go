@@ -16,7 +16,8 @@ import (
 // Statement is a parsed query. It is immutable.
 type Statement struct {
 	tree   *syntax.Select
-	sharer Sharer // may be nil
+	sharer Sharer          // may be nil
+	bound  *boundStatement // see boundTo
 }
 
 // Parse reads one SELECT statement.
@@ -57,15 +58,24 @@ type boundStatement struct {
 	*tree.Query
 	dataset *schema.Dataset
 	pauser  pauser
+	flat    bool // see syntax.Select
 	// digest covers the statement's words, and the lookups that it reads.
 	digest [sha256.Size]byte
 	// normalForm is a hash that all spellings of the question share.
 	normalForm [sha256.Size]byte
+
+	// isPart says that it has only one of the aggregates of a plan of parts. See outer.go.
+	isPart, unsliced bool
+	// jointParts, unless it is 0, is the number of parts whose intervals must all hold together.
+	jointParts int
 }
 
 // bind gives the statement its meaning. It reports faults through syntax.Refuse.
 func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
-	bound := &boundStatement{dataset: dataset, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
+	if s.bound != nil {
+		return s.bound
+	}
+	bound := &boundStatement{flat: s.tree.Flat, dataset: dataset, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
 	if table := s.onlyTable(dataset); table != nil {
 		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
 		return bound
@@ -104,13 +114,16 @@ func isUnitOrNull(e *syntax.Expr, table *schema.Schema) bool {
 	return e.Kind == syntax.Case || e.Kind == syntax.Null || e.Kind == syntax.Column && strings.EqualFold(e.Text, table.Unit.Column)
 }
 
-// planner returns the planner of the statement's aggregate.
-func (s *boundStatement) planner(days day.Range) *planner {
-	if s.Outer != nil {
-		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "an outer query can only filter, compute, sort and cut one aggregate's result: do the rest with the answer")
-	}
-	return s.plannerOf(s.Aggregates[0], days)
+// boundTo returns a copy of the statement that remembers its meaning in a dataset.
+func (s *Statement) boundTo(dataset *schema.Dataset) (_ *Statement, err error) {
+	defer syntax.Catch(s.tree.SQL, &err)
+	known := *s
+	known.bound = s.bind(dataset)
+	return &known, nil
 }
+
+// planner returns the planner of a statement that has no outer query.
+func (s *boundStatement) planner(days day.Range) *planner { return s.plannerOf(s.Aggregates[0], days) }
 
 // plannerOf returns a planner for one of the statement's aggregates.
 func (s *boundStatement) plannerOf(a *tree.Aggregate, days day.Range) *planner {

@@ -94,12 +94,16 @@ func (p *planner) planBytes(scan column.Cost) int64 {
 	return int64(bytes)
 }
 
-func (p *planner) checkWork(w Work, rows int) {
-	if w.AnswerBytes > MaxAnswerBytes {
+func checkAnswerBytes(bytes int64, rows int) {
+	if bytes > MaxAnswerBytes {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "the answer's %d rows could take %d MiB and the limit is %d: "+
 			"select shorter text or fewer columns, group more coarsely, or add LIMIT",
-			rows, w.AnswerBytes>>20, MaxAnswerBytes>>20)
+			rows, bytes>>20, MaxAnswerBytes>>20)
 	}
+}
+
+func (p *Plan) checkWork(w Work, rows int) {
+	checkAnswerBytes(w.AnswerBytes, rows)
 	if w.ScanTime > MaxScanTime {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work for %d days, and can cover at most %d: "+
 			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most",
@@ -108,7 +112,7 @@ func (p *planner) checkWork(w Work, rows int) {
 }
 
 // answerBytes bounds what encode writes for this many rows.
-func (p *planner) answerBytes(rows int) int64 {
+func (p *Plan) answerBytes(rows int) int64 {
 	heading, row := headingBytes+expr.TextWidth(p.table.Unit.Column), rowPunctuation
 	if p.hasPickedIntervals() { // see emptyRowsNotes
 		heading, row = heading+len(pickedNote), row+len("250000, ")
@@ -123,7 +127,7 @@ func (p *planner) answerBytes(rows int) int64 {
 	return int64(heading) + int64(rows)*int64(row)
 }
 
-func (p *planner) cellBytes(o output) int {
+func (p *Plan) cellBytes(o output) int {
 	const withInterval = 3
 	_, plain := p.plainTotal(o)
 	switch {

@@ -235,6 +235,7 @@ var opposites = map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">
 // quantified reads the rest of a comparison with ANY or ALL of a subquery or an array.
 func (p *parser) quantified(left *Expr, operator token, negated bool) *Expr {
 	all := p.take().is("all")
+	p.flat = false
 	if opposite := opposites[operator.text]; opposite != "" && p.atSubquery() {
 		if all {
 			operator.text = opposite
@@ -266,7 +267,7 @@ func (p *parser) column() *Expr {
 		} else if p.peek().kind != word && p.peek().kind != quotedName {
 			p.expected("the name of a column")
 		}
-		e.Table, e.Text = e.Text, p.take().text
+		e.Table, e.Text, p.flat = e.Text, p.take().text, p.flat && parts == 1
 	}
 	return e
 }

@@ -11,7 +11,7 @@ import (
 // Binding is free, so its limits are tight. A WITH query is bound anew for each use, and a named expression
 // is written out for each use, so both can double at every level of nesting until they meet these.
 const (
-	maxRelations = 1_000
+	maxRelations = 600
 	// maxTerms counts the columns, and the parts of all expressions as they are written out.
 	maxTerms = 100_000
 	// maxSteps counts walks over expressions, and work on public rows. Each row of a lookup that is read adds stepsPerLookupRow.
@@ -49,6 +49,7 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, spent func(steps in
 	}
 	b.simplify(result)
 	b.finish(result, statement)
+	b.query.Terms = maxTerms - b.terms
 	return b.query
 }
 

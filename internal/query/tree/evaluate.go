@@ -33,6 +33,7 @@ type Program struct {
 	Columns []ProgramColumn
 	// MostRows bounds the answer's rows, Steps the work of Run, and Cells the values that it makes.
 	MostRows, Steps, Cells int
+	PublicCells            int // that it keeps
 	// Joint says that the answer's intervals are right only if those of all the noisy results hold together.
 	Joint bool
 	// ReadsAcrossRows says that it aggregates or numbers the rows of a result, so that a group without patients can matter.
@@ -46,6 +47,8 @@ type ProgramColumn struct {
 	Name  string
 	Value *expr.Node // for its type and width
 	Noisy bool
+	// Shows has the aggregates whose values it shows as they are. It is nil if it shows anything else that is noisy.
+	Shows []*Column
 }
 
 // Compile prepares the query's Outer, given the number of rows that each Aggregate will have.
@@ -55,12 +58,33 @@ func (q *Query) Compile(rows func(*Aggregate) int, spent func(steps int)) *Progr
 	items := b.project(last, q.Outer.expressions())
 	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, Run: last.run}
 	for i, item := range items {
-		p.Columns = append(p.Columns, ProgramColumn{q.Outer.Items[i].Name, item.Node, item.noise != exact})
+		p.Columns = append(p.Columns, ProgramColumn{q.Outer.Items[i].Name, item.Node, item.noise != exact, shownBy(q.Outer.Items[i].Expr)})
+	}
+	for r := range q.Outer.Input.Walk {
+		if r.lookup == nil {
+			p.PublicCells += len(r.Rows) * (1 + len(r.Columns))
+		}
 	}
 	if p.ReadsAcrossRows = q.Outer.Input.has(Group) || q.Outer.Input.has(Window); p.Steps > maxOuterSteps {
 		refuseLarge(q.Outer.Input.Offset)
 	}
 	return p
+}
+
+func shownBy(e *Expr) (shown []*Column) {
+	switch column := ColumnOf(e); {
+	case column == nil:
+	case column.Of.Op == Noisy && column.Position >= column.Of.Keys:
+		return []*Column{column}
+	case column.Of.Op == Union:
+		for _, arm := range column.Of.Arms {
+			own := shownBy(arm[column.Position])
+			if shown = append(shown, own...); own == nil && !isConstant(arm[column.Position]) {
+				return nil
+			}
+		}
+	}
+	return shown
 }
 
 func refuseLarge(offset int) {

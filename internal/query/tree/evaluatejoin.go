@@ -111,7 +111,7 @@ func (j *hashJoin) run(left, right []Row) (rows []Row) {
 	}
 	for i := range rows {
 		for position := j.firstUnknown(len(rows[i].Values)); position < len(rows[i].Values); position++ {
-			rows[i].Ranges = rows[i].intervals()
+			rows[i].Ranges = rows[i].Intervals()
 			rows[i].Ranges[position] = unknown
 		}
 	}

@@ -155,17 +155,25 @@ func (b *binder) merge(s *syntax.Source, left, right []syntax.Item) (columns []s
 // pad prepares a relation whose rows an outer join can replace with NULLs. An expression such as 1 AS flag must then
 // be NULL too, so it can no longer be written out above the join, and becomes a column of a Compute.
 func (b *binder) pad(r *Relation, names *scope) *Relation {
+	r = b.materialize(r, names, func(e *Expr) bool { return isNullWhenPadded(e, r) })
+	for _, column := range r.Visible() {
+		column.padded = true
+	}
+	return r
+}
+
+// materialize makes each name of a scope stand for a new column of a Compute, unless its expression may stay.
+func (b *binder) materialize(r *Relation, names *scope, mayStay func(*Expr) bool) *Relation {
 	r, conditions := unfiltered(r)
 	compute, computed := b.relation(Compute, r.Offset, r), map[*Expr]*Expr{}
 	for _, table := range append([]namedTable{{columns: names.columns}}, names.tables...) {
 		for i, item := range table.columns {
-			if !isNullWhenPadded(item.Expr, r) {
+			if !mayStay(item.Expr) {
 				if computed[item.Expr] == nil {
 					computed[item.Expr] = b.define(compute, item.Name, item.Expr)
 				}
 				table.columns[i].Expr = computed[item.Expr]
 			}
-			ColumnOf(table.columns[i].Expr).padded = true
 		}
 		b.spend(r.Offset, len(table.columns)*(1+b.relations/8))
 	}

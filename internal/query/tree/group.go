@@ -60,7 +60,7 @@ const Ungrouped = "this column has many values in a group: add it to GROUP BY, o
 // reading returns a replacement of some expressions of rows by their values in a group. It refuses any other column of the rows.
 func (b *binder) reading(rows *Relation, expressions, values []*Expr, refusal string) func(*Expr) *Expr {
 	return func(e *Expr) *Expr {
-		if i := b.indexOf(expressions, e); i >= 0 && (!isConstant(e) || IsAggregate(e)) {
+		if i := b.indexOf(expressions, e); i >= 0 && (e == expressions[i] || !isConstant(e) || IsAggregate(e)) {
 			return b.useAt(values[i], e.Offset)
 		}
 		if column := ColumnOf(e); column != nil && rows.contains(column.Of) {

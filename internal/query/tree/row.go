@@ -20,7 +20,8 @@ type Row struct {
 // unknown is the interval of a value for which no bound can be given.
 var unknown = expr.Range{HasValue: true, HasNull: true}
 
-func (r Row) intervals() []expr.Range {
+// Intervals returns Ranges, which it makes if there are none.
+func (r Row) Intervals() []expr.Range {
 	if r.Ranges != nil {
 		return r.Ranges
 	}
@@ -35,7 +36,7 @@ func (r Row) intervals() []expr.Range {
 func (r Row) beside(other Row) Row {
 	both := Row{slices.Concat(r.Values, other.Values), nil, r.Partial || other.Partial, r.Occupied || other.Occupied}
 	if r.Ranges != nil || other.Ranges != nil {
-		both.Ranges = slices.Concat(r.intervals(), other.intervals())
+		both.Ranges = slices.Concat(r.Intervals(), other.Intervals())
 	}
 	return both
 }
@@ -126,8 +127,8 @@ func evaluate(formulas []formula, row Row) Row {
 	}
 	for i, f := range formulas {
 		if f.noise != exact {
-			result.Ranges = result.intervals()
-			result.Ranges[i] = f.Bound(row.intervals()).Union(result.Ranges[i])
+			result.Ranges = result.Intervals()
+			result.Ranges[i] = f.Bound(row.Intervals()).Union(result.Ranges[i])
 		}
 	}
 	return result

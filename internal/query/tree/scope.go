@@ -80,8 +80,9 @@ func RefuseUnknownColumn(e *Expr, table string, names []string) {
 
 // useAt is use for a name that stands at a place. A refusal of a plain column then points there.
 func (b *binder) useAt(e *Expr, offset int) *Expr {
-	if column := ColumnOf(e); column != nil {
-		e = column.At(offset)
+	own := *e
+	if e.Kind == syntax.Column {
+		own.Offset = offset
 	}
-	return b.use(e)
+	return b.use(&own)
 }

@@ -44,6 +44,9 @@ func (b *binder) plainSelect(s *syntax.Select, outer *scope) *Result {
 func (b *binder) newBlock(s *syntax.Select, outer *scope) *block {
 	k := &block{binder: b}
 	k.Input, k.scope = b.source(s.From, outer, outer)
+	if s.Sets != nil { // a set makes one name NULL, and not another that happens to have the same expression
+		k.Input = b.materialize(k.Input, k.scope, func(*Expr) bool { return false })
+	}
 	where := k.conditions(s.Where, "WHERE")
 	k.attachSubqueries()
 	k.Input = b.filter(k.Input, where...)

@@ -74,6 +74,10 @@ func (r *Relation) definitions() (values []*Expr) {
 func (b *binder) push(r *Relation, conditions []*Expr, padded bool) *Relation {
 	conditions = b.currentConditions(conditions)
 	switch r.Op {
+	case Table:
+		conditions = slices.DeleteFunc(conditions, func(e *Expr) bool {
+			return slices.ContainsFunc(r.Columns[:FirstDeclared], func(c *Column) bool { return isOperator(e, "not") && Same(e.Args[0], operator("is null", c.At(0))) })
+		})
 	case Filter:
 		return b.push(r.Inputs[0], slices.Concat(r.Conditions, conditions), padded)
 	case Join:

@@ -27,6 +27,8 @@ type Query struct {
 	Outer *Result
 	// Lookups are those that it read.
 	Lookups []*schema.Lookup
+	// Terms counts its columns and the parts of its expressions, as a measure of its memory.
+	Terms int
 }
 
 // Aggregate is one SELECT of aggregates across patients.

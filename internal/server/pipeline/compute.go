@@ -114,9 +114,11 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 	if s.Ledger.HasGivenUp(release) {
 		return answer, client.ErrFinishing
 	}
-	exact, err := s.Blocks.Scan(t.ctx, dataset, 0, plan.Scan)
-	if err != nil {
-		return answer, err
+	exact := make([]*column.Partial, len(plan.Parts()))
+	for i, part := range plan.Parts() {
+		if exact[i], err = s.Blocks.Scan(t.ctx, dataset, 0, part.Scan); err != nil {
+			return answer, err
+		}
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
 	notes := lossNotes(dataset, plan.Days)
@@ -167,8 +169,8 @@ func outliveBug(err *error) {
 	}
 }
 
-func evaluate(plan *query.Plan, exact *column.Partial, seed privacy.Seed, scanned []byte, notes []string) (_ client.Answer, err error) {
+func evaluate(plan *query.Plan, exact []*column.Partial, seed privacy.Seed, scanned []byte, notes []string) (_ client.Answer, err error) {
 	defer outliveBug(&err)
-	json := plan.Release(exact, seed, scanned, notes...)
+	json := plan.ReleaseParts(exact, seed, scanned, notes...)
 	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, nil
 }

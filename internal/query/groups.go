@@ -1,0 +1,42 @@
+package query
+
+import (
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// A flat SELECT lists every declared value of its keys, as it always has. Where that would be too many rows, and in every other
+// statement, the groups that WHERE rules out are left out. Either way the list follows from the query and the schema alone.
+
+// mostGroups returns the limit on a plan's groups. Under a LIMIT the answer is small however many there are, so the limit is what a scan can hold.
+// Every group still gets its noise, also an empty one, so which groups are shown tells no more than their noisy values do.
+func (p *Plan) mostGroups() int {
+	if p.limit != syntax.NoLimit && p.rules.Has(expr.Sampler040) {
+		return column.MaxCells
+	}
+	return MaxGroups
+}
+
+// someCodes returns the dimension of a plain column, with a group for each of some codes, or false if those are too many.
+func (p *Plan) someCodes(variable int, codes []column.Span) (d dimension, ok bool) {
+	d.key.Column = variable - 1
+	for _, span := range codes {
+		d.key.Bands = append(d.key.Bands, column.Band{First: span.First, Last: span.Last, Group: uint32(d.key.Groups), Width: 1})
+		if d.key.Groups += int(span.Last-span.First) + 1; d.key.Groups > MaxGroups {
+			return d, false
+		}
+		for code := span.First; code <= span.Last; code++ {
+			d.values = append(d.values, p.decode(variable, code))
+		}
+	}
+	return d, true
+}
+
+// overlaps reports whether a set has any code of a span.
+func overlaps(set []column.Span, span column.Span) bool {
+	i, _ := slices.BinarySearchFunc(set, span.First, func(s column.Span, first uint32) int { return int(s.Last) - int(first) })
+	return i < len(set) && set[i].First <= span.Last
+}

@@ -1,0 +1,223 @@
+package query
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+)
+
+// A query with several aggregates, or with an outer query that one SELECT cannot express, has a plan of parts. Each part is
+// the whole plan of one aggregate: it is priced, scanned and given noise as a job of its own would be. The job pays the sum of their costs
+// on every day that any of them reads. The outer query then sees only their noisy results. See journal/binding.md.
+
+// maxParts allows a CUBE of four keys.
+const maxParts = syntax.MaxSets
+
+const acrossRowsNote = "The outer query sees a row for every group that the schema and WHERE allow, also for one that has no patients."
+
+// Parts returns the plans whose scans a job must run. That is the plan itself, unless its Scan is nil.
+func (p *Plan) Parts() []*Plan {
+	if p.parts == nil {
+		return []*Plan{p}
+	}
+	return p.parts
+}
+
+// parts returns a statement for each aggregate of a bound statement.
+func (s *Statement) parts() (parts []*Statement) {
+	if len(s.bound.Aggregates) > maxParts {
+		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "a query has at most %d SELECTs of aggregates across patients: merge some, with GROUP BY or FILTER (WHERE ...)", maxParts)
+	}
+	joint := s.bound.outline().Joint
+	for _, a := range s.bound.Aggregates {
+		part := *s.bound
+		if part.Query, part.isPart = (&tree.Query{Aggregates: []*tree.Aggregate{a}, Lookups: part.Lookups}), true; joint {
+			part.jointParts = len(s.bound.Aggregates)
+		}
+		own := *s
+		own.bound, parts = &part, append(parts, &own)
+	}
+	return parts
+}
+
+// outline compiles the outer query before the sizes of its inputs are known.
+func (s *boundStatement) outline() *tree.Program {
+	return s.Compile(func(*tree.Aggregate) int { return 1 }, s.pauser.count)
+}
+
+// prepareParts is Prepare for a bound statement that has an outer query.
+func prepareParts(statement *Statement, asked day.Range, ask privacy.Ask) (_ *Plan, err error) {
+	defer syntax.Catch(statement.tree.SQL, &err)
+	statements := statement.parts()
+	parts := make([]*Plan, len(statements))
+	prepare := func(i int) {
+		parts[i], err = Prepare(statements[i], statement.bound.dataset, asked, shareOf(ask, i, len(parts)))
+		syntax.Abandon(err)
+	}
+	steps := 0
+	for i := range parts {
+		prepare(i)
+		if steps += parts[i].planningSteps; steps > maxParts/2*stepsFor(parts[i].table) {
+			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "together, the query's aggregates would take too long to plan: split it in two")
+		}
+	}
+	// A charge has at most one slice.
+	if slices.ContainsFunc(parts, func(part *Plan) bool { return part.Slice != parts[0].Slice }) {
+		for i, part := range parts {
+			if statements[i].bound.unsliced = true; part.Slice != "" {
+				prepare(i)
+			}
+		}
+	}
+	plan := combine(statement, parts)
+	// A receipt lists the noises together, and an auditor prices them so. For Laplace noise that is more than the sum of the parts' prices.
+	plan.Cost = max(plan.Cost, privacy.Price(plan.table.Cap, plan.Noises)+plan.TimeCost)
+	plan.checkOuter(ask)
+	question := plan.fingerprint("", "")
+	plan.Searches, plan.Fingerprint = []Search{{Fingerprints: [][]byte{question[:]}}}, question
+	for _, part := range parts {
+		all, own := &plan.Searches[0].Limits, part.Searches[0].Limits
+		all.Gaussian, all.Laplace = append(all.Gaussian, own.Gaussian...), append(all.Laplace, own.Laplace...)
+	}
+	return plan, nil
+}
+
+// shareOf divides an offer of rho or epsilon equally among some parts. Each part is asked for the whole of an error.
+func shareOf(ask privacy.Ask, part, parts int) privacy.Ask {
+	if rho, err := privacy.ParseRho(string(ask.Rho)); err == nil {
+		ask.Rho = json.Number(((rho + privacy.Rho(part)) / privacy.Rho(parts)).String())
+	}
+	if epsilon, err := ask.Epsilon.Float64(); err == nil && parts > 1 {
+		ask.Epsilon = json.Number(strconv.FormatFloat(epsilon/float64(parts), 'g', -1, 64))
+	}
+	return ask
+}
+
+// prepareChargedParts is PrepareCharged for a bound statement that has an outer query.
+func prepareChargedParts(statement *Statement, charge Charge) (_ *Plan, err error) {
+	defer syntax.Catch(statement.tree.SQL, &err)
+	var parts []*Plan
+	for _, own := range statement.parts() {
+		part, err := PrepareCharged(own, statement.bound.dataset, charge)
+		if err != nil {
+			return nil, err
+		}
+		parts, charge.Noises = append(parts, part), charge.Noises[len(part.Noises):]
+	}
+	if plan := combine(statement, parts); plan.Days == charge.Days && len(charge.Noises) == 0 {
+		return plan, nil
+	}
+	return nil, errOtherNoise
+}
+
+// forPart returns what the rest of a job's charge paid for its next part. That part's own cost was not stored. It was at least the
+// price of its noises, and a lower cost only gets a longer jitter.
+func (c Charge) forPart(part *Plan) Charge {
+	c.Days, c.Noises = part.Days, c.Noises[:min(len(c.Noises), len(part.statistics))]
+	c.Cost = privacy.Price(part.table.Cap, c.Noises)
+	return c
+}
+
+// combine returns the plan that runs an outer query over its parts.
+func combine(statement *Statement, parts []*Plan) *Plan {
+	s, first := statement.bound, parts[0]
+	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, digest: s.digest, normalForm: s.normalForm, parts: parts, query: s.Query}
+	p.rules.Sampler = first.rules.Sampler
+	p.outer = s.Compile(func(a *tree.Aggregate) int { return p.partFor(a).Scan.Groups() }, s.pauser.count)
+	for _, part := range parts {
+		hash := part.Hash()
+		p.digest = sha256.Sum256(append(p.digest[:], hash[:]...))
+		p.Days = day.Range{First: min(p.Days.First, part.Days.First), Last: max(p.Days.Last, part.Days.Last)}
+		p.Cost, p.TimeCost, p.Noises = min(p.Cost+part.Cost, privacy.MaxRho+1), p.TimeCost+part.TimeCost, append(p.Noises, part.Noises...)
+		for _, note := range part.Notes {
+			if !slices.Contains(p.Notes, note) {
+				p.Notes = append(p.Notes, note)
+			}
+		}
+	}
+	if p.outer.ReadsAcrossRows {
+		p.Notes = append(p.Notes, acrossRowsNote)
+	}
+	for _, c := range p.outer.Columns {
+		p.outputs = append(p.outputs, output{c.Name, c.Value, c.Noisy})
+	}
+	p.weighParts()
+	return p
+}
+
+func (p *Plan) partFor(a *tree.Aggregate) *Plan { return p.parts[slices.Index(p.query.Aggregates, a)] }
+
+// weighParts sets the plan's Work. The scans run one after another, and their results are all kept until the release.
+func (p *Plan) weighParts() {
+	const cellWithIntervalBytes = 4 * valueBytes
+	w := &p.Work
+	w.AnswerBytes, p.resultSteps = p.answerBytes(p.outer.MostRows), p.outer.Steps
+	w.PlanBytes = int64(p.outer.PublicCells)*valueBytes + int64(p.query.Terms)*nodeBytes
+	w.ReleaseBytes, w.ReleaseTime = int64(p.outer.Cells)*cellWithIntervalBytes+answerCopies*w.AnswerBytes, time.Duration(p.outer.Steps)*stepTime
+	for _, part := range p.parts {
+		own := part.Work
+		w.Scan.Cells, w.Scan.WorkerBytes, w.Scan.Distinct = max(w.Scan.Cells, own.Scan.Cells), max(w.Scan.WorkerBytes, own.Scan.WorkerBytes), w.Scan.Distinct || own.Scan.Distinct
+		w.ScanTime, w.PlanBytes, w.ReleaseTime = w.ScanTime+own.ScanTime, w.PlanBytes+own.PlanBytes, w.ReleaseTime+own.ReleaseTime
+		w.ReleaseBytes, p.Cells, p.resultSteps = w.ReleaseBytes+int64(part.Cells)*noisyCellBytes+own.Scan.PartialBytes(), p.Cells+part.Cells, p.resultSteps+part.resultSteps
+	}
+}
+
+// checkOuter refuses a new job whose parts are each within the limits, but not all together.
+func (p *Plan) checkOuter(ask privacy.Ask) {
+	if p.Cost > privacy.MaxRho {
+		syntax.Refuse(syntax.BadCost, syntax.Nowhere, "this would cost more than rho = %v, the largest cap there is: accept more noise", privacy.MaxRho)
+	}
+	if scales := privacy.ScalesOf(p.Noises); scales.Gaussian != nil && scales.Laplace != nil {
+		syntax.Refuse(syntax.ErrorTarget, syntax.Nowhere, "the query's aggregates would need two kinds of noise for so small an error: raise it, or give the cost as rho or epsilon")
+	}
+	if len(p.Noises) > maxMeasures {
+		refuseMeasures(syntax.Nowhere)
+	}
+	p.checkResultCells(p.outer.MostRows)
+	checkAnswerBytes(p.Work.AnswerBytes, p.outer.MostRows)
+	for _, c := range p.outer.Columns {
+		if ask.Error != "" && c.Noisy && c.Shows == nil {
+			syntax.Refuse(syntax.ErrorTarget, c.Value.Offset, "an error cannot be promised for what an outer query computes: select the aggregates themselves, or give the cost as rho or epsilon")
+		}
+	}
+}
+
+// errorOfParts returns the widest error of the aggregates that an output shows as they are, or nil.
+func (p *Plan) errorOfParts(output int) (widest *float64) {
+	for _, shown := range p.outer.Columns[output].Shows {
+		own := p.partFor(shown.Of.Aggregate).errorOf(shown.Position)
+		if own == nil {
+			return nil
+		}
+		widest = new(max(*own, *cmp.Or(widest, own)))
+	}
+	return widest
+}
+
+// daysOfParts is Days for a bound statement that has an outer query.
+func (s *Statement) daysOfParts() (first, last *day.Day, err error) {
+	defer syntax.Catch(s.tree.SQL, &err)
+	first, last = new(expr.LastDay), new(expr.FirstDay)
+	for _, part := range s.parts() {
+		from, to, err := part.Days(s.bound.dataset)
+		if err != nil {
+			return nil, nil, err
+		}
+		if first != nil && (from == nil || *from < *first) {
+			first = from
+		}
+		if last != nil && (to == nil || *to > *last) {
+			last = to
+		}
+	}
+	return first, last, nil
+}
