@@ -173,10 +173,10 @@ func (g *gather) scanThrough(ctx context.Context, batches []batch) (skipped []ba
 		_, _ = s.awaitDataset(ctx, g.dataset, reply.CatalogVersion)
 	}
 	if len(reply.Partial) > 0 {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.worked = max(g.worked, time.Duration(reply.WorkedMicros)*time.Microsecond)
 		err = s.overCells(ctx, g.cost, func() error {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			g.worked = max(g.worked, time.Duration(reply.WorkedMicros)*time.Microsecond)
 			if g.total == nil {
 				g.total = g.result.NewPartial()
 			}

@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -89,16 +90,19 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 		return nil, err
 	}
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.worked = max(g.worked, worked); g.total == nil {
-		g.total = partial
-		return []batch{left}, nil
+	g.worked, g.total = max(g.worked, worked), cmp.Or(g.total, partial)
+	total := g.total
+	g.mutex.Unlock()
+	if total != partial {
+		err = g.merge(ctx, total, partial)
 	}
-	return []batch{left}, g.merge(ctx, g.total, partial)
+	return []batch{left}, err
 }
 
 func (g *gather) merge(ctx context.Context, total, other *column.Partial) error {
 	return g.store.overCells(ctx, g.cost, func() error {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
 		total.Merge(other)
 		return nil
 	})

@@ -69,7 +69,7 @@ func (s *Store) giveUpLostFiles(ctx context.Context, id uint32, load catalog.Loa
 	how := sealing{version: head.version, lost: map[bucketID][]key{}}
 	for _, b := range bucketsOf(dataset) {
 		lost := s.doubts.of(bucketKey{id, b}).lost
-		if absent, _ := s.needs(dataset, b, head, dataset.LoadedDays()); slices.ContainsFunc(absent, func(k key) bool { return lost[k] }) {
+		if absent, _ := s.needs(dataset, b, head, dataset.LoadedDays()); slices.ContainsFunc(absent, func(file liveFile) bool { return lost[file.key] }) {
 			how.lost[b] = slices.Collect(maps.Keys(lost))
 		}
 	}

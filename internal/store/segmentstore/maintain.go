@@ -18,7 +18,7 @@ const (
 	// leastRoundPause keeps a stream of loads from causing a round each.
 	leastRoundPause = 20 * time.Millisecond
 	// Each scrub reads this many bytes of files that were not read for limits.scrubAge.
-	scrubBytes = 64 << 20
+	scrubBytes = 128 << 20
 	// A night's loads come all the time, and leave a node healthy while it merges them or copies the result for scans.
 	// A load of more days than this does not, and nor does the lack of more of a bucket's files than this.
 	routineDays, routineFiles = 62, 16
@@ -258,7 +258,7 @@ func (s *Store) vouch(keys []key, version uint64) ([]key, error) {
 	return s.shelf.secure(those(keys, func(k key) bool { return steering.version >= version && steering.wanted[k] }))
 }
 
-// scrub reads the files that are not known to be sound or have changed, and some that were not read for long.
+// scrub reads the files that have changed, and some that were not read for long or since the node started.
 func (s *Store) scrub() (pause time.Duration) {
 	const filesPerRound = 2000 // a scrub looks at every file, so it is rarer where there are many
 	copies, budget := s.shelf.list(), int64(scrubBytes)
@@ -266,12 +266,16 @@ func (s *Store) scrub() (pause time.Duration) {
 		if s.ctx.Err() != nil {
 			break
 		}
-		if last := c.checked.Load(); last != nil && budget > 0 && time.Since(last.at) > s.limits.scrubAge {
+		switch last := c.checked.Load(); {
+		case budget > 0 && (last == nil || time.Since(last.at) > s.limits.scrubAge):
 			budget -= c.sizeBytes
-			pagecache.Drop(s.config.Disk, s.shelf.path(c.key))
-			c.checked.Store(nil)
+			if last != nil {
+				pagecache.Drop(s.config.Disk, s.shelf.path(c.key))
+			}
+			_, _ = s.shelf.readCopy(c) // which notes any damage
+		case last != nil:
+			s.shelf.isSound(c)
 		}
-		s.shelf.isSound(c)
 	}
 	return s.limits.round * time.Duration(1+len(copies)/filesPerRound)
 }

@@ -103,12 +103,12 @@ func (s *Store) doubtSilentHolders() {
 	}
 }
 
-// needs returns the files that a scan of some days of a bucket may read, and that this node lacks.
+// needs returns the files that some days of a bucket depend on, and that this node lacks.
 // isGivenUp says that one of the days was lost, and has not been loaded again.
-func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.Range) (absent []key, isGivenUp bool) {
+func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.Range) (absent []liveFile, isGivenUp bool) {
 	m := s.knownManifest(dataset.ID, at.base, b)
 	if m == nil {
-		return keysOf(those([]liveFile{manifestFileOf(dataset.ID, at.base, b)}, s.shelf.lacks)), false
+		return those([]liveFile{manifestFileOf(dataset.ID, at.base, b)}, s.shelf.lacks), false
 	}
 	loads := at.loads(dataset)
 	isLoaded := func(days day.Range) bool {
@@ -120,9 +120,9 @@ func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.R
 		}
 	}
 	files := those(m.files, func(file liveFile) bool {
-		return file.isSegment && (overlap(file.days, days) || isLoaded(file.days)) || !file.isSegment && at.isDerived()
+		return overlap(file.days, days) || isLoaded(file.days) || file.days.Len() == 0 || !file.isSegment && at.isDerived()
 	})
-	return keysOf(those(append(files, parcelsOf(dataset.ID, b, loads...)...), s.shelf.lacks)), isGivenUp
+	return those(append(files, parcelsOf(dataset.ID, b, loads...)...), s.shelf.lacks), isGivenUp
 }
 
 // anyNeed reports whether a scan of some days needs a day that was given up, or a file that passes a test.
@@ -143,7 +143,11 @@ func (s *Store) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(dou
 			return false
 		}
 		absent, isGivenUp := s.needs(dataset, b, at, days)
-		return isGivenUp || slices.ContainsFunc(absent, func(k key) bool { return passes(d, k) })
+		return isGivenUp || slices.ContainsFunc(absent, func(file liveFile) bool {
+			// A scan at a checkpoint reads only segments. But without a bucket's other files, their days can't take another load.
+			isRead := file.isSegment || file.kind == manifestFile || at.isDerived()
+			return (isRead || d.lost[file.key]) && passes(d, file.key)
+		})
 	})
 }
 

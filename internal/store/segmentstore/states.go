@@ -88,9 +88,10 @@ type lineKey struct {
 
 // A line has the states of one bucket that follow from one checkpoint.
 type line struct {
-	turn   chan struct{} // is held by whoever applies a load, so that none is applied twice
-	states map[uint64]*recent[*bucket.State]
-	built  map[*bucket.Part]*recent[func() (*segment.Segment, error)]
+	// turn is held by whoever applies a load, and building by whoever builds a segment. So no work is done twice.
+	turn, building chan struct{}
+	states         map[uint64]*recent[*bucket.State]
+	built          map[*bucket.Part]*recent[*segment.Segment]
 	// tried is the outcome of the last trial, which is most likely the next load.
 	tried      *bucket.State
 	triedInput input
@@ -113,8 +114,8 @@ func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *lin
 	k := lineKey{bucketKey{dataset, b}, base.Number}
 	if x.lines[k] == nil {
 		x.lines[k] = &line{
-			turn: make(chan struct{}, 1), states: map[uint64]*recent[*bucket.State]{},
-			built: map[*bucket.Part]*recent[func() (*segment.Segment, error)]{},
+			turn: make(chan struct{}, 1), building: make(chan struct{}, 1), states: map[uint64]*recent[*bucket.State]{},
+			built: map[*bucket.Part]*recent[*segment.Segment]{},
 		}
 	}
 	return x.lines[k]
@@ -229,20 +230,24 @@ func bucketLoad(revision *schema.Dataset, b bucketID, load catalog.Load) bucket.
 // build returns a segment that loads have changed since it was last written. Scans share the work and the result.
 func (s *Store) build(files *bucketFiles, base *catalog.Checkpoint, part *bucket.Part) (*segment.Segment, error) {
 	l := s.states.line(files.dataset.ID, files.bucket, base)
-	s.states.mutex.Lock()
-	if l.built[part] == nil {
-		l.built[part] = &recent[func() (*segment.Segment, error)]{value: sync.OnceValues(func() (*segment.Segment, error) { return part.Build(files) })}
-	}
-	shared := l.built[part]
-	shared.usedAt = time.Now()
-	s.states.mutex.Unlock()
-	built, err := shared.value()
+	release, err := hold(files.ctx, l.building)
 	if err != nil {
-		s.states.mutex.Lock()
-		defer s.states.mutex.Unlock()
-		delete(l.built, part)
+		return nil, err
 	}
-	return built, err
+	defer release()
+	s.states.mutex.Lock()
+	known := l.built[part]
+	s.states.mutex.Unlock()
+	if known == nil {
+		known = new(recent[*segment.Segment])
+		if known.value, err = part.Build(files); err != nil {
+			return nil, err
+		}
+	}
+	s.states.mutex.Lock()
+	defer s.states.mutex.Unlock()
+	known.usedAt, l.built[part] = time.Now(), known
+	return known.value, nil
 }
 
 // applyLoads brings the buckets that this node keeps up to the last load, so that no scan or trial has to.

@@ -1,0 +1,279 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+	"ration/internal/column"
+	"ration/internal/day"
+)
+
+// outsider returns a node that doesn't hold a bucket.
+func (c *cluster) outsider(b bucketID) transport.NodeID {
+	return those(c.ids(), func(id transport.NodeID) bool { return !slices.Contains(c.placement().holders(b), id) })[0]
+}
+
+const firstBucket = bucketID(catalog.FirstBuckets)
+
+func TestAPinIsAnsweredThroughLaterCheckpointsAndRestarts(t *testing.T) {
+	simulate(t, 5, 3, func(c *cluster) {
+		c.fill()
+		c.must(c.load(2, oldDays, bucket.AppendRepeats))
+		pinned, finish := c.charge()
+		for range 3 {
+			c.must(c.load(3, allDays, bucket.Replace))
+			c.eventually("the load was merged", func() bool { return !headOf(c.dataset()).isDerived() })
+			time.Sleep(time.Minute)
+		}
+		c.cutAllPower()
+		c.scanEverywhere(pinned, allDays)
+		c.scanEverywhere(c.view(), allDays)
+		finish()
+		c.settle()
+		if c.scan(1, pinned, allDays) == nil {
+			c.t.Error("the replaced rows were kept after their job had finished")
+		}
+	})
+}
+
+func TestACheckpointSurvivesAPowerCutBeforeItsCommit(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.must(c.load(1, allDays, bucket.Replace))
+		isManifest := func(held *fileCopy) bool { return held.key.kind == manifestFile && held.synced.Load() }
+		c.eventually("the buckets were sealed", func() bool { return len(those(c.node(1).store.shelf.list(), isManifest)) == catalog.FirstBuckets })
+		time.Sleep(commitTime / 10)
+		c.cutAllPower()
+		for _, id := range c.ids() {
+			c.cutOff(id, true) // so that they don't hear of the commit
+		}
+		time.Sleep(time.Minute)
+		if c.dataset().Storage.Oldest.Number != 1 {
+			c.t.Fatal("the checkpoint was not committed")
+		}
+		c.cutAllPower()
+		c.settle()
+		c.scanEverywhere(c.view(), allDays)
+	})
+}
+
+func TestTheNewestDaysNeedNoCall(t *testing.T) {
+	simulate(t, 10, 3, func(c *cluster) {
+		c.fill()
+		if c.scanEverywhere(c.view(), newDays); c.scanCalls.Load() > 0 {
+			c.t.Errorf("scans of the newest days made %d calls", c.scanCalls.Load())
+		}
+	})
+}
+
+func TestASparedNodeScansOnlyWhatNoOtherCan(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.spared.Store(2)
+		spared := c.node(2).store
+		spared.Advanced()
+		if c.scanEverywhere(c.view(), allDays); spared.Advanced() {
+			c.t.Error("the spared node scanned")
+		}
+		c.cutOff(2, true)
+		c.must(c.scan(2, c.view(), allDays))
+	})
+}
+
+func TestManyGroupsAreAddedUpATree(t *testing.T) {
+	simulate(t, 25, 1, func(c *cluster) {
+		c.fill()
+		c.must(c.scan(1, c.view(), oldDays))
+		own, _ := c.node(1).store.peers.Counts()
+		if groups := c.placement().groups; groups != 20 || own > 5 || c.scanCalls.Load() < 19 || c.scanCalls.Load() > 20 {
+			c.t.Errorf("%d groups took %d calls, of which the job's node made %d", groups, c.scanCalls.Load(), own)
+		}
+		c.must(c.load(2, oldDays, bucket.AppendRepeats))
+		c.scanEverywhere(c.view(), oldDays)
+	}, func(c *cluster) { c.limits.firstClassRows = 25 })
+}
+
+func TestALoadMayOutlastACutOfItsBuckets(t *testing.T) {
+	simulate(t, 5, 3, func(c *cluster) {
+		slow := must(c.put(1, oldDays, bucket.AppendRepeats))
+		if c.fill(); len(Buckets(c.dataset())) != 10 {
+			c.t.Fatal("the buckets were not cut")
+		}
+		c.must(c.finish(2, slow))
+		c.scanEverywhere(c.view(), allDays)
+		c.settle()
+	}, func(c *cluster) { c.limits.firstClassRows = 100 })
+}
+
+func TestASlowCallIsRepeatedOnlyIfItsNodeMakesNoProgress(t *testing.T) {
+	simulate(t, 6, 3, func(c *cluster) {
+		c.fill()
+		for _, isAdvancing := range []bool{true, false} {
+			first := make(chan struct{}, 1)
+			c.beforeScan = func(ctx context.Context, node transport.NodeID) {
+				select {
+				case first <- struct{}{}:
+					for seconds := 0; seconds < 200 && sleep(ctx, time.Second) == nil; seconds++ {
+						if isAdvancing {
+							c.node(node).store.progress.Note()
+						}
+					}
+				default:
+				}
+			}
+			through := c.outsider(firstBucket)
+			c.must(c.scan(through, c.view(), oldDays))
+			if _, repeats := c.node(through).store.peers.Counts(); (repeats == 0) != isAdvancing {
+				c.t.Errorf("with progress %t, %d calls were repeated", isAdvancing, repeats)
+			}
+		}
+	})
+}
+
+func TestScansPassAHungDiskAndOutwaitDisksThatAreAllSlow(t *testing.T) {
+	simulate(t, 4, 3, func(c *cluster) {
+		c.fill()
+		c.node(2).diskHangs.Store(true)
+		if c.scanEverywhere(c.view(), allDays); !c.node(2).store.DiskHangs() {
+			c.t.Error("the node does not report its disk")
+		}
+		for _, id := range c.ids() {
+			c.node(id).diskHangs.Store(true)
+			time.AfterFunc(18*time.Second, func() { c.node(id).diskHangs.Store(false) })
+		}
+		c.must(c.scan(1, c.view(), oldDays))
+		c.eventually("the disk counts as working again", func() bool { return !c.node(2).store.DiskHangs() })
+	}, func(c *cluster) { c.memoryBytes = 0 })
+}
+
+func TestAScanReadsOnlyItsColumnsAndOnlyOnceIfTheyFit(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		n := c.node(1)
+		bytesRead := func() int64 {
+			before := n.readBytes.Load()
+			must(n.store.Scan(n.ctx, c.dataset(), 0, &column.Scan{Days: allDays, Measures: []column.Measure{{Kind: column.Sum}}}))
+			return n.readBytes.Load() - before
+		}
+		var stored int64
+		for _, held := range n.store.shelf.list() {
+			stored += held.sizeBytes
+		}
+		if first, second := bytesRead(), bytesRead(); first == 0 || first > stored/2 || second > 0 {
+			c.t.Errorf("of %d bytes, one scan read %d and the next %d", stored, first, second)
+		}
+	})
+}
+
+func TestDaysAreOutOfReachWhileABucketsHoldersAreAway(t *testing.T) {
+	simulate(t, 7, 3, func(c *cluster) {
+		c.fill()
+		holders, s := c.placement().holders(firstBucket), c.node(c.outsider(firstBucket)).store
+		disks := []*vfs.MemFS{c.stop(holders[0]), c.stop(holders[1]), c.stop(holders[2])}
+		if s.ReachableByAny(c.dataset(), oldDays) || !s.Reachable(c.dataset(), newDays) {
+			c.t.Error("only the old days should be out of reach")
+		}
+		c.start(holders[0], vfs.NewCrashableMem(), c.view())
+		for range 100 {
+			if time.Sleep(100 * time.Millisecond); s.ReachableByAny(c.dataset(), oldDays) || s.Lost(c.dataset(), oldDays) {
+				c.t.Fatal("a holder with an empty disk made the days reachable, or lost")
+			}
+		}
+		c.start(holders[1], disks[1], c.view())
+		c.eventually("the days are within reach", func() bool { return s.Reachable(c.dataset(), oldDays) })
+		c.scanEverywhere(c.view(), allDays)
+	})
+}
+
+func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]day.Range{"one segment": oldDays, "every disk": allDays} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 4, 3, func(c *cluster) {
+				c.fill()
+				files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
+				oldest := those(files, func(file liveFile) bool { return file.isSegment })[0]
+				for _, id := range c.placement().holders(firstBucket) {
+					c.must(c.node(id).Remove(c.node(id).store.shelf.path(oldest.key)))
+				}
+				if lost == allDays {
+					c.emptyEveryDisk()
+				}
+				for _, id := range c.ids() {
+					s := c.node(id).store
+					c.eventually("the days are named", func() bool { return slices.Equal(s.Status().Lost, []LostDays{{"visits", lost}}) })
+					if s.Reachable(c.dataset(), oldDays) || s.Reachable(c.dataset(), newDays) == (lost == allDays) {
+						c.t.Error("just the lost days should be out of reach")
+					}
+				}
+				c.must(c.load(2, day.Range{First: lost.First, Last: lost.First + 9}, bucket.ReplaceAll))
+				lost.First += 10
+				c.eventually("the other days are named", func() bool { return slices.Equal(c.node(3).store.Status().Lost, []LostDays{{"visits", lost}}) })
+				if err := c.scan(1, c.view(), lost); !errors.Is(err, ErrUnavailable) {
+					c.t.Errorf("a scan of the lost days gave %v", err)
+				}
+				c.must(c.load(2, lost, bucket.ReplaceAll))
+				c.settle()
+				c.scanEverywhere(c.view(), allDays)
+			})
+		})
+	}
+}
+
+func TestALoadIsNotConfirmedWithoutEnoughCopies(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		load := must(c.put(1, oldDays, bucket.Replace))
+		c.stop(2)
+		c.stop(3)
+		if _, err := c.put(1, oldDays, bucket.Replace); !errors.Is(err, ErrUnavailable) {
+			c.t.Errorf("a minority stored a parcel with %v", err)
+		}
+		c.start(2, vfs.NewCrashableMem(), c.view())
+		if err := c.finish(1, load); !errors.Is(err, ErrIncomplete) {
+			c.t.Errorf("a load with one copy ended with %v", err)
+		}
+	})
+}
+
+func TestTheVaultKeepsJustTheLiveFiles(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.attachVault()
+		s := c.node(1).store
+		c.must(errors.Join(c.node(1).Await(s.ctx, c.view().Version), s.FillVault(s.ctx), c.load(1, newDays, bucket.Replace)))
+		abandoned := must(c.put(1, oldDays, bucket.Replace))
+		cleaner := s.NewVaultCleaner()
+		for _, uncommitted := range []int{len(abandoned.Parcels), 0} {
+			c.settle()
+			time.Sleep(c.limits.lease)
+			c.must(cleaner.Clean(s.ctx))
+			live, lost, err := CheckVault(s.ctx, c.vault, c.view())
+			if names := must(s.listVault(s.ctx, "")); err != nil || lost != nil || len(names) != live+uncommitted {
+				c.t.Fatalf("the vault has %d files, of which %d are live, and lacks %v: %v", len(names), live, lost, err)
+			}
+		}
+		if s.shelf.has(parcelFileOf(1, &abandoned, abandoned.Parcels[0]).key) {
+			c.t.Error("a node has kept a parcel past its lease")
+		}
+		if c.refused[abandoned.ID] == nil {
+			c.t.Error("a load's parcels were deleted though it could still be committed")
+		}
+		files, _ := s.liveFiles(c.dataset(), firstBucket)
+		oldest := those(files, func(file liveFile) bool { return file.isSegment })[0]
+		c.must(c.vault.Delete(s.ctx, oldest.vaultName()))
+		if _, lost, _ := CheckVault(s.ctx, c.vault, c.view()); !slices.Equal(lost, []LostDays{{"visits", oldDays}}) {
+			c.t.Errorf("a drill finds %v lost", lost)
+		}
+		if text := (namelessError{errors.New(oldest.vaultName())}).Error(); !strings.HasSuffix(text, "/…") {
+			c.t.Errorf("an error names a file: %s", text)
+		}
+	}, func(c *cluster) { c.limits.lease = time.Minute })
+}
