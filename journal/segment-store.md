@@ -35,7 +35,7 @@ A set of copies **survives** if it is on a majority of the replica count, in two
 | Step | Rule |
 |---|---|
 | A parcel becomes live | Its load commits only after synced copies that survive were counted, and the vault has one. The catalog refuses the load if a node was removed or a vault attached since that count. |
-| A checkpoint's files become live | The same, for every file of every manifest. The keepers must have computed the same manifest, each by itself. |
+| A checkpoint's files become live | The same, for each manifest and its new files. The others are live already. The keepers must have computed the same manifest, each by itself. |
 | A file stops being live | Only when the catalog gives up a checkpoint. It gives up the oldest only after the ledger has said that no job needs it, and with a vault only after that word is shipped. A state between the two checkpoints can always be derived again from the oldest. |
 | A node deletes a file that is not live | Its catalog may be behind, or a checkpoint may be about to commit. So a manifest's file name has its checkpoint's number, and the node keeps every manifest with a number above its catalog's newest, with all that it names. An uncommitted parcel is kept until its load was refused, or for six hours while the catalog is known to be current. |
 | A node drops a live file that belongs elsewhere | Every keeper must vouch for its own synced copy, under a catalog that is at least as new. That keeper can drop it only under a newer one still, so no two nodes drop a file on each other's word. |

@@ -18,6 +18,8 @@ type Storage struct {
 	// Oldest is the earliest checkpoint that a charged job may need. It is often the same as Newest.
 	Oldest, Newest *Checkpoint
 	Changed        uint64 // the version that last changed either
+
+	gaveUp uint64 // the version of the last checkpoint with GivesUpFiles
 }
 
 // A Checkpoint names the files that hold all loads up to a version.
@@ -28,6 +30,9 @@ type Checkpoint struct {
 	Version uint64
 	// SizeClass says roughly how many rows there are. It follows from a noisy count, and never falls.
 	SizeClass int
+	// GivesUpFiles says that it marks as lost the days of some files that have no copy left. That changes
+	// what later loads do, so none may have been committed or tried yet.
+	GivesUpFiles bool
 	// Manifests has the SHA-256 of each bucket's list of files, in order of the patients' hashes. They are secret.
 	Manifests [][sha256.Size]byte
 }
@@ -52,7 +57,7 @@ func StorageEntry(dataset *Dataset, next Storage, counted uint64) *catalogpb.Ent
 	change := &catalogpb.Checkpoint{Dataset: dataset.ID, Oldest: next.Oldest.Number, Number: next.Newest.Number}
 	if next.Newest != dataset.Storage.Newest {
 		change.Version, change.History = next.Newest.Version, dataset.History(next.Newest.Version)
-		change.SizeClass, change.Counted = uint32(next.Newest.SizeClass), counted
+		change.SizeClass, change.Counted, change.GivesUpFiles = uint32(next.Newest.SizeClass), counted, next.Newest.GivesUpFiles
 		for _, name := range next.Newest.Manifests {
 			change.Manifests = append(change.Manifests, name[:])
 		}
@@ -69,10 +74,13 @@ func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
 	next := *dataset.Storage
 	if len(change.Manifests) > 0 {
 		if change.History != dataset.History(change.Version) || change.Counted < v.lastRemoval ||
-			v.Vault != nil && change.Counted < v.Vault.BackfillStarted {
+			v.Vault != nil && change.Counted < v.Vault.BackfillStarted || change.GivesUpFiles && dataset.LoadedSince(change.Version) {
 			return overtaken
 		}
-		next.Newest = &Checkpoint{Number: next.Newest.Number + 1, Version: change.Version, SizeClass: int(change.SizeClass)}
+		next.Newest = &Checkpoint{Number: next.Newest.Number + 1, Version: change.Version, SizeClass: int(change.SizeClass), GivesUpFiles: change.GivesUpFiles}
+		if change.GivesUpFiles {
+			next.gaveUp = v.Version
+		}
 		for _, name := range change.Manifests {
 			next.Newest.Manifests = append(next.Newest.Manifests, [sha256.Size]byte(name))
 		}

@@ -1223,6 +1223,7 @@ type Checkpoint struct {
 	Manifests [][]byte `protobuf:"bytes,7,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// See catalog.LoadBase.
 	Counted       uint64 `protobuf:"varint,8,opt,name=counted,proto3" json:"counted,omitempty"`
+	GivesUpFiles  bool   `protobuf:"varint,9,opt,name=gives_up_files,json=givesUpFiles,proto3" json:"gives_up_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1312,13 @@ func (x *Checkpoint) GetCounted() uint64 {
 		return x.Counted
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetGivesUpFiles() bool {
+	if x != nil {
+		return x.GivesUpFiles
+	}
+	return false
 }
 
 type Configure struct {
@@ -3031,7 +3039,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x18\n" +
 	"\acounted\x18\x03 \x01(\x04R\acounted\x12.\n" +
-	"\x05loads\x18\x04 \x03(\v2\x18.ration.catalog.DeliveryR\x05loads\"\xe1\x01\n" +
+	"\x05loads\x18\x04 \x03(\v2\x18.ration.catalog.DeliveryR\x05loads\"\x87\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x16\n" +
@@ -3042,7 +3050,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"size_class\x18\x06 \x01(\rR\tsizeClass\x12\x1c\n" +
 	"\tmanifests\x18\a \x03(\fR\tmanifests\x12\x18\n" +
-	"\acounted\x18\b \x01(\x04R\acounted\"d\n" +
+	"\acounted\x18\b \x01(\x04R\acounted\x12$\n" +
+	"\x0egives_up_files\x18\t \x01(\bR\fgivesUpFiles\"d\n" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +

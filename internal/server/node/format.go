@@ -12,6 +12,7 @@ import (
 	"ration/internal/ledger/state"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/blockstore"
+	"ration/internal/store/segmentstore"
 )
 
 // The folders under a node's data_dir.
@@ -29,6 +30,7 @@ func checkFormats(dataDir string) error {
 	for _, err := range []error{
 		catalog.CheckFormat(filepath.Join(dataDir, catalogFolder)),
 		blockstore.CheckFormat(filepath.Join(dataDir, blocksFolder)),
+		segmentstore.CheckFormat(filepath.Join(dataDir, blocksFolder)),
 		answerstore.CheckFormat(vfs.Default, filepath.Join(dataDir, answersFolder)),
 		replica.CheckFormat(vfs.Default, filepath.Join(dataDir, replicaFolder), replica.FormatChecks{
 			Entry: checkEntry, State: state.CheckState, // the catalog's state has no key of the ledger's header

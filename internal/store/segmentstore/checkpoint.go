@@ -126,7 +126,7 @@ func (s *Store) seal(ctx context.Context, view *catalog.View, dataset *catalog.D
 	if view.Vault != nil && s.config.Vault.Outage() != nil {
 		return nil, errVaultOutage
 	}
-	next := &catalog.Checkpoint{Number: newest.Number + 1, Version: how.version, SizeClass: newest.SizeClass}
+	next := &catalog.Checkpoint{Number: newest.Number + 1, Version: how.version, SizeClass: newest.SizeClass, GivesUpFiles: how.lost != nil}
 	manifests := make([][]key, len(buckets))
 	calls, ctx := errgroup.WithContext(ctx)
 	for i, b := range buckets {
@@ -200,7 +200,7 @@ func (s *Store) serveSeal(ctx context.Context, request *fileRequest, lost []key)
 	}
 	files, sealed := s.filesOf(ctx, dataset, b, base), make([]*bucket.State, 1, 2)
 	if len(lost) > 0 {
-		sealed[0], err = withoutLost(files, at, setOf(lost))
+		sealed[0], err = s.withoutLost(files, at, setOf(lost))
 	} else {
 		sealed[0], err = s.stateAt(ctx, dataset, b, at)
 	}

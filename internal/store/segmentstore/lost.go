@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,7 +43,7 @@ func (s *Store) lostDays() (lost []LostDays) {
 // appendLost finds the lost ones among some days by halving.
 func (s *Store) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.Range) []day.Range {
 	switch last := len(lost) - 1; {
-	case !s.Lost(dataset, days):
+	case !s.needsLostFile(dataset, days):
 		return lost
 	case days.Len() > 1:
 		middle := days.First + day.Day(days.Len()/2)
@@ -87,17 +88,31 @@ func (s *Store) giveUpLostFiles(ctx context.Context, id uint32, load catalog.Loa
 }
 
 // withoutLost returns a bucket's state at a point, in which the days that need some lost files are marked as lost.
-// What a load keeps depends on all that came before it, so that includes the days of every load after the checkpoint.
-func withoutLost(files *bucketFiles, at point, lost map[key]bool) (*bucket.State, error) {
+// What a load keeps depends on all that came before it. So if one needs a lost file, its days and those of all later loads are lost too.
+func (s *Store) withoutLost(files *bucketFiles, at point, lost map[key]bool) (*bucket.State, error) {
 	dataset, revision := files.dataset, files.dataset.SchemaAsOf(at.version)
+	state, version, loads := files.base.state, at.base.Version, at.loads(dataset)
+	for ; len(loads) > 0 && !lost[manifestFileOf(dataset.ID, at.base, files.bucket).key]; loads = loads[1:] {
+		next, err := s.stateAt(files.ctx, dataset, files.bucket, point{at.base, loads[0].Version})
+		if err == nil {
+			next, err = next.Merge(files)
+		}
+		if unfound, ok := errors.AsType[unfoundError](err); ok && lost[unfound.key] {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		state, version = next, loads[0].Version
+	}
 	var loaded []day.Range
-	for _, span := range dataset.AsOf(at.base.Version).Loaded() {
+	for _, span := range dataset.AsOf(version).Loaded() {
 		loaded = append(loaded, day.Range{First: span.From, Last: span.To})
 	}
 	var later []bucket.Load
-	for _, load := range at.loads(dataset) {
+	for _, load := range loads {
 		later = append(later, bucketLoad(revision, files.bucket, load))
 	}
 	isLost := func(name bucket.Name) bool { return lost[key{name: name, dataset: dataset.ID}] }
-	return files.base.state.Lose(revision, loaded, later, isLost, files)
+	return state.Lose(revision, loaded, later, isLost, files)
 }

@@ -19,9 +19,8 @@ const (
 	leastRoundPause = 20 * time.Millisecond
 	// Each scrub reads this many bytes of files that were not read for limits.scrubAge.
 	scrubBytes = 128 << 20
-	// A night's loads come all the time, and leave a node healthy while it merges them or copies the result for scans.
-	// A load of more days than this does not, and nor does the lack of more of a bucket's files than this.
-	routineDays, routineFiles = 62, 16
+	// A night's loads come all the time, so a node stays healthy while they are merged. A load of more days than this is waited for.
+	routineDays = 62
 )
 
 // steering is what the latest round of maintenance to begin wants on this node.
@@ -55,7 +54,8 @@ func (s *Store) maintain() (pause time.Duration) {
 		}
 	}
 	s.steering.Store(&steering{view.Version, wanted})
-	status.Missing = s.countMissing(view, surveys)
+	last := s.report.Load()
+	status.Missing = s.countMissing(view, surveys, last.Missing > 0 || last.Version < view.Arranged)
 	s.report.Store(new(status))
 
 	isDone := true
@@ -81,7 +81,7 @@ func (s *Store) maintain() (pause time.Duration) {
 			s.manifests.Delete(k)
 		}
 	}
-	status.Missing = s.countMissing(view, surveys)
+	status.Missing = s.countMissing(view, surveys, status.Missing > 0)
 	s.report.Store(&status)
 	if sleep(s.ctx, leastRoundPause) != nil || isDone && status.Missing+status.Surplus+condemned == 0 {
 		return s.limits.round
@@ -122,10 +122,14 @@ func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 }
 
 // countMissing counts what keeps the node from being healthy: files to fetch, and large merges or cuts to wait for.
-func (s *Store) countMissing(view *catalog.View, surveys []*survey) (missing int) {
+// Copies that only add speed count only while the node is catching up with more than a routine checkpoint.
+func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp bool) (missing int) {
+	forSpeed := 0
 	for _, v := range surveys {
-		if absent := len(s.absentFiles(v)); absent > routineFiles || v.placement.isKeeper(s.self, v.bucket) {
+		if absent := len(s.absentFiles(v)); v.placement.isKeeper(s.self, v.bucket) {
 			missing += absent
+		} else {
+			forSpeed += absent
 		}
 	}
 	for _, dataset := range datasetsOf(view) {
@@ -133,6 +137,9 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey) (missing int
 		if s.isGrowing(dataset) || slices.ContainsFunc(headOf(dataset).loads(dataset), isLarge) && !s.hasLostFiles(dataset) {
 			missing += len(bucketsOf(dataset))
 		}
+	}
+	if missing > 0 || isCatchingUp {
+		missing += forSpeed
 	}
 	return missing
 }

@@ -128,7 +128,10 @@ func (c *cluster) load(through transport.NodeID, days day.Range, kind bucket.Kin
 	if err != nil {
 		return err
 	}
-	return c.finish(through, load)
+	if err = c.finish(through, load); err != nil {
+		err = c.finish(through, load) // since a trial may be overtaken
+	}
+	return err
 }
 
 // fill loads all days, and lets the cluster settle.

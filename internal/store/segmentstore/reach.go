@@ -165,8 +165,14 @@ func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
 }
 
 // Lost reports whether every node has said that it has no sound copy of a file that some days need.
-// A node that is silent may have a copy until it is removed.
+// A node that is silent may have a copy until it is removed. Replaced rows are also lost once the ledger has let them go.
 func (s *Store) Lost(dataset *catalog.Dataset, days day.Range) bool {
+	version, _ := dataset.Version(days)
+	_, released := pointFor(s.view().DatasetByID(dataset.ID), days, version)
+	return released != nil || s.needsLostFile(dataset, days)
+}
+
+func (s *Store) needsLostFile(dataset *catalog.Dataset, days day.Range) bool {
 	return s.anyNeed(dataset, days, func(d doubt, k key) bool { return d.lost[k] })
 }
 

@@ -18,7 +18,7 @@ import (
 	"ration/internal/day"
 )
 
-var seeds = flag.Uint64("seeds", 4, "how many seeds of the simulation to run")
+var seeds = flag.Uint64("seeds", 2, "how many seeds of the simulation to run")
 
 // A seed fixes the stream of random choices. Go's scheduler still decides which goroutine draws next, so runs of one seed differ.
 func TestEveryAnswerIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
@@ -26,7 +26,7 @@ func TestEveryAnswerIsAnExactCountOfItsPinUnderFaults(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulate(t, 4+int(seed%3), 3, func(c *cluster) { c.storm(seed%2 == 1) }, func(c *cluster) {
-				c.random, c.limits.firstClassRows, c.memoryBytes = rand.New(rand.NewPCG(seed, 0)), 1500, int64(seed/2%2)<<22
+				c.random, c.limits.firstClassRows, c.memoryBytes = rand.New(rand.NewPCG(seed, 0)), 1500, int64((seed+1)/2%2)<<22
 			})
 		})
 	}

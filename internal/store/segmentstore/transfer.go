@@ -207,6 +207,12 @@ func (s *Store) obtain(ctx context.Context, dataset *catalog.Dataset, b bucketID
 
 var errNoCopy = fmt.Errorf("%w: none has a copy of some rows; retry, or use another node", ErrUnavailable)
 
+// unfoundError is errNoCopy for one file.
+type unfoundError struct{ key key }
+
+func (unfoundError) Error() string { return errNoCopy.Error() }
+func (unfoundError) Unwrap() error { return errNoCopy }
+
 // download gets a file from the bucket's keepers, or else from any node that has it, or else from the vault.
 func (s *Store) download(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
 	view := s.view()
@@ -225,7 +231,7 @@ func (s *Store) download(ctx context.Context, dataset *catalog.Dataset, b bucket
 		return nil, err
 	}
 	s.suspect(bucketKey{dataset.ID, b})
-	return nil, errNoCopy
+	return nil, unfoundError{file.key}
 }
 
 // downloadFrom returns nil if none of the nodes sends the file. Each caller starts at another of them, to spread the work.
