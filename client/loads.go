@@ -31,6 +31,8 @@ type (
 	Kept = apitypes.Kept
 	// CommitRequest holds what a load changes besides its days.
 	CommitRequest = apitypes.CommitRequest
+	// LoadTrial says what a commit would do.
+	LoadTrial = apitypes.LoadTrial
 	// LoadCommit is the outcome of a load.
 	LoadCommit = apitypes.LoadCommit
 )
@@ -77,6 +79,18 @@ func (c *Client) CheckLosses(ctx context.Context, dataset, loadID string, losses
 func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string, commit CommitRequest) (LoadCommit, error) {
 	path := loadsPath(dataset) + "/" + loadID + "/commit"
 	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, isLong: true, timeout: longSilence, isForeign: isUnknownLoad})
+}
+
+// TryLoad says what CommitLoad would do now, and changes nothing.
+func (c *Client) TryLoad(ctx context.Context, dataset, loadID string, commit CommitRequest) (LoadTrial, error) {
+	path := loadsPath(dataset) + "/" + loadID + "/trial"
+	return call[LoadTrial](ctx, c, request{method: http.MethodPost, path: path, body: commit, isLong: true, timeout: longSilence})
+}
+
+// AbandonLoad makes sure that a load is never published, and frees the disk that its uploads take.
+func (c *Client) AbandonLoad(ctx context.Context, dataset, loadID string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: loadsPath(dataset) + "/" + loadID})
+	return err
 }
 
 func loadsPath(dataset string) string { return "/v1/datasets/" + dataset + "/loads" }

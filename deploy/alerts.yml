@@ -94,6 +94,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No new day of {{ $labels.dataset }} has been loaded for 28 hours."
+      - alert: RationSourceLate
+        expr: max by (dataset, table, source) (ration_source_late_days) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The source {{ $labels.source }} is late with {{ $labels.table }} of {{ $labels.dataset }}."
       - alert: RationVaultOutage
         expr: max(ration_vault_outage_seconds) > 0
         for: 1m

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"time"
 
 	"ration/client"
@@ -33,6 +34,13 @@ type Options struct {
 	// From and To are included. Each of these days exists afterwards, with rows
 	// or without. The file's rows on other days are skipped.
 	From, To client.Day
+	// Table is needed if the dataset has several.
+	Table string
+	// Source says whose rows these are. The load then replaces, corrects or deletes only that source's rows.
+	Source string
+	// With Correct, each row replaces the stored rows that have its patient and key, or else is added.
+	// With Delete it only removes them. Both look at the days from From to To.
+	Correct, Delete bool
 	// Append keeps the rows that the days already have. Otherwise the file's replace them.
 	Append bool
 	// Repeats says what an appended row is if it equals a stored one in every
@@ -141,6 +149,8 @@ const (
 // Report says what a load did. It holds values from the file.
 type Report struct {
 	Dataset    string     `json:"dataset"`
+	Table      string     `json:"table"`
+	Source     string     `json:"source,omitempty"`
 	From       client.Day `json:"from"`
 	To         client.Day `json:"to"`
 	LoadedDays int        `json:"days_loaded_before"`
@@ -152,7 +162,11 @@ type Report struct {
 	// Groups are those of the file that lose the largest share of their rows.
 	Groups []Group `json:"groups,omitempty"`
 	// Resumed says that the load of Options.Resume went through, so that this one added nothing and counts no rows.
-	Resumed bool `json:"resumed,omitempty"`
+	Resumed  bool `json:"resumed,omitempty"`
+	Corrects bool `json:"corrects,omitempty"`
+	Deletes  bool `json:"deletes,omitempty"`
+	// Sent takes the place of Kept for a source's own token, which is not told how many of its rows are stored.
+	Sent *int64 `json:"sent,omitempty"`
 	apitypes.LoadCommit
 }
 
@@ -172,7 +186,10 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	}
 	days := day.Range{First: options.From, Last: options.To}
 	l := &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: days}
-	ticket, err := cluster.BeginLoad(ctx, dataset, l.request())
+	ticket, err := cluster.BeginLoad(ctx, dataset, l.newRequest())
+	if apitypes.HasCode(err, "bad_json") { // a node of release 0.3
+		ticket, err = cluster.BeginLoad(ctx, dataset, l.request())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -192,10 +209,14 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 		}
 	}
 	var report *Report
-	err = l.retryConflicts(ctx, func() (err error) {
-		report, err = l.publish(ctx)
-		return err
-	})
+	if ticket.OnSegments {
+		report, err = l.deliver(ctx, ticket)
+	} else {
+		err = l.retryConflicts(ctx, func() (err error) {
+			report, err = l.publish(ctx)
+			return err
+		})
+	}
 	if errors.Is(err, ingest.ErrFormChanged) && canReadAgain(path) {
 		return File(ctx, cluster, dataset, path, options) // the form is settled now, so this happens once
 	}
@@ -218,7 +239,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
 		INT96: o.INT96, Quotes: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
 		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs,
-		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats,
+		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, NeedsKeys: o.Correct || o.Delete, OnlyKeys: o.Delete,
 	}
 	if o.Progress != nil {
 		reading.Progress = func(done, total int64) { o.Progress(Reading, done, total) }
@@ -364,7 +385,10 @@ func (l *loader) countRivals(ticket apitypes.LoadTicket) int {
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {
-	return &Report{Dataset: ticket.Schema.Name, From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report()}
+	return &Report{
+		Dataset: strings.ToLower(l.dataset), Table: ticket.Schema.Name, Source: ticket.Source, From: l.days.First, To: l.days.Last, LoadedDays: ticket.LoadedDays, Report: l.rows.Report(),
+		Corrects: l.options.Correct, Deletes: l.options.Delete,
+	}
 }
 
 func storedForm(ticket apitypes.LoadTicket) (form ingest.IDForm, err error) {

@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/day"
+	"ration/internal/schema"
 	"ration/internal/trim"
 )
 
@@ -103,4 +104,12 @@ func (l *loader) worstGroups(ctx context.Context) (groups []Group, err error) {
 		groups, err = l.rows.WorstGroups(ctx)
 	}
 	return groups, err
+}
+
+func newExcessLoss(table *schema.Schema, found *trim.Excess, groups []Group) *ExcessLoss {
+	excess := &ExcessLoss{Excess: *found, Groups: groups}
+	if excess.Kind == trim.ClampedSum {
+		excess.ColumnName = table.Columns[table.NumericColumns()[excess.Column]].Name
+	}
+	return excess
 }

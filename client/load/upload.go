@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +18,6 @@ import (
 )
 
 const (
-	uploadBytes = 4 << 20 // days are sent together up to this size
 	// flyingBytesEach, times the number of parallel requests, bounds the uploads in progress. Each
 	// takes about eight times its size in memory. It has room for a day of 600 million visits
 	// in three years; larger days go fewer at a time.
@@ -26,8 +27,40 @@ const (
 
 func parallelRequests() int { return min(max(runtime.GOMAXPROCS(0), 4), 16) }
 
-// uploadAll sends every day. With onlyCompare the cluster stores nothing.
-func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket, onlyCompare bool) (counts apitypes.Upload, err error) {
+// uploadParts sends every day, and returns what the commit needs.
+func (l *loader) uploadParts(ctx context.Context, id string) (parts [][]byte, _ error) {
+	byFirstDay := make([][]byte, l.days.Len())
+	err := l.inParts(ctx, func(ctx context.Context, days day.Range, size int) error {
+		body := make([]byte, 0, size+days.Len()*64)
+		for of := days.First; of <= days.Last; of++ {
+			rows, err := l.rows.AllRows(of)
+			if err == nil {
+				body, err = ingest.AppendDay(body, rows)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		reply, err := l.cluster.UploadDays(ctx, l.dataset, id, days.First, body)
+		byFirstDay[days.First-l.days.First] = reply.Part
+		return err
+	})
+	return slices.DeleteFunc(byFirstDay, func(part []byte) bool { return part == nil }), err
+}
+
+// partBytes returns the size up to which days are sent together. Each part becomes a file in every bucket, so a large load has larger ones.
+func (l *loader) partBytes() int {
+	const smallest, largest, usualParts = 4 << 20, 32 << 20, 200
+	total := 0
+	for of := l.days.First; of <= l.days.Last; of++ {
+		total += l.rows.Bytes(of)
+	}
+	return min(max(total/usualParts, smallest), largest)
+}
+
+// inParts cuts the load's days into parts, and calls send for several at once.
+func (l *loader) inParts(ctx context.Context, send func(ctx context.Context, days day.Range, size int) error) error {
+	uploadBytes := l.partBytes()
 	var mutex sync.Mutex
 	var doneDays int64
 	flyingBytes := flyingBytesEach * parallelRequests()
@@ -57,7 +90,7 @@ func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket, only
 		uploads.Go(func() error {
 			defer memory.Release(weight)
 			began := time.Now()
-			reply, err := l.upload(running, ticket, days, size, onlyCompare)
+			err := send(running, days, size)
 			mutex.Lock()
 			defer mutex.Unlock()
 			room <- struct{}{}
@@ -65,16 +98,25 @@ func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket, only
 				widened++
 				room <- struct{}{}
 			}
-			counts.Add(reply)
 			doneDays += int64(days.Len())
 			l.options.Progress(Uploading, doneDays, int64(l.days.Len()))
 			return err
 		})
 	}
-	if err := uploads.Wait(); err != nil {
-		return counts, err
-	}
-	return counts, ctx.Err()
+	return cmp.Or(uploads.Wait(), ctx.Err())
+}
+
+// uploadAll sends every day of a dataset on day blocks. With onlyCompare the cluster stores nothing.
+func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket, onlyCompare bool) (counts apitypes.Upload, err error) {
+	var mutex sync.Mutex
+	err = l.inParts(ctx, func(ctx context.Context, days day.Range, size int) error {
+		reply, err := l.upload(ctx, ticket, days, size, onlyCompare)
+		mutex.Lock()
+		defer mutex.Unlock()
+		counts.Add(reply)
+		return err
+	})
+	return counts, err
 }
 
 func (l *loader) upload(ctx context.Context, ticket apitypes.LoadTicket, days day.Range, size int, onlyCompare bool) (apitypes.Upload, error) {

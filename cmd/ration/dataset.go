@@ -57,7 +57,7 @@ func newDatasetShow() *cobra.Command {
 				{"Protects", declared.Unit.String()},
 				{"At most", describeWorstLoss(declared, dataset.Loaded)},
 			})
-			printTables(w, declared)
+			printTables(w, dataset)
 			if len(dataset.Loaded) > 0 {
 				fmt.Fprintf(w, "\n%s\n", dataset.MaxLoss.Note())
 			}
@@ -65,11 +65,15 @@ func newDatasetShow() *cobra.Command {
 	})
 }
 
-func printTables(w io.Writer, declared *schema.Dataset) {
+func printTables(w io.Writer, dataset client.Dataset) {
+	declared := dataset.Schema
 	for _, table := range declared.Tables {
 		fmt.Fprintln(w)
 		if len(declared.Tables) > 1 || table.Name != declared.Name {
 			fmt.Fprintf(w, "Table %s keeps %s of a patient a day.\n", table.Name, count(table.Unit.RowsPerDay, "row"))
+		}
+		if spans, found := dataset.LoadedTables[table.Name]; found {
+			fmt.Fprintf(w, "Loaded: %s\n", describeLoaded(spans))
 		}
 		rows := [][]string{{table.Day.Column, "date", "the day, in " + table.Day.Zone}}
 		for i := range table.Columns {

@@ -32,20 +32,25 @@ order. CSV may be compressed with gzip, zstd or bzip2.
 Every day from --from to --to exists afterwards, with rows or without, and the
 file's other days are skipped. The file replaces what those days held, unless
 you give --append. If that would remove stored rows, the load stops and asks
-for --allow-fewer. Spent budget stays spent. All of the days change at once, or
-none does.
+for --allow-fewer. With --source, it replaces only that source's rows. Spent
+budget stays spent. All of the days change at once, or none does.
 
 A load that would misread the file or lose much of it stops, and names the flag
 or the setting that it needs. Otherwise a number out of bounds is clamped and an
 unreadable value becomes NULL. The report of these stays on this machine.`,
 		Example: `  ration load visits visits.csv --from 2026-12-01 --to 2026-12-31
   ration load visits late.csv.gz --from 2026-12-01 --to 2026-12-31 --append
+  ration load health labs.parquet --table labs --source north --from 2026-12-31 --to 2026-12-31
   ration load encounters encounters.csv --patients patients.csv --from 2023-01-01 --to 2023-12-31`,
 		Args: cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
 	flags.Var(&from, "from", "first day to load")
 	flags.Var(&to, "to", "last day to load")
+	flags.StringVar(&options.Table, "table", "", "`name` of the table, if the dataset has several")
+	flags.StringVar(&options.Source, "source", "", "`name` of the sender; the load then changes only that source's rows")
+	flags.BoolVar(&options.Correct, "correct", false, "put each row in place of the stored row with its patient and key, or else add it")
+	flags.BoolVar(&options.Delete, "delete", false, "remove the stored rows that have the patient and key of a row of the file")
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
 	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column of this file")
 	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file remove stored rows that it lacks, whoever loaded them")
@@ -95,6 +100,9 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 				return fmt.Errorf("--max-loss is a whole percentage from 2%% to 100%%, not %q", maxLoss)
 			}
 		}
+		if flags.Changed("source") && options.Source == "" {
+			return errors.New("--source is empty; give a name, or leave the flag out to load for every sender")
+		}
 		options.From, options.To = from.day, to.day
 		progress := stagedProgress{command: command}
 		options.Progress = progress.show
@@ -133,23 +141,13 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 		fmt.Fprintln(w, "The earlier try is loaded, and this one added nothing.")
 		return
 	}
-	verb := "Loaded"
-	if dryRun {
-		verb = "Dry run: would load"
-	}
-	fmt.Fprintf(w, "%s %s into %s, %s to %s (%s).\n", verb, counted(report.Kept, "row"), report.Dataset,
-		report.From, report.To, counted(int64(report.To-report.From)+1, "day"))
-	if report.Kept != report.Rows {
-		repeated := ""
-		if report.Repeated > 0 {
-			repeated = fmt.Sprintf(" %d equal to stored rows,", report.Repeated)
-		}
-		fmt.Fprintf(w, "The file has %s:%s %d on other days, and %d dropped.\n", counted(report.Rows, "row"), repeated, report.OtherDays, report.Dropped)
-	}
-	if report.EmptyDays > 0 {
+	printLoadCounts(w, report, dryRun)
+	if report.EmptyDays > 0 && !report.Corrects && !report.Deletes {
 		fmt.Fprintf(w, "The file has no rows on %d of these days.\n", report.EmptyDays)
 	}
 	switch appended := report.Appended; {
+	case report.Sent != nil:
+		fmt.Fprintln(w, "What becomes of single rows depends on other sources' rows, so only a steward can see that.")
 	case appended != nil:
 		if appended.Repeats > 0 {
 			fmt.Fprintf(w, "Skipped as equal to stored rows: %d. If they are further visits, load them with --repeats keep.\n", appended.Repeats)
@@ -157,6 +155,9 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 		if appended.OverLimit > 0 {
 			fmt.Fprintf(w, "With the stored rows, %s went beyond rows_per_day: dropped.\n", counted(int64(appended.OverLimit), "row"))
 		}
+	case report.Deletes:
+	case report.Corrects:
+		fmt.Fprintf(w, "Of the stored rows, %d are changed, and %d are gone from their day. Spend is unchanged.\n", report.Changed, report.Removed)
 	case report.LoadedDays > 0:
 		fmt.Fprintf(w, "This replaces the earlier rows of %s: %d changed, and %d removed. Spend is unchanged.\n",
 			counted(int64(report.LoadedDays), "day"), report.Changed, report.Removed)
@@ -164,6 +165,39 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	printFindings(w, report)
 	printGroups(w, report.Groups)
 	printTrials(w, report)
+}
+
+func printLoadCounts(w io.Writer, report *load.Report, dryRun bool) {
+	did, would, count, preposition := "Loaded", "load", report.Kept, "into"
+	switch {
+	case report.Sent != nil:
+		did, would, count, preposition = "Sent", "send", *report.Sent, "to"
+	case report.Deletes:
+		did, would, count, preposition = "Deleted", "delete", int64(report.Removed), "from"
+	}
+	if dryRun {
+		did = "Dry run: would " + would
+	}
+	place := report.Dataset
+	if report.Table != "" && report.Table != report.Dataset {
+		place += "." + report.Table
+	}
+	if report.Source != "" {
+		place += " as " + report.Source
+	}
+	fmt.Fprintf(w, "%s %s %s %s, %s to %s (%s).\n", did, counted(count, "row"), preposition, place,
+		report.From, report.To, counted(int64(report.To-report.From)+1, "day"))
+	if count == report.Rows {
+		return
+	}
+	var others string
+	if report.Repeated > 0 {
+		others += fmt.Sprintf(" %d equal to stored rows,", report.Repeated)
+	}
+	if report.Erased > 0 {
+		others += fmt.Sprintf(" %d of erased patients,", report.Erased)
+	}
+	fmt.Fprintf(w, "The file has %s:%s %d on other days, and %d dropped.\n", counted(report.Rows, "row"), others, report.OtherDays, report.Dropped)
 }
 
 func printGroups(w io.Writer, groups []load.Group) {

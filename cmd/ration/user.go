@@ -23,6 +23,7 @@ func init() {
 
 func newUserAdd() *cobra.Command {
 	var roles []string
+	var dataset, source string
 	var expires expiryFlag
 	command := &cobra.Command{
 		Use:     "add NAME",
@@ -30,10 +31,12 @@ func newUserAdd() *cobra.Command {
 		Example: "  ration user add epi-team --role analyst --expires 90d",
 		Args:    cobra.ExactArgs(1),
 	}
-	command.Flags().StringSliceVar(&roles, "role", []string{"analyst"}, "analyst, steward, auditor, operator or monitor; may be repeated")
+	command.Flags().StringSliceVar(&roles, "role", []string{"analyst"}, "analyst, steward, auditor, operator, monitor or source; may be repeated")
+	command.Flags().StringVar(&dataset, "dataset", "", "with --role source, the `name` of the one dataset that the user may load")
+	command.Flags().StringVar(&source, "source", "", "with --role source, the `name` of the one source that the user may load as")
 	command.Flags().Var(&expires, "expires", expiryUsage)
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		credential, err := cluster.AddUser(command.Context(), client.NewUser{Name: args[0], Roles: roles, Expires: expires.at})
+		credential, err := cluster.AddUser(command.Context(), client.NewUser{Name: args[0], Roles: roles, Dataset: dataset, Source: source, Expires: expires.at})
 		if err != nil {
 			return err
 		}
@@ -105,7 +108,11 @@ func printUsers(w io.Writer, users ...client.User) {
 		if len(tokens) == 0 {
 			tokens = []string{"revoked"}
 		}
-		rows = append(rows, []string{user.Name, strings.Join(user.Roles, ", "), strings.Join(tokens, "; ")})
+		roles := strings.Join(user.Roles, ", ")
+		if user.Source != "" {
+			roles += " " + user.Source + " of " + user.Dataset
+		}
+		rows = append(rows, []string{user.Name, roles, strings.Join(tokens, "; ")})
 	}
 	printTable(w, []string{"NAME", "ROLES", "TOKENS"}, rows)
 }

@@ -18,7 +18,7 @@ type Change struct {
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
 	// create_dataset, migrate,
 	// settle, checkpoint, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, rebuild_vault, set_allowance, restore or vault_filled.
-	// update_dataset, configure, load, append, expect_sources, unlock_early, arrange, raise_release,
+	// update_dataset, configure, load, append, stop_load, expect_sources, unlock_early, arrange, raise_release,
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`

@@ -10,9 +10,10 @@ import (
 // Dataset is what every user may know of a dataset. None of it comes from the
 // rows: the steward declares the schema and says which days exist.
 type Dataset struct {
-	Name   string          `json:"name"`
-	Schema *schema.Dataset `json:"schema"`
-	Loaded []Span          `json:"loaded" doc:"The loaded days, oldest first, with a span for each unbroken run."`
+	Name         string            `json:"name"`
+	Schema       *schema.Dataset   `json:"schema"`
+	Loaded       []Span            `json:"loaded" doc:"The loaded days, oldest first, with a span for each unbroken run."`
+	LoadedTables map[string][]Span `json:"loaded_tables,omitempty" doc:"With several tables, the days of each. A day is in loaded if any table has it."`
 
 	MaxLoss trim.Bound `json:"max_loss,omitempty" doc:"The percentage of a year's rows that loading may have dropped or clamped. Absent if some loaded day was not measured."`
 }

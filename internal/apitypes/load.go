@@ -28,12 +28,16 @@ const (
 
 // Further refusals of a load.
 const (
-	CodeTooManyDays = "too_many_patient_days"
-	CodeDayLost     = "day_lost"
-	CodeBadIDForm   = "bad_id_form"
-	CodeFutureDay   = "future_day"
-	CodeBadLosses   = "bad_losses"
-	CodeTooMuchLoss = "too_much_loss"
+	CodeTooManyDays   = "too_many_patient_days"
+	CodeDayLost       = "day_lost"
+	CodeBadIDForm     = "bad_id_form"
+	CodeFutureDay     = "future_day"
+	CodeBadLosses     = "bad_losses"
+	CodeTooMuchLoss   = "too_much_loss"
+	CodeFewerRows     = "fewer_rows"
+	CodeUnsureRepeats = "unsure_repeats"
+	CodeStewardOnly   = "steward_only"
+	CodeTooManyStops  = "too_many_stops"
 )
 
 // LoadRefusals has the codes with which the catalog refuses a commit, and their statuses. Such a
@@ -41,19 +45,26 @@ const (
 var LoadRefusals = map[string]int{
 	CodeLoadConflict: http.StatusConflict, CodeLoadIncomplete: http.StatusConflict, CodeDayLost: http.StatusConflict,
 	CodeTooManyDays: http.StatusBadRequest, CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
-	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict,
+	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict, CodeFewerRows: http.StatusConflict,
+	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden, CodeTooManyStops: http.StatusForbidden,
 }
 
 // LoadRequest begins a load.
 type LoadRequest struct {
-	From        *day.Day       `json:"from" doc:"First day, included."`
-	To          *day.Day       `json:"to" doc:"Last day, included."`
-	Append      bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
-	KeepRepeats bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
-	AllowFewer  bool           `json:"allow_fewer,omitempty" doc:"Let the load remove or change any stored rows of its days."`
-	IDRules     schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
-	Resumes     string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
-	Overdue     bool           `json:"overdue,omitempty" doc:"Other loads keep finishing first. The dataset's tickets say wait for the next 5 seconds."`
+	From         *day.Day       `json:"from" doc:"First day, included."`
+	To           *day.Day       `json:"to" doc:"Last day, included."`
+	Table        string         `json:"table,omitempty" doc:"Needed if the dataset has several."`
+	Source       string         `json:"source,omitempty" doc:"Whose rows these are. The load then changes no other source's."`
+	Revision     *uint64        `json:"revision,omitempty" doc:"Of the schema under which the rows are coded, from an earlier ticket. Default: the newest."`
+	Correct      bool           `json:"correct,omitempty" doc:"Each row replaces the stored rows that have its patient and key, or else is added."`
+	Delete       bool           `json:"delete,omitempty" doc:"Each row removes the stored rows that have its patient and key."`
+	SendsAllRows bool           `json:"sends_all_rows,omitempty" doc:"Must be true: the loader leaves the limits on a patient to the cluster."`
+	Append       bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
+	KeepRepeats  bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
+	AllowFewer   bool           `json:"allow_fewer,omitempty" doc:"Let the load remove or change any stored rows of its days."`
+	IDRules      schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
+	Resumes      string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
+	Overdue      bool           `json:"overdue,omitempty" doc:"Other loads keep finishing first. The dataset's tickets say wait for the next 5 seconds."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.
@@ -67,7 +78,11 @@ type LoadTicket struct {
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
 	Wait       bool            `json:"wait,omitempty" doc:"Some load is overdue, and a commit of this one may make it start again. Ask again later."`
 
-	CountsLosses bool `json:"counts_losses,omitempty" doc:"The commit takes tallies. False until every node has release 0.4."`
+	Source       string `json:"source,omitempty"`
+	Revision     uint64 `json:"revision"`
+	SeesCounts   bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
+	OnSegments   bool   `json:"on_segments,omitempty"`
+	CountsLosses bool   `json:"counts_losses,omitempty" doc:"The commit takes tallies. False until every node has release 0.4."`
 }
 
 // Upload counts what became of appended rows, or of the stored rows that an upload replaces.
@@ -83,6 +98,7 @@ type Upload struct {
 // UploadReply answers an upload.
 type UploadReply struct {
 	Upload
+	Part   []byte      `json:"part" doc:"Stands for these days in the commit."`
 	Merged []MergedDay `json:"merged,omitempty" doc:"One for each loaded day that rows were appended to."`
 }
 
@@ -120,8 +136,51 @@ type Kept struct {
 
 // CommitRequest publishes a load.
 type CommitRequest struct {
-	IDForm json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
+	IDForm      json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
+	Parts       [][]byte        `json:"parts,omitempty" doc:"What the uploads returned, in order of day."`
+	Clamps      []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
+	AllowFewer  bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
+	SkipRepeats bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again."`
+	Restore     string          `json:"restore,omitempty" enum:"all,some" doc:"Which of the rows that lost days were ever given are in this load."`
 	Losses
+}
+
+// LoadCounts say what a load does. The counts that say "sent" add up to the rows that were uploaded, unless the load deletes.
+type LoadCounts struct {
+	Stored       int64 `json:"stored" doc:"Sent rows that the load stores."`
+	Repeated     int64 `json:"repeated" doc:"Sent rows that are left out because they equal a stored one."`
+	MaybeFurther int64 `json:"maybe_further" doc:"Those of the repeated rows that rows_per_day had room for."`
+	Erased       int64 `json:"erased" doc:"Sent rows of erased patients."`
+	BeyondRows   int64 `json:"beyond_rows_per_day" doc:"Sent rows that this limit drops."`
+	BeyondDays   int64 `json:"beyond_days_per_year" doc:"Sent rows that this limit drops."`
+	Changed      int64 `json:"changed" doc:"Stored rows that give way to another row of the same patient and day."`
+	Removed      int64 `json:"removed" doc:"Stored rows that give way to nothing."`
+}
+
+// LoadOutcome says what becomes of a load's rows.
+type LoadOutcome struct {
+	Counts     LoadCounts `json:"counts"`
+	Drops      []Drop     `json:"drops,omitempty"`
+	ListedDays int        `json:"listed_days" doc:"For how many of the load's days, from the first, drops is complete."`
+}
+
+// A Drop lists the rows that the limits drop on one day, among those whose patients' hashes are in a range.
+type Drop struct {
+	Day        day.Day `json:"day"`
+	FirstHash  uint64  `json:"first_hash"`
+	LastHash   uint64  `json:"last_hash"`
+	BeyondRows []byte  `json:"beyond_rows_per_day,omitempty" doc:"Each row's position among those rows, less the position before it, as a varint."`
+	BeyondDays []byte  `json:"beyond_days_per_year,omitempty" doc:"Likewise."`
+}
+
+// SizeBytes returns about how long the Drop is in JSON.
+func (d Drop) SizeBytes() int { return 128 + 2*(len(d.BeyondRows)+len(d.BeyondDays)) }
+
+// LoadTrial says what a commit would do.
+type LoadTrial struct {
+	Outcome *LoadOutcome `json:"outcome"`
+	Stop    *Reason      `json:"stop,omitempty" doc:"Why the commit would be refused."`
+	Excess  *trim.Excess `json:"excess,omitempty" doc:"The worst loss beyond the bound, if there is one."`
 }
 
 // Losses says what the limits and the bounds took from a load's file.
@@ -137,8 +196,10 @@ type LossCheck struct {
 
 // LoadCommit describes a published load.
 type LoadCommit struct {
-	Version uint64 `json:"version" doc:"The new version of each of the load's blocks."`
-	Ready   bool   `json:"ready" doc:"Always true: a load that is not yet in force on every shard gets 503."`
+	Version    uint64       `json:"version" doc:"The new version of each of the load's blocks."`
+	Ready      bool         `json:"ready" doc:"Always true: a load that is not yet in force on every shard gets 503."`
+	Outcome    *LoadOutcome `json:"outcome,omitempty" doc:"Only for a steward."`
+	IsAnothers bool         `json:"is_anothers,omitempty" doc:"The rows were published by another load that resumes the same one."`
 }
 
 // CodeLoadPublished is for a step of a load that is already published.

@@ -22,9 +22,11 @@ func IsTokenText(text string) bool { return tokenText.MatchString(text) }
 
 // User is somebody who may call the API.
 type User struct {
-	Name   string   `json:"name"`
-	Roles  []string `json:"roles" enum:"analyst,steward,auditor,operator"`
-	Tokens []Token  `json:"tokens" doc:"The tokens that were not revoked."`
+	Name    string   `json:"name"`
+	Roles   []string `json:"roles" enum:"analyst,steward,auditor,operator,monitor,source"`
+	Dataset string   `json:"dataset,omitempty" doc:"With the role source, the one dataset that the user may load."`
+	Source  string   `json:"source,omitempty" doc:"With the role source, the one source that the user may load as."`
+	Tokens  []Token  `json:"tokens" doc:"The tokens that were not revoked."`
 }
 
 // Token describes a token without revealing it.
@@ -40,7 +42,9 @@ type UserList struct {
 // NewUser asks for a user and their first token.
 type NewUser struct {
 	Name    string    `json:"name"`
-	Roles   []string  `json:"roles" enum:"analyst,steward,auditor,operator"`
+	Roles   []string  `json:"roles" enum:"analyst,steward,auditor,operator,monitor,source"`
+	Dataset string    `json:"dataset,omitempty" doc:"With the role source, the one dataset that the user may load."`
+	Source  string    `json:"source,omitempty" doc:"With the role source, the one source that the user may load as."`
 	Expires time.Time `json:"expires,omitzero" doc:"When the token stops working. Default: never."`
 	Token   string    `json:"token,omitempty" doc:"The token, as ration_ and 26 random characters of base 32. With it the request is safe to repeat. Default: the node makes one."`
 }

@@ -12,7 +12,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,7 +77,7 @@ type Catalog struct {
 	fetches  sync.Map // from a peer to its *errand[time.Duration]
 
 	mutex   sync.Mutex
-	entries [][]byte      // encoded, to save memory; entries[i] has version i+1
+	entries entryLog
 	changed chan struct{} // closed and replaced when view changes
 	file    *file
 
@@ -90,7 +89,11 @@ type Catalog struct {
 
 // Open reads the node's copy from disk and offers it to peers.
 func Open(config Config) (*Catalog, error) {
-	file, stored, err := openFile(config)
+	founding := encode(config.Founding)
+	view, entries := new(View).replay(config.Founding), entryLog{founding: founding}.with(founding)
+	file, err := openFile(config, func(encoded []byte, entry *catalogpb.Entry) {
+		view, entries = view.replay(entry), entries.with(encoded).trimmed()
+	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the catalog: %w", err)
 	}
@@ -99,11 +102,8 @@ func Open(config Config) (*Catalog, error) {
 		changed: make(chan struct{}), unannounced: make(chan struct{}, 1),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.entries = append([][]byte{encode(config.Founding)}, stored...)
-	view := new(View)
-	for _, entry := range c.entries {
-		view = view.replay(decodeEntry(entry))
-	}
+	c.entries = entries
+	c.entries.file = file
 	c.view.Store(view)
 	c.confirmedAt.Store(new(file.confirmed(view.Version)))
 	c.heardAt.Store(new(time.Time))
@@ -184,24 +184,21 @@ func (c *Catalog) awaitLocal(ctx context.Context, version uint64) error {
 	}
 }
 
-// entriesAfter returns the entries that follow a version.
-func (c *Catalog) entriesAfter(version uint64) [][]byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.Clip(c.entries[min(version, uint64(len(c.entries))):])
-}
-
 // accept adds those of some committed entries that continue this node's copy. They take
 // effect at once, and are synced before it, or any other call of it, returns.
 // It reports whether they are of another history than the copy, and then adds none.
 func (c *Catalog) accept(entries [][]byte) (differs bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	view, known := c.View(), len(c.entries)
-	for _, encoded := range entries {
+	view := c.View()
+	var added [][]byte
+	for i, encoded := range entries {
 		entry := decodeEntry(encoded)
-		if entry.Version <= view.Version && !bytes.Equal(entry.Id, c.idAt(entry.Version)) {
-			return true
+		// Two histories that differ do so up to their ends, so old entries need not all be read from the disk.
+		if entry.Version <= view.Version && (entry.Version+recentEntries > view.Version || i == len(entries)-1) {
+			if id, err := c.entries.idAt(entry.Version); err == nil && !bytes.Equal(entry.Id, id) {
+				return true
+			}
 		}
 		if entry.Version != view.Version+1 || c.forked.Load() || c.ctx.Err() != nil {
 			continue
@@ -211,22 +208,21 @@ func (c *Catalog) accept(entries [][]byte) (differs bool) {
 			break
 		}
 		view = view.replay(entry)
-		c.entries = append(c.entries, encoded)
+		c.entries, added = c.entries.with(encoded), append(added, encoded)
 	}
-	if len(c.entries) == known {
+	if len(added) == 0 {
 		return false
 	}
 	c.view.Store(view)
 	close(c.changed)
 	c.changed = make(chan struct{})
-	if err := c.file.append(c.entries[known:], view.Version); err != nil {
+	if err := c.file.append(added, view.Version); err != nil {
 		c.config.Logger.Error("cannot store the catalog; trying again with the next change", "error", err)
+	} else {
+		c.entries = c.entries.trimmed()
 	}
 	return false
 }
-
-// idAt returns the ID of the proposal that made a version. It needs the mutex.
-func (c *Catalog) idAt(version uint64) []byte { return decodeEntry(c.entries[version-1]).Id }
 
 // persist notes the copy's date soon after it changes, and renews it now and then.
 func (c *Catalog) persist() {

@@ -42,10 +42,15 @@ func Found(nodes []Node, shards, replicas int) (founding *catalogpb.Entry, admin
 
 // AddUser creates a user with a token from apitypes.NewTokenText. A zero expiry is never.
 func (c *Catalog) AddUser(ctx context.Context, actor, name string, roles Roles, token string, expires time.Time) error {
-	change := &catalogpb.AddUser{Name: name, Roles: uint32(roles), Token: storedToken(token, expires)}
+	return c.addUser(ctx, actor, &catalogpb.AddUser{Name: name, Roles: uint32(roles), Token: storedToken(token, expires)})
+}
+
+func (c *Catalog) addUser(ctx context.Context, actor string, change *catalogpb.AddUser) error {
 	entry := &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}}
 	_, err := c.commit(ctx, actor, entry)
-	return c.unlessRepeated(ctx, err, entry, name, func(user *User) bool { return user.Roles == roles && user.holds(change.Token) })
+	return c.unlessRepeated(ctx, err, entry, change.Name, func(user *User) bool {
+		return user.Roles == Roles(change.Roles) && user.Source.Dataset == change.Dataset && user.Source.Name == change.Source && user.holds(change.Token)
+	})
 }
 
 // AddToken gives a user another token. With replace, it revokes their others.

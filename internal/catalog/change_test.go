@@ -204,13 +204,14 @@ func TestRecordsNameEachChangeAndNoSecret(t *testing.T) {
 	_, err = c.UnlockEarly(t.Context(), "ada", "visits", day.Range{}, 5)
 	must(t, err)
 	var got []string
-	for _, r := range c.Changes(1) {
+	changes, _ := c.Changes(0)
+	for _, r := range changes[1:] {
 		got = append(got, r.Actor+" "+r.Kind+" "+r.User+r.Dataset)
 	}
 	if want := "admin add_user ada, admin create_dataset visits, ada load visits, ada unlock_early visits"; strings.Join(got, ", ") != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
-	text, err := json.Marshal(c.Changes(0))
+	text, err := json.Marshal(changes)
 	must(t, err)
 	if strings.Contains(string(text), "hash") {
 		t.Errorf("a secret is in %s", text)

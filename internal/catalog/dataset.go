@@ -56,9 +56,6 @@ type Load struct {
 	// Delivery has no parcels if the load was of day blocks.
 	Delivery
 
-	// Stored, Repeated and Dropped add up the load's tallies. They come from the rows, so they are secret.
-	Stored, Repeated, Dropped int64
-
 	unixMillis int64
 	// These are the dataset's as of this load. An answer that pins the load quotes them.
 	bound    trim.Bound // trim.Unknown before the dataset's first load that counted its losses

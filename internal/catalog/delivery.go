@@ -31,7 +31,7 @@ func (c *Catalog) CommitDelivery(ctx context.Context, actor, dataset string, loa
 	delivery := encodeDelivery(load.Delivery)
 	delivery.SourceName = trial.Source
 	entry := loadEntry(dataset, load, &catalogpb.CommitLoad{
-		Delivery: delivery, Appends: load.Kind.OnlyAppends(), Resumes: load.Resumes, Begun: trial.Version, History: trial.History,
+		Delivery: delivery, Appends: !load.Kind.Folds(), Resumes: load.Resumes, Begun: trial.Version, History: trial.History,
 		Counted: trial.Counted, IdForm: trial.IDForm, Tallies: encodeTallies(trial.Tallies), MaxLoss: uint32(trial.MaxLoss),
 	})
 	return c.submit(ctx, signed(ctx, actor, entry), decideTimeout)
@@ -46,7 +46,7 @@ func (c *Catalog) Announce(ctx context.Context, version uint64) {
 func (v *View) checkTrial(d *Dataset, change *catalogpb.CommitLoad) error {
 	if d.OnSegments() && d.KeepsBlocks() || change.Begun >= v.Version || d.LoadedSince(change.Begun) || d.History(change.Begun) != change.History ||
 		d.SourceNumber(change.Delivery.SourceName) != change.Delivery.Source || !v.StillHasCopiesOf(change.Counted) ||
-		d.OnSegments() && d.Storage.gaveUp > change.Begun {
+		d.Revision > change.Begun || d.OnSegments() && d.Storage.gaveUp > change.Begun {
 		return refuse(CodeOvertaken, "the catalog has changed since this load was tried")
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"ration/internal/bucket"
 	"ration/internal/day"
 	"ration/internal/trim"
 )
@@ -73,22 +74,55 @@ func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[d
 	}
 }
 
-// recordFeedDays stores the totals that a load leaves, one for each of its days.
+// replaces reports whether a load removes all that its source had on its days.
+func (l *Load) replaces() bool { return l.Kind == bucket.Replace || l.Kind >= bucket.ReplaceAll }
+
+// touches reports whether a load can change a feed's rows.
+func (l *Load) touches(f *feed) bool {
+	return f.table == l.Table && (f.source == l.Source || l.Kind == bucket.ReplaceAll)
+}
+
+// UndoesLoadAfter reports whether a load may remove rows that were loaded after a version.
+func (d *Dataset) UndoesLoadAfter(load Load, version uint64) bool {
+	for _, f := range d.feeds {
+		if load.Appends || !load.touches(f) {
+			continue
+		}
+		for _, stored := range d.FeedDays(f.table, f.source, load.Days) {
+			if stored.Version > version {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// recordFeedDays stores the totals that a load leaves its feed, one for each of its days. It empties any other feed that the load replaces.
 func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) {
-	if load.Kind != Replace {
+	if !load.replaces() {
 		sender = 0
 	}
-	index := d.addFeed(load.Table, load.Source)
-	changed := *d.feeds[index]
-	changed.days = changed.days.rewritten(load.Days, func(old *[]byte, within day.Range) *[]byte {
-		encodings := splitFeedPage(old)
-		for of := within.First; of <= within.Last; of++ {
-			encodings[placeInPage(of)] = FeedDay{load.Version, sender, totals[of-load.Days.First]}.appendTo(nil)
-		}
-		return joinFeedPage(&encodings)
-	})
+	own := d.addFeed(load.Table, load.Source)
 	d.feeds = slices.Clone(d.feeds)
-	d.feeds[index] = &changed
+	for index, f := range d.feeds {
+		days := load.Days
+		if !load.touches(f) {
+			continue
+		} else if index != own {
+			days = days.Intersect(f.days.extent())
+		}
+		d.feeds[index] = &feed{f.table, f.source, f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
+			encodings := splitFeedPage(old)
+			for of := within.First; of <= within.Last; of++ {
+				if encoding := &encodings[placeInPage(of)]; index == own {
+					*encoding = FeedDay{load.Version, sender, totals[of-load.Days.First]}.appendTo(make([]byte, 0, 64))
+				} else if len(*encoding) > 0 {
+					*encoding = FeedDay{Version: load.Version}.appendTo(nil)
+				}
+			}
+			return joinFeedPage(&encodings)
+		})}
+	}
 }
 
 func (d *Dataset) findFeed(table int, source uint32) int {

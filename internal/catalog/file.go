@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica/raftlog"
 )
 
@@ -42,8 +43,9 @@ type file struct {
 	entries, mark raftlog.File
 
 	mutex      sync.Mutex
-	size       int64  // of the records that are synced
-	unsaved    []byte // the records that follow, which the disk has refused so far
+	size       int64   // of the records that are synced
+	index      []int64 // where every indexStep-th record starts
+	unsaved    []byte  // the records that follow, which the disk has refused so far
 	isSetAside bool
 	lockedAt   atomic.Pointer[time.Time] // nil while mutex is free
 
@@ -52,42 +54,48 @@ type file struct {
 	markedAtOpen atomic.Uint64
 }
 
-// openFile changes nothing if the copy is from a later release.
-func openFile(config Config) (_ *file, entries [][]byte, err error) {
+// openFile passes each stored entry to replay, in order. It changes nothing if the copy is from a later release.
+func openFile(config Config, replay func(encoded []byte, entry *catalogpb.Entry)) (*file, error) {
 	folder, err := raftlog.MakeFolder(vfs.Default, config.Dir)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := barEarlierReleases(folder); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	path := filepath.Join(config.Dir, entriesName)
-	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, nil, err
+	f, version := &file{dir: config.Dir}, uint64(1)
+	var sizeBytes int64
+	if f.entries, sizeBytes, err = folder.Open(entriesName); err != nil {
+		return nil, err
 	}
-	entries, intactBytes := readRecords(data)
-	for _, entry := range entries {
-		if err := config.Release.understands(decodeEntry(entry)); err != nil {
-			return nil, nil, err
+	for encoded, err := range records(f.entries, 0, sizeBytes) {
+		if err != nil {
+			return nil, errors.Join(err, f.entries.Close())
 		}
-	}
-	if intactBytes < len(data) {
-		if err := os.Truncate(path, int64(intactBytes)); err != nil {
-			return nil, nil, err
+		entry := decodeEntry(encoded)
+		if entry.Version != version+1 {
+			break
 		}
+		if err := config.Release.understands(entry); err != nil {
+			return nil, errors.Join(err, f.entries.Close())
+		}
+		replay(encoded, entry)
+		f.noteRecord(entry.Version, f.size)
+		version, f.size = entry.Version, f.size+int64(headerBytes+len(encoded))
 	}
-	f := &file{dir: config.Dir, size: int64(intactBytes)}
-	if f.entries, _, err = folder.Open(entriesName); err != nil {
-		return nil, nil, err
+	if f.size < sizeBytes {
+		err = os.Truncate(filepath.Join(config.Dir, entriesName), f.size)
 	}
-	if err := f.openMark(config.MarkFile); err != nil {
-		return nil, nil, errors.Join(err, f.entries.Close())
+	if err == nil {
+		err = f.openMark(config.MarkFile)
 	}
-	if err := f.sync(uint64(1 + len(entries))); err != nil {
-		return nil, nil, errors.Join(err, f.close())
+	if err != nil {
+		return nil, errors.Join(err, f.entries.Close())
 	}
-	return f, entries, nil
+	if err := f.sync(version); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
 }
 
 func barEarlierReleases(folder raftlog.DiskFolder) error {
@@ -140,29 +148,11 @@ func (f *file) isHung() bool {
 	return since != nil && time.Since(*since) > hungAfter
 }
 
-func readRecords(data []byte) (entries [][]byte, intactBytes int) {
-	for rest := data; len(rest) >= headerBytes; rest = data[intactBytes:] {
-		size := int(binary.BigEndian.Uint32(rest))
-		if size == 0 || size > len(rest)-headerBytes {
-			break
-		}
-		record := rest[headerBytes:][:size]
-		if crc32.ChecksumIEEE(record) != binary.BigEndian.Uint32(rest[4:]) {
-			break
-		}
-		if decodeEntry(record).Version != uint64(len(entries)+2) {
-			break
-		}
-		entries = append(entries, record)
-		intactBytes += headerBytes + size
-	}
-	return entries, intactBytes
-}
-
 // append durably adds the entries that lead to a version.
 func (f *file) append(entries [][]byte, version uint64) error {
 	defer f.lock()()
-	for _, record := range entries {
+	for i, record := range entries {
+		f.noteRecord(version-uint64(len(entries)-1-i), f.size+int64(len(f.unsaved)))
 		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, uint32(len(record)))
 		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, crc32.ChecksumIEEE(record))
 		f.unsaved = append(f.unsaved, record...)

@@ -17,7 +17,7 @@ func (fullFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.ENOSPC }
 
 func TestAFailedWriteLeavesNoHole(t *testing.T) {
 	config := Config{Dir: t.TempDir(), MarkFile: filepath.Join(t.TempDir(), "mark"), Release: ThisRelease}
-	f, _, err := openFile(config)
+	f, err := openFile(config, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +34,8 @@ func TestAFailedWriteLeavesNoHole(t *testing.T) {
 	if err := add(3); err != nil || f.close() != nil {
 		t.Fatal(err)
 	}
-	f, entries, err := openFile(config)
+	var entries [][]byte
+	f, err = openFile(config, func(entry []byte, _ *catalogpb.Entry) { entries = append(entries, entry) })
 	if err != nil || len(entries) != 2 || f.close() != nil {
 		t.Errorf("the file has %d entries: %v", len(entries), err)
 	}
@@ -43,7 +44,7 @@ func TestAFailedWriteLeavesNoHole(t *testing.T) {
 // Release 0.2.0 refuses a file of entries with a number above 2, and 0.1.0 a folder in place of its own.
 func TestAnOpenedFolderStopsEarlierReleases(t *testing.T) {
 	config := Config{Dir: t.TempDir(), MarkFile: filepath.Join(t.TempDir(), "mark"), Release: ThisRelease}
-	f, _, err := openFile(config)
+	f, err := openFile(config, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

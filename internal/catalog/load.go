@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/trim"
@@ -110,7 +111,7 @@ func (v *View) commitLoad(entry *catalogpb.Entry) error {
 			Delivery: decodeDelivery(change.Delivery), unixMillis: entry.UnixMillis,
 		}
 		if load.Appends && change.Delivery == nil {
-			load.Kind = Append
+			load.Kind = bucket.Append
 		}
 		if err := v.checkLoad(d, load.Days, change); err != nil {
 			return err
@@ -153,9 +154,6 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 		d.resumptions = append(slices.Clip(d.resumptions), resumption{load.Resumes, load.Version})
 	}
 	tallies := decodeTallies(change.Tallies)
-	for _, tally := range tallies {
-		load.Stored, load.Repeated, load.Dropped = load.Stored+tally.Stored, load.Repeated+tally.Repeated, load.Dropped+tally.Dropped
-	}
 	isMeasured := len(tallies) == load.Days.Len()
 	if load.bound = d.lossBound(); isMeasured {
 		load.bound = cmp.Or(trim.Bound(change.MaxLoss), load.bound, trim.Default)

@@ -62,8 +62,12 @@ func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string, found ...
 	err = c.retryConflicts(ctx, func(view *View) error {
 		change := &catalogpb.AcknowledgeLosses{Losses: slices.Concat(view.Losses, found), UnixMillis: time.Now().UnixMilli()}
 		version, err := c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_AcknowledgeLosses{AcknowledgeLosses: change}})
-		if err == nil { // perhaps by an earlier copy of the request
-			losses = decodeEntry(c.entriesAfter(version - 1)[0]).GetAcknowledgeLosses().GetLosses()
+		if err != nil {
+			return err
+		}
+		entries, err := c.log().after(version-1, 1) // perhaps from an earlier copy of the request
+		if err == nil {
+			losses = decodeEntry(entries[0]).GetAcknowledgeLosses().GetLosses()
 		}
 		return err
 	})

@@ -51,13 +51,25 @@ type machine struct {
 func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	m := &machine{catalog: c, store: store, view: new(View), changed: subjects{}, guarded: guardedSettings{}}
 	m.published, _ = binary.Uvarint(store.Get([]byte{publishedKey}))
-	entries := append([][]byte{encode(c.config.Founding)}, storedEntries(store)...)
-	for _, encoded := range entries {
+	// The node's copy needs only the entries that it lacks, and the last that both have.
+	var entries [][]byte
+	replay := func(encoded []byte) {
 		entry := decodeEntry(encoded)
 		m.mustUnderstand(entry)
 		m.advance(entry, m.view.replay(entry))
+		if entry.Version > m.publishable() {
+			return
+		}
+		if entry.Version+recentEntries <= c.View().Version {
+			entries = entries[:0]
+		}
+		entries = append(entries, slices.Clone(encoded))
 	}
-	m.differs = c.accept(entries[:m.publishable()])
+	replay(encode(c.config.Founding))
+	for _, encoded := range store.Range([]byte{entryPrefix}, []byte{entryPrefix + 1}) {
+		replay(encoded)
+	}
+	m.differs = c.accept(entries)
 	return m
 }
 

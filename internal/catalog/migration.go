@@ -48,7 +48,7 @@ func (v *View) migrate(change *catalogpb.Migrate) error {
 		d.Unshare()
 		for i := range d.Loads {
 			load := &d.Loads[i]
-			load.Delivery = Delivery{Kind: LoadKind(bucket.Adopt), Seed: d.seedOf(load), Parcels: decodeDelivery(change.Loads[i]).Parcels}
+			load.Delivery = Delivery{Kind: bucket.Adopt, Seed: d.seedOf(load), Parcels: decodeDelivery(change.Loads[i]).Parcels}
 			d.lastBlockLoad = load.Version
 		}
 		d.setStorage(newStorage(), v.Version)

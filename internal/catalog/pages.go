@@ -42,6 +42,9 @@ func (p pages[Page]) extent() day.Range {
 
 // rewritten replaces each page that has one of some days. rewrite gets the old page, or nil, and those of the days that are in it.
 func (p pages[Page]) rewritten(days day.Range, rewrite func(old *Page, within day.Range) *Page) pages[Page] {
+	if days.Len() == 0 {
+		return p
+	}
 	first, last := pageOf(days.First), pageOf(days.Last)
 	if len(p.list) == 0 {
 		p.first = first

@@ -1,41 +1,27 @@
 package catalog
 
 import (
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 )
-
-// A LoadKind says what a load does to the rows that its source has on its days.
-type LoadKind uint8
-
-// The kinds. Their numbers are stored.
-const (
-	// Replace puts the load's rows in place of the stored ones.
-	Replace LoadKind = iota
-	// Append adds the load's rows, except for those that equal a stored row.
-	Append
-	// AppendRepeats adds all of the load's rows.
-	AppendRepeats
-	// Correct puts each row in place of the stored rows with the same patient and key, or else adds it.
-	Correct
-	// Delete removes the stored rows that have the patient and key of one of the load's rows.
-	Delete
-)
-
-// OnlyAppends reports whether every stored row stays as it is. Any other load folds its days.
-func (k LoadKind) OnlyAppends() bool { return k == Append || k == AppendRepeats }
 
 // A Delivery is what a load brings to a dataset on segments.
 type Delivery struct {
 	Table int // its position in the schema
 	// Source is 0 for the rows that no source was named for. Named sources count from 1 in each dataset.
 	Source uint32
-	Kind   LoadKind
+	Kind   bucket.Kind
+	// Restore is needed only to replace days that have lost every copy.
+	Restore bucket.Restore
 	// Seed is for any randomness that applying the load needs. It is secret.
 	Seed [16]byte
 	// Parcels hold the load's rows. Each patient and day of the load is in exactly one of them, though
 	// a parcel may have no rows. They are in order of FirstHash, and then of day.
 	Parcels []Parcel
+	// Counts say what the load did, for a client that asks again. They come from the rows, so they are secret.
+	Counts apitypes.LoadCounts
 }
 
 // A Parcel names a file with one load's rows for one bucket and some days.
@@ -48,8 +34,16 @@ type Parcel struct {
 	SizeBytes int64
 }
 
+// countFields lists the counts in the order in which they are stored.
+func countFields(c *apitypes.LoadCounts) [8]*int64 {
+	return [...]*int64{&c.Stored, &c.Repeated, &c.MaybeFurther, &c.Erased, &c.BeyondRows, &c.BeyondDays, &c.Changed, &c.Removed}
+}
+
 func encodeDelivery(d Delivery) *catalogpb.Delivery {
-	encoded := &catalogpb.Delivery{Table: uint32(d.Table), Source: d.Source, Kind: uint32(d.Kind), Seed: d.Seed[:]}
+	encoded := &catalogpb.Delivery{Table: uint32(d.Table), Source: d.Source, Kind: uint32(d.Kind), Seed: d.Seed[:], Restore: string(d.Restore)}
+	for _, count := range countFields(&d.Counts) {
+		encoded.Counts = append(encoded.Counts, *count)
+	}
 	for _, p := range d.Parcels {
 		encoded.Parcels = append(encoded.Parcels, &catalogpb.Parcel{
 			FirstHash: p.FirstHash, LastHash: p.LastHash, FirstDay: int32(p.Days.First), LastDay: int32(p.Days.Last), Name: p.Name[:], SizeBytes: p.SizeBytes,
@@ -59,7 +53,12 @@ func encodeDelivery(d Delivery) *catalogpb.Delivery {
 }
 
 func decodeDelivery(encoded *catalogpb.Delivery) Delivery {
-	d := Delivery{Table: int(encoded.GetTable()), Source: encoded.GetSource(), Kind: LoadKind(encoded.GetKind())}
+	d := Delivery{Table: int(encoded.GetTable()), Source: encoded.GetSource(), Kind: bucket.Kind(encoded.GetKind()), Restore: bucket.Restore(encoded.GetRestore())}
+	for i, count := range countFields(&d.Counts) {
+		if i < len(encoded.GetCounts()) {
+			*count = encoded.Counts[i]
+		}
+	}
 	copy(d.Seed[:], encoded.GetSeed())
 	for _, p := range encoded.GetParcels() {
 		parcel := Parcel{FirstHash: p.FirstHash, LastHash: p.LastHash, Days: day.Range{First: day.Day(p.FirstDay), Last: day.Day(p.LastDay)}, SizeBytes: p.SizeBytes}

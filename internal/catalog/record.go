@@ -15,12 +15,17 @@ import (
 )
 
 // Changes returns the records of this node's versions after the given one.
-func (c *Catalog) Changes(after uint64) []apitypes.Change {
-	var records []apitypes.Change
-	for _, entry := range c.entriesAfter(after) {
-		records = append(records, c.newRecord(decodeEntry(entry)))
+func (c *Catalog) Changes(after uint64) (records []apitypes.Change, _ error) {
+	for all := c.log(); after < all.version; {
+		entries, err := all.after(after, 4<<20)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			records, after = append(records, c.newRecord(decodeEntry(entry))), after+1
+		}
 	}
-	return records
+	return records, nil
 }
 
 func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
@@ -34,6 +39,9 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		}
 	case *catalogpb.Entry_AddUser:
 		r.Kind, r.User, r.Roles = "add_user", change.AddUser.Name, Roles(change.AddUser.Roles).Names()
+		if change.AddUser.Source != "" {
+			r.Dataset, r.Sources = change.AddUser.Dataset, []string{change.AddUser.Source}
+		}
 	case *catalogpb.Entry_AddToken:
 		r.Kind, r.User = "add_token", change.AddToken.User
 		if change.AddToken.Replace {
@@ -59,6 +67,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		if name := load.Delivery.GetSourceName(); name != "" {
 			r.Sources = []string{name}
 		}
+	case *catalogpb.Entry_StopLoad:
+		r.Kind = "stop_load"
 	case *catalogpb.Entry_ExpectSources:
 		r.Kind, r.Dataset, r.Sources = "expect_sources", change.ExpectSources.Dataset, change.ExpectSources.Sources
 	case *catalogpb.Entry_UnlockEarly:

@@ -67,7 +67,7 @@ type Replayer struct{ *machine }
 
 // NewReplayer opens one on a store. It panics with a replica.Failure at an entry from a later release.
 func NewReplayer(founding *catalogpb.Entry, store kv.Store) Replayer {
-	closed := &Catalog{config: Config{Founding: founding, Release: ThisRelease, Stop: func(error) {}}, entries: [][]byte{encode(founding)}}
+	closed := &Catalog{config: Config{Founding: founding, Release: ThisRelease, Stop: func(error) {}}, entries: entryLog{}.with(encode(founding))}
 	closed.view.Store(closed.FirstView())
 	closed.ctx, closed.stop = context.WithCancel(context.Background())
 	closed.stop() // a closed copy accepts no entry

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"errors"
+	"math"
 
 	"ration/internal/catalog/catalogpb"
 )
@@ -23,7 +24,8 @@ func (m *machine) lostChanges() (proposals []*catalogpb.Entry) {
 	if m.catalog.View().Version <= m.view.Version {
 		return nil
 	}
-	for _, encoded := range m.catalog.entriesAfter(m.view.Version) {
+	lost, _ := m.catalog.log().after(m.view.Version, math.MaxInt) // after an error, the next turn tries again
+	for _, encoded := range lost {
 		entry := decodeEntry(encoded)
 		if _, proposed := m.proposers[string(entry.Id)]; !proposed {
 			entry.Version, m.proposers[string(entry.Id)] = 0, m.catalog.config.Self
@@ -47,7 +49,7 @@ func (m *machine) passBarrier(proposal *catalogpb.Entry) *catalogpb.Outcome {
 
 // submitBarrier returns nil once the group has shown that it has the copy's newest entry, and View has caught up.
 func (c *Catalog) submitBarrier() error {
-	known := decodeEntry(c.entriesAfter(c.View().Version - 1)[0])
+	known := c.log().last()
 	barrier := &catalogpb.Barrier{Version: known.Version, Id: known.Id}
 	_, err := c.submit(c.ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: barrier}}, decideTimeout)
 	return err

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -59,7 +60,12 @@ func (c *Catalog) salvageFile(path string) error {
 	if err != nil {
 		return err
 	}
-	entries, _ := readRecords(data)
+	var entries [][]byte
+	for entry := range records(bytes.NewReader(data), 0, int64(len(data))) { // memory can always be read
+		if decodeEntry(entry).Version == uint64(firstStoredVersion+len(entries)) {
+			entries = append(entries, entry)
+		}
+	}
 	if err := c.salvage(c.ctx, entries); err != nil {
 		return err
 	}
@@ -87,7 +93,11 @@ func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
 	if !c.passBarrier(ctx) {
 		return errors.New("the group has yet to confirm this node's copy")
 	}
-	lost, kept := decodeEntries(history), decodeEntries(c.entriesAfter(1))
+	own, err := c.log().after(1, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	lost, kept := decodeEntries(history), decodeEntries(own)
 	other := c.FirstView()
 	for _, entry := range lost {
 		other = other.replay(entry)

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -59,7 +61,8 @@ type Expectation struct {
 	// LateAfter is how long after the end of a day the source has to load it.
 	LateAfter time.Duration
 
-	feed int
+	feed      int
+	tableName string
 }
 
 // expectations are immutable, so that a load can point to those that were in force.
@@ -78,6 +81,9 @@ func (d *Dataset) Expectations() []Expectation {
 
 // ExpectSources replaces what is expected of some sources in a table. With an empty range of days, nothing is.
 func (c *Catalog) ExpectSources(ctx context.Context, actor, dataset string, table int, sources []string, days day.Range, lateAfter time.Duration) error {
+	if !c.View().Allows(Release040) {
+		return refuse(CodeUpgrading, "sources can be expected only once every node is upgraded")
+	}
 	change := &catalogpb.ExpectSources{
 		Dataset: dataset, Table: uint32(table), Sources: sources, FirstDay: int32(days.First), LastDay: int32(days.Last), LateAfterSeconds: int64(lateAfter / time.Second),
 	}
@@ -91,12 +97,12 @@ func (d *Dataset) expectSources(change *catalogpb.ExpectSources) error {
 	next := &expectations{list: slices.Clone(d.Expectations())}
 	for _, name := range change.Sources {
 		source, err := d.addSource(name)
-		if err != nil {
+		if err := cmp.Or(err, CheckSourceName(name)); err != nil {
 			return err
 		}
 		added := Expectation{
 			Table: int(change.Table), Source: d.Sources[source-1], Days: day.Range{First: day.Day(change.FirstDay), Last: day.Day(change.LastDay)},
-			LateAfter: time.Duration(change.LateAfterSeconds) * time.Second, feed: d.addFeed(int(change.Table), source),
+			LateAfter: time.Duration(change.LateAfterSeconds) * time.Second, feed: d.addFeed(int(change.Table), source), tableName: d.Schema.Tables[change.Table].Name,
 		}
 		next.list = slices.DeleteFunc(next.list, func(e Expectation) bool { return e.feed == added.feed })
 		if added.Days.Len() > 0 {
@@ -116,11 +122,21 @@ type Gap struct {
 	Source      string
 	Days        int
 	First, Last day.Day
+
+	tableName string
 }
 
-func (g *Gap) add(of day.Day) {
+// String is quoted in answers, which are computed again after a failure, so its text must not change.
+func (g Gap) String() string {
+	if g.Days == 1 {
+		return fmt.Sprintf("%s has not loaded %s for %s", g.Source, g.tableName, g.First)
+	}
+	return fmt.Sprintf("%s has not loaded %s for %d days between %s and %s", g.Source, g.tableName, g.Days, g.First, g.Last)
+}
+
+func (g *Gap) add(e *Expectation, of day.Day) {
 	if g.Days == 0 {
-		g.First = of
+		*g = Gap{Table: e.Table, Source: e.Source, First: of, tableName: e.tableName}
 	}
 	g.Days, g.Last = g.Days+1, of
 }
@@ -154,8 +170,7 @@ func (d *Dataset) sourceGaps(days day.Range, expected *expectations) (gaps []Gap
 		}
 		for i := range expected.list {
 			if e := &expected.list[i]; e.Days.Contains(of) && !loaded.arrived.has(e.feed) {
-				gaps[i].Table, gaps[i].Source = e.Table, e.Source
-				gaps[i].add(of)
+				gaps[i].add(e, of)
 			}
 		}
 	}
@@ -169,10 +184,10 @@ const lateDays = 31
 func (d *Dataset) LateSources(now time.Time) (late []Gap) {
 	for _, e := range d.Expectations() {
 		lastDue := d.Schema.Tables[e.Table].Day.At(now.Add(-e.LateAfter)) - 1
-		gap, due := Gap{Table: e.Table, Source: e.Source}, e.Days.Intersect(day.Range{First: lastDue - lateDays + 1, Last: lastDue})
+		gap, due := Gap{}, e.Days.Intersect(day.Range{First: lastDue - lateDays + 1, Last: lastDue})
 		for of := due.First; of <= due.Last; of++ {
 			if page := d.days.page(pageOf(of)); page == nil || !page.days[placeInPage(of)].arrived.has(e.feed) {
-				gap.add(of)
+				gap.add(&e, of)
 			}
 		}
 		if gap.Days > 0 {
@@ -184,17 +199,21 @@ func (d *Dataset) LateSources(now time.Time) (late []Gap) {
 
 // A Feed describes what one source has sent to one table.
 type Feed struct {
-	Table  int
-	Source string   // empty for the loads that named none
-	Newest *day.Day // the last day that it has loaded, or nil
+	Table    int
+	Source   string
+	Newest   *day.Day     // the last day that it has loaded, or nil
+	Expected *Expectation // or nil
 }
 
-// Feeds lists every source that has loaded a table, or was ever expected to.
+// Feeds lists every named source that has loaded a table, or was ever expected to.
 func (d *Dataset) Feeds() (feeds []Feed) {
-	for _, f := range d.feeds {
-		described := Feed{Table: f.table}
-		if f.source != 0 {
-			described.Source = d.Sources[f.source-1]
+	for index, f := range d.feeds {
+		if f.source == 0 {
+			continue
+		}
+		described := Feed{Table: f.table, Source: d.Sources[f.source-1]}
+		if i := slices.IndexFunc(d.Expectations(), func(e Expectation) bool { return e.feed == index }); i >= 0 {
+			described.Expected = &d.expected.list[i]
 		}
 		for of := range d.FeedDays(f.table, f.source, daysOfPage(pageOf(f.days.extent().Last))) {
 			described.Newest = &of

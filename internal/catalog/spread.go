@@ -147,8 +147,8 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 		if err != nil {
 			break
 		}
-		if !c.sharesHistory(reply) {
-			if reply.AgeMillis != nil && *reply.AgeMillis < recentAge.Milliseconds() && c.Age() > recentAge {
+		if isShared, err := c.sharesHistory(reply); !isShared {
+			if err == nil && reply.AgeMillis != nil && *reply.AgeMillis < recentAge.Milliseconds() && c.Age() > recentAge {
 				c.noteFork() // the group has a leader, and it is on the peer's side
 			}
 			break
@@ -198,7 +198,7 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 		return nil, err
 	}
 	if len(request.Entries) > 0 {
-		if c.sharesHistory(request) {
+		if isShared, _ := c.sharesHistory(request); isShared {
 			c.accept(request.Entries)
 		}
 		if c.View().Version < request.Version {
@@ -211,31 +211,36 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 		reply.AgeMillis = new(time.Since(at).Milliseconds())
 	}
 	reply.Version = c.View().Version
-	entries := c.entriesAfter(request.Version)
+	err := c.log().fill(reply, max(1, min(request.Version, reply.Version)), replyBytes)
 	// The transport hears of a removal a moment after the View does, and the next entry may be a new key.
 	if node := c.View().Node(from); node != nil && node.State == Removed {
 		return nil, transport.ErrExcluded
 	}
-	for size := 0; size < replyBytes && len(entries) > 0; entries = entries[1:] {
-		reply.Entries, size = append(reply.Entries, entries[0]), size+len(entries[0])
+	if err != nil {
+		c.config.Logger.Error("cannot give a peer the catalog", "error", err)
+		return nil, err
 	}
-	c.anchor(reply, min(request.Version, reply.Version))
 	return encode(reply), nil
 }
 
-func (c *Catalog) anchor(exchange *catalogpb.Exchange, version uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	exchange.AnchorVersion, exchange.AnchorId = version, c.idAt(version)
+// fill gives an exchange the entries after a version, and anchors it on that version.
+func (l entryLog) fill(exchange *catalogpb.Exchange, version uint64, mostBytes int) (err error) {
+	exchange.AnchorVersion = version
+	if exchange.AnchorId, err = l.idAt(version); err == nil {
+		exchange.Entries, err = l.after(version, mostBytes)
+	}
+	return err
 }
 
 // sharesHistory reports whether this node has the entry that an exchange is anchored on.
 // Copies can differ only after a rollback or a second founding, and must then never mix.
-func (c *Catalog) sharesHistory(exchange *catalogpb.Exchange) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	version := exchange.AnchorVersion
-	return version > 0 && version <= uint64(len(c.entries)) && bytes.Equal(c.idAt(version), exchange.AnchorId)
+func (c *Catalog) sharesHistory(exchange *catalogpb.Exchange) (bool, error) {
+	entries := c.log()
+	if exchange.AnchorVersion == 0 || exchange.AnchorVersion > entries.version {
+		return false, nil
+	}
+	id, err := entries.idAt(exchange.AnchorVersion)
+	return err == nil && bytes.Equal(id, exchange.AnchorId), err
 }
 
 // publish makes a committed change take effect on every reachable node.
@@ -270,8 +275,10 @@ func (c *Catalog) everyone() []transport.NodeID { return slices.Collect(maps.Key
 
 // announce returns once those of the nodes that are up have a version, or have timed out.
 func (c *Catalog) announce(ctx context.Context, version uint64, nodes []transport.NodeID) {
-	announcement := &catalogpb.Exchange{Version: version, Entries: c.entriesAfter(version - 1)[:1]}
-	c.anchor(announcement, version-1)
+	announcement := &catalogpb.Exchange{Version: version}
+	if c.log().fill(announcement, version-1, 1) != nil {
+		return // the version is so old that it is no news
+	}
 	var calls sync.WaitGroup
 	for _, peer := range c.up(nodes) {
 		// A node that misses this polls within a second of being reachable.

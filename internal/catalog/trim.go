@@ -21,7 +21,7 @@ func (d *Dataset) lossBound() trim.Bound {
 // totalsAfter returns what a load's feed would have on each of the load's days. It takes one tally for each day, or none.
 func (d *Dataset) totalsAfter(load Load, tallies []trim.Tally) []trim.Total {
 	totals := make([]trim.Total, load.Days.Len())
-	if load.Kind != Replace {
+	if !load.replaces() {
 		for of, stored := range d.FeedDays(load.Table, load.Source, load.Days) {
 			totals[of-load.Days.First] = stored.Total
 		}

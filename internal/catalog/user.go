@@ -20,12 +20,13 @@ const (
 	Auditor
 	Operator
 	Monitor // may read the metrics and the status, and nothing else
+	Source  // may load one source of one dataset, and nothing else
 
 	// AllRoles are those that may read about datasets. An operator can do all that a monitor can.
 	AllRoles = Analyst | Steward | Auditor | Operator
 )
 
-var roleNames = []string{"analyst", "steward", "auditor", "operator", "monitor"}
+var roleNames = []string{"analyst", "steward", "auditor", "operator", "monitor", "source"}
 
 // ParseRoles reads role names such as "analyst".
 func ParseRoles(names ...string) (Roles, error) {
@@ -60,7 +61,8 @@ type User struct {
 	ID     uint32 // counts from 1, and is the user's number in the ledger
 	Name   string
 	Roles  Roles
-	Tokens []Token // those not revoked
+	Source OwnSource // empty without the role Source
+	Tokens []Token   // those not revoked
 	// RevokedAt is the version that last revoked the user's tokens, or zero. What
 	// a token began is revoked once this has risen past its value at the time.
 	RevokedAt uint64

@@ -92,6 +92,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
 		err = next.commitLoad(entry)
+	case *catalogpb.Entry_StopLoad:
+		err = next.noteStop(entry)
 	case *catalogpb.Entry_ExpectSources:
 		err = next.alterDataset(change.ExpectSources.Dataset, func(d *Dataset) error { return d.expectSources(change.ExpectSources) })
 	case *catalogpb.Entry_UnlockEarly:
@@ -158,14 +160,17 @@ func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
 	switch {
 	case len(change.Name) > maxUserNameBytes || !form.MatchString(change.Name):
 		return refuse(CodeInvalid, "a user's name is up to %d bytes of letters, digits and . _ @ + -, and starts with a letter or digit", maxUserNameBytes)
-	case roles == 0 || roles&^(AllRoles|Monitor) != 0:
+	case roles == 0 || roles&^(AllRoles|Monitor|Source) != 0:
 		return refuse(CodeInvalid, "give the user at least one role: analyst, steward, auditor, operator or monitor")
 	case v.UserNamed(change.Name) != nil:
 		return refuse(CodeUserExists, "there is already a user named %s: issue them a new token, or choose another name", change.Name)
 	case v.indexed(decodeToken(change.Token).hash) != nil:
 		return errTokenTaken
 	}
-	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles}
+	if err := v.checkOwnSource(change); err != nil {
+		return err
+	}
+	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles, Source: OwnSource{Dataset: change.Dataset, Name: change.Source}}
 	v.users = append(v.users, user)
 	v.index(user.Name, user)
 	if change.Token != nil { // a user of a lost history has none

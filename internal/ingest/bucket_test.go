@@ -125,7 +125,7 @@ func TestARestoreKeepsTheLimitWhicheverDaysWereKeptBefore(t *testing.T) {
 }
 
 func TestPlantedErrorsInTheLimitAreCaught(t *testing.T) {
-	altered := func(alter func(*bucket)) func(schema.Unit, []patientDay) {
+	altered := func(alter func(*dayLimit)) func(schema.Unit, []patientDay) {
 		return func(unit schema.Unit, days []patientDay) {
 			b := newBucket(unit)
 			alter(&b)
@@ -154,9 +154,9 @@ func TestPlantedErrorsInTheLimitAreCaught(t *testing.T) {
 		}
 	}
 	for name, admit := range map[string]func(schema.Unit, []patientDay){
-		"one more day in a burst":    altered(func(b *bucket) { b.size += b.cost }),
-		"a slightly faster refill":   altered(func(b *bucket) { b.refill++ }),
-		"a slightly smaller burst":   altered(func(b *bucket) { b.size-- }),
+		"one more day in a burst":    altered(func(b *dayLimit) { b.size += b.cost }),
+		"a slightly faster refill":   altered(func(b *dayLimit) { b.refill++ }),
+		"a slightly smaller burst":   altered(func(b *dayLimit) { b.size-- }),
 		"later days are ignored":     within(func(one, _, last patientDay) bool { return one.day <= last.day }),
 		"only a year is looked back": within(func(one, first, _ patientDay) bool { return one.day > first.day-schema.YearDays }),
 		"a replaced day is forgotten": within(func(one, first, last patientDay) bool {
@@ -172,7 +172,7 @@ func TestPlantedErrorsInTheLimitAreCaught(t *testing.T) {
 
 // keptByMonth gives each patient a rate of visits from a log-normal, with a few on dialysis, and
 // returns the share of visit days that is kept in each period of 30 days.
-func keptByMonth(limit bucket) (shares [36]float64) {
+func keptByMonth(limit dayLimit) (shares [36]float64) {
 	random := rand.New(rand.NewPCG(3, 4))
 	var all [len(shares)]float64
 	for patient := range 500_000 {

@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/trim"
 )
 
 // A clampedValue is a number that was out of its column's bounds.
@@ -19,6 +20,13 @@ type clampedValue struct {
 type dayClamps struct {
 	lines []int64 // of the rows that have any
 	cuts  map[*schema.Column]float64
+}
+
+func (c *dayClamps) has(line int64) (found bool) {
+	if c != nil {
+		_, found = slices.BinarySearch(c.lines, line)
+	}
+	return found
 }
 
 type clampsByDay map[day.Day]*dayClamps
@@ -93,6 +101,19 @@ func gatherClamps(workers []*visitCoder) clampsByDay {
 	for _, clamps := range all {
 		slices.Sort(clamps.lines)
 		clamps.lines = slices.Compact(clamps.lines)
+	}
+	return all
+}
+
+// Clamps says what the columns' bounds took from each day of the file.
+func (d *Days) Clamps() []trim.Clamps {
+	all, declared := make([]trim.Clamps, d.spill.days.Len()), d.plan.schema
+	for of, found := range d.clamps {
+		clamps := &all[of-d.spill.days.First]
+		clamps.Rows = int64(len(found.lines))
+		for _, position := range declared.NumericColumns() {
+			clamps.Cuts = append(clamps.Cuts, float32(found.cuts[&declared.Columns[position]]))
+		}
 	}
 	return all
 }

@@ -163,6 +163,8 @@ func (c *coder) codeFields(first int) error {
 				vector[i], problem, err = c.date(f, text, c.batch.Lines[row])
 			case field.column.Type == schema.Category:
 				vector[i], problem = c.recent[f].category(field, text)
+			case field.column.Type == schema.ID:
+				vector[i], problem = c.plan.codeID(field, text, c.batch.Kinds[f])
 			case field.reversed:
 				vector[i], problem = field.column.Null(), whyNull(plainText(text))
 			case field.column.Type == schema.Boolean:
@@ -183,6 +185,9 @@ func (c *coder) codeFields(first int) error {
 				return fmt.Errorf("%s: %w", c.layout.file.Where(c.batch.Lines[row]), c.explain(err))
 			}
 			if problem != 0 {
+				if c.batch.Kinds[f] == table.Absent {
+					problem = NoColumn
+				}
 				c.findings[f].note(problem, c.batch.Lines[row], texts[row])
 				c.noteClampedText(i, field, problem, texts[row], numbers.mark)
 				if c.layout.ofPatients {

@@ -13,11 +13,11 @@ import (
 // DebtParts keeps the table of one part within a core's cache, for ten million debtors in all.
 const DebtParts = 256
 
-// Debts checks a record of kept days against the limit, oldest day first. It is one bucket for
-// each patient. A full bucket needs no entry, so memory follows the patients of the last few
+// Debts checks a record of kept days against the limit, oldest day first. It is one dayLimit for
+// each patient. A full dayLimit needs no entry, so memory follows the patients of the last few
 // weeks and not all rows. Patients are divided into parts, which may be worked on at once.
 type Debts struct {
-	limit bucket
+	limit dayLimit
 	parts [DebtParts][]debtor
 }
 

@@ -2,11 +2,10 @@ package ingest
 
 import (
 	"cmp"
-	"context"
 	"slices"
-	"sync"
 
-	"ration/internal/day"
+	"ration/internal/column"
+	"ration/internal/schema"
 	"ration/internal/trim"
 )
 
@@ -24,18 +23,47 @@ func (g Group) Percent() float64 { return 100 * float64(g.Dropped+g.Clamped) / f
 
 const mostGroups = 8
 
-// WorstGroups returns the groups that lose most, among those that lose more than the default bound.
-// It reads the coded rows again, and is complete when Tallies is.
-func (d *Days) WorstGroups(ctx context.Context) ([]Group, error) {
-	columns := d.plan.schema.Columns
-	byCode := make([][]Group, len(columns))
-	for c := range columns {
-		if !columns[c].Numeric() {
-			byCode[c] = make([]Group, columns[c].Null()+1)
+// groupCounts has a Group for each code of each category and boolean.
+type groupCounts [][]Group
+
+func newGroupCounts(table *schema.Schema) groupCounts {
+	byCode := make(groupCounts, len(table.Columns))
+	for c := range table.Columns {
+		if declared := &table.Columns[c]; declared.Type == schema.Category || declared.Type == schema.Boolean {
+			byCode[c] = make([]Group, declared.Null()+1)
 		}
 	}
-	var counting sync.Mutex
-	err := inParallel(ctx, d.spill.days, func(of day.Day) error { return d.countGroups(of, byCode, &counting) })
+	return byCode
+}
+
+// add counts a day's rows. dropped has a problem for each row that a limit drops, and clamps may be nil.
+func (byCode groupCounts) add(rows column.Rows, lines []int64, dropped []Problem, clamps *dayClamps) {
+	var lost []int
+	for row, line := range lines {
+		if dropped[row] != 0 || clamps.has(line) {
+			lost = append(lost, row)
+		}
+	}
+	for c, groups := range byCode {
+		if groups == nil {
+			continue
+		}
+		for _, code := range rows.Codes[c] {
+			groups[code].Rows++
+		}
+		for _, row := range lost {
+			if group := &groups[rows.Codes[c][row]]; dropped[row] != 0 {
+				group.Dropped++
+			} else {
+				group.Clamped++
+			}
+		}
+	}
+}
+
+// worst returns the groups that lose most, among those that lose more than the default bound.
+func (byCode groupCounts) worst(table *schema.Schema) []Group {
+	columns := table.Columns
 	var worst []Group
 	for c, groups := range byCode {
 		for code, group := range groups {
@@ -51,39 +79,5 @@ func (d *Days) WorstGroups(ctx context.Context) ([]Group, error) {
 	// By share alone, rare codes that lose a few rows by chance would fill the list. So each group gets some sound rows more.
 	weight := func(g Group) float64 { return float64(g.Dropped+g.Clamped) / float64(g.Rows+trim.FreeRows) }
 	slices.SortStableFunc(worst, func(a, b Group) int { return cmp.Compare(weight(b), weight(a)) })
-	return worst[:min(len(worst), mostGroups)], err
-}
-
-func (d *Days) countGroups(of day.Day, byCode [][]Group, counting *sync.Mutex) error {
-	rows, lines, err := d.spill.read(of)
-	if err != nil {
-		return err
-	}
-	losses := d.limited[of]
-	sent, _ := d.withinLimits(rows, lines, of, losses.limitsRows)
-	var kept, clamped RowSet
-	for i, row := range sent {
-		if !losses.droppedByMerge.has(i) {
-			kept.add(int(row))
-		}
-		if clamps := d.clamps[of]; clamps != nil {
-			if _, found := slices.BinarySearch(clamps.lines, lines[row]); found {
-				clamped.add(int(row))
-			}
-		}
-	}
-	counting.Lock()
-	defer counting.Unlock()
-	for c, groups := range byCode {
-		for row := 0; groups != nil && row < len(lines); row++ {
-			group := &groups[rows.Codes[c][row]]
-			group.Rows++
-			if !kept.has(row) {
-				group.Dropped++
-			} else if clamped.has(row) {
-				group.Clamped++
-			}
-		}
-	}
-	return nil
+	return worst[:min(len(worst), mostGroups)]
 }

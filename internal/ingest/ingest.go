@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -39,6 +40,8 @@ type Options struct {
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
 	AllowBadValues bool
 	KeepRepeats    bool // rows that are in several of a folder's files, or under several headers, are further visits
+	NeedsKeys      bool // a row without the table's key is an error
+	OnlyKeys       bool // only the patient, the day and the key need be in the file
 
 	// PatientsDateFormat is to the patient file what DateFormat is to the other.
 	PatientsDateFormat string
@@ -70,7 +73,8 @@ type Days struct {
 	doubted     map[day.Day][]uint64 // column.Rows.Doubted, of the days whose record was lost
 	hasIDs      bool                 // some row that was read names a patient
 	clamps      clampsByDay
-	ifReplacing error // see CheckReplacing
+	crowded     []atomic.Int64 // by day: see countCrowded
+	ifReplacing error          // see CheckReplacing
 
 	mutex   sync.Mutex
 	report  Report
@@ -79,8 +83,7 @@ type Days struct {
 
 // losses are the rows of a day that Rows dropped.
 type losses struct {
-	over    [2]Finding // for each of the two limits
-	crowded int64      // see countCrowded
+	over [2]Finding // for each of the two limits
 
 	limitsRows     bool       // rows_per_day was applied here, and not left to Merge
 	ifAllStored    trim.Tally // see newTally
@@ -94,14 +97,14 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	if err != nil {
 		return nil, err
 	}
-	days := &Days{plan: plan, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}}
+	days := &Days{plan: plan, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}, crowded: make([]atomic.Int64, options.Days.Len())}
 	var patients *patientTable
 	if options.PatientFile != "" {
 		if patients, err = readPatients(ctx, plan, days); err != nil {
 			return nil, fmt.Errorf("%s: %w", options.PatientFile, err)
 		}
 	}
-	if days.spill, err = newSpill(s.Columns, options.Days); err != nil {
+	if days.spill, err = newSpill(codeWidths(s), options.Days); err != nil {
 		return nil, err
 	}
 	if err := days.readVisits(ctx, plan, patients, path); err != nil {
@@ -176,6 +179,13 @@ func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
 // concurrently, and again for the same day.
 func (d *Days) Rows(of day.Day) (column.Rows, error) { return d.rows(of, true) }
 
+// AllRows returns all of a day's rows as they are uploaded. It may be called concurrently, and gives the same order each time.
+func (d *Days) AllRows(of day.Day) (column.Rows, error) {
+	rows, _, err := d.spill.read(of)
+	d.crowded[of-d.spill.days.First].Store(countCrowded(rows.Patients, d.plan.schema.Unit.RowsPerDay))
+	return rows, err
+}
+
 // RowsToMerge is Rows for a file that may repeat stored rows. It leaves rows_per_day to Merge,
 // which can draw fairly among the new rows only once it has told them from the stored ones.
 func (d *Days) RowsToMerge(of day.Day) (column.Rows, error) { return d.rows(of, false) }
@@ -194,14 +204,14 @@ func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
 	d.limited[of] = lost
 	d.mutex.Unlock()
 	rows = pick(rows, kept)
-	rows.Doubted = d.doubted[of]
+	rows.Codes, rows.Doubted = rows.Codes[:len(d.plan.schema.Columns)], d.doubted[of]
 	return rows, nil
 }
 
 // withinLimits returns the positions of the rows of a day that are to be sent, and describes the others.
 func (d *Days) withinLimits(rows column.Rows, lines []int64, of day.Day, limitsRows bool) ([]int32, losses) {
 	kept, dropped, _ := choose(rows, 0, d.rowsPerDay, of, false)
-	crowded := countCrowded(rows.Patients, dropped)
+	d.crowded[of-d.spill.days.First].Store(countCrowded(rows.Patients, d.rowsPerDay))
 	if !limitsRows {
 		kept, dropped, _ = choose(rows, 0, len(rows.Patients), of, false)
 	}
@@ -220,7 +230,7 @@ func (d *Days) withinLimits(rows column.Rows, lines []int64, of day.Day, limitsR
 		}
 		return isBeyond
 	})
-	return kept, losses{over: [2]Finding{overRows, overDays}, crowded: crowded, limitsRows: limitsRows}
+	return kept, losses{over: [2]Finding{overRows, overDays}, limitsRows: limitsRows}
 }
 
 // Report says what became of the file's rows before any were merged with stored ones. It is

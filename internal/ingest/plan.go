@@ -36,7 +36,7 @@ type plan struct {
 
 	visits   layout // its first field is the day
 	patients layout
-	inputs   [][]input // for each column one input, or its two dates
+	inputs   [][]input // for each column one input, or its two dates, or none if it is not read
 }
 
 // A layout lists what is read from one file.
@@ -60,6 +60,7 @@ type field struct {
 	column *schema.Column
 	vocabulary
 	nullable bool // of the column, or of the one that is derived from the date
+	optional bool // a file may lack it
 
 	dates        *dates.Parser
 	ownDates     *dates.Parser // in the column's format, where a flag gives another
@@ -83,7 +84,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		return nil, fmt.Errorf("--int96 is utc or local, not %q", options.INT96)
 	case options.Quotes != "" && options.Quotes != table.BackslashQuotes && options.Quotes != table.NoQuotes:
 		return nil, fmt.Errorf("--quotes is backslash or none, not %q", options.Quotes)
-	case s.PatientKey != "" && options.PatientFile == "":
+	case s.PatientKey != "" && options.PatientFile == "" && !options.OnlyKeys:
 		return nil, fmt.Errorf("%s takes columns from a patient file; name it with --patients", s.Name)
 	case s.PatientKey == "" && options.PatientFile != "":
 		return nil, fmt.Errorf("%s takes nothing from a patient file; leave out --patients, or create a dataset whose schema has patients", s.Name)
@@ -129,19 +130,25 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	}
 	for i := range s.Columns {
 		column := &s.Columns[i]
+		if options.OnlyKeys && i != s.Index(s.Key) {
+			continue
+		}
 		// Datasets of earlier releases had no such setting, and were promised a match in any case.
 		ignoreCase := column.IgnoreCase || s.Unit.IDRules < schema.OneFormIDRules
 		for position, source := range column.Sources() {
 			from := input{}
 			switch {
-			case !column.Derived():
-				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable})
+			case !column.Derived() && column.Type != schema.Date:
+				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable, optional: column.Optional})
 			case !isDay(source):
-				date := field{nullable: column.Nullable, yearAlone: position == 0 && len(column.YearsBetween) > 0, missingDates: column.MissingDates()}
+				date := field{nullable: column.Nullable, optional: column.Optional, yearAlone: position == 0 && len(column.YearsBetween) > 0, missingDates: column.MissingDates()}
 				if date.dates, date.ownDates, err = p.dateParsers(column, source); err != nil {
 					return nil, err
 				}
 				from = p.add(source, date)
+			}
+			if from.ofPatient && i == s.Index(s.Key) {
+				return nil, fmt.Errorf("the key of %s is in the patient file, so it can't tell one of a patient's rows from another", s.Name)
 			}
 			p.inputs[i] = append(p.inputs[i], from)
 		}
@@ -210,6 +217,7 @@ func (p *plan) open(l *layout, path string) (err error) {
 	}
 	for _, field := range l.fields {
 		options.Wanted = append(options.Wanted, field.header)
+		options.Optional = append(options.Optional, field.optional)
 	}
 	options.Wanted = append(options.Wanted, l.key)
 	if p.schema.Day.Zone == "UTC" {
@@ -287,6 +295,8 @@ func (f *field) canRead(text []byte) bool {
 		return !errors.Is(err, dates.ErrUnreadable) // a date that stops the load is still a date
 	case f.column.Type == schema.Category:
 		_, problem = f.category(text)
+	case f.column.Type == schema.ID:
+		return bytes.ContainsAny(text, "0123456789") // or else a title would pass for a row
 	case f.column.Type == schema.Boolean:
 		_, problem = boolean(text)
 	default:

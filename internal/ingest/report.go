@@ -11,9 +11,10 @@ import (
 // A Report says what became of a file's rows. It holds values from them, so it
 // is for the steward alone.
 type Report struct {
-	Rows      int64     `json:"rows"`     // in the file: the sum of the next four
-	Kept      int64     `json:"kept"`     // stored by this load
-	Repeated  int64     `json:"repeated"` // appended, and stored already
+	Rows      int64     `json:"rows"`             // in the file: the sum of the next five
+	Kept      int64     `json:"kept"`             // stored by this load
+	Repeated  int64     `json:"repeated"`         // appended, and stored already
+	Erased    int64     `json:"erased,omitempty"` // of patients who were erased
 	OtherDays int64     `json:"other_days"`
 	Dropped   int64     `json:"dropped"`
 	EmptyDays int       `json:"empty_days"` // of those being loaded
@@ -58,6 +59,7 @@ const (
 	NoPatient
 	Unended
 	UnknownPatient
+	NoColumn
 	OverLimit
 	OverDays
 	problemCount
@@ -76,6 +78,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	MissingCode:    {"missing_code", "out of bounds, and perhaps a code for no value: clamped"},
 	Unended:        {"no_line_end", "no line end after it: check that the file was not cut short"},
 	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
+	NoColumn:       {"no_column", "the file lacks this column: stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
 	OverDays:       {"over_days", "beyond days_per_year: dropped"},
 }

@@ -48,7 +48,16 @@ const hashBytes, lineBytes = 8, 5
 // slackBytes lets a code or a line be moved as a whole word at the end of a buffer.
 const slackBytes = 8
 
-func newSpill(columns []schema.Column, days day.Range) (*spill, error) {
+// codeWidths returns the bytes that each uploaded column's codes take.
+func codeWidths(table *schema.Schema) []int {
+	widths := slices.Repeat([]int{4}, uploadedColumns(table))
+	for i := range table.Columns {
+		widths[i] = (bits.Len32(table.Columns[i].Null()) + 7) / 8
+	}
+	return widths
+}
+
+func newSpill(widths []int, days day.Range) (*spill, error) {
 	file, err := os.CreateTemp("", "ration-load-")
 	if err != nil {
 		return nil, fmt.Errorf("%w; set TMPDIR to a folder that you can write to", err)
@@ -58,10 +67,9 @@ func newSpill(columns []schema.Column, days day.Range) (*spill, error) {
 		file.Close()
 		return nil, err
 	}
-	sp := &spill{file: file, days: days, recordBytes: hashBytes + lineBytes, extents: make([][]extent, days.Len()), rows: make([]int, days.Len())}
-	for i := range columns {
-		sp.widths = append(sp.widths, (bits.Len32(columns[i].Null())+7)/8)
-		sp.recordBytes += sp.widths[i]
+	sp := &spill{file: file, days: days, widths: widths, recordBytes: hashBytes + lineBytes, extents: make([][]extent, days.Len()), rows: make([]int, days.Len())}
+	for _, width := range widths {
+		sp.recordBytes += width
 	}
 	return sp, nil
 }

@@ -47,7 +47,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			advice = "leave such fields empty in the file" + orSchema("missing")
 		case Undeclared:
 			what = "a " + finding.Column + " that the schema doesn't declare"
-			advice = "put a declared value in its place in the file" + orSchema("missing, map, other or ignore_case")
+			advice = `put a declared value in its place in the file, add a new code to the schema with "ration dataset update"`
 		default:
 		}
 		if what != "" && (finding.Problem == Undeclared || isMuch(finding.Count, among)) {
@@ -77,38 +77,6 @@ func (f Finding) firstExample() string {
 		place += fmt.Sprintf(" with %q", example.Value)
 	}
 	return place
-}
-
-// countCrowded returns how many of a day's dropped rows, which are in order of patient, belong to IDs
-// that are hardly one person's: they lose over 50 rows, or most of the day's.
-func countCrowded(patients []uint64, dropped []int32) (crowded int64) {
-	const mostOfOnePerson = 50
-	for start, end := 0, 0; start < len(dropped); start = end {
-		for end < len(dropped) && patients[dropped[end]] == patients[dropped[start]] {
-			end++
-		}
-		if lost := end - start; lost > mostOfOnePerson || lost >= fewRows && 2*lost > len(patients) {
-			crowded += int64(lost)
-		}
-	}
-	return crowded
-}
-
-// CheckCrowding refuses a file that loses most of its rows to a few IDs, as when they are masked.
-// Rows must have been called for every day.
-func (d *Days) CheckCrowding() error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	var crowded int64
-	for _, losses := range d.limited {
-		crowded += losses.crowded
-	}
-	isMasked := 2*crowded > d.report.Kept
-	if !isMasked || d.plan.options.AllowBadValues {
-		return nil
-	}
-	return fmt.Errorf("%d of %d rows are beyond rows_per_day for a few values of %s, so the IDs may be masked; "+
-		"check that column in the export, %s", crowded, d.report.Kept, d.plan.visits.key, confirmBadValues)
 }
 
 // shared counts the rows, of a part or of a day, that are in another part too.

@@ -1,7 +1,10 @@
 package ingest
 
 import (
+	"context"
 	"math/bits"
+	"slices"
+	"sync"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -81,4 +84,35 @@ func (d *Days) Tallies() (tallies []trim.Tally) {
 		tallies = append(tallies, tally)
 	}
 	return tallies
+}
+
+// WorstGroups returns the groups that lose most. It is complete when Tallies is.
+func (d *Days) WorstGroups(ctx context.Context) ([]Group, error) {
+	groups := newGroupCounts(d.plan.schema)
+	var counting sync.Mutex
+	err := inParallel(ctx, d.spill.days, func(of day.Day) error {
+		rows, lines, err := d.spill.read(of)
+		sent, _ := d.withinLimits(rows, lines, of, d.limited[of].limitsRows)
+		dropped := slices.Repeat([]Problem{OverLimit}, len(lines))
+		for i, row := range sent {
+			if !d.limited[of].droppedByMerge.has(i) {
+				dropped[row] = 0
+			}
+		}
+		counting.Lock()
+		defer counting.Unlock()
+		groups.add(rows, lines, dropped, d.clamps[of])
+		return err
+	})
+	return groups.worst(d.plan.schema), err
+}
+
+// TryLimits adds to the report what other limits would drop, in a new dataset.
+func (d *Days) TryLimits(ctx context.Context) error {
+	history, err := d.NewHistory(ctx)
+	if err != nil {
+		return err
+	}
+	defer history.Close()
+	return history.Limit(ctx, d.spill.days.First, true)
 }

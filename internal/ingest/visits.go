@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"unicode"
 
 	"ration/internal/day"
 	"ration/internal/ingest/table"
+	"ration/internal/schema"
 	"ration/internal/schema/dates"
 )
 
@@ -37,7 +39,7 @@ func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *vis
 		clamps:         clampsByDay{},
 		joinedFindings: make([]findings, len(plan.patients.fields)),
 		joined:         make([][]uint32, len(plan.patients.fields)),
-		columns:        make([][]uint32, len(plan.schema.Columns)),
+		columns:        make([][]uint32, uploadedColumns(plan.schema)),
 	}
 }
 
@@ -62,10 +64,20 @@ func (v *visitCoder) code(batch *table.Batch) error {
 		v.join()
 	}
 	for i, inputs := range v.plan.inputs {
-		if len(inputs) == 1 {
-			v.columns[i] = v.vector(inputs[0])
-		} else {
+		switch {
+		case len(inputs) == 0:
+			v.columns[i] = slices.Repeat([]uint32{v.plan.schema.Columns[i].Null()}, len(v.selected))
+		case len(inputs) == 2:
 			v.derive(i, v.vector(inputs[0]), v.vector(inputs[1]))
+		case v.plan.schema.Columns[i].Type == schema.Date: // its value counts the days since 1970
+			v.derive(i, make([]uint32, len(v.selected)), v.vector(inputs[0]))
+		default:
+			v.columns[i] = v.vector(inputs[0])
+		}
+	}
+	if v.plan.schema.Key != "" {
+		if err := v.hashKeys(); err != nil {
+			return err
 		}
 	}
 	v.keepClamps()
@@ -195,10 +207,13 @@ func (v *visitCoder) derive(position int, from, to []uint32) {
 		}
 		code, problem := clamp(column, value)
 		if problem != 0 {
-			if value < 0 && column.Min >= 0 {
+			text := strconv.AppendInt(nil, value, 10)
+			if column.Type == schema.Date {
+				text = day.Day(value).Append(nil)
+			} else if value < 0 && column.Min >= 0 {
 				problem = MissingCode
 			}
-			v.findings[len(v.layout.fields)+position].note(problem, v.lines[i], strconv.AppendInt(nil, value, 10))
+			v.findings[len(v.layout.fields)+position].note(problem, v.lines[i], text)
 			v.noteClamped(i, column, problem, value)
 		}
 		codes = append(codes, code)

@@ -31,7 +31,7 @@ func (b Bound) Note() string {
 	if b == Unknown {
 		return "Loading may have dropped rows and clamped values, which the intervals leave out. On some of these days that was not measured."
 	}
-	return fmt.Sprintf("Loading may have dropped or clamped up to %d%% of a year's rows (or %d rows), which the intervals leave out. "+
+	return fmt.Sprintf("Loading may have dropped or clamped up to %d%% of a year's rows (or %d rows of each source), which the intervals leave out. "+
 		"That bound is the whole table's: a subgroup or a shorter period may have lost more.", b, FreeRows)
 }
 

@@ -35,6 +35,27 @@ func (t Tally) Validate(columns int) error {
 	return nil
 }
 
+// Plus adds up the tallies of two shares of a file's rows.
+func (t Tally) Plus(other Tally) Tally {
+	sum := func(a, b float32) float32 { return a + b }
+	return Tally{
+		Stored: t.Stored + other.Stored, Repeated: t.Repeated + other.Repeated, Dropped: t.Dropped + other.Dropped,
+		Clamped: t.Clamped + other.Clamped, Displaced: t.Displaced + other.Displaced,
+		Sums: pairwise(t.Sums, other.Sums, sum), Cuts: pairwise(t.Cuts, other.Cuts, sum), RowsHash: t.RowsHash + other.RowsHash,
+	}
+}
+
+// Clamps are the part of a Tally that only the loader knows, since the cluster gets no value that is out of bounds.
+type Clamps struct {
+	Rows int64     `json:"rows,omitempty" doc:"Rows with a value that was out of bounds."`
+	Cuts []float32 `json:"cuts,omitempty" doc:"For each column of numbers, how far clamping moved its values in all."`
+}
+
+// Validate refuses clamps that no file could have, given the number of columns that hold numbers.
+func (c Clamps) Validate(columns int) error {
+	return Tally{Clamped: c.Rows, Cuts: c.Cuts}.Validate(columns)
+}
+
 // A Total adds up the tallies of the loads whose rows one day holds. The zero Total is that of a day with no rows.
 type Total struct {
 	stored, dropped, clamped int64

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ration/client"
+	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
@@ -292,4 +293,8 @@ func TestANightlyLoadThatStopsFiresAnAlert(t *testing.T) {
 		})
 	}
 	p.awaitAmong("LoadMissed")
+	lastWeek := client.Expectation{From: new(day.Of(time.Now()) - 7)}
+	_, err := cluster.Admin.ExpectSources(t.Context(), "visits", client.ExpectedSources{Names: []string{"north"}, Expectation: lastWeek})
+	must(t, err)
+	p.awaitAmong("SourceLate")
 }

@@ -42,6 +42,7 @@ const (
 	Vault // one that is about to be attached
 	BucketScan
 	BucketFile // whose number and size follow from rows, as those of Block do
+	LoadQueue
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

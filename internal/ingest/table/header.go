@@ -268,12 +268,14 @@ func (p *part) locate(names []string) ([]int, error) {
 	p.options.Wanted = wanted
 	var positions []int
 	var missing []string
-	for _, name := range wanted {
+	for i, name := range wanted {
 		exact := matching(names, wanted, name)
 		_, isInPath := fromPath[schema.Identifier(name)]
 		switch {
 		case len(exact) == 0 && isInPath:
 			exact = []int{inPath}
+		case len(exact) == 0 && i < len(p.options.Optional) && p.options.Optional[i]:
+			exact, p.kinds[i] = []int{inPath}, Absent // the path gives it no value
 		case len(exact) > 1:
 			return nil, fmt.Errorf("columns %d and %d are both named %s; rename or remove one", exact[0]+1, exact[1]+1, name)
 		case len(exact) == 0 && !slices.Contains(missing, name):

@@ -21,6 +21,8 @@ import (
 type Options struct {
 	// Wanted names the columns, in any case. With none, see File.Top.
 	Wanted []string
+	// Optional says, for the first wanted columns, whether a file may lack them. Their values are then empty.
+	Optional []bool
 	// StandIns gives, for a wanted column, the one to read if a file lacks it.
 	StandIns map[string]string
 	// Encoding is that of CSV without a byte-order mark. Nil means UTF-8.
@@ -49,8 +51,9 @@ type Kind uint8
 
 // The kinds. Those from ExactNumber on are spelled with a decimal point and no other mark.
 const (
-	Text  Kind = iota
-	Bytes      // of any length, which some programs write for text
+	Text   Kind = iota
+	Absent      // the file lacks this optional column
+	Bytes       // of any length, which some programs write for text
 	FixedBytes
 	ExactNumber
 	Float16

@@ -42,7 +42,11 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 	export.CatalogUnconfirmed = s.catalog.Recheck(ctx, "load") != nil
 	mayLackLoads := anySilent && export.CatalogUnconfirmed
 	view := s.catalog.View()
-	export.Changes = s.catalog.Changes(0)
+	changes, err := s.catalog.Changes(0)
+	if err != nil {
+		return err
+	}
+	export.Changes = changes
 	for index, state := range states {
 		if state.Err != nil {
 			absent := mayLackLoads || hasDaysOn(view, dataset.ID, index)

@@ -113,7 +113,18 @@ func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 
 func describeDataset(dataset *catalog.Dataset) apitypes.Dataset {
 	bound, _ := dataset.LossBound(allDays)
-	return apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: dataset.Loaded(), MaxLoss: bound}
+	described := apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: dataset.Loaded(), MaxLoss: bound}
+	if tables := dataset.Schema.Tables; len(tables) > 1 {
+		described.LoadedTables = map[string][]apitypes.Span{}
+		for _, table := range tables {
+			spans := []apitypes.Span{}
+			for _, run := range dataset.TableDays(table.Position, allDays) {
+				spans = append(spans, apitypes.Span{From: run.First, To: run.Last})
+			}
+			described.LoadedTables[table.Name] = spans
+		}
+	}
+	return described
 }
 
 func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error) {

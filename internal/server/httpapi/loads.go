@@ -9,6 +9,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/upload"
+	"ration/internal/server/upload/dayblocks"
 )
 
 const (
@@ -17,12 +18,12 @@ const (
 	uploadTimeout = 30 * time.Minute
 	// maxKeptRequestBytes has room for a filter, at two bytes a patient and in base 64.
 	maxKeptRequestBytes = 3 * apitypes.MaxFilterPatients
-	// maxLossesBytes has room for the tallies of 20 years of days with 256 columns of numbers.
-	maxLossesBytes = 32 << 20
+	// maxCommitBytes has room for the clamps of 20 years of days with 256 columns of numbers, or for 350,000 parcels.
+	maxCommitBytes = 32 << 20
 )
 
 // Store is what loading needs of the block store.
-type Store = upload.Store
+type Store = dayblocks.Store
 
 // loadSteps counts the requests that are being served, by their load's ID.
 type loadSteps struct {
@@ -47,24 +48,29 @@ func (l *loadSteps) begin(c *call) (end func()) {
 }
 
 func (s *Server) addLoadRoutes() {
-	loads, steps := upload.NewService(s.Catalog, s.Store, s.Accounts, s.Admission), &loadSteps{counts: map[string]int{}}
+	const loaders = catalog.Steward | catalog.Source
+	loads := upload.NewService(s.Catalog, s.Segments, s.Accounts, s.LoadQueue, s.Admission)
+	blocks, steps := dayblocks.NewService(s.Catalog, s.Store, s.Accounts, s.Admission), &loadSteps{counts: map[string]int{}}
 
 	s.handle(route{
-		name: "getLoadActivity", method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: catalog.Steward, witness: nobody,
+		name: "getLoadActivity", method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: loaders, witness: nobody,
 		summary: "Say whether this node is at work on a load, for a client that waits for a slow step.", response: apitypes.LoadActivity{},
 	}, func(c *call) error {
 		return c.reply(apitypes.NewReply(http.StatusOK, apitypes.LoadActivity{Steps: steps.add(c, 0)}))
 	})
 
 	handleJSON(s, route{
-		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: catalog.Steward,
+		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: loaders,
 		summary: "Begin a load. Nothing changes until it is committed.",
 	}, func(c *call, request apitypes.LoadRequest) (apitypes.LoadTicket, error) {
 		dataset, err := s.dataset(c)
 		if err != nil {
 			return apitypes.LoadTicket{}, err
 		}
-		return loads.Begin(c.context(), dataset, request)
+		if dataset.OnSegments() || c.user.Roles == catalog.Source || request.Source != "" || request.Correct || request.Delete || len(dataset.Schema.Tables) > 1 {
+			return loads.Begin(c.user, dataset, request)
+		}
+		return blocks.Begin(c.context(), dataset, request)
 	})
 
 	s.handle(route{
@@ -81,7 +87,7 @@ func (s *Server) addLoadRoutes() {
 		if err := c.decode(&request, maxKeptRequestBytes); err != nil {
 			return err
 		}
-		kept, err := loads.Kept(c.context(), dataset, c.request.PathValue("id"), request)
+		kept, err := blocks.Kept(c.context(), dataset, c.request.PathValue("id"), request)
 		if err != nil {
 			return err
 		}
@@ -89,7 +95,7 @@ func (s *Server) addLoadRoutes() {
 	})
 
 	s.handle(route{
-		name: "uploadDays", method: http.MethodPut, path: "/v1/datasets/{name}/loads/{id}/days/{first}", roles: catalog.Steward,
+		name: "uploadDays", method: http.MethodPut, path: "/v1/datasets/{name}/loads/{id}/days/{first}", roles: loaders,
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
 		request: mediaType("application/octet-stream"), response: apitypes.UploadReply{}, wait: bulkWait, timeout: uploadTimeout,
 		query: []parameter{{"dry_run", "If true, compare the rows with the stored ones, and store nothing.", false}},
@@ -103,7 +109,11 @@ func (s *Server) addLoadRoutes() {
 		if err != nil {
 			return badRequest("bad_date", "the path must end in a date like 2026-12-01")
 		}
-		counts, err := loads.Upload(c.context(), dataset, upload.Part{
+		if dataset.OnSegments() || c.user.Roles == catalog.Source {
+			part := upload.Part{LoadID: c.request.PathValue("id"), First: first, Body: &steadyBody{call: c}, SizeBytes: c.request.ContentLength}
+			return c.replyWith(loads.Upload(c.context(), c.user, dataset, part))
+		}
+		counts, err := blocks.Upload(c.context(), dataset, dayblocks.Part{
 			LoadID: c.request.PathValue("id"), Steward: c.user.Name, First: first,
 			Body: &steadyBody{call: c}, SizeBytes: c.request.ContentLength, DryRun: c.request.URL.Query().Get("dry_run") == "true",
 		})
@@ -115,25 +125,70 @@ func (s *Server) addLoadRoutes() {
 
 	handleJSON(s, route{
 		name: "checkLosses", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/losses", roles: catalog.Steward,
-		summary: "Say whether a commit with these losses would be refused for them. Nothing changes.", wait: bulkWait, largestBody: maxLossesBytes,
+		summary: "Say whether a commit with these losses would be refused for them. Nothing changes.", wait: bulkWait, largestBody: maxCommitBytes,
 	}, func(c *call, losses apitypes.Losses) (apitypes.LossCheck, error) {
 		dataset, err := s.dataset(c)
 		if err != nil {
 			return apitypes.LossCheck{}, err
 		}
-		return loads.CheckLosses(c.context(), dataset, c.request.PathValue("id"), losses)
+		return blocks.CheckLosses(c.context(), dataset, c.request.PathValue("id"), losses)
+	})
+
+	// These steps may wait for long, so they take none of admission's places for reads.
+	handleLastStep := func(r route, step func(*call, *catalog.Dataset, apitypes.CommitRequest) (any, error)) {
+		r.method, r.request, r.wait, r.timeout = http.MethodPost, apitypes.CommitRequest{}, bulkWait, uploadTimeout
+		s.add(r, func(c *call) error {
+			defer steps.begin(c)()
+			var request apitypes.CommitRequest
+			if c.request.ContentLength != 0 {
+				if err := c.decode(&request, maxCommitBytes); err != nil {
+					return err
+				}
+			}
+			if err := s.hear(c, r); err != nil {
+				return err
+			}
+			dataset, err := s.dataset(c)
+			if err != nil {
+				return err
+			}
+			return c.replyWith(step(c, dataset, request))
+		})
+	}
+
+	handleLastStep(route{
+		name: "tryLoad", path: "/v1/datasets/{name}/loads/{id}/trial", roles: catalog.Steward, response: apitypes.LoadTrial{},
+		summary: "Say what a commit would store, or why it would be refused. Nothing changes.",
+	}, func(c *call, dataset *catalog.Dataset, request apitypes.CommitRequest) (any, error) {
+		return loads.Try(c.context(), c.user, dataset, c.request.PathValue("id"), request)
+	})
+
+	handleLastStep(route{
+		name: "commitLoad", path: "/v1/datasets/{name}/loads/{id}/commit", roles: loaders, response: apitypes.LoadCommit{},
+		summary: "Publish all of a load's days at once, unless a guard stops it. Safe to repeat.",
+	}, func(c *call, dataset *catalog.Dataset, request apitypes.CommitRequest) (any, error) {
+		if !dataset.OnSegments() && c.user.Roles != catalog.Source {
+			return blocks.Commit(c.context(), c.user.Name, dataset, c.request.PathValue("id"), request)
+		}
+		return loads.Commit(c.context(), c.user, dataset, c.request.PathValue("id"), request)
 	})
 
 	handleJSON(s, route{
-		name: "commitLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/commit", roles: catalog.Steward, bodyIsOptional: true,
-		largestBody: maxLossesBytes,
-		summary:     "Publish all of a load's days at once, unless a patient would pass days_per_year or a year would lose too much. Safe to repeat.", wait: bulkWait, timeout: uploadTimeout,
-	}, func(c *call, request apitypes.CommitRequest) (apitypes.LoadCommit, error) {
-		defer steps.begin(c)()
+		name: "abandonLoad", method: http.MethodDelete, path: "/v1/datasets/{name}/loads/{id}", roles: loaders,
+		summary: "Make sure that a load is never published, and delete its uploads.",
+	}, func(c *call, _ none) (struct{}, error) {
 		dataset, err := s.dataset(c)
-		if err != nil {
-			return apitypes.LoadCommit{}, err
+		if err == nil {
+			err = loads.Abandon(c.context(), c.user, dataset, c.request.PathValue("id"))
 		}
-		return loads.Commit(c.context(), c.user.Name, dataset, c.request.PathValue("id"), request)
+		return struct{}{}, err
 	})
+}
+
+// replyWith replies 200 with a step's result, unless the step has failed.
+func (c *call) replyWith(result any, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.reply(apitypes.NewReply(http.StatusOK, result))
 }

@@ -78,6 +78,12 @@ var access = map[string]string{
 	"GET /v1/datasets/{name}/loads/{id}":              "steward",
 	"POST /v1/datasets/{name}/loads/{id}/kept":        "steward",
 	"POST /v1/datasets/{name}/loads/{id}/losses":      "steward",
+
+	"POST /v1/datasets/{name}/loads/{id}/trial": "steward",
+	"DELETE /v1/datasets/{name}/loads/{id}":     "steward",
+	"GET /v1/datasets/{name}/sources":           everyone,
+	"POST /v1/datasets/{name}/sources":          "steward",
+	"PUT /v1/datasets/{name}/schema":            "steward",
 }
 
 // anyone, in access, marks an endpoint that needs no token.

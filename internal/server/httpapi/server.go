@@ -19,6 +19,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/upload"
 )
 
 // Jobs is the job service. Its errors are *apitypes.Error or *catalog.Error.
@@ -57,6 +58,8 @@ type Config struct {
 	Admission *admission.Controller
 	Catalog   *catalog.Catalog
 	Store     Store
+	Segments  upload.Store
+	LoadQueue *upload.Queue
 	Jobs      Jobs
 	Accounts  Accounts
 	Cluster   Cluster
@@ -85,6 +88,7 @@ func New(config Config) *Server {
 	s.addUserRoutes()
 	s.addURLRoutes()
 	s.addLoadRoutes()
+	s.addSourceRoutes()
 	s.addAuditRoutes()
 	s.addClusterRoutes()
 	s.addKeyRoutes()

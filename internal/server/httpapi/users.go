@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"ration/internal/apitypes"
@@ -12,7 +13,7 @@ import (
 
 func (s *Server) addUserRoutes() {
 	handleJSON(s, route{
-		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles | catalog.Monitor, witness: nobody,
+		name: "getMe", method: http.MethodGet, path: "/v1/me", roles: catalog.AllRoles | catalog.Monitor | catalog.Source, witness: nobody,
 		summary: "Get the user whose token this is",
 	}, s.getMe)
 	handleJSON(s, route{
@@ -55,7 +56,13 @@ func (s *Server) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, err
 		return apitypes.Credential{}, err
 	}
 	issued, err := newCredential(in.Name, in.Token, in.Expires)
-	if err == nil {
+	switch {
+	case err != nil:
+	case roles == catalog.Source:
+		err = s.Catalog.AddSourceUser(c.context(), c.user.Name, in.Name, strings.ToLower(in.Dataset), in.Source, issued.Token, issued.Expires)
+	case roles.Has(catalog.Source) || in.Dataset+in.Source != "":
+		err = badRequest("bad_role", "--dataset and --source go with --role source, and that role goes with no other")
+	default:
 		err = s.Catalog.AddUser(c.context(), c.user.Name, in.Name, roles, issued.Token, issued.Expires)
 	}
 	return issued, err
@@ -99,7 +106,7 @@ func newCredential(name, token string, expires time.Time) (apitypes.Credential, 
 }
 
 func describeUser(user *catalog.User) apitypes.User {
-	described := apitypes.User{Name: user.Name, Roles: user.Roles.Names(), Tokens: []apitypes.Token{}}
+	described := apitypes.User{Name: user.Name, Roles: user.Roles.Names(), Dataset: user.Source.Dataset, Source: user.Source.Name, Tokens: []apitypes.Token{}}
 	for _, token := range user.Tokens {
 		described.Tokens = append(described.Tokens, apitypes.Token{Expires: token.Expires})
 	}

@@ -29,6 +29,7 @@ import (
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/restore"
+	"ration/internal/server/upload"
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/blockstore"
@@ -249,8 +250,8 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
 	api := httpapi.New(httpapi.Config{
-		Admission: n.admission,
-		Catalog:   n.catalog, Store: n.store, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
+		Admission: n.admission, Segments: n.segments, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
+		Catalog: n.catalog, Store: n.store, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {

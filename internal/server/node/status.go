@@ -161,6 +161,11 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	for _, loss := range view.Losses {
 		found.add(nothing, `%s: see docs/lost-disk.md, then run "ration cluster acknowledge"`, loss)
 	}
+	for _, dataset := range view.Datasets() {
+		for _, late := range dataset.LateSources(time.Now()) {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("a source of %s is late: %s", dataset.Schema.Name, late))
+		}
+	}
 	groups := bestKnown(view, reports)
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
 		s := reports[node.ID-1].Node

@@ -11,7 +11,6 @@ import (
 	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/column"
-	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -121,18 +120,10 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 		}
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
-	notes := lossNotes(dataset, plan.Days)
+	notes := dataNotes(dataset, plan.Days)
 	var failure error
 	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *release.Seed, scanned, notes) })
 	return answer, errors.Join(err, failure)
-}
-
-// lossNotes says how much loading may have taken from some days. The data that a charge pins fixes the text.
-func lossNotes(dataset *catalog.Dataset, days day.Range) []string {
-	if bound, isCounted := dataset.LossBound(days); isCounted {
-		return []string{bound.Note()}
-	}
-	return nil
 }
 
 // pinnedData returns the dataset with the loads that a charge pinned, and the schema that its job was planned under.

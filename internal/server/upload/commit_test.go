@@ -24,65 +24,79 @@ import (
 	"ration/internal/ingest"
 	"ration/internal/schema"
 	"ration/internal/server/upload"
-	"ration/internal/store/blockstore"
+	"ration/internal/store/segmentstore"
+	"ration/internal/trim"
 )
 
-// faultyStore is a node's store, some of whose calls a test takes over.
+// faultyStore is a node's store, after some of whose calls a test steps in.
 type faultyStore struct {
 	upload.Store
-	confirm, get func() error
+	confirm, try func() error
 }
 
-func (f faultyStore) Confirm(ctx context.Context, dataset *catalog.Dataset, draft blockstore.Draft) (string, error) {
-	digests, err := f.Store.Confirm(ctx, dataset, draft)
-	return digests, errors.Join(err, f.confirm())
+func (f faultyStore) Confirm(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) error {
+	err := f.Store.Confirm(ctx, dataset, load)
+	if f.confirm != nil {
+		err = errors.Join(err, f.confirm())
+	}
+	return err
 }
 
-func (f faultyStore) Get(context.Context, *catalog.Dataset, day.Day) (*column.Block, error) {
-	return nil, f.get()
+func (f faultyStore) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) ([]segmentstore.Trial, error) {
+	trials, err := f.Store.Try(ctx, dataset, load)
+	if f.try != nil {
+		err = errors.Join(err, f.try())
+	}
+	return trials, err
 }
 
 // A oneRowLoad takes its steps through any service.
 type oneRowLoad struct {
 	*cluster
-	id string
+	id      string
+	request apitypes.CommitRequest
 }
 
 func (c *cluster) service(store upload.Store, controller *admission.Controller) *upload.Service {
-	return upload.NewService(c.catalogs.Catalog(1), store, openLedger{}, controller)
+	return upload.NewService(c.catalogs.Catalog(1), store, openLedger{}, c.queues[0], controller)
 }
 
-func (c *cluster) begin(request apitypes.LoadRequest) oneRowLoad {
-	request.From, request.To, request.IDRules = &first, &first, schema.OneFormIDRules
+func (c *cluster) admin() *catalog.User { return c.catalogs.Catalog(1).View().User(1) }
+
+func (c *cluster) begin(request apitypes.LoadRequest) *oneRowLoad {
+	request.From, request.To, request.IDRules, request.SendsAllRows = &first, &first, schema.OneFormIDRules, true
 	ticket, err := c.client.BeginLoad(c.Context(), "visits", request)
 	c.check(err)
-	return oneRowLoad{c, ticket.ID}
+	return &oneRowLoad{c, ticket.ID, apitypes.CommitRequest{Clamps: make([]trim.Clamps, 1)}}
 }
 
-func (l oneRowLoad) body() []byte {
+func (l *oneRowLoad) body() []byte {
 	body, err := ingest.AppendDay(nil, column.Rows{Patients: []uint64{7}, Codes: [][]uint32{{7}}})
 	l.check(err)
 	return body
 }
 
-func (l oneRowLoad) upload(store upload.Store) error {
-	_, err := l.service(store, admissiontest.New(2)).Upload(l.Context(), l.dataset(), upload.Part{LoadID: l.id, First: first, Body: bytes.NewReader(l.body()), SizeBytes: int64(len(l.body()))})
+func (l *oneRowLoad) upload(store upload.Store) error {
+	part := upload.Part{LoadID: l.id, First: first, Body: bytes.NewReader(l.body()), SizeBytes: int64(len(l.body()))}
+	reply, err := l.service(store, admissiontest.New(2)).Upload(l.Context(), l.admin(), l.dataset(), part)
+	l.request.Parts = [][]byte{reply.Part}
 	return err
 }
 
-func (l oneRowLoad) commit(store upload.Store) error {
-	_, err := l.service(store, admissiontest.New(2)).Commit(l.Context(), "admin", l.dataset(), l.id, apitypes.CommitRequest{})
+func (l *oneRowLoad) commit(store upload.Store) error {
+	_, err := l.service(store, admissiontest.New(2)).Commit(l.Context(), l.admin(), l.dataset(), l.id, l.request)
 	return err
 }
 
 func TestNoNodeRefusesALoadThatAnotherCommits(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	l := c.begin(apitypes.LoadRequest{Append: true, KeepRepeats: true})
 	c.check(l.upload(c.stores[0]))
 	// While one node sees that copies are missing, an earlier try gets through.
 	c.check(l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
 		c.check(l.commit(c.stores[0]))
-		return blockstore.ErrIncomplete
+		return segmentstore.ErrIncomplete
 	}}))
 	c.expect("[[7]]")
 
@@ -91,7 +105,7 @@ func TestNoNodeRefusesALoadThatAnotherCommits(t *testing.T) {
 	c.check(l.upload(c.stores[0]))
 	var refusal error
 	late := l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
-		refusal = l.commit(faultyStore{Store: c.stores[0], confirm: func() error { return blockstore.ErrIncomplete }})
+		refusal = l.commit(faultyStore{Store: c.stores[0], confirm: func() error { return segmentstore.ErrIncomplete }})
 		return nil
 	}})
 	if !apitypes.HasCode(refusal, apitypes.CodeLoadIncomplete) || !apitypes.HasCode(late, apitypes.CodeLoadIncomplete) {
@@ -101,10 +115,12 @@ func TestNoNodeRefusesALoadThatAnotherCommits(t *testing.T) {
 }
 
 func TestALateCommitUndoesNoLoad(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.check(err)
-	l := c.begin(apitypes.LoadRequest{AllowFewer: true})
+	l := c.begin(apitypes.LoadRequest{})
+	l.request.AllowFewer = true
 	c.check(l.upload(c.stores[0]))
 	late := l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
 		_, err := c.load(t.Context(), 1, true, "b,2020-12-01,2")
@@ -117,14 +133,30 @@ func TestALateCommitUndoesNoLoad(t *testing.T) {
 }
 
 func TestADayOutOfReachIsNotReplacedUnseen(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1", "b,2020-12-01,2", "c,2020-12-01,3")
 	c.check(err)
-	cutOff := faultyStore{Store: c.stores[0], get: func() error { return blockstore.ErrUnavailable }}
-	if err := c.begin(apitypes.LoadRequest{}).upload(cutOff); !apitypes.HasCode(err, "storage_unavailable") {
+	l := c.begin(apitypes.LoadRequest{})
+	c.check(l.upload(c.stores[0]))
+	if err := l.commit(faultyStore{Store: c.stores[0], try: func() error { return segmentstore.ErrUnavailable }}); !apitypes.HasCode(err, "storage_unavailable") {
 		t.Errorf("got %v", err)
 	}
-	c.check(c.begin(apitypes.LoadRequest{AllowFewer: true}).upload(cutOff))
+	c.wouldRemove(nil, l.commit(c.stores[0]))
+}
+
+func TestATrialThatIsOvertakenRunsAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	l, rival := c.begin(apitypes.LoadRequest{Append: true}), c.begin(apitypes.LoadRequest{Append: true})
+	c.check(errors.Join(l.upload(c.stores[0]), rival.upload(c.stores[0])))
+	overtake := sync.OnceValue(func() error {
+		c.queues[0] = upload.NewQueue(1, c.catalogs.Transport(1), c.catalogs.Catalog(1)) // as if the keeper had restarted
+		return rival.commit(c.stores[0])
+	})
+	c.check(l.commit(faultyStore{Store: c.stores[0], try: overtake}))
+	c.equal(c.dataset().Loads[1].Counts, apitypes.LoadCounts{Repeated: 1, MaybeFurther: 1})
+	c.expect("[[7]]")
 }
 
 // loseCommit loads a day with an unknown outcome, and has later loads resume that one.
@@ -154,6 +186,7 @@ func (c *cluster) loseCommit(arrives, appends bool, rows ...string) {
 }
 
 func TestALoadWhoseOutcomeIsUnknownCanBeResumed(t *testing.T) {
+	t.Parallel()
 	for _, arrives := range []bool{true, false} {
 		c := newCluster(t)
 		c.options.Repeats = load.KeepRepeats
@@ -184,6 +217,7 @@ func TestALoadWhoseOutcomeIsUnknownCanBeResumed(t *testing.T) {
 }
 
 func TestResumingAgainAddsNothingAfterAnotherLoadCameBetween(t *testing.T) {
+	t.Parallel()
 	c := newClusterWith(t, "days_per_year: 24")
 	c.options.Repeats = load.KeepRepeats
 	c.loseCommit(false, true, "a,2020-12-01,1")
@@ -211,6 +245,7 @@ func TestResumingAgainAddsNothingAfterAnotherLoadCameBetween(t *testing.T) {
 }
 
 func TestAnotherDatasetRefusesALoadsID(t *testing.T) {
+	t.Parallel()
 	c, other := newCluster(t), newCluster(t)
 	c.loseCommit(true, true, "a,2020-12-01,1")
 	other.options = c.options
@@ -236,6 +271,7 @@ type readerFunc func([]byte) (int, error)
 func (r readerFunc) Read(data []byte) (int, error) { return r(data) }
 
 func TestAnUploadShowsInNoMetric(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	l, controller := c.begin(apitypes.LoadRequest{}), admissiontest.New(2)
 	watched := io.MultiReader(readerFunc(func([]byte) (int, error) {
@@ -246,11 +282,12 @@ func TestAnUploadShowsInNoMetric(t *testing.T) {
 		}
 		return 0, io.EOF
 	}), bytes.NewReader(l.body()))
-	_, err := c.service(c.stores[0], controller).Upload(t.Context(), c.dataset(), upload.Part{LoadID: l.id, First: first, Body: watched, SizeBytes: int64(len(l.body()))})
+	_, err := c.service(c.stores[0], controller).Upload(t.Context(), c.admin(), c.dataset(), upload.Part{LoadID: l.id, First: first, Body: watched, SizeBytes: int64(len(l.body()))})
 	c.check(err)
 }
 
 func TestACommitCanOnlyAddToTheFormOfIDs(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	c.options.ExactIDs = true
 	_, err := c.load(t.Context(), 1, false, "P01,2020-12-01,1")
@@ -262,7 +299,8 @@ func TestACommitCanOnlyAddToTheFormOfIDs(t *testing.T) {
 	} {
 		l := c.begin(apitypes.LoadRequest{Append: true})
 		c.check(l.upload(c.stores[0]))
-		_, err := c.client.CommitLoad(t.Context(), "visits", l.id, apitypes.CommitRequest{IDForm: []byte(form)})
+		l.request.IDForm = []byte(form)
+		_, err := c.client.CommitLoad(t.Context(), "visits", l.id, l.request)
 		if apitypes.HasCode(err, apitypes.CodeBadIDForm) != isRefused || string(c.dataset().IDForm) != stored {
 			t.Errorf("%s gave %v, and left %s", form, err, c.dataset().IDForm)
 		}
@@ -270,6 +308,7 @@ func TestACommitCanOnlyAddToTheFormOfIDs(t *testing.T) {
 }
 
 func TestALoadTakesTheFormOfIDsThatAnotherSettlesMeanwhile(t *testing.T) {
+	t.Parallel()
 	c := newClusterWith(t, `protect: day, id_form: ""`)
 	var overtaken atomic.Bool
 	c.intercept.Store(new(func(r *http.Request, serve func()) {
@@ -285,27 +324,8 @@ func TestALoadTakesTheFormOfIDsThatAnotherSettlesMeanwhile(t *testing.T) {
 	c.expect("[[1 2]]")
 }
 
-func TestALoadThatKeepsLosingSaysToPauseTheOthers(t *testing.T) {
-	c := newCluster(t)
-	var fed sync.Once
-	c.intercept.Store(new(func(r *http.Request, serve func()) {
-		if r.Method == http.MethodPut {
-			fed.Do(func() {
-				for id := range uint64(100) {
-					if err := c.commitRival(id, first); err != nil {
-						t.Error(err)
-					}
-				}
-			})
-		}
-		serve()
-	}))
-	if _, err := c.load(t.Context(), 1, false, "a,2020-12-01,1"); err == nil || !strings.Contains(err.Error(), "pause them") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestANodeSaysWhetherItIsAtWorkOnALoad(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	l := c.begin(apitypes.LoadRequest{})
 	if got := l.send(http.MethodGet, "", nil, 0); got != `{"steps":0}` {
@@ -325,7 +345,7 @@ func TestANodeSaysWhetherItIsAtWorkOnALoad(t *testing.T) {
 }
 
 // send takes a step as a program of one's own would, and returns the reply.
-func (l oneRowLoad) send(method, step string, body io.Reader, size int) string {
+func (l *oneRowLoad) send(method, step string, body io.Reader, size int) string {
 	request, _ := http.NewRequestWithContext(l.Context(), method, l.urls[0]+"/v1/datasets/visits/loads/"+l.id+step, body)
 	request.ContentLength, request.Header["Authorization"] = int64(size), []string{"Bearer " + l.catalogs.AdminToken}
 	response, err := http.DefaultClient.Do(request)
@@ -337,20 +357,8 @@ func (l oneRowLoad) send(method, step string, body io.Reader, size int) string {
 	return strings.TrimSpace(string(text))
 }
 
-func TestACommitNeedsNoBody(t *testing.T) {
-	c := newCluster(t)
-	l := c.begin(apitypes.LoadRequest{})
-	c.check(l.upload(c.stores[0]))
-	reply := l.send(http.MethodPost, "/commit", nil, 0)
-	for strings.Contains(reply, `"unavailable"`) { // as on a starved machine
-		reply = l.send(http.MethodPost, "/commit", nil, 0)
-	}
-	if !strings.Contains(reply, `"ready":true`) {
-		t.Errorf("got %s", reply)
-	}
-}
-
 func TestResumingNeverDeniesALoadThatWentThrough(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	var rows []string
 	for patient := range 100 {
@@ -370,10 +378,10 @@ func TestResumingNeverDeniesALoadThatWentThrough(t *testing.T) {
 }
 
 func TestAFailedResumeDeniesNoEarlierResume(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	c.loseCommit(false, true, "a,2020-12-01,1")
-	c.check(c.commitRival(1, first))
-	// The first try is refused now, but an earlier resume of it may still commit.
+	// The first try gets refused, but an earlier resume of it may still commit.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	c.intercept.Store(new(func(r *http.Request, serve func()) {
@@ -386,24 +394,5 @@ func TestAFailedResumeDeniesNoEarlierResume(t *testing.T) {
 	var unknown *load.UnknownOutcome
 	if _, err := c.load(ctx, 1, true, "a,2020-12-01,1"); !errors.As(err, &unknown) || unknown.ID != c.options.Resume {
 		t.Errorf("got %v", err)
-	}
-}
-
-// commitRival records a load of a day, with no blocks.
-func (c *cluster) commitRival(id uint64, of day.Day) error {
-	_, err := c.catalogs.Catalog(1).CommitLoad(c.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: of, Last: of}}, catalog.LoadBase{})
-	return err
-}
-
-func TestOnlyLoadsThatCollideAreRivals(t *testing.T) {
-	for unit, want := range map[string]int{"protect: day": 1, "days_per_year: 24": 2} {
-		c := newClusterWith(t, unit)
-		c.check(c.commitRival(1, first))
-		c.check(c.commitRival(2, first+1))
-		request := apitypes.LoadRequest{From: &first, To: &first, IDRules: schema.OneFormIDRules}
-		ticket, err := c.service(c.stores[0], admissiontest.New(2)).Begin(t.Context(), c.dataset(), request)
-		if err != nil || ticket.Loads != want {
-			t.Errorf("%s: got %d, %v", unit, ticket.Loads, err)
-		}
 	}
 }

@@ -1,7 +1,6 @@
 package upload_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ration/client"
 	"ration/client/load"
@@ -30,8 +31,9 @@ import (
 	"ration/internal/schema"
 	"ration/internal/server/httpapi"
 	"ration/internal/server/upload"
-	"ration/internal/store/blockstore"
 	"ration/internal/store/scanning"
+	"ration/internal/store/segmentstore"
+	"ration/internal/trim"
 )
 
 var first = day.Date(2020, 12, 1)
@@ -41,34 +43,45 @@ type openLedger struct{ httpapi.Accounts }
 
 func (openLedger) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error { return nil }
 
-// A cluster is three nodes with real catalogs, block stores and HTTP servers.
+// A cluster is three nodes with real catalogs, segment stores and HTTP servers.
 type cluster struct {
 	*testing.T
 	catalogs *catalogtest.Cluster
-	stores   []*blockstore.Store
+	stores   []*segmentstore.Store
 	urls     []string
 	client   *client.Client
 	options  load.Options // besides the days
 	// intercept, if set, runs in place of each request, and may serve it.
 	intercept atomic.Pointer[func(r *http.Request, serve func())]
-	// lost holds the blocks that the servers can no longer read: the ID of each day's load.
-	lost sync.Map
+	header    string // of the files
+	queues    []*upload.Queue
 }
 
 func newCluster(t *testing.T) *cluster { return newClusterWith(t, "protect: day") }
 
 func newClusterWith(t *testing.T, unit string) *cluster {
-	c := &cluster{T: t, catalogs: catalogtest.New(t, 3, 1, 3)}
+	if !strings.Contains(unit, "id_form") {
+		unit += ", id_form: <any>"
+	}
+	return newClusterOf(t, `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, `+unit+`}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99, nullable: true}}}`)
+}
+
+func init() { os.Setenv("RATION_SEGMENTS", "1") }
+
+func newClusterOf(t *testing.T, declared string) *cluster {
+	c := &cluster{T: t, header: "id,date,n", catalogs: catalogtest.New(t, 3, 1, 3)}
 	logger := slog.New(slog.DiscardHandler)
 	for node := transport.NodeID(1); node <= 3; node++ {
-		store, err := blockstore.Open(blockstore.Config{
-			Dir: t.TempDir(), Transport: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
+		store, err := segmentstore.Open(segmentstore.Config{
+			Disk: vfs.Default, Dir: t.TempDir(), Network: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
 			OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) { return 0, nil },
-			Admission: admissiontest.New(2), Memory: scanning.NewMemory(1 << 30),
+			Admission: admissiontest.New(2), Memory: scanning.NewMemory(1 << 30), Spared: func(transport.NodeID) bool { return false },
+			Leads: func() bool { return node == 1 },
 		})
 		c.check(err)
 		t.Cleanup(func() { store.Close() })
-		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Store: losingStore{store, c}, Accounts: openLedger{}, Logger: logger})
+		queue := upload.NewQueue(node, c.catalogs.Transport(node), c.catalogs.Catalog(node))
+		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Segments: store, LoadQueue: queue, Accounts: openLedger{}, Logger: logger})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if intercept := c.intercept.Load(); intercept != nil {
 				(*intercept)(r, func() { handler.ServeHTTP(w, r) })
@@ -77,12 +90,9 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 			}
 		}))
 		t.Cleanup(server.Close)
-		c.stores, c.urls = append(c.stores, store), append(c.urls, server.URL)
+		c.queues, c.stores, c.urls = append(c.queues, queue), append(c.stores, store), append(c.urls, server.URL)
 	}
-	if !strings.Contains(unit, "id_form") {
-		unit += ", id_form: <any>"
-	}
-	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99, nullable: true}}}`))
+	visits, err := schema.Parse([]byte(declared))
 	c.check(err)
 	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(visits), budget.DefaultSettings())
 	c.check(err)
@@ -106,13 +116,30 @@ func (c *cluster) load(ctx context.Context, days int, appends bool, rows ...stri
 }
 
 func (c *cluster) loadRange(ctx context.Context, days day.Range, appends bool, rows ...string) (*load.Report, error) {
-	path := filepath.Join(c.TempDir(), "visits.csv")
-	if err := os.WriteFile(path, []byte("id,date,n\n"+strings.Join(rows, "\n")), 0o600); err != nil {
-		return nil, err
-	}
 	options := c.options
 	options.From, options.To, options.Append = days.First, days.Last, appends
-	return load.File(ctx, c.client, "visits", path, options)
+	return load.File(ctx, c.client, "visits", c.write(rows), options)
+}
+
+func (c *cluster) write(rows []string) (path string) {
+	path = filepath.Join(c.TempDir(), "visits.csv")
+	c.equal(os.WriteFile(path, []byte(c.header+"\n"+strings.Join(rows, "\n")), 0o600), nil)
+	return path
+}
+
+// values returns the codes of n on a day, in order.
+func (c *cluster) values(dataset *catalog.Dataset, of day.Day) (codes []uint32) {
+	table := dataset.Schema.Tables[0]
+	scan := &column.Scan{
+		Days: day.Range{First: of, Last: of}, Keys: []column.Key{{Groups: int(table.Columns[0].Null()) + 1}}, Measures: []column.Measure{{Kind: column.Count}},
+	}
+	c.check(scan.Weigh(table, 1<<30))
+	partial, err := c.stores[0].Scan(c.Context(), dataset, 0, scan)
+	c.check(err)
+	for code, cell := range partial.Cells(0) {
+		codes = append(codes, slices.Repeat([]uint32{uint32(code)}, int(cell.Low))...)
+	}
+	return codes
 }
 
 // expect checks the values of n on each loaded day.
@@ -121,9 +148,7 @@ func (c *cluster) expect(want string) {
 	var got [][]uint32
 	for _, span := range c.dataset().Spans() {
 		for of := span.Days.First; of <= span.Days.Last; of++ {
-			block, err := c.stores[0].Get(c.Context(), c.dataset(), of)
-			c.check(err)
-			got = append(got, slices.Sorted(slices.Values(block.Rows().Codes[0])))
+			got = append(got, c.values(c.dataset(), of))
 		}
 	}
 	if fmt.Sprint(got) != want {
@@ -132,6 +157,7 @@ func (c *cluster) expect(want string) {
 }
 
 func TestReplaceAndAppend(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 3, false, "a,2020-12-03,3", "a,2020-12-01,1", "b,2020-12-01,2", "c,2020-12-09,9")
 	c.check(err)
@@ -159,6 +185,7 @@ func TestReplaceAndAppend(t *testing.T) {
 }
 
 func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.check(err)
@@ -177,6 +204,7 @@ func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
 }
 
 func TestTheFirstLoadFixesTheFormOfIDs(t *testing.T) {
+	t.Parallel()
 	c := newClusterWith(t, `protect: day, id_form: ""`)
 	_, err := c.load(t.Context(), 1, false, "17,2020-12-01,1")
 	c.check(err)
@@ -187,6 +215,7 @@ func TestTheFirstLoadFixesTheFormOfIDs(t *testing.T) {
 }
 
 func TestADayInTheFutureNeedsRowsAndCannotBeFarOff(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	soon := c.dataset().Schema.Tables[0].Day.Today() + 10
 	for _, try := range []struct {
@@ -209,18 +238,17 @@ func TestADayInTheFutureNeedsRowsAndCannotBeFarOff(t *testing.T) {
 }
 
 func TestAnAppendKeepsTheLimitPerPatient(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1", "a,2020-12-01,1")
 	c.check(err)
 	report, err := c.load(t.Context(), 1, true, "a,2020-12-01,2", "a,2020-12-01,3")
 	c.check(err)
-	block, err := c.stores[0].Get(t.Context(), c.dataset(), first)
-	if c.check(err); block.Len() != 2 || report.Appended.OverLimit != 2 {
-		t.Errorf("the day has %d rows after %+v", block.Len(), report.Appended)
-	}
+	c.expect("[[1 1]]")
+	c.equal(report.Appended.OverLimit, 2)
 }
 
-// holdCommits serves no commit until so many loads have uploaded on the same base.
+// holdCommits serves no commit until so many loads have uploaded.
 func (c *cluster) holdCommits(loads int32) {
 	var commits atomic.Int32
 	allUploaded := make(chan struct{})
@@ -236,8 +264,9 @@ func (c *cluster) holdCommits(loads int32) {
 }
 
 func TestConcurrentAppendsLoseNoRows(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
-	const loads = 4
+	const loads = 12
 	c.holdCommits(loads)
 	var stewards sync.WaitGroup
 	for i := range loads {
@@ -248,10 +277,11 @@ func TestConcurrentAppendsLoseNoRows(t *testing.T) {
 		})
 	}
 	stewards.Wait()
-	c.expect("[[0 1 2 3]]")
+	c.expect("[[0 1 2 3 4 5 6 7 8 9 10 11]]")
 }
 
 func TestLostRepliesCostOnlyRetries(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	var seen sync.Map
 	c.intercept.Store(new(func(r *http.Request, serve func()) {
@@ -260,14 +290,14 @@ func TestLostRepliesCostOnlyRetries(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 	}))
-	_, err := c.load(t.Context(), 2, true, "a,2020-12-02,1")
-	c.check(err)
+	c.equal(c.loaded(c.load(t.Context(), 2, true, "a,2020-12-02,1")).Kept, int64(1))
 	if c.expect("[[] [1]]"); len(c.dataset().Loads) != 1 {
 		t.Errorf("published %d times", len(c.dataset().Loads))
 	}
 }
 
 func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.check(err)
@@ -291,46 +321,63 @@ func TestAFailedOrInterruptedLoadChangesNothing(t *testing.T) {
 }
 
 func TestANodeTrustsNoUpload(t *testing.T) {
-	c := newCluster(t)
-	service := upload.NewService(c.catalogs.Catalog(1), c.stores[0], openLedger{}, admissiontest.New(2))
-	request := apitypes.LoadRequest{From: &first, To: new(first + 1)}
-	if _, err := service.Begin(t.Context(), c.dataset(), request); !apitypes.HasCode(err, "old_loader") {
-		t.Errorf("a loader that would split patients got %v", err)
-	}
-	request.IDRules = schema.OneFormIDRules
-	ticket, err := service.Begin(t.Context(), c.dataset(), request)
-	c.check(err)
-	upload := func(of day.Day, patients []uint64, codes ...uint32) error {
-		body, err := ingest.AppendDay(nil, column.Rows{Patients: patients, Codes: [][]uint32{codes}})
-		c.check(err)
-		_, err = service.Upload(t.Context(), c.dataset(), upload.Part{LoadID: ticket.ID, First: of, Body: bytes.NewReader(body), SizeBytes: int64(len(body))})
-		return err
-	}
-	commit := func(id string) error {
-		_, err := service.Commit(t.Context(), "admin", c.dataset(), id, apitypes.CommitRequest{})
-		return err
-	}
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 24, burst: 1")
 	refused := func(what, code string, err error) {
 		if !apitypes.HasCode(err, code) {
 			t.Errorf("%s: got %v, want %s", what, err, code)
 		}
 	}
-	refused("too many rows of a patient", "bad_rows", upload(first, []uint64{7, 7, 7}, 1, 2, 3))
+	request := apitypes.LoadRequest{From: &first, To: new(first + 1), SendsAllRows: true}
+	_, err := c.client.BeginLoad(t.Context(), "visits", request)
+	refused("a loader that would split patients", "old_loader", err)
+	request.IDRules, request.SendsAllRows = schema.OneFormIDRules, false
+	_, err = c.client.BeginLoad(t.Context(), "visits", request)
+	refused("a loader that drops rows itself", "old_loader", err)
+
+	var ticket apitypes.LoadTicket
+	var parts [][]byte
+	upload := func(of day.Day, patients []uint64, codes ...uint32) error {
+		body, err := ingest.AppendDay(nil, column.Rows{Patients: patients, Codes: [][]uint32{codes}})
+		c.check(err)
+		reply, err := c.client.UploadDays(t.Context(), "visits", ticket.ID, of, body)
+		if err == nil {
+			parts = append(parts, reply.Part)
+		}
+		return err
+	}
+	begin := func() {
+		request.SendsAllRows, parts = true, nil
+		ticket, err = c.client.BeginLoad(t.Context(), "visits", request)
+		c.check(errors.Join(err, upload(first, []uint64{7, 7, 7}, 1, 1, 1), upload(first+1, []uint64{7}, 2)))
+	}
+	commit := func(clampedDays int, parts ...[]byte) error {
+		_, err := c.client.CommitLoad(t.Context(), "visits", ticket.ID, apitypes.CommitRequest{Parts: parts, Clamps: make([]trim.Clamps, clampedDays)})
+		return err
+	}
+	begin()
 	refused("an undeclared code", "bad_rows", upload(first, []uint64{7}, 101))
 	refused("another day", "day_outside_load", upload(first+2, nil))
-	c.check(upload(first, []uint64{7}, 1))
-	refused("a missing day", apitypes.CodeLoadIncomplete, commit(ticket.ID))
-	refused("an invented ID", "unknown_load", commit("abc"))
+	refused("a missing day", apitypes.CodeLoadIncomplete, commit(2, parts[0]))
+	refused("a load that was refused before", apitypes.CodeLoadIncomplete, commit(2, parts...))
+	others := parts
+	begin()
+	refused("another load's parts", apitypes.CodeLoadIncomplete, commit(2, others...))
+	begin()
+	refused("a part twice", apitypes.CodeLoadIncomplete, commit(2, parts[0], parts[0], parts[1]))
+	begin()
+	refused("no word of clamped values", apitypes.CodeBadLosses, commit(0, parts...))
+	begin()
+	c.check(c.client.AbandonLoad(t.Context(), "visits", ticket.ID))
+	refused("an abandoned load", apitypes.CodeLoadIncomplete, commit(2, parts...))
+	_, err = c.service(c.stores[0], admissiontest.New(2)).Commit(t.Context(), c.admin(), c.dataset(), "abc", apitypes.CommitRequest{})
+	refused("an invented ID", "unknown_load", err)
 	c.expect("[]")
 
-	c.check(upload(first+1, nil))
-	refused("a load that was refused before", apitypes.CodeLoadIncomplete, commit(ticket.ID))
-	ticket, err = service.Begin(t.Context(), c.dataset(), request)
-	c.check(err)
-	c.check(upload(first, []uint64{7}, 1))
-	refused("other rows for a day", apitypes.CodeLoadIncomplete, upload(first, []uint64{7}, 2))
-	c.check(upload(first+1, nil))
-	c.check(commit(ticket.ID))
+	begin()
+	c.check(upload(first, []uint64{8}, 3)) // which the commit doesn't name
+	c.check(commit(2, parts[:2]...))
 	refused("a day of a published load", "load_published", upload(first, []uint64{7}, 2))
-	c.expect("[[1] []]")
+	refused("abandoning a published load", "load_published", c.client.AbandonLoad(t.Context(), "visits", ticket.ID))
+	c.expect("[[1 1] []]") // within both limits
 }

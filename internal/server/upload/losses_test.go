@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"ration/client/load"
-	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/trim"
 )
@@ -105,25 +104,6 @@ func TestClampingStopsALoadByRowsOrByTheSum(t *testing.T) {
 	c.loaded(c.loadDay(first, false, visits(first, 1, 4990, 99), visits(first, 9001, 10, 99999))) // a code for no value
 }
 
-func TestDaysThatWereNotMeasuredClaimNoBound(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	l := c.begin(apitypes.LoadRequest{})
-	c.check(l.upload(c.stores[0]))
-	commit, err := c.client.CommitLoad(t.Context(), "visits", l.id, apitypes.CommitRequest{})
-	c.check(err)
-	c.loaded(c.loadDay(first, true, visits(first, 1, 1, 1)))
-	c.loaded(c.loadDay(first+1, true, visits(first+1, 1, 1, 1)))
-	c.equal(c.bound(first, first+1), trim.Unknown)
-	c.equal(c.bound(first+1, first+1), trim.Default)
-	_, hasNote := c.dataset().AsOf(commit.Version).LossBound(day.Range{First: first, Last: first})
-	c.equal(hasNote, false)
-
-	c.options.AllowFewer = true
-	c.loaded(c.loadDay(first, false, visits(first, 1, 1, 1)))
-	c.equal(c.bound(first, first+1), trim.Default)
-}
-
 func TestAReportAndADryRunSayWhatAnAppendStores(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -133,6 +113,7 @@ func TestAReportAndADryRunSayWhatAnAppendStores(t *testing.T) {
 		c.equal(len(c.dataset().Loads), 1)
 		report := c.loaded(c.loadDay(first, true, visits(first, 1, 7, 1), visits(first, 271, 40, 3)))
 		c.equal(fmt.Sprint(report.Rows, report.Kept, report.Repeated, report.Dropped, report.Appended.Added), "47 10 7 30 10")
+		c.equal(report.Findings[len(report.Findings)-1].Examples[0].Line, int64(9))
 	}
 }
 

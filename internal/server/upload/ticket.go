@@ -7,76 +7,158 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"net/http"
+	"strings"
 
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/store/blockstore"
+	"ration/internal/schema"
 )
 
-// A ticket is all the state of a load in progress. The client carries it, so
-// any node can take any step.
+// A ticket says what a load is to do. The client carries it as the load's ID, so any node can take any step.
 type ticket struct {
-	Format      uint8
-	Nonce       [8]byte
-	Dataset     uint32
-	Days        day.Range
-	Appends     bool
-	KeepRepeats bool
-	AllowFewer  bool
-	Begun       uint64 // the catalog's version when the load began
-	History     uint64 // the dataset's then
-	Resumes     uint64 // see catalog.Load
+	ticketHead
+	Source string
 }
 
-const ticketFormat = 2
+// ticketHead is the part of a ticket that has a fixed size.
+type ticketHead struct {
+	Format   uint8
+	Nonce    [8]byte
+	Dataset  uint32
+	Table    uint16
+	Kind     bucket.Kind
+	Days     day.Range
+	Begun    uint64 // the catalog's version when the load began
+	Revision uint64 // of the schema under which the rows are coded
+	Resumes  uint64 // see catalog.Load
+}
 
-func newTicket(dataset *catalog.Dataset, days day.Range, request apitypes.LoadRequest, begun uint64) (ticket, error) {
-	t := ticket{
-		Format: ticketFormat, Dataset: dataset.ID, Days: days, Appends: request.Append, KeepRepeats: request.KeepRepeats,
-		AllowFewer: request.AllowFewer, Begun: begun, History: dataset.History(begun),
+const ticketFormat = 3
+
+var errUnknownLoad = apitypes.Errorf(http.StatusNotFound, apitypes.CodeUnknownLoad, "this is not the ID of a load of this dataset; begin one first")
+
+func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun uint64) (t ticket, err error) {
+	switch {
+	case request.From == nil || request.To == nil:
+		return t, apitypes.Errorf(http.StatusBadRequest, "no_range", "give from and to: which days exist is public, so it can't come from the rows")
+	case !request.SendsAllRows || request.IDRules < dataset.Schema.Unit.IDRules:
+		return t, apitypes.Errorf(http.StatusBadRequest, "old_loader", "this loader is of an earlier release: use the ration command of this cluster's version")
 	}
+	t.ticketHead = ticketHead{Format: ticketFormat, Dataset: dataset.ID, Days: day.Range{First: *request.From, Last: *request.To}, Begun: begun, Revision: *cmp.Or(request.Revision, &dataset.Revision)}
+	t.Source = request.Source
 	rand.Read(t.Nonce[:])
-	if request.Resumes == "" {
-		return t, nil
+	table, err := FindTable(dataset.Schema, request.Table)
+	if err != nil {
+		return t, err
 	}
-	earlier, err := parseTicket(request.Resumes, dataset.ID)
-	t.Resumes = earlier.firstID()
-	return t, err
+	t.Table = uint16(table.Position)
+	if t.Kind, err = kindOf(request); err != nil {
+		return t, err
+	}
+	if request.Resumes != "" {
+		earlier, err := parseTicket(request.Resumes, dataset.ID)
+		if err != nil {
+			return t, err
+		}
+		t.Resumes = earlier.firstID()
+	}
+	if err := t.check(dataset); err != nil {
+		return t, err
+	}
+	return t, t.checkAhead(dataset)
+}
+
+// FindTable returns the named table. A dataset of one table needs no name.
+func FindTable(dataset *schema.Dataset, name string) (*schema.Schema, error) {
+	if name == "" && len(dataset.Tables) == 1 {
+		return dataset.Tables[0], nil
+	}
+	if name == "" { // scripts keep working when a dataset gains its second table
+		name = dataset.Name
+	}
+	if table := dataset.Table(name); table != nil {
+		return table, nil
+	}
+	var names []string
+	for _, table := range dataset.Tables {
+		names = append(names, table.Name)
+	}
+	return nil, apitypes.Errorf(http.StatusBadRequest, "unknown_table", "give --table with one of the tables of %s: %s", dataset.Name, strings.Join(names, ", "))
+}
+
+func kindOf(request apitypes.LoadRequest) (bucket.Kind, error) {
+	switch {
+	case request.Append && (request.Correct || request.Delete) || request.Correct && request.Delete:
+		return 0, apitypes.Errorf(http.StatusBadRequest, "bad_request", "give at most one of --append, --correct and --delete")
+	case request.Correct:
+		return bucket.Correct, nil
+	case request.Delete:
+		return bucket.Delete, nil
+	case request.Append && request.KeepRepeats:
+		return bucket.AppendRepeats, nil
+	case request.Append:
+		return bucket.Append, nil
+	case request.Source != "":
+		return bucket.Replace, nil
+	}
+	return bucket.ReplaceAll, nil
 }
 
 func (t ticket) String() string {
-	encoded, _ := binary.Append(nil, binary.LittleEndian, t) // fails only for a type without a fixed size
-	return base64.RawURLEncoding.EncodeToString(encoded)
+	encoded, _ := binary.Append(nil, binary.LittleEndian, t.ticketHead) // fails only for a type without a fixed size
+	return base64.RawURLEncoding.EncodeToString(append(encoded, t.Source...))
 }
 
-func parseTicket(text string, dataset uint32) (t ticket, err error) {
-	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	if err == nil {
-		_, err = binary.Decode(encoded, binary.LittleEndian, &t)
+func parseTicket(text string, dataset uint32) (t ticket, _ error) {
+	encoded, textErr := base64.RawURLEncoding.DecodeString(text)
+	headBytes, err := binary.Decode(encoded, binary.LittleEndian, &t.ticketHead)
+	if textErr != nil || err != nil || t.Format != ticketFormat || t.Dataset != dataset || t.Begun == 0 {
+		return t, errUnknownLoad
 	}
-	if err != nil || t.Format != ticketFormat || t.Dataset != dataset || t.Begun == 0 {
-		return t, apitypes.Errorf(http.StatusNotFound, apitypes.CodeUnknownLoad, "this is not the ID of a load of this dataset; begin one first")
-	}
-	return t, checkDays(t.Days)
+	t.Source = string(encoded[headBytes:])
+	return t, nil
 }
 
-// loadID names the load's blocks. It hashes the whole ticket, which therefore
-// needs no signature: an altered ticket is another load, with no blocks yet.
+// check refuses a ticket that the dataset can't take. One that passes does so at every later version too.
+func (t ticket) check(dataset *catalog.Dataset) error {
+	declared := dataset.SchemaAt(t.Revision)
+	switch {
+	case dataset.KeepsBlocks():
+		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
+			`%s takes loads again once every node is upgraded and its rows have migrated: see "ration status"`, dataset.Schema.Name)
+	case declared == nil || int(t.Table) >= len(declared.Tables) || t.Kind > bucket.ReplaceAll ||
+		t.Kind == bucket.ReplaceAll && t.Source != "" || t.Kind == bucket.Replace && t.Source == "":
+		return errUnknownLoad
+	case t.needsKeys() && t.table(dataset).Key == "":
+		return apitypes.Errorf(http.StatusBadRequest, "no_key", "--correct and --delete find rows by their key, and the schema of %s declares none", t.table(dataset).Name)
+	case t.Source != "":
+		if err := catalog.CheckSourceName(t.Source); err != nil {
+			return err
+		}
+	}
+	return checkDays(t.Days)
+}
+
+func (t ticket) needsKeys() bool { return t.Kind == bucket.Correct || t.Kind == bucket.Delete }
+
+// table returns the load's table as it was declared when the load began.
+func (t ticket) table(dataset *catalog.Dataset) *schema.Schema {
+	return dataset.SchemaAt(t.Revision).Tables[t.Table]
+}
+
+// loadID hashes the whole ticket, which therefore needs no signature: an altered ticket is another load, with no parcels yet.
 func (t ticket) loadID() uint64 {
 	sum := sha256.Sum256([]byte(t.String()))
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
+// named returns what the catalog and the store know a load by.
+func (t ticket) named() catalog.Load { return catalog.Load{ID: t.loadID(), Days: t.Days} }
+
 // firstID is the same for a load and all that resume it, of which only one is published.
 func (t ticket) firstID() uint64 { return cmp.Or(t.Resumes, t.loadID()) }
-
-// draft returns the load as the block store knows it. A limit on a patient's days makes each
-// day's rows depend on all the others, so then any load that commits first spoils this one.
-func (t ticket) draft(dataset *catalog.Dataset) blockstore.Draft {
-	base := catalog.LoadBase{Begun: t.Begun, History: t.History, Alone: dataset.Schema.Unit.ProtectsPatient()}
-	return blockstore.Draft{ID: t.loadID(), Days: t.Days, Base: base}
-}
 
 var calendar = day.Range{First: day.Date(1000, 1, 1), Last: day.Date(9999, 12, 31)}
 
@@ -97,8 +179,8 @@ func checkDays(days day.Range) error {
 const mostDaysAhead, mostDaysAheadAtFirst = 31, 300
 
 // checkAhead refuses a load that skips far into the future. Within a load, each day after today needs rows.
-func checkAhead(dataset *catalog.Dataset, days day.Range) error {
-	today := dataset.Schema.Tables[0].Day.Today()
+func (t ticket) checkAhead(dataset *catalog.Dataset) error {
+	days, today := t.Days, t.table(dataset).Day.Today()
 	latest := today + mostDaysAheadAtFirst
 	if len(dataset.Loads) > 0 {
 		latest = max(today, dataset.Newest) + mostDaysAhead

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAnAppendAfterACorrectedPatientDateStops(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	waits, err := schema.Parse([]byte("{name: waits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date}, " +
 		"patients: {key: id}, columns: {wait: {type: integer, min: 0, max: 99, days_between: [patients.seen, resulted]}}}"))

@@ -60,7 +60,7 @@ func (s *Store) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.
 func (s *Store) giveUpLostFiles(ctx context.Context, id uint32, load catalog.Load) error {
 	view := s.view()
 	dataset := view.DatasetByID(id)
-	if load.Kind.OnlyAppends() || !s.hasLostFiles(dataset) {
+	if !load.Kind.Folds() || !s.hasLostFiles(dataset) {
 		return nil
 	}
 	if !slices.ContainsFunc(s.lostDays(), func(lost LostDays) bool { return lost.Dataset == dataset.Schema.Name && overlap(lost.Days, load.Days) }) {

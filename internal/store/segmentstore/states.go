@@ -220,7 +220,7 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 
 // bucketLoad returns what a bucket must know of a load. revision is the schema as of that load.
 func bucketLoad(revision *schema.Dataset, b bucketID, load catalog.Load) bucket.Load {
-	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: bucket.Kind(load.Kind), Seed: load.Seed}
+	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Seed: load.Seed, Restore: load.Restore}
 	for _, parcel := range parcelsWithin(&load, b.hashes()) {
 		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
 	}

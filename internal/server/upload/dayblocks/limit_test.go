@@ -1,4 +1,4 @@
-package upload_test
+package dayblocks_test
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/schema"
-	"ration/internal/server/upload"
+	"ration/internal/server/upload/dayblocks"
 )
 
 // loadUnlimited is a loader that knows only the API, and keeps every day of every patient.
@@ -33,7 +33,7 @@ func TestANodeRefusesALoaderThatKeepsTooManyDays(t *testing.T) {
 	for _, inShares := range []bool{false, true} {
 		t.Run(fmt.Sprint("in shares ", inShares), func(t *testing.T) {
 			if inShares {
-				upload.CheckInShares(t)
+				dayblocks.CheckInShares(t)
 			}
 			c, random := newClusterWith(t, "days_per_year: 24, burst: 3"), rand.New(rand.NewPCG(1, 2))
 			const frequent = 1<<64 - 1 // who is in the last share

@@ -1,11 +1,11 @@
-// Package upload is a node's side of loading: it checks uploaded rows, builds
+// Package dayblocks loads a dataset that has yet to migrate to segments: it checks uploaded rows, builds
 // and stores their blocks, and publishes them.
 //
 // Blocks are stored under the load's own ID, where no job looks, and one change
 // to the catalog makes all of them current. So a load that fails at any earlier
 // point has changed nothing, and every step may be repeated on any node. A commit
 // is refused only by the catalog, so that no node can contradict another.
-package upload
+package dayblocks
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package upload
+package dayblocks
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/trim"
 )
@@ -50,7 +51,7 @@ func (s *Service) validateLosses(dataset *catalog.Dataset, t ticket, losses apit
 func excessOf(dataset *catalog.Dataset, t ticket, losses apitypes.Losses) *trim.Excess {
 	load := catalog.Load{Days: t.Days}
 	if t.Appends {
-		load.Kind = catalog.Append
+		load.Kind = bucket.Append
 	}
 	return dataset.ExcessLoss(load, losses.Tallies, losses.MaxLoss)
 }

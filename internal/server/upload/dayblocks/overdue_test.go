@@ -1,4 +1,4 @@
-package upload_test
+package dayblocks_test
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/schema"
-	"ration/internal/server/upload"
+	"ration/internal/server/upload/dayblocks"
 )
 
 func TestALoadThatKeepsLosingGetsATurn(t *testing.T) {
@@ -49,7 +49,7 @@ func TestALoadGetsATurnUnderProtectDay(t *testing.T) {
 }
 
 type turnStore struct {
-	upload.Store
+	dayblocks.Store
 	asked bool
 }
 

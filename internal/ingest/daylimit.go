@@ -12,28 +12,28 @@ type patientDay struct {
 	day    day.Day
 	rows   int32 // in the file
 	kept   bool  // by an earlier load
-	passes bool  // the verdict of bucket.admit
+	passes bool  // the verdict of dayLimit.admit
 	// doubted says that an earlier load may have kept it, but the record of that was lost.
 	doubted bool
 
 	laterDebt int64 // admit's working
 }
 
-// A bucket limits one patient's days, so that any L consecutive days hold at most
+// A dayLimit limits one patient's days, so that any L consecutive days hold at most
 // schema.Unit.MostDays(L) of those that were ever kept. Every price relies on that.
 //
 // Let each kept day cost `cost` and each passing day repay `refill`. The rule is then that no
 // interval [s, t] has cost·count − refill·(t − s) above size. The simple check of a new day d
 // tries every s ≤ d and t ≥ d. But the two sides add, so it is enough to know the worst of each:
 // the debt that earlier days leave at d, and the debt that later days would pass back to it.
-type bucket struct {
+type dayLimit struct {
 	size, cost, refill int64
 	pause              day.Range // days that repay nothing, which only makes the rule stricter
 }
 
-func newBucket(unit schema.Unit) bucket {
+func newBucket(unit schema.Unit) dayLimit {
 	const cost = schema.YearDays - 1 // which makes the refill a whole number
-	return bucket{size: int64(unit.Burst) * cost, cost: cost, refill: int64(unit.DaysPerYear - unit.Burst), pause: day.Range{First: 1}}
+	return dayLimit{size: int64(unit.Burst) * cost, cost: cost, refill: int64(unit.DaysPerYear - unit.Burst), pause: day.Range{First: 1}}
 }
 
 // staggered returns one patient's bucket, in a dataset that begins on a day.
@@ -43,7 +43,7 @@ func newBucket(unit schema.Unit) bucket {
 // begins to earn after a delay that their hash picks, of less than the time to earn one day.
 // With a burst of 1 they fall out of step by themselves, and a delay does harm
 // (journal/days-per-year.md).
-func (b bucket) staggered(patient uint64, begins day.Day) bucket {
+func (b dayLimit) staggered(patient uint64, begins day.Day) dayLimit {
 	if b.size > b.cost && b.refill > 0 {
 		owed, _ := bits.Mul64(patient, uint64(b.cost))
 		b.pause = day.Range{First: begins, Last: begins + day.Day(int64(owed)/b.refill) - 1}
@@ -52,18 +52,18 @@ func (b bucket) staggered(patient uint64, begins day.Day) bucket {
 }
 
 // earning counts the days that repay, from one day until a later one.
-func (b bucket) earning(from, until day.Day) day.Day {
+func (b dayLimit) earning(from, until day.Day) day.Day {
 	return until - from - day.Day(b.pause.Intersect(day.Range{First: from, Last: until - 1}).Len())
 }
 
 // carry returns what is left of a debt after so many days.
-func (b bucket) carry(debt int64, days day.Day) int64 { return max(0, debt-b.refill*int64(days)) }
+func (b dayLimit) carry(debt int64, days day.Day) int64 { return max(0, debt-b.refill*int64(days)) }
 
 // admit decides on a patient's days, which are in order and distinct. One that was kept before
 // always passes, since it is counted already. The others pass, earliest first, while they fit.
 // A doubted day counts whether or not it passes. Those that were really kept did fit, so however
 // many are doubted, they leave no more than a full debt.
-func (b bucket) admit(days []patientDay) {
+func (b dayLimit) admit(days []patientDay) {
 	var debt int64
 	for i := len(days) - 1; i >= 0; i-- {
 		days[i].laterDebt = debt

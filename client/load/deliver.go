@@ -1,0 +1,170 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/ingest"
+	"ration/internal/schema"
+	"ration/internal/trim"
+)
+
+const (
+	// A load begins again if its uploads are lost with a node, or if it would undo a load of the same
+	// rows that finished first. Of such rivals one always wins, so this many at once all get through.
+	mostAttempts = 100
+	// abandonTime bounds the wait for the cluster to delete uploads, which it would do by itself after some hours.
+	abandonTime = 2 * time.Second
+)
+
+func (l *loader) newRequest() apitypes.LoadRequest {
+	o := l.options
+	return apitypes.LoadRequest{
+		From: &l.days.First, To: &l.days.Last, Table: o.Table, Source: o.Source, Append: o.Append, KeepRepeats: o.Repeats == KeepRepeats,
+		Correct: o.Correct, Delete: o.Delete, IDRules: schema.OneFormIDRules, SendsAllRows: true, Resumes: l.resumes,
+	}
+}
+
+// deliver loads the rows that were coded under a ticket.
+func (l *loader) deliver(ctx context.Context, coded apitypes.LoadTicket) (report *Report, err error) {
+	if l.resumes != "" {
+		// A commit without parts settles the earlier try: if that is not published by now, it never will be.
+		committed, err := l.commit(ctx, l.resumes, apitypes.CommitRequest{})
+		if !isRefusal(err) {
+			return l.resumedReport(coded, committed), err
+		}
+		l.abandon(ctx, l.resumes)
+	}
+	request := l.newRequest()
+	request.Revision = &coded.Revision
+	for range mostAttempts {
+		var ticket apitypes.LoadTicket
+		if ticket, err = l.cluster.BeginLoad(ctx, l.dataset, request); err != nil {
+			return nil, l.failed(ctx, err)
+		}
+		report, err = l.attempt(ctx, ticket)
+		if !apitypes.HasCode(err, apitypes.CodeLoadConflict) && !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
+			break
+		}
+	}
+	return report, err
+}
+
+// attempt uploads the rows under one ticket, and commits or tries them.
+func (l *loader) attempt(ctx context.Context, ticket apitypes.LoadTicket) (*Report, error) {
+	request, err := l.prepare(ctx, ticket)
+	if err != nil {
+		return nil, l.failed(ctx, err)
+	}
+	if l.options.DryRun && !ticket.SeesCounts {
+		return l.describe(ctx, ticket, nil)
+	}
+	if request.Parts, err = l.uploadParts(ctx, ticket.ID); err == nil {
+		err = l.rows.CheckCrowding()
+	}
+	if err != nil || l.options.DryRun {
+		defer l.abandon(ctx, ticket.ID)
+	}
+	if err != nil {
+		return nil, l.failed(ctx, err)
+	}
+	if l.options.DryRun {
+		report, err := l.try(ctx, ticket, request)
+		if err != nil && report != nil {
+			err = fmt.Errorf("the load would stop: %w", err)
+		}
+		return report, err
+	}
+	return l.finish(ctx, ticket, request)
+}
+
+// prepare makes the checks that need no upload, and returns the commit's request without its parts.
+func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apitypes.CommitRequest, error) {
+	o := l.options
+	request, err := l.checkIDs(ticket)
+	request.Clamps, request.MaxLoss, request.Restore = l.rows.Clamps(), trim.Bound(o.MaxLossPercent), string(o.Restore)
+	request.AllowFewer, request.SkipRepeats = o.AllowFewer, o.Repeats == SkipRepeats
+	if err == nil {
+		err = l.checkEmptyDays(ticket)
+	}
+	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 {
+		err = l.rows.CheckReplacing()
+	}
+	if err == nil && o.DryRun && !o.Delete {
+		err = l.rows.TryLimits(ctx)
+	}
+	return request, err
+}
+
+// try returns the report that a commit would give, and with it the reason why the commit would stop, if any.
+func (l *loader) try(ctx context.Context, ticket apitypes.LoadTicket, request apitypes.CommitRequest) (*Report, error) {
+	trial, err := l.cluster.TryLoad(ctx, l.dataset, ticket.ID, request)
+	if err != nil {
+		return nil, err
+	}
+	report, err := l.describe(ctx, ticket, trial.Outcome)
+	switch {
+	case err != nil:
+		return nil, err
+	case trial.Stop == nil:
+		return report, nil
+	case trial.Stop.Code == apitypes.CodeTooMuchLoss:
+		return report, newExcessLoss(ticket.Schema, trial.Excess, report.Groups)
+	}
+	return report, &apitypes.Error{Status: apitypes.LoadRefusals[trial.Stop.Code], Code: trial.Stop.Code, Message: trial.Stop.Message}
+}
+
+func (l *loader) finish(ctx context.Context, ticket apitypes.LoadTicket, request apitypes.CommitRequest) (*Report, error) {
+	committed, err := l.commit(ctx, ticket.ID, request)
+	if isRefusal(err) {
+		defer l.abandon(ctx, ticket.ID)
+	}
+	if apitypes.HasCode(err, apitypes.CodeTooMuchLoss) && ticket.SeesCounts { // the refusal has no numbers
+		_, reason := l.try(ctx, ticket, request)
+		if excess, ok := errors.AsType[*ExcessLoss](reason); ok {
+			err = l.failed(ctx, excess)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case committed.IsAnothers:
+		return l.resumedReport(ticket, committed), nil
+	}
+	// The rows are loaded, so the load has succeeded even if the report lacks some lines and groups.
+	report, _ := l.describe(ctx, ticket, committed.Outcome)
+	report.Version, report.Ready = committed.Version, committed.Ready
+	return report, nil
+}
+
+func (l *loader) abandon(ctx context.Context, id string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTime)
+	defer cancel()
+	_ = l.cluster.AbandonLoad(ctx, l.dataset, id)
+}
+
+func (l *loader) resumedReport(ticket apitypes.LoadTicket, committed apitypes.LoadCommit) *Report {
+	report := l.report(ticket)
+	report.Report, report.Resumed = ingest.Report{Findings: []Finding{}}, true
+	report.Version, report.Ready = committed.Version, committed.Ready
+	return report
+}
+
+// describe joins what the cluster says of the rows with what the file showed. A source's own token gets no outcome.
+func (l *loader) describe(ctx context.Context, ticket apitypes.LoadTicket, outcome *apitypes.LoadOutcome) (_ *Report, err error) {
+	report := l.report(ticket)
+	if outcome == nil {
+		report.Sent, report.Kept = new(report.Kept), 0
+		return report, nil
+	}
+	counts := outcome.Counts
+	report.Changed, report.Removed = int(counts.Changed), int(counts.Removed)
+	if l.options.Append {
+		report.Appended = &Appended{Added: int(counts.Stored), OverLimit: int(counts.BeyondRows), Repeats: int(counts.MaybeFurther)}
+	}
+	report.Report, report.Groups, err = l.rows.Explain(ctx, outcome)
+	return report, err
+}

@@ -1,0 +1,32 @@
+package apitypes
+
+import "ration/internal/day"
+
+// Source describes what one sender has loaded into one table.
+type Source struct {
+	Name     string       `json:"name"`
+	Table    string       `json:"table"`
+	Newest   *day.Day     `json:"newest,omitempty" doc:"The last day that it has loaded."`
+	Expected *Expectation `json:"expected,omitempty"`
+	LateDays int          `json:"late_days" doc:"How many of the last 31 days that are due it has not loaded."`
+}
+
+// SourceList holds a dataset's named sources.
+type SourceList struct {
+	Sources []Source `json:"sources"`
+}
+
+// An Expectation says which days a source is to load, and how soon.
+type Expectation struct {
+	From           *day.Day `json:"from,omitempty" doc:"First day, included. Default: today."`
+	To             *day.Day `json:"to,omitempty" doc:"Last day, included. Default: none."`
+	LateAfterHours *int     `json:"late_after_hours,omitempty" doc:"How long after the end of a day the source has to load it. Default: 24."`
+}
+
+// ExpectedSources replaces what is expected of some sources.
+type ExpectedSources struct {
+	Names []string `json:"names"`
+	Table string   `json:"table,omitempty" doc:"Needed if the dataset has several."`
+	Never bool     `json:"never,omitempty" doc:"Expect nothing of them, on any day."`
+	Expectation
+}

@@ -1,0 +1,85 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"ration/internal/ingest/table"
+	"ration/internal/schema"
+)
+
+// A column of type id names something of one patient's, such as a visit. Two tables may spell the same one
+// differently, as CSV's 0017, Parquet's 17 and pandas's 17.0 do, so a whole number is reduced to its digits.
+//
+// A number below plainIDs is its own code, so no two of those are ever confused. Any other ID gets one of the
+// remaining codes from its keyed hash. Two IDs of one patient then share a code with a chance of 1 in 2 billion.
+const plainIDs = schema.MaxSize / 2
+
+// readID returns an ID's one spelling, or nil and the reason why there is none.
+func (f *field) readID(text []byte, kind table.Kind) ([]byte, Problem) {
+	if _, isMissing := f.named[string(text)]; isMissing {
+		return nil, 0
+	}
+	if isBlank(text) {
+		return nil, Empty
+	}
+	if text = cutZeroFraction(text); !allDigits(text) {
+		const uuidBytes = 36
+		switch {
+		case len(text) == uuidBytes && bytes.Count(text, []byte("-")) == 4:
+			return bytes.ToLower(text), 0
+		case !bytes.ContainsAny(text, ".+"): // 1e5 may well be a hexadecimal ID
+			return text, 0
+		}
+		number, isNumber := readScientific(text)
+		if !isNumber {
+			return text, 0
+		} else if number.rounded || number.doubtful {
+			return nil, Unreadable
+		}
+		text = number.full
+	}
+	if exactDigits, isFloat := floatDigits[kind]; isFloat && len(text) > exactDigits {
+		return nil, Unreadable
+	}
+	for len(text) > 1 && text[0] == '0' {
+		text = text[1:]
+	}
+	return text, 0
+}
+
+// floatDigits has the length up to which a type of float holds every whole number.
+var floatDigits = map[table.Kind]int{table.Float16: 3, table.Float32: 7, table.Float64: 15}
+
+func (p *plan) codeID(f *field, text []byte, kind table.Kind) (uint32, Problem) {
+	id, problem := f.readID(text, kind)
+	if id == nil {
+		return f.column.Null(), problem
+	}
+	if len(id) <= 10 && allDigits(id) {
+		if number, _ := strconv.ParseUint(string(id), 10, 64); number < plainIDs {
+			return uint32(number), 0
+		}
+	}
+	return uint32(plainIDs + p.hash(id)%(schema.MaxSize-plainIDs)), 0
+}
+
+// hashKeys fills in the keyColumns. A key decides which row a correction removes, so it gets all 64 bits of its hash.
+func (v *visitCoder) hashKeys() error {
+	declared := v.plan.schema
+	position := declared.Index(declared.Key)
+	f, halves := v.plan.inputs[position][0].field, v.columns[len(declared.Columns):]
+	halves[0], halves[1] = halves[0][:0], halves[1][:0]
+	for i, row := range v.selected {
+		var key uint64
+		if v.columns[position][i] != declared.Columns[position].Null() {
+			id, _ := v.layout.fields[f].readID(v.batch.Columns[f][row], v.batch.Kinds[f])
+			key = max(1, v.plan.hash(id))
+		} else if v.plan.options.NeedsKeys {
+			return fmt.Errorf("%s has no readable %s, and --correct and --delete find a row by that key", v.layout.file.Where(v.lines[i]), v.layout.fields[f].header)
+		}
+		halves[0], halves[1] = append(halves[0], uint32(key>>32)), append(halves[1], uint32(key))
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+)
+
+// Commit publishes a load, all of whose days must have been uploaded. Only a refusal among apitypes.LoadRefusals is final.
+func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (reply apitypes.LoadCommit, err error) {
+	dataset, t, err := s.open(ctx, user, dataset, id)
+	if err != nil {
+		return reply, err
+	}
+	if reply.Version = published(dataset, t); reply.Version == 0 {
+		reply, err = s.decide(ctx, &candidate{ticket: t, user: user, request: request})
+	}
+	if refusal, ok := errors.AsType[*apitypes.Error](explain(err)); ok && apitypes.LoadRefusals[refusal.Code] != 0 {
+		reply.Version, err = s.refuse(ctx, user, t, &catalog.Error{Code: refusal.Code, Message: refusal.Message})
+	}
+	if err != nil {
+		return reply, explain(err)
+	}
+	s.catalog.Announce(ctx, reply.Version)
+	dataset = s.catalog.View().DatasetByID(t.Dataset)
+	if loads := dataset.AsOf(reply.Version).Loads; reply.Outcome == nil && loads[len(loads)-1].ID == t.loadID() {
+		reply.Outcome = &apitypes.LoadOutcome{Counts: loads[len(loads)-1].Counts} // an earlier copy of the request has committed it
+	}
+	reply.IsAnothers = reply.Outcome == nil
+	if !seesCounts(user) {
+		reply.Outcome = nil
+	}
+	err = s.ledger.AwaitLoad(ctx, dataset, t.Days, reply.Version)
+	reply.Ready = err == nil
+	return reply, err
+}
+
+// published returns the version of a load, or of another that resumes the same. It is 0 if this node knows of none.
+func published(dataset *catalog.Dataset, t ticket) uint64 {
+	own, first := t.loadID(), t.firstID()
+	for i := len(dataset.Loads) - 1; i >= 0; i-- {
+		if load := &dataset.Loads[i]; load.ID == own || load.ID == first {
+			return load.Version
+		}
+	}
+	return dataset.ResumedAt(first)
+}
+
+// refuse makes a refusal final, and returns it. If the load was published before, or one that resumes it, refuse returns that version instead.
+func (s *Service) refuse(ctx context.Context, user *catalog.User, t ticket, why *catalog.Error) (version uint64, _ error) {
+	name := s.catalog.View().DatasetByID(t.Dataset).Schema.Name
+	version, outcome := s.catalog.RefuseLoad(ctx, user.Name, name, t.named(), why)
+	if version = cmp.Or(version, published(s.catalog.View().DatasetByID(t.Dataset), t)); version != 0 {
+		return version, nil
+	}
+	return 0, outcome
+}
+
+// decide tries a load on top of all that are committed, and commits it unless a guard stops it.
+func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.LoadCommit, err error) {
+	if err := s.assemble(c); err != nil {
+		return reply, err
+	}
+	if err := s.countCopies(ctx, c); err != nil {
+		return reply, err
+	}
+	place, err := s.queue.wait(ctx, c.Dataset)
+	if err != nil {
+		return reply, err
+	}
+	defer place.leave()
+	_ = s.catchUp(ctx, place.catalogVersion) // or else the trial is overtaken
+	for {
+		view := s.catalog.View()
+		dataset := view.DatasetByID(c.Dataset)
+		if reply.Version = published(dataset, c.ticket); reply.Version != 0 {
+			return reply, nil
+		}
+		if err := checkStops(view.User(c.user.ID)); err != nil {
+			return reply, err
+		}
+		var tried *trial
+		if place.holdDuring(func() { tried, err = s.try(ctx, dataset, c) }); err != nil {
+			return reply, err
+		}
+		if err := tried.check(); err != nil {
+			return reply, cmp.Or(s.noteStop(ctx, c.user), err)
+		}
+		reply.Version, err = s.catalog.CommitDelivery(ctx, c.user.Name, dataset.Schema.Name, c.load, tried.forCatalog(view.Version))
+		if !isOvertaken(err) {
+			if err == nil && s.isCommittedAs(c, reply.Version) {
+				reply.Outcome = tried.outcome()
+			}
+			return reply, err
+		}
+		if err := cmp.Or(s.catalog.Confirm(ctx), s.countCopies(ctx, c)); err != nil {
+			return reply, err
+		}
+	}
+}
+
+func isOvertaken(err error) bool {
+	refusal, ok := errors.AsType[*catalog.Error](err)
+	return ok && refusal.Code == catalog.CodeOvertaken
+}
+
+// isCommittedAs is false if another copy of the request has committed the load, after a trial of its own.
+func (s *Service) isCommittedAs(c *candidate, version uint64) bool {
+	loads := s.catalog.View().DatasetByID(c.Dataset).AsOf(version).Loads
+	return loads[len(loads)-1].Seed == c.load.Seed
+}
+
+// assemble checks a candidate's request, and fills in its load.
+func (s *Service) assemble(c *candidate) (err error) {
+	c.load = catalog.Load{
+		ID: c.loadID(), Days: c.Days, Appends: !c.Kind.Folds(), Resumes: c.Resumes,
+		Delivery: catalog.Delivery{Table: int(c.Table), Kind: c.Kind, Restore: bucket.Restore(c.request.Restore)},
+	}
+	rand.Read(c.load.Seed[:])
+	if c.load.Parcels, err = s.unseal(c.ticket, c.request.Parts); err != nil {
+		return err
+	}
+	dataset := s.catalog.View().DatasetByID(c.Dataset)
+	return cmp.Or(c.checkAhead(dataset), c.checkRequest(dataset))
+}
+
+// countCopies makes sure that the load's parcels are safe, unless an earlier count still stands.
+func (s *Service) countCopies(ctx context.Context, c *candidate) error {
+	for c.counted == 0 || !s.catalog.View().StillHasCopiesOf(c.counted) {
+		view := s.catalog.View()
+		if err := s.store.Confirm(ctx, view.DatasetByID(c.Dataset), c.load); err != nil {
+			return err
+		}
+		if s.catalog.View().Arranged == view.Arranged { // or else the copies may have been on a node that is gone
+			c.counted = view.Version
+		}
+	}
+	return nil
+}
+
+// Try says what Commit would do now, and changes nothing.
+func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (reply apitypes.LoadTrial, err error) {
+	dataset, t, err := s.open(ctx, steward, dataset, id)
+	if err != nil {
+		return reply, err
+	}
+	c := &candidate{ticket: t, user: steward, request: request}
+	if err := s.assemble(c); err != nil {
+		return reply, err
+	}
+	tried, err := s.try(ctx, dataset, c)
+	if err != nil {
+		return reply, explain(err)
+	}
+	reply = apitypes.LoadTrial{Outcome: tried.outcome(), Excess: tried.excess}
+	if refusal, ok := errors.AsType[*apitypes.Error](tried.check()); ok {
+		reply.Stop = &apitypes.Reason{Code: refusal.Code, Message: refusal.Message}
+	}
+	return reply, nil
+}
+
+// Abandon makes sure that a load is never published, and then deletes its parcels.
+func (s *Service) Abandon(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, id string) error {
+	dataset, t, err := s.open(ctx, user, dataset, id)
+	if err != nil {
+		return err
+	}
+	_, err = s.refuse(ctx, user, t, &catalog.Error{Code: apitypes.CodeLoadIncomplete, Message: "this load was abandoned; begin another"})
+	if err == nil {
+		return apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "this load is already published")
+	}
+	if refusal, ok := errors.AsType[*catalog.Error](err); !ok || apitypes.LoadRefusals[refusal.Code] == 0 {
+		return err
+	}
+	s.store.Discard(dataset, t.named())
+	return nil
+}

@@ -1,0 +1,409 @@
+package dayblocks_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/client/load"
+	"ration/internal/admission"
+	"ration/internal/admission/admissiontest"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/ingest"
+	"ration/internal/schema"
+	"ration/internal/server/upload/dayblocks"
+	"ration/internal/store/blockstore"
+)
+
+// faultyStore is a node's store, some of whose calls a test takes over.
+type faultyStore struct {
+	dayblocks.Store
+	confirm, get func() error
+}
+
+func (f faultyStore) Confirm(ctx context.Context, dataset *catalog.Dataset, draft blockstore.Draft) (string, error) {
+	digests, err := f.Store.Confirm(ctx, dataset, draft)
+	return digests, errors.Join(err, f.confirm())
+}
+
+func (f faultyStore) Get(context.Context, *catalog.Dataset, day.Day) (*column.Block, error) {
+	return nil, f.get()
+}
+
+// A oneRowLoad takes its steps through any service.
+type oneRowLoad struct {
+	*cluster
+	id string
+}
+
+func (c *cluster) service(store dayblocks.Store, controller *admission.Controller) *dayblocks.Service {
+	return dayblocks.NewService(c.catalogs.Catalog(1), store, openLedger{}, controller)
+}
+
+func (c *cluster) begin(request apitypes.LoadRequest) oneRowLoad {
+	request.From, request.To, request.IDRules = &first, &first, schema.OneFormIDRules
+	ticket, err := c.client.BeginLoad(c.Context(), "visits", request)
+	c.check(err)
+	return oneRowLoad{c, ticket.ID}
+}
+
+func (l oneRowLoad) body() []byte {
+	body, err := ingest.AppendDay(nil, column.Rows{Patients: []uint64{7}, Codes: [][]uint32{{7}}})
+	l.check(err)
+	return body
+}
+
+func (l oneRowLoad) upload(store dayblocks.Store) error {
+	_, err := l.service(store, admissiontest.New(2)).Upload(l.Context(), l.dataset(), dayblocks.Part{LoadID: l.id, First: first, Body: bytes.NewReader(l.body()), SizeBytes: int64(len(l.body()))})
+	return err
+}
+
+func (l oneRowLoad) commit(store dayblocks.Store) error {
+	_, err := l.service(store, admissiontest.New(2)).Commit(l.Context(), "admin", l.dataset(), l.id, apitypes.CommitRequest{})
+	return err
+}
+
+func TestNoNodeRefusesALoadThatAnotherCommits(t *testing.T) {
+	c := newCluster(t)
+	l := c.begin(apitypes.LoadRequest{Append: true, KeepRepeats: true})
+	c.check(l.upload(c.stores[0]))
+	// While one node sees that copies are missing, an earlier try gets through.
+	c.check(l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
+		c.check(l.commit(c.stores[0]))
+		return blockstore.ErrIncomplete
+	}}))
+	c.expect("[[7]]")
+
+	// The earlier try is held up until after the refusal.
+	l = c.begin(apitypes.LoadRequest{Append: true, KeepRepeats: true})
+	c.check(l.upload(c.stores[0]))
+	var refusal error
+	late := l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
+		refusal = l.commit(faultyStore{Store: c.stores[0], confirm: func() error { return blockstore.ErrIncomplete }})
+		return nil
+	}})
+	if !apitypes.HasCode(refusal, apitypes.CodeLoadIncomplete) || !apitypes.HasCode(late, apitypes.CodeLoadIncomplete) {
+		t.Errorf("one node said %v, and the other %v", refusal, late)
+	}
+	c.expect("[[7]]")
+}
+
+func TestALateCommitUndoesNoLoad(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
+	c.check(err)
+	l := c.begin(apitypes.LoadRequest{AllowFewer: true})
+	c.check(l.upload(c.stores[0]))
+	late := l.commit(faultyStore{Store: c.stores[0], confirm: func() error {
+		_, err := c.load(t.Context(), 1, true, "b,2020-12-01,2")
+		return err
+	}})
+	if !apitypes.HasCode(late, apitypes.CodeLoadConflict) {
+		t.Errorf("got %v", late)
+	}
+	c.expect("[[1 2]]")
+}
+
+func TestADayOutOfReachIsNotReplacedUnseen(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1", "b,2020-12-01,2", "c,2020-12-01,3")
+	c.check(err)
+	cutOff := faultyStore{Store: c.stores[0], get: func() error { return blockstore.ErrUnavailable }}
+	if err := c.begin(apitypes.LoadRequest{}).upload(cutOff); !apitypes.HasCode(err, "storage_unavailable") {
+		t.Errorf("got %v", err)
+	}
+	c.check(c.begin(apitypes.LoadRequest{AllowFewer: true}).upload(cutOff))
+}
+
+// loseCommit loads a day with an unknown outcome, and has later loads resume that one.
+func (c *cluster) loseCommit(arrives, appends bool, rows ...string) {
+	patient := c.client
+	impatient, err := client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken, RetryFor: -1})
+	c.check(err)
+	c.client = impatient
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		isCommit := strings.HasSuffix(r.URL.Path, "/commit")
+		if arrives || !isCommit {
+			serve()
+		}
+		if isCommit {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	var unknown *load.UnknownOutcome
+	for unknown == nil { // an earlier step may fail on a busy machine, as it is not retried
+		_, err = c.load(c.Context(), 1, appends, rows...)
+		if !errors.As(err, &unknown) && (err == nil || !mayPass(err)) {
+			c.Fatalf("got %v", err)
+		}
+	}
+	c.intercept.Store(nil)
+	c.client, c.options.Resume = patient, unknown.ID
+}
+
+func TestALoadWhoseOutcomeIsUnknownCanBeResumed(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		c := newCluster(t)
+		c.options.Repeats = load.KeepRepeats
+		c.loseCommit(arrives, true, "a,2020-12-01,1")
+		if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,2"); err == nil {
+			t.Error("another file passed for the one that was loaded")
+		}
+		same := c.options
+		for _, slip := range []func(){
+			func() { c.options.DateFormat = "YYYY-MM-DD" },
+			func() { c.options.Resume = mistype(same.Resume, len(same.Resume)-50) },
+		} {
+			slip()
+			if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err == nil {
+				t.Errorf("%+v passed for the load that was tried", c.options)
+			}
+			c.options = same
+		}
+		for range 2 {
+			report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1")
+			c.check(err)
+			if report.Resumed && report.Kept != 0 {
+				t.Errorf("a load that added nothing kept %d rows", report.Kept)
+			}
+			c.expect("[[1]]")
+		}
+	}
+}
+
+func TestResumingAgainAddsNothingAfterAnotherLoadCameBetween(t *testing.T) {
+	c := newClusterWith(t, "days_per_year: 24")
+	c.options.Repeats = load.KeepRepeats
+	c.loseCommit(false, true, "a,2020-12-01,1")
+	resume := c.options.Resume
+	c.options.Resume = ""
+	_, err := c.loadRange(t.Context(), day.Range{First: first + 1, Last: first + 1}, false, "b,2020-12-02,2")
+	c.check(err)
+	c.options.Resume = resume
+	const stewards = 2
+	var resumes sync.WaitGroup
+	for range stewards {
+		resumes.Go(func() {
+			if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	resumes.Wait()
+	report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1")
+	c.check(err)
+	if !report.Resumed {
+		t.Error("the last run didn't know of the others")
+	}
+	c.expect("[[1] [2]]")
+}
+
+func TestAnotherDatasetRefusesALoadsID(t *testing.T) {
+	c, other := newCluster(t), newCluster(t)
+	c.loseCommit(true, true, "a,2020-12-01,1")
+	other.options = c.options
+	if _, err := other.load(t.Context(), 1, true, "a,2020-12-01,1"); err == nil || !strings.Contains(err.Error(), "did nothing") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func mistype(id string, at int) string {
+	if id[at] == 'B' {
+		return id[:at] + "C" + id[at+1:]
+	}
+	return id[:at] + "B" + id[at+1:]
+}
+
+func mayPass(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && refusal.Retryable() || errors.Is(err, context.DeadlineExceeded)
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (r readerFunc) Read(data []byte) (int, error) { return r(data) }
+
+func TestAnUploadShowsInNoMetric(t *testing.T) {
+	c := newCluster(t)
+	l, controller := c.begin(apitypes.LoadRequest{}), admissiontest.New(2)
+	watched := io.MultiReader(readerFunc(func([]byte) (int, error) {
+		for name, usage := range controller.Usage() {
+			if usage.Used > 0 {
+				t.Errorf("%s reads %d", name, usage.Used)
+			}
+		}
+		return 0, io.EOF
+	}), bytes.NewReader(l.body()))
+	_, err := c.service(c.stores[0], controller).Upload(t.Context(), c.dataset(), dayblocks.Part{LoadID: l.id, First: first, Body: watched, SizeBytes: int64(len(l.body()))})
+	c.check(err)
+}
+
+func TestACommitCanOnlyAddToTheFormOfIDs(t *testing.T) {
+	c := newCluster(t)
+	c.options.ExactIDs = true
+	_, err := c.load(t.Context(), 1, false, "P01,2020-12-01,1")
+	c.check(err)
+	stored := string(c.dataset().IDForm)
+	for form, isRefused := range map[string]bool{
+		"null": false, "{}": false, stored: false,
+		"5": true, `{"exact":true,"shapes":[{}]}`: true, strings.Replace(stored, "true", "false", 1): true,
+	} {
+		l := c.begin(apitypes.LoadRequest{Append: true})
+		c.check(l.upload(c.stores[0]))
+		_, err := c.client.CommitLoad(t.Context(), "visits", l.id, apitypes.CommitRequest{IDForm: []byte(form)})
+		if apitypes.HasCode(err, apitypes.CodeBadIDForm) != isRefused || string(c.dataset().IDForm) != stored {
+			t.Errorf("%s gave %v, and left %s", form, err, c.dataset().IDForm)
+		}
+	}
+}
+
+func TestALoadTakesTheFormOfIDsThatAnotherSettlesMeanwhile(t *testing.T) {
+	c := newClusterWith(t, `protect: day, id_form: ""`)
+	var overtaken atomic.Bool
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if r.Method == http.MethodPut && !overtaken.Swap(true) {
+			if _, err := c.load(t.Context(), 1, true, "x1-0,2020-12-01,1"); err != nil {
+				t.Error(err)
+			}
+		}
+		serve()
+	}))
+	_, err := c.load(t.Context(), 1, true, "x12-0,2020-12-01,2")
+	c.check(err)
+	c.expect("[[1 2]]")
+}
+
+func TestALoadThatKeepsLosingSaysToPauseTheOthers(t *testing.T) {
+	c := newCluster(t)
+	var fed sync.Once
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if r.Method == http.MethodPut {
+			fed.Do(func() {
+				for id := range uint64(100) {
+					if err := c.commitRival(id, first); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		serve()
+	}))
+	if _, err := c.load(t.Context(), 1, false, "a,2020-12-01,1"); err == nil || !strings.Contains(err.Error(), "pause them") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestANodeSaysWhetherItIsAtWorkOnALoad(t *testing.T) {
+	c := newCluster(t)
+	l := c.begin(apitypes.LoadRequest{})
+	if got := l.send(http.MethodGet, "", nil, 0); got != `{"steps":0}` {
+		t.Fatalf("before any step: %s", got)
+	}
+	var seen atomic.Bool
+	for deadline := time.Now().Add(2 * time.Minute); !seen.Load(); {
+		if time.Now().After(deadline) {
+			t.Fatal("an upload that is under way is not counted")
+		}
+		l.send(http.MethodPut, "/days/"+first.String(), readerFunc(func([]byte) (int, error) {
+			time.Sleep(50 * time.Millisecond)
+			seen.CompareAndSwap(false, l.send(http.MethodGet, "", nil, 0) == `{"steps":1}`)
+			return 0, io.ErrUnexpectedEOF
+		}), 1)
+	}
+}
+
+// send takes a step as a program of one's own would, and returns the reply.
+func (l oneRowLoad) send(method, step string, body io.Reader, size int) string {
+	request, _ := http.NewRequestWithContext(l.Context(), method, l.urls[0]+"/v1/datasets/visits/loads/"+l.id+step, body)
+	request.ContentLength, request.Header["Authorization"] = int64(size), []string{"Bearer " + l.catalogs.AdminToken}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return strings.TrimSpace(string(text))
+}
+
+func TestACommitNeedsNoBody(t *testing.T) {
+	c := newCluster(t)
+	l := c.begin(apitypes.LoadRequest{})
+	c.check(l.upload(c.stores[0]))
+	reply := l.send(http.MethodPost, "/commit", nil, 0)
+	for strings.Contains(reply, `"unavailable"`) { // as on a starved machine
+		reply = l.send(http.MethodPost, "/commit", nil, 0)
+	}
+	if !strings.Contains(reply, `"ready":true`) {
+		t.Errorf("got %s", reply)
+	}
+}
+
+func TestResumingNeverDeniesALoadThatWentThrough(t *testing.T) {
+	c := newCluster(t)
+	var rows []string
+	for patient := range 100 {
+		rows = append(rows, fmt.Sprintf("%d,2020-12-01,", patient))
+	}
+	c.loseCommit(true, false, rows...)
+	var unknown *load.UnknownOutcome
+	if _, err := c.load(t.Context(), 1, false, "a,\"garbled"); !errors.As(err, &unknown) || unknown.ID != c.options.Resume {
+		t.Errorf("an unreadable file: got %v", err)
+	}
+	_, err := c.load(t.Context(), 1, false, rows...)
+	c.check(err)
+	c.options.Resume = ""
+	if _, err := c.load(t.Context(), 1, false, rows...); err == nil || !strings.Contains(err.Error(), "has no value in any") {
+		t.Errorf("replacing the day with an empty column: got %v", err)
+	}
+}
+
+func TestAFailedResumeDeniesNoEarlierResume(t *testing.T) {
+	c := newCluster(t)
+	c.loseCommit(false, true, "a,2020-12-01,1")
+	c.check(c.commitRival(1, first))
+	// The first try is refused now, but an earlier resume of it may still commit.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if r.Method == http.MethodPut {
+			cancel()
+			panic(http.ErrAbortHandler)
+		}
+		serve()
+	}))
+	var unknown *load.UnknownOutcome
+	if _, err := c.load(ctx, 1, true, "a,2020-12-01,1"); !errors.As(err, &unknown) || unknown.ID != c.options.Resume {
+		t.Errorf("got %v", err)
+	}
+}
+
+// commitRival records a load of a day, with no blocks.
+func (c *cluster) commitRival(id uint64, of day.Day) error {
+	_, err := c.catalogs.Catalog(1).CommitLoad(c.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: of, Last: of}}, catalog.LoadBase{})
+	return err
+}
+
+func TestOnlyLoadsThatCollideAreRivals(t *testing.T) {
+	for unit, want := range map[string]int{"protect: day": 1, "days_per_year: 24": 2} {
+		c := newClusterWith(t, unit)
+		c.check(c.commitRival(1, first))
+		c.check(c.commitRival(2, first+1))
+		request := apitypes.LoadRequest{From: &first, To: &first, IDRules: schema.OneFormIDRules}
+		ticket, err := c.service(c.stores[0], admissiontest.New(2)).Begin(t.Context(), c.dataset(), request)
+		if err != nil || ticket.Loads != want {
+			t.Errorf("%s: got %d, %v", unit, ticket.Loads, err)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package upload
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"maps"
+	"strconv"
+
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ingest"
+)
+
+// checkRequest refuses what is wrong with a commit's request, whatever the stored rows are.
+func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
+	switch r := c.request; {
+	case !seesCounts(c.user) && (r.MaxLoss != 0 || r.Restore != ""):
+		return stop(apitypes.CodeStewardOnly, "--max-loss and --restore concern the whole dataset, so only a steward may give them")
+	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
+		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
+	case len(r.Clamps) != c.Days.Len():
+		return stop(apitypes.CodeBadLosses, "give clamps for each of the load's days")
+	}
+	columns := len(c.table(dataset).NumericColumns())
+	for _, clamps := range c.request.Clamps {
+		if err := clamps.Validate(columns); err != nil {
+			return stop(apitypes.CodeBadLosses, "%v", err)
+		}
+	}
+	return nil
+}
+
+// check returns the reason why a load must stop, or nil.
+func (t *trial) check() error {
+	_, formErr := t.newIDForm()
+	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkRepeats(), t.checkLosses())
+}
+
+// checkIsNewest keeps a commit that was long on its way from undoing a load that was confirmed meanwhile.
+func (t *trial) checkIsNewest() error {
+	if t.dataset.UndoesLoadAfter(t.load, t.Begun) {
+		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", t.dataset.Schema.Name)
+	}
+	return nil
+}
+
+// newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only
+// add to the form, since under another one a later load would give the same patients other hashes.
+func (t *trial) newIDForm() ([]byte, error) {
+	var stored, form ingest.IDForm
+	text := t.request.IDForm
+	_ = json.Unmarshal(t.dataset.IDForm, &stored) // it has passed this check, or is empty
+	isReadable := len(text) == 0 || json.Unmarshal(text, &form) == nil
+	switch {
+	case bytes.Equal(text, t.dataset.IDForm):
+		return nil, nil
+	case t.dataset.IDFormVersion > t.Begun:
+		return nil, stop(apitypes.CodeLoadConflict, "another load set the form of the IDs of %s after this one began, so this one changed nothing: run it again", t.dataset.Schema.Name)
+	case isReadable && !form.IsSettled():
+		return nil, nil
+	case !isReadable || !form.Keeps(stored, t.dataset.Schema.Unit):
+		return nil, stop(apitypes.CodeBadIDForm, "a load may only add to the dataset's form of IDs: use the ration command of this cluster's version")
+	case !seesCounts(t.user) && stored.IsSettled():
+		return nil, stop(apitypes.CodeStewardOnly, "the form of IDs concerns the whole dataset, so only a steward may add to it")
+	}
+	return text, nil
+}
+
+// checkReplaced refuses a load that would take away stored rows by mistake.
+func (t *trial) checkReplaced() error {
+	if t.request.AllowFewer {
+		return nil
+	}
+	stored := maps.Collect(t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days))
+	for i, tally := range t.days {
+		of, sent := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Repeated
+		// A steward may change the values in rows that are known to be their own, because their own file brought them all.
+		gone := tally.removed + tally.changed
+		if stored[of].Sender == t.user.ID && tally.goneOfNamed == 0 {
+			gone = tally.removed
+		}
+		switch {
+		case t.Kind == bucket.Replace && tally.removed > 0 && 2*sent < stored[of].Total.Stored():
+			return stop(apitypes.CodeFewerRows, "the file would leave %s with under half of its rows on %s; "+
+				"give --append to keep the stored rows, or --allow-fewer if the file has all that this source should have on these days", t.Source, of)
+		case t.Kind == bucket.ReplaceAll && tally.isUnread && t.request.Restore == "":
+			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
+		case t.Kind == bucket.ReplaceAll && gone > 0:
+			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
+				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, of)
+		}
+	}
+	return nil
+}
+
+// checkRepeats refuses an append if nothing can tell whether some of its rows are stored already.
+func (t *trial) checkRepeats() error {
+	if t.Kind != bucket.Append {
+		return nil
+	}
+	for i, tally := range t.days {
+		switch of := t.Days.First + day.Day(i); {
+		case tally.unsure > 0 && t.table(t.dataset).Key != "":
+			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have other values than the stored rows with their keys; "+
+				"give --correct in place of --append, or --repeats keep if they are further rows", t.quote(int64(tally.unsure)), of)
+		case tally.unsure > 0:
+			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s differ from stored ones only in a column that counts from a date "+
+				"in the patient file, so they may be the same visits after that date was corrected; load the whole day without --append, "+
+				"or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
+		}
+	}
+	if counts := t.load.Counts; counts.MaybeFurther > 0 && counts.Stored > 0 && !t.request.SkipRepeats {
+		return stop(apitypes.CodeUnsureRepeats, "beside %s new rows, the file has %s that equal stored ones in patient, day and every declared column of this file; "+
+			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", t.quote(counts.Stored), t.quote(counts.MaybeFurther))
+	}
+	return nil
+}
+
+// quote spells a count of rows, for a user who may see it.
+func (t *trial) quote(count int64) string {
+	if !seesCounts(t.user) {
+		return "some"
+	}
+	return strconv.FormatInt(count, 10)
+}
+
+func (t *trial) checkLosses() error {
+	if t.excess != nil {
+		return stop(apitypes.CodeTooMuchLoss, "the limits or the bounds of %s would take more from a year of this source's rows than max_loss allows; "+
+			"a steward's --dry-run shows why", t.table(t.dataset).Name)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/ingest"
+	"ration/internal/store/segmentstore"
+)
+
+const (
+	// firstReadBytes is allocated before a body arrives.
+	firstReadBytes = 8 << 20
+	// uploadCopies counts the body, its decoded rows, and the parcels that are made of them.
+	uploadCopies = 6
+	// byteTime is what cutting a body into parcels takes for each byte.
+	byteTime = 3 * time.Nanosecond
+	// parallelPuts bounds the parcels of one upload that are being stored at once.
+	parallelPuts = 16
+)
+
+// A Part is some consecutive days of a load.
+type Part struct {
+	LoadID    string
+	First     day.Day
+	Body      io.Reader // what ingest.AppendDay wrote
+	SizeBytes int64
+}
+
+// Upload stores a part's rows, as one parcel for each bucket. It reads no stored row.
+func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, part Part) (reply apitypes.UploadReply, err error) {
+	if part.SizeBytes <= 0 || part.SizeBytes > apitypes.MaxUploadBytes {
+		return reply, apitypes.Errorf(http.StatusRequestEntityTooLarge, "bad_upload_size", "an upload needs a Content-Length of 1 to %d bytes; send fewer days at once", apitypes.MaxUploadBytes)
+	}
+	dataset, t, err := s.open(ctx, user, dataset, part.LoadID)
+	if err != nil {
+		return reply, err
+	}
+	memory, err := s.bodies.Take(ctx, min(uploadCopies*part.SizeBytes, s.bodies.LargestTake()))
+	if err != nil {
+		return reply, err
+	}
+	defer memory.Release()
+	// Announcing a large body allocates little.
+	received := bytes.NewBuffer(make([]byte, 0, min(part.SizeBytes, firstReadBytes)+bytes.MinRead))
+	if _, err := io.CopyN(received, part.Body, part.SizeBytes); err != nil {
+		return reply, apitypes.Errorf(http.StatusServiceUnavailable, "upload_cut_short", "the upload was cut short; send it again")
+	}
+	if published(dataset, t) != 0 {
+		return reply, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "this load is already published; begin another")
+	}
+	var parcels []catalog.Parcel
+	var files [][]byte
+	cut := func() { parcels, files, err = t.cutIntoParcels(dataset, part.First, received.Bytes()) }
+	if ended := s.admission.Cores.Compute(ctx, time.Duration(part.SizeBytes)*byteTime, cut); ended != nil {
+		return reply, ended
+	} else if err != nil {
+		return reply, err
+	}
+	puts, running := errgroup.WithContext(ctx)
+	puts.SetLimit(parallelPuts)
+	for i := range parcels {
+		puts.Go(func() (err error) {
+			parcels[i], err = s.store.Put(running, dataset, t.named(), parcels[i], files[i])
+			return err
+		})
+	}
+	if err := puts.Wait(); err != nil {
+		return reply, explain(err)
+	}
+	return apitypes.UploadReply{Part: s.seal(t, parcels)}, nil
+}
+
+// cutIntoParcels returns a parcel for each bucket, without its name, and that parcel's file.
+func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []byte) (parcels []catalog.Parcel, files [][]byte, err error) {
+	table, buckets := t.table(dataset), segmentstore.Buckets(dataset)
+	byBucket, days := make([][]bucket.DayRows, len(buckets)), day.Range{First: first, Last: first - 1}
+	for len(body) > 0 {
+		if days.Last++; !t.Days.Contains(days.Last) || days.Len() > apitypes.MaxUploadDays {
+			return nil, nil, apitypes.Errorf(http.StatusBadRequest, "day_outside_load", "send at most %d days at once, all within %s", apitypes.MaxUploadDays, t.Days)
+		}
+		rows := bucket.DayRows{Day: days.Last}
+		if rows.Rows, body, err = ingest.CutDay(body); err == nil {
+			rows.Rows, rows.Keys, err = ingest.CheckUploaded(table, rows.Rows)
+		}
+		if err == nil && t.needsKeys() && slices.Contains(rows.Keys, 0) {
+			err = errors.New("a row has no key")
+		}
+		if err != nil {
+			return nil, nil, apitypes.Errorf(http.StatusBadRequest, "bad_rows", "the rows of %s are refused (%v); load with the ration command of this cluster's version", rows.Day, err)
+		}
+		if len(rows.Patients) == 0 {
+			if err := t.checkEmptyDay(dataset, rows.Day); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		for i, share := range deal(rows, buckets) {
+			byBucket[i] = append(byBucket[i], share)
+		}
+	}
+	for i, hashes := range buckets {
+		file, err := bucket.EncodeParcel(table, bucket.ParcelHeader{Load: t.loadID(), Table: int(t.Table), Hashes: hashes, Days: days}, byBucket[i])
+		if err != nil {
+			return nil, nil, err
+		}
+		parcels, files = append(parcels, catalog.Parcel{FirstHash: hashes.First, LastHash: hashes.Last, Days: days}), append(files, file)
+	}
+	return parcels, files, nil
+}
+
+// checkEmptyDay refuses to create a day in the future without rows. A day can't be
+// taken back, and analysts could spend its budget before its visits exist.
+func (t ticket) checkEmptyDay(dataset *catalog.Dataset, of day.Day) error {
+	today := t.table(dataset).Day.Today()
+	if _, missing := dataset.Version(day.Range{First: of, Last: of}); missing != nil && of > today {
+		return stop(apitypes.CodeFutureDay, "%s is after today (%s) and the file has no rows on it; check --to, since a loaded day can't be taken back", of, today)
+	}
+	return nil
+}
+
+// deal gives each bucket the rows of its patients, in their order.
+func deal(rows bucket.DayRows, buckets []bucket.Range) []bucket.DayRows {
+	positions := make([][]int32, len(buckets))
+	for row, patient := range rows.Patients {
+		i := sort.Search(len(buckets), func(i int) bool { return patient <= buckets[i].Last })
+		positions[i] = append(positions[i], int32(row))
+	}
+	shares := make([]bucket.DayRows, len(buckets))
+	for i, own := range positions {
+		shares[i] = bucket.DayRows{Day: rows.Day, Rows: column.Rows{Patients: pick(rows.Patients, own)}}
+		for _, codes := range rows.Codes {
+			shares[i].Codes = append(shares[i].Codes, pick(codes, own))
+		}
+		if rows.Keys != nil {
+			shares[i].Keys = pick(rows.Keys, own)
+		}
+	}
+	return shares
+}
+
+func pick[T any](values []T, positions []int32) []T {
+	picked := make([]T, len(positions))
+	for i, position := range positions {
+		picked[i] = values[position]
+	}
+	return picked
+}

@@ -1,0 +1,150 @@
+// Package upload is a node's side of loading. A load has three steps, and each may be repeated on any node:
+//
+//  1. Begin issues a ticket, which says what is to be loaded.
+//  2. Upload cuts some days' rows into one parcel for each bucket, and stores the parcels where no job looks.
+//  3. Commit has the holders of the rows try the load, checks what they report, and publishes it with one change to the catalog.
+//
+// A load that fails before that change has changed nothing. A commit is refused only by the catalog, so that no node
+// can contradict another. journal/loads-that-do-not-collide.md argues why loads that run at once can't pass a guard together.
+package upload
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"ration/internal/admission"
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/store/segmentstore"
+)
+
+// Store is what loading needs of the segment store.
+type Store interface {
+	// Put returns the parcel with its name, once enough copies of it are synced.
+	Put(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, parcel catalog.Parcel, data []byte) (catalog.Parcel, error)
+	// Confirm fails with segmentstore.ErrIncomplete unless each of the load's parcels still has enough copies.
+	Confirm(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) error
+	// Try says, for each bucket and each of the load's days, what the load would do after the dataset's loads.
+	Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) ([]segmentstore.Trial, error)
+	// Discard deletes the parcels of a load that the catalog has refused.
+	Discard(dataset *catalog.Dataset, load catalog.Load)
+}
+
+// Ledger opens loaded days for jobs, whether or not anybody waits for it.
+type Ledger interface {
+	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error
+}
+
+// catchUpTime is how long a node waits for a version of the catalog that it knows to exist.
+const catchUpTime = 2 * time.Second
+
+// Service takes the steps of loads. Its refusals are *apitypes.Error or *catalog.Error.
+type Service struct {
+	catalog   *catalog.Catalog
+	store     Store
+	ledger    Ledger
+	queue     *Queue
+	admission *admission.Controller
+	// bodies is the memory of uploads. It follows the number of rows, so no metric shows this pool and no job shares it.
+	bodies *admission.Pool
+}
+
+// NewService returns a node's service.
+func NewService(catalog *catalog.Catalog, store Store, ledger Ledger, queue *Queue, controller *admission.Controller) *Service {
+	return &Service{catalog, store, ledger, queue, controller, admission.NewPool(controller.Memory.Usage().Capacity)}
+}
+
+// Begin issues a ticket. It stores nothing.
+func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request apitypes.LoadRequest) (reply apitypes.LoadTicket, err error) {
+	view := s.catalog.View()
+	dataset = view.DatasetByID(dataset.ID)
+	if request.Source == "" {
+		request.Source = user.Source.Name
+	}
+	if err := checkUser(user, dataset, request.Source); err != nil {
+		return reply, err
+	}
+	t, err := newTicket(dataset, request, view.Version)
+	if err != nil {
+		return reply, err
+	}
+	reply = apitypes.LoadTicket{
+		ID: t.String(), Schema: t.table(dataset), Source: t.Source, HashKey: dataset.HashKey, IDForm: dataset.IDForm,
+		Loaded: dataset.Loaded(), Revision: t.Revision, SeesCounts: seesCounts(user), OnSegments: true,
+	}
+	for _, run := range dataset.TableDays(int(t.Table), t.Days) {
+		reply.LoadedDays += run.Len()
+	}
+	if t.Source != "" {
+		reply.LoadedDays = 0
+		for range dataset.FeedDays(int(t.Table), dataset.SourceNumber(t.Source), t.Days) {
+			reply.LoadedDays++
+		}
+	}
+	return reply, nil
+}
+
+// seesCounts is false for a source's own user. What the limits drop depends on other sources' rows.
+func seesCounts(user *catalog.User) bool { return user.Roles.Has(catalog.Steward) }
+
+// checkUser refuses a source's own user any load but one of that source.
+func checkUser(user *catalog.User, dataset *catalog.Dataset, source string) error {
+	if own := user.Source; !user.Roles.Has(catalog.Steward) && (own.Dataset != dataset.Schema.Name || !strings.EqualFold(own.Name, source)) {
+		return apitypes.Errorf(http.StatusForbidden, "forbidden", "this token may load only the source %s of %s", own.Name, own.Dataset)
+	}
+	return nil
+}
+
+// open reads a load's ID, and returns the dataset once this node's catalog is as new as the ticket.
+// Anybody may write a ticket, so each step checks it again.
+func (s *Service) open(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, id string) (*catalog.Dataset, ticket, error) {
+	t, err := parseTicket(id, dataset.ID)
+	if err == nil {
+		err = checkUser(user, dataset, t.Source)
+	}
+	if err == nil {
+		err = s.catchUp(ctx, t.Begun)
+	}
+	if err != nil {
+		return nil, t, err
+	}
+	dataset = s.catalog.View().DatasetByID(t.Dataset)
+	return dataset, t, t.check(dataset)
+}
+
+func (s *Service) catchUp(ctx context.Context, version uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	if s.catalog.Await(ctx, version) != nil {
+		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale, "this node's catalog is older than the load: retry, or use another node")
+	}
+	return nil
+}
+
+// explain gives the store's failures their codes, and the catalog's refusals their status.
+func explain(err error) error {
+	if refusal, ok := errors.AsType[*catalog.Error](err); ok && apitypes.LoadRefusals[refusal.Code] != 0 {
+		return stop(refusal.Code, "%s", refusal.Message)
+	}
+	switch {
+	case isOvertaken(err): // another copy of the request is trying the load again
+		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeOvertaken, "the load is not decided yet; retry")
+	case errors.Is(err, segmentstore.ErrIncomplete):
+		return stop(apitypes.CodeLoadIncomplete, "%v; begin another load, and upload every day before its commit", err)
+	case errors.Is(err, bucket.ErrLostDays):
+		return stop(apitypes.CodeDayLost, "%v", err)
+	case errors.Is(err, segmentstore.ErrUnavailable):
+		return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", `%v; check the nodes with "ration status"`, err)
+	}
+	return err
+}
+
+// stop returns a refusal whose code is among apitypes.LoadRefusals.
+func stop(code, format string, arguments ...any) error {
+	return apitypes.Errorf(apitypes.LoadRefusals[code], code, format, arguments...)
+}

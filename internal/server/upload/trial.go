@@ -1,0 +1,104 @@
+package upload
+
+import (
+	"context"
+
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ingest"
+	"ration/internal/store/segmentstore"
+	"ration/internal/trim"
+)
+
+// A candidate is a load that a client wants committed or tried.
+type candidate struct {
+	ticket
+	user    *catalog.User
+	request apitypes.CommitRequest
+	load    catalog.Load
+	counted uint64 // see catalog.Trial
+}
+
+// A trial is what a candidate would do to a dataset, as the holders of the rows report it.
+type trial struct {
+	*candidate
+	dataset  *catalog.Dataset
+	byBucket []segmentstore.Trial
+	days     []dayTally
+	tallies  []trim.Tally // for each day
+	excess   *trim.Excess
+}
+
+// A dayTally adds up what the buckets say of one day, beyond its trim.Tally.
+type dayTally struct {
+	unsure, changed, removed int
+	// goneOfNamed counts the changed and removed rows that were a named source's.
+	goneOfNamed int
+	isUnread    bool
+}
+
+func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidate) (_ *trial, err error) {
+	c.load.Source, c.load.Counts = dataset.SourceNumber(c.Source), apitypes.LoadCounts{}
+	t := &trial{candidate: c, dataset: dataset, days: make([]dayTally, c.Days.Len()), tallies: make([]trim.Tally, c.Days.Len())}
+	if t.byBucket, err = s.store.Try(ctx, dataset, c.load); err != nil {
+		return nil, err
+	}
+	for i, clamps := range c.request.Clamps {
+		if c.Kind != bucket.Delete {
+			t.tallies[i] = trim.Tally{Clamped: clamps.Rows, Cuts: clamps.Cuts}
+		}
+		for _, found := range t.byBucket {
+			t.add(i, found.Tallies[i])
+		}
+	}
+	t.excess = dataset.ExcessLoss(c.load, t.tallies, c.request.MaxLoss)
+	return t, nil
+}
+
+// add includes one bucket's tally of the day at an index.
+func (t *trial) add(index int, tally bucket.Tally) {
+	if t.needsKeys() {
+		tally.Displaced = max(tally.Displaced, int64(tally.Changed+tally.Removed))
+	}
+	t.tallies[index] = t.tallies[index].Plus(tally.Tally)
+	sum := &t.days[index]
+	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
+	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
+	sum.isUnread = sum.isUnread || tally.Unread
+
+	counts := &t.load.Counts
+	counts.Stored += tally.Stored
+	counts.Repeated += tally.Repeated
+	counts.MaybeFurther += int64(tally.Repeats)
+	counts.Erased += int64(tally.Erased)
+	counts.BeyondRows += int64(tally.BeyondRows.Len())
+	counts.BeyondDays += int64(tally.BeyondDays.Len())
+	counts.Changed += int64(tally.Changed)
+	counts.Removed += int64(tally.Removed)
+}
+
+func (t *trial) forCatalog(version uint64) catalog.Trial {
+	form, _ := t.newIDForm() // check has passed it
+	return catalog.Trial{
+		Version: version, History: t.dataset.History(version), Counted: t.counted, Source: t.Source,
+		Tallies: t.tallies, IDForm: form, MaxLoss: t.request.MaxLoss,
+	}
+}
+
+// mostListedBytes ends the list of dropped rows, after the day that reaches it. That takes millions of rows.
+const mostListedBytes = 8 << 20
+
+func (t *trial) outcome() *apitypes.LoadOutcome {
+	outcome, listedBytes := &apitypes.LoadOutcome{Counts: t.load.Counts}, 0
+	for ; outcome.ListedDays < len(t.days) && listedBytes < mostListedBytes; outcome.ListedDays++ {
+		for _, found := range t.byBucket {
+			if tally := &found.Tallies[outcome.ListedDays]; tally.Dropped > 0 {
+				drop := ingest.NewDrop(t.Days.First+day.Day(outcome.ListedDays), found.Hashes, tally)
+				outcome.Drops, listedBytes = append(outcome.Drops, drop), listedBytes+drop.SizeBytes()
+			}
+		}
+	}
+	return outcome
+}
