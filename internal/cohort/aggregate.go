@@ -32,7 +32,7 @@ func (m *memory) runs(patients []uint32, keys []vector) ([]uint32, stretches) {
 	return run, stretches{edges[:count], edges[1:][:count]}
 }
 
-func (c *compiler) priceRuns(rows amount, keys int) { c.passes(rows, 2+keys) }
+func (c *compiler) priceRuns(rows amount, keys int) { c.loops(rows, 2+keys) }
 
 // layout is what is known of some stretches without seeing them. None of them crosses the end of a run.
 type layout struct {
@@ -87,7 +87,7 @@ func (c *compiler) aggregateFacts(function Function, arg facts, l layout) facts 
 type reducer func(m *memory, v vector, run []uint32, s stretches) vector
 
 func (c *compiler) aggregate(a Aggregate, l layout) aggregate {
-	c.passes(l.count, 1)
+	c.loops(l.count, 1)
 	if a.Value == nil && a.Function <= Count {
 		f := c.aggregateFacts(a.Function, factsOf(1), l)
 		most := choose(a.Function == Exists, 1, MaxValue)
@@ -113,19 +113,19 @@ func (c *compiler) reducer(a Aggregate, arg value, l layout) (reduce reducer, us
 	case a.Function == CountDistinct:
 		return c.countDistinct(arg, sorted, rows), true
 	case a.Function <= Sum:
-		c.passes(rows, 2)
+		c.loops(rows, 2)
 		return func(m *memory, v vector, _ []uint32, s stretches) vector { return m.totals(a.Function, v, s) }, false
 	case a.Function >= First || sorted:
 		last := a.Function == Last || a.Function == Max
 		return func(m *memory, v vector, _ []uint32, s stretches) vector { return m.ends(v, s, last) }, false
 	case l.fromStart || l.toEnd:
-		c.passes(rows, 2)
+		c.loops(rows, 2)
 		return func(m *memory, v vector, run []uint32, s stretches) vector {
 			return m.ends(m.runningExtremes(v, run, sign, l.fromStart), s, l.fromStart)
 		}, true
 	default:
-		c.passes(rows.plus(l.count), 2)
-		c.time(rows.plus(l.count.times(2)), halvings(l.longest)*passTime)
+		c.loops(rows.plus(l.count), 2)
+		c.time(rows.plus(l.count.times(2)), halvings(l.longest)*loopTime)
 		return func(m *memory, v vector, _ []uint32, s stretches) vector { return m.extremes(v, s, sign, l.longest) }, false
 	}
 }
@@ -195,11 +195,11 @@ func (m *memory) extremes(v vector, s stretches, sign, longest int64) vector {
 // countDistinct counts the first of each run's equal values. Unless they are sorted already, it needs stretches that are whole runs.
 func (c *compiler) countDistinct(arg value, sorted bool, rows amount) reducer {
 	var byValue *sorter
-	if c.passes(rows, 3); !sorted {
+	if c.loops(rows, 3); !sorted {
 		byValue = c.sorter(ascending([]value{{facts: between(0, mostBatchWords, false)}, arg}), shape{rows: rows})
 		byValue.words[0] -= shelfBits // a run has one patient, so the patients need no sorting
 		c.priceOrder(byValue, rows)
-		c.passes(rows, 3)
+		c.loops(rows, 3)
 	}
 	return func(m *memory, v vector, run []uint32, s stretches) vector {
 		if !sorted {

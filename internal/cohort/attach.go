@@ -10,7 +10,7 @@ func (c *compiler) semi(left *step, right *Node, where *Expr, anti bool) *step {
 		test = Apply(Not, test)
 	}
 	passes := c.value(test, marked.shape)
-	c.passes(left.rows, 2+width)
+	c.loops(left.rows, 2+width)
 	s := marked.then(left.shape, func(m *memory, r relation) relation {
 		return m.pickRows(relation{r.patients, r.columns[:width]}, m.trueRows(passes.of(m, r)))
 	})
@@ -115,7 +115,7 @@ func (c *compiler) attachPairs(left *step, x *matcher, test *Expr, list []Aggreg
 	c.pricePairs(left.rows, pairs.rows, len(used))
 	aggregates := c.aggregates(list, layout{rows: pairs, count: left.rows, longest: x.longest, fromStart: true, toEnd: true})
 	c.words = before.words.plus(amount{0, times(c.vectors-before.vectors, pairsAtOnce+x.longest)})
-	c.passes(left.rows, len(list))
+	c.loops(left.rows, len(list))
 
 	return &step{shape{left.rows, slices.Concat(left.columns, factsOfAggregates(aggregates))}, left.needs, func(w *worker) relation {
 		lefts, rights, m := left.run(w), x.right.run(w), &w.memory

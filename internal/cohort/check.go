@@ -23,7 +23,9 @@ var errNoDays = errors.New("check program: it reads no table with days")
 type Checked struct {
 	price
 	readings     []*Reading
-	needs        [][]*Reading // in the order in which they are read
+	shelved      []*Reading // some of those
+	needs        [][]*Reading
+	passes       []*Pass
 	steps, folds int
 	preparations []func()
 	tableBytes   int64
@@ -47,10 +49,9 @@ func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
 	if len(needs[0]) == 0 {
 		return nil, errNoDays
 	}
-	for _, r := range c.readings {
-		if err := c.finish(r); err != nil {
-			return nil, err
-		}
+	passes, err := c.passesFor(append(slices.Concat(needs...), c.readings...))
+	if err != nil {
+		return nil, err
 	}
 	if c.err == nil && (c.words.total > mostBatchWords || c.nanoseconds.total == countless) {
 		c.err = fmt.Errorf("%w: its joins could give one patient too many rows; use EXISTS, or limit the days between the joined rows", ErrTooLarge)
@@ -59,8 +60,9 @@ func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
 		return nil, c.err
 	}
 	return &Checked{
-		price: c.price, readings: c.readings, needs: needs, steps: len(c.steps), folds: c.folds, preparations: c.preparations,
+		price: c.price, readings: c.readings, needs: needs, passes: passes, steps: len(c.steps), folds: c.folds, preparations: c.preparations,
 		tableBytes: c.tableBytes, batchRows: min(1+usualBatchWords/(1+c.words.perDay), mostBatchRows), output: out,
+		shelved: slices.DeleteFunc(slices.Clone(c.readings), func(r *Reading) bool { return !r.shelved }),
 	}, nil
 }
 

@@ -45,14 +45,14 @@ func (c *compiler) fold(n *Node, list []Aggregate, neverEmpty bool) *fold {
 			part.arg = c.value(a.Value, f.rows.shape)
 			arg = part.arg.facts
 			c.time(f.reading.days(), sharedCacheTime)
-			c.time(f.rows.rows, 2*passTime)
+			c.time(f.rows.rows, 2*loopTime)
 		}
 		part.facts = c.aggregateFacts(a.Function, arg, layout{longest: f.rows.rows.total, neverEmpty: neverEmpty})
 		f.parts = append(f.parts, part)
 	}
 	if f.filtered {
 		c.time(f.reading.days(), sharedCacheTime)
-		c.time(f.rows.rows, 2*passTime)
+		c.time(f.rows.rows, 2*loopTime)
 	}
 	c.words = words.plus(amount{0, (c.words.perDay - words.perDay) / f.rows.rows.perDay * mostChunkRows})
 	c.folds++
@@ -71,7 +71,7 @@ func (c *compiler) chunkStep(f *fold, n *Node) *step {
 	var places []int
 	f.reading, places = c.reading(n)
 	out := f.reading.shape(places)
-	c.passes(out.rows, len(places))
+	c.loops(out.rows, len(places))
 	return &step{out, [][]*Reading{{f.reading}}, func(w *worker) relation {
 		r := relation{w.chunk.Patients, make([]vector, len(places))}
 		for i, place := range places {
@@ -166,13 +166,13 @@ func (f *fold) results(w *worker, patients []uint32) []vector {
 }
 
 func (c *compiler) priceResults(f *fold, rows amount) []facts {
-	c.passes(rows, len(f.parts))
+	c.loops(rows, len(f.parts))
 	return each(f.parts, func(part foldPart) facts { return part.facts })
 }
 
 func (c *compiler) foldedGroup(n *Node) *step {
 	f := c.fold(n.Inputs[0], n.Aggregates, true)
-	c.passes(once, 1)
+	c.loops(once, 1)
 	return &step{shape{once, c.priceResults(f, once)}, f.rows.needs, func(w *worker) relation {
 		patients, count := w.positions.take(w.to-w.from), uint32(0)
 		counts, wanted := w.folded[f.index].counts[w.firstPatient:], w.wanted[w.firstPatient:]

@@ -40,7 +40,14 @@ func (tables Memory) Patients() (count int) {
 }
 
 // Read implements Bucket.
-func (tables Memory) Read(r *Reading, use func(*Chunk) bool) error {
+func (tables Memory) Read(p *Pass, use func(*Chunk) bool) (err error) {
+	for choice := 0; choice < len(p.readings) && err == nil; choice++ {
+		err = tables.read(p.readings[choice], choice, use)
+	}
+	return err
+}
+
+func (tables Memory) read(r *Reading, choice int, use func(*Chunk) bool) error {
 	rows := slices.DeleteFunc(slices.Clone(tables[r.position]), func(row Row) bool { return !r.Days.Contains(row.Day) })
 	slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Compare(a.Day, b.Day) })
 	sizes := append(codes{int64(r.Days.Len())}, each(r.Table.Columns, func(c schema.Column) int64 { return int64(c.Size()) })...)
@@ -56,13 +63,14 @@ func (tables Memory) Read(r *Reading, use func(*Chunk) bool) error {
 		passed := each(w.trueRows(test.of(&w.memory, coded)), func(at uint32) Row { return some[at] })
 		w.release([2]place{})
 		if !use(&Chunk{
+			Choice:   choice,
 			Patients: each(passed, func(row Row) uint32 { return row.Patient }),
 			Days:     each(passed, func(row Row) day.Day { return row.Day }),
 			Values: each(r.Columns, func(i int) []uint32 {
 				return each(passed, func(row Row) uint32 { return uint32((int64(row.Codes[i]) + 1) % (sizes[1+i] + 1)) })
 			}),
 		}) {
-			break
+			return column.ErrStopped
 		}
 	}
 	return c.err

@@ -23,9 +23,9 @@ func repeated(columns []facts, count int64) []facts {
 
 // pricePairs adds the price of pairUp, and of picking so many columns for each pair.
 func (c *compiler) pricePairs(left, pairs amount, columns int) {
-	c.passes(left, 2)
+	c.loops(left, 2)
 	c.time(left, branchTime)
-	c.passes(pairs, 2+columns)
+	c.loops(pairs, 2+columns)
 }
 
 // pairUp lists each row of each stretch beside that stretch's number. It also returns where each stretch's pairs are.
@@ -73,7 +73,7 @@ func (m *memory) outerRows(left relation, right []vector, lefts, rights []uint32
 // joined prices pairRows or outerRows, and returns it with the shape of its result.
 func (c *compiler) joined(left, pairs shape, outer bool) (shape, func(*memory, relation, []vector, []uint32, []uint32) relation) {
 	if !outer {
-		c.passes(pairs.rows, 1+len(pairs.columns))
+		c.loops(pairs.rows, 1+len(pairs.columns))
 		return pairs, (*memory).pairRows
 	}
 	out := shape{pairs.rows, slices.Clone(pairs.columns)}
@@ -81,7 +81,7 @@ func (c *compiler) joined(left, pairs shape, outer bool) (shape, func(*memory, r
 		out.columns[i].nullable = true
 	}
 	c.time(left.rows, 2*branchTime)
-	c.passes(out.rows, 4+2*len(out.columns)-len(left.columns))
+	c.loops(out.rows, 4+2*len(out.columns)-len(left.columns))
 	return out, (*memory).outerRows
 }
 
@@ -94,7 +94,7 @@ func (c *compiler) join(left, right *step, where *Expr, outer bool) *step {
 	var test value
 	if d.paired() != nil {
 		test = c.value(d.paired(), pairs)
-		c.passes(pairs.rows, 4+len(pairs.columns))
+		c.loops(pairs.rows, 4+len(pairs.columns))
 	}
 	if outer {
 		sum, most := pairs.rows.plus(left.rows), left.rows.times(max(x.longest, 1))
@@ -140,7 +140,7 @@ func (c *compiler) expand(n *Node, in *step) *step {
 	}
 	bytes := 8 * count * int64(len(public))
 	c.tableBytes += bytes
-	c.passes(in.rows, 2)
+	c.loops(in.rows, 2)
 	c.time(in.rows, int64(len(keys))*halvings(count)*(2*searchTime+accessTime(bytes)))
 	c.time(pairs.rows, int64(len(public))*accessTime(bytes))
 	c.pricePairs(in.rows, pairs.rows, 0)

@@ -21,7 +21,7 @@ func (c *compiler) limit(o *output, l Limits) {
 	}
 	o.rows = c.project(c.sorted(o.rows, ascending(c.values(fields(0, width), o.rows.shape))), fields(0, width+1))
 	o.bytes += 8 * int64(o.groups)
-	c.passes(rows, 3+width)
+	c.loops(rows, 3+width)
 	c.time(rows, 2*branchTime+accessTime(o.bytes))
 }
 

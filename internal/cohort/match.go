@@ -27,8 +27,8 @@ func (c *compiler) matcher(d *condition, left shape, right *step) *matcher {
 	}
 	right = c.filter(right, allOf(d.right))
 	right = c.sorted(right, ascending(c.values(keys, right.shape)))
-	c.passes(right.rows, 2)
-	c.passes(left.rows, 2)
+	c.loops(right.rows, 2)
+	c.loops(left.rows, 2)
 
 	var narrowings []narrowing
 	for i, l := range slices.Concat(d.equalities, d.limits) {
@@ -48,7 +48,7 @@ func (c *compiler) matcher(d *condition, left shape, right *step) *matcher {
 	var test value
 	if len(d.left) > 0 {
 		test = c.value(allOf(d.left), left)
-		c.passes(left.rows, 1)
+		c.loops(left.rows, 1)
 	}
 	x := &matcher{right: right, find: func(m *memory, l, r relation) stretches {
 		s := m.samePatient(l, r)
@@ -103,8 +103,8 @@ func (m *memory) samePatient(left, right relation) stretches {
 func (c *compiler) priceNarrowing(n narrowing, left, right amount) {
 	ends := choose(n.kind == AtMost, 1, 2)
 	if n.inStep {
-		c.time(left, ends*(branchTime+2*passTime))
-		c.time(right, ends*passTime)
+		c.time(left, ends*(branchTime+2*loopTime))
+		c.time(right, ends*loopTime)
 	} else {
 		c.time(left, ends*(branchTime+halvings(right.total)*searchTime))
 	}

@@ -44,7 +44,7 @@ func (c *compiler) coded(p *Program) (*step, codes) {
 	for i := range p.Columns {
 		out.columns[1+i] = between(-truth(p.Columns[i].Listed), sizes[1+i]-truth(!in.columns[1+i].nullable), false)
 	}
-	c.passes(in.rows, len(p.Columns))
+	c.loops(in.rows, len(p.Columns))
 	return in.then(out, func(m *memory, r relation) relation {
 		columns := slices.Clone(r.columns)
 		for i, col := range p.Columns {
@@ -82,7 +82,7 @@ func (c *compiler) output(p *Program) (*output, error) {
 		o.measures = append(o.measures, c.measure(m, sizes, rows.shape))
 		o.bytes += int64(o.groups) * int64(16*m.BucketCount()+4)
 	}
-	c.time(rows.rows, int64(len(o.measures))*(2*passTime+accessTime(o.bytes)))
+	c.time(rows.rows, int64(len(o.measures))*(2*loopTime+accessTime(o.bytes)))
 	var err error
 	o.result, err = column.Check(derivedTable(p), &counted)
 	return o, err

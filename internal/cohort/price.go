@@ -4,8 +4,8 @@ import "math/bits"
 
 // What one row can take, in nanoseconds. BenchmarkWorstPatient compares the sums of these with real times.
 const (
-	// passTime is one step of a loop that has no branch on the row, and that may fill a vector.
-	passTime = 1
+	// loopTime is one step of a loop that has no branch on the row, and that may fill a vector.
+	loopTime = 1
 	// branchTime is a branch that the processor did not foresee.
 	branchTime   = 5
 	divideTime   = 10
@@ -39,13 +39,13 @@ func halvings(items int64) int64 { return int64(bits.Len64(uint64(items))) }
 type price struct {
 	nanoseconds amount
 	words       amount // of 8 bytes, in a batch
-	// vectors counts the passes themselves, which take a little time and memory even in a batch with no rows.
+	// vectors counts the loops themselves, which take a little time and memory even in a batch with no rows.
 	vectors int64
 }
 
-// passes adds loops over rows, each of which may fill a vector.
-func (p *price) passes(rows amount, count int) {
-	p.time(rows, int64(count)*passTime)
+// loops adds loops over rows, each of which may fill a vector.
+func (p *price) loops(rows amount, count int) {
+	p.time(rows, int64(count)*loopTime)
 	p.words, p.vectors = p.words.plus(rows.times(int64(count))), p.vectors+int64(count)
 }
 

@@ -1,14 +1,12 @@
 package cohort
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/schema"
-	"ration/internal/segment"
 )
 
 // Rows are stored by day, and operators need them by patient. So a reading deals its rows onto shelves, each of
@@ -19,7 +17,7 @@ const (
 	pageRows      = 128
 )
 
-// Reading is one pass over a stored table. It serves all the Reads that differ only in their columns.
+// Reading is the rows of a stored table that pass one filter. It serves all the Reads that differ only in their columns.
 type Reading struct {
 	Table   *schema.Schema
 	Days    day.Range
@@ -29,7 +27,7 @@ type Reading struct {
 	index, position int // among the program's readings, and of the table
 	identity        string
 	shelved         bool // whether any step needs the rows themselves
-	reader          *segment.Reader
+	usesDays        bool
 	folds           []*fold
 }
 
@@ -48,7 +46,7 @@ func (r *Reading) days() amount { return amount{1, int64(r.Table.Unit.MostDays(r
 
 func (r *Reading) rows() amount { return r.days().times(int64(max(1, r.Table.Unit.RowsPerDay))) }
 
-// reading returns the pass that serves a Read, and the places of the Read's columns in it.
+// reading returns the reading that serves a Read, and the places of the Read's columns in it.
 func (c *compiler) reading(n *Node) (*Reading, []int) {
 	table := c.tables[n.Table]
 	r := &Reading{Table: table, Days: daysOf(table, n), Where: n.Stored, index: len(c.readings), position: n.Table, identity: string(record(nil).rows(n))}
@@ -59,6 +57,7 @@ func (c *compiler) reading(n *Node) (*Reading, []int) {
 	}
 	return r, each(n.Columns, func(stored int) (place int) {
 		if stored == column.DayColumn {
+			r.usesDays = true
 			return stored
 		}
 		r.Columns, place = include(r.Columns, stored)
@@ -164,31 +163,11 @@ func (r relation) part(from, to int) relation {
 
 func (c *compiler) read(n *Node) *step {
 	r, places := c.reading(n)
-	r.shelved = true
+	r.shelved, r.usesDays = true, true
 	return &step{r.shape(places), [][]*Reading{{r}}, func(w *worker) relation {
 		all := w.unshelved[r.index]
 		from, _ := slices.BinarySearch(all.patients, uint32(w.from))
 		to, _ := slices.BinarySearch(all.patients, uint32(w.to))
 		return relation{all.patients[from:to], each(places, func(place int) vector { return all.columns[place-column.DayColumn][from:to] })}
 	}}
-}
-
-// finish makes a reading ready once its columns are known, and adds the time of the pass itself.
-// A patient's rows of one day are read together, so only the first
-// of them has to fetch each piece of the patient's state.
-func (c *compiler) finish(r *Reading) (err error) {
-	filter := &column.Scan{Days: r.Days, Where: r.Where, Measures: []column.Measure{{Kind: column.Count}}}
-	if err := filter.Weigh(r.Table, column.MaxProgramBytes-c.tableBytes); err != nil {
-		return fmt.Errorf("%w: its conditions list too many values", ErrTooLarge)
-	}
-	filter.Measures = nil
-	c.tableBytes += filter.ProgramBytes
-	c.time(r.days(), int64(filter.Shift(r.Table))+sharedCacheTime)
-	c.time(r.rows(), int64(2+2*len(r.Columns))*passTime)
-	if r.shelved {
-		c.time(r.days(), 3*sharedCacheTime)
-		c.time(r.rows(), int64(8+4*len(r.Columns))*passTime)
-	}
-	r.reader, err = segment.NewReader(r.Table, r.Days, r.Where, r.Columns)
-	return err
 }

@@ -2,6 +2,7 @@ package cohort
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"ration/internal/column"
@@ -11,9 +12,9 @@ import (
 type Bucket interface {
 	// Patients returns a number above that of every patient. A patient has the same number in all tables.
 	Patients() int
-	// Read calls use with the rows of a reading, in the order of their days. It should call it now and then
+	// Read calls use with the rows of each of a pass's readings, in the order of their days. It should call it now and then
 	// even if no row passes. If use returns false, Read returns at once.
-	Read(r *Reading, use func(*Chunk) bool) error
+	Read(p *Pass, use func(*Chunk) bool) error
 }
 
 // Chunk is some of a reading's rows. Its values are 0 for NULL, and otherwise the code plus 1.
@@ -103,47 +104,15 @@ func (w *worker) pause() bool {
 	return !w.stopped
 }
 
-// readAll reads first the sets of readings in which a patient must have a row. Later readings then shelve nothing of those who have none.
+// readAll makes the passes. After each, it stops wanting the patients who lack a row that they need, so that later passes shelve nothing of theirs.
 func (w *worker) readAll(bucket Bucket) error {
-	for _, set := range w.needs {
-		if err := w.read(bucket, set); err != nil {
-			return err
+	needs := slices.Clone(w.needs)
+	for _, pass := range w.passes {
+		for _, r := range pass.readings {
+			w.startReading(r)
 		}
-		found := w.counts[set[0].index]
-		if len(set) > 1 {
-			found = w.positions.zeros(len(w.wanted))
-			for _, r := range set {
-				for patient, count := range w.counts[r.index] {
-					found[patient] |= count
-				}
-			}
-		}
-		wanted := w.wanted[:len(found)]
-		for patient, count := range found {
-			wanted[patient] &= uint8(truth(count > 0))
-		}
-		w.release([2]place{})
-	}
-	return w.read(bucket, w.readings)
-}
-
-// read makes those of some readings that have not been made.
-func (w *worker) read(bucket Bucket, readings []*Reading) error {
-	for _, r := range readings {
-		if w.counts[r.index] != nil {
-			continue
-		}
-		w.startReading(r)
-		err := bucket.Read(r, func(chunk *Chunk) bool {
-			if w.chunk = chunk; r.shelved {
-				w.shelve(r, chunk)
-			} else {
-				countRows(w.counts[r.index], chunk.Patients)
-			}
-			for _, f := range r.folds {
-				f.add(w)
-			}
-			w.release([2]place{})
+		err := bucket.Read(pass, func(chunk *Chunk) bool {
+			w.take(pass.readings[chunk.Choice], chunk)
 			return w.pause()
 		})
 		if w.stopped {
@@ -151,8 +120,43 @@ func (w *worker) read(bucket Bucket, readings []*Reading) error {
 		} else if err != nil {
 			return err
 		}
+		needs = slices.DeleteFunc(needs, w.meet)
 	}
 	return nil
+}
+
+func (w *worker) take(r *Reading, chunk *Chunk) {
+	if w.chunk = chunk; r.shelved {
+		w.shelve(r, chunk)
+	} else {
+		countRows(w.counts[r.index], chunk.Patients)
+	}
+	for _, f := range r.folds {
+		f.add(w)
+	}
+	w.release([2]place{})
+}
+
+// meet stops wanting the patients who have no row in a set of readings. It reports false if some of those are still to be made.
+func (w *worker) meet(set []*Reading) bool {
+	if slices.ContainsFunc(set, func(r *Reading) bool { return w.counts[r.index] == nil }) {
+		return false
+	}
+	found := w.counts[set[0].index]
+	if len(set) > 1 {
+		found = w.positions.zeros(len(w.wanted))
+		for _, r := range set {
+			for patient, count := range w.counts[r.index] {
+				found[patient] |= count
+			}
+		}
+	}
+	wanted := w.wanted[:len(found)]
+	for patient, count := range found {
+		wanted[patient] &= uint8(truth(count > 0))
+	}
+	w.release([2]place{})
+	return true
 }
 
 // startReading writes a reading's state just before its rows come, which leaves that state in the cache.
@@ -172,22 +176,22 @@ func (w *worker) startReading(r *Reading) {
 // runShelf runs the steps on one shelf, in batches. A batch ends with the patient who brings it to batchRows shelved rows.
 // The first ends at a random number of rows, so that no one row is sure to cause a further batch.
 func (w *worker) runShelf(tally func(*worker, relation)) {
-	var rows [shelfPatients]uint32
-	for _, r := range w.readings {
-		if r.shelved {
-			w.unshelved[r.index] = w.unshelve(r)
-			for patient, count := range w.counts[r.index][w.firstPatient:][:shelfPatients] {
-				rows[patient] += count
+	var rows int64
+	for _, r := range w.shelved {
+		w.unshelved[r.index] = w.unshelve(r)
+		rows += int64(w.unshelved[r.index].len())
+	}
+	mark, taken := w.mark(), int64(0)
+	w.to = 0
+	for full := 1 + rand.Int64N(w.batchRows); w.to < shelfPatients && w.pause(); full += ((taken-full)/w.batchRows + 1) * w.batchRows {
+		if w.from = w.to; rows < full {
+			w.to = shelfPatients
+		}
+		for ; w.to < shelfPatients && taken < full; w.to++ {
+			for _, r := range w.shelved {
+				taken += int64(w.counts[r.index][w.firstPatient+w.to]) * int64(w.wanted[w.firstPatient+w.to])
 			}
 		}
-	}
-	mark, wanted, room := w.mark(), w.wanted[w.firstPatient:], 1+rand.Int64N(w.batchRows)
-	for w.from = 0; w.from < shelfPatients && w.pause(); w.from, room = w.to, w.batchRows+room%w.batchRows {
-		end := w.from
-		for ; end < shelfPatients && room > 0; end++ {
-			room -= int64(rows[end]) * int64(wanted[end])
-		}
-		w.to = end
 		clear(w.done)
 		tally(w, w.output.rows.run(w))
 		w.release(mark)

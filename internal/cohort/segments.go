@@ -23,7 +23,8 @@ func (tables Segments) Patients() (count int) {
 }
 
 // Read implements Bucket.
-func (tables Segments) Read(r *Reading, use func(*Chunk) bool) error {
+func (tables Segments) Read(p *Pass, use func(*Chunk) bool) error {
+	r := p.readings[0]
 	if r.position >= len(tables) {
 		return nil
 	}
@@ -32,7 +33,7 @@ func (tables Segments) Read(r *Reading, use func(*Chunk) bool) error {
 		if i > 0 && segments[i-1].Days.Last >= s.Days.First {
 			return errors.New("run program: two segments of a table have the same day")
 		}
-		if err := r.reader.Read(s, segment.Part{}, use); err != nil {
+		if err := p.reader.Read(s, use); err != nil {
 			return err
 		}
 	}

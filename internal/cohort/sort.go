@@ -47,7 +47,7 @@ func (c *compiler) sorter(keys []sortKey, in shape) *sorter {
 	if !inOrder {
 		s.displaced = max(tied-1, 0)
 	}
-	c.passes(in.rows, len(s.words)+len(keys))
+	c.loops(in.rows, len(s.words)+len(keys))
 	return s
 }
 
@@ -72,12 +72,12 @@ func (s *sorter) pack(m *memory, patients []uint32, keys []vector) []vector {
 
 // priceOrder adds the price of one call of order.
 func (c *compiler) priceOrder(s *sorter, rows amount) {
-	c.passes(rows, 1)
+	c.loops(rows, 1)
 	if s.displaced < mostInserted {
-		c.time(rows, min(s.displaced, 1)*2*branchTime+s.displaced*int64(len(s.words))*passTime)
+		c.time(rows, min(s.displaced, 1)*2*branchTime+s.displaced*int64(len(s.words))*loopTime)
 		return
 	}
-	c.passes(rows, 1)
+	c.loops(rows, 1)
 	for _, width := range s.words {
 		c.time(rows, int64(width+7)/8*digitTime)
 	}
@@ -143,7 +143,7 @@ func (c *compiler) sorted(in *step, keys []sortKey) *step {
 		return in.then(out, func(m *memory, r relation) relation { return r.with(evaluate(m, values, r)...) })
 	}
 	c.priceOrder(s, in.rows)
-	c.passes(in.rows, len(out.columns))
+	c.loops(in.rows, len(out.columns))
 	out = out.unordered()
 	out.columns[len(in.columns)].ascending = !keys[0].nullable && !keys[0].descending
 	return in.then(out, func(m *memory, r relation) relation {

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// Up to fewSpans are each tested in a pass of their own.
+	// Up to fewSpans are each tested in a loop of their own.
 	fewSpans = 3
 	// More are looked up in a table with an entry for each integer, while a program's tables fit
 	// mostTableBytes and this one has at most mostEntries. The last resort is a binary search.
@@ -31,7 +31,7 @@ func (c *compiler) lookUp(e *Expr, arg value, rows amount) value {
 	}
 	f := factsOf(results...)
 	f.nullable, f.distinct = f.nullable || arg.nullable, min(f.distinct, arg.distinct)
-	c.passes(rows, 1)
+	c.loops(rows, 1)
 	find := c.finder(spans, rows)
 	return value{f, func(m *memory, r relation) vector {
 		in, out, found := arg.of(m, r), m.values.take(r.len()), m.positions.zeros(r.len())
@@ -46,7 +46,7 @@ func (c *compiler) lookUp(e *Expr, arg value, rows amount) value {
 // finder returns a function that sets found to the span of each value, counting from 1. It is given zeros.
 func (c *compiler) finder(spans []Span, rows amount) func(found []uint32, values vector) {
 	if len(spans) <= fewSpans {
-		c.time(rows, int64(len(spans))*passTime)
+		c.time(rows, int64(len(spans))*loopTime)
 		return func(found []uint32, values vector) {
 			for number, span := range spans {
 				for i, x := range values {

@@ -102,7 +102,7 @@ func (c *compiler) filter(in *step, where *Expr) *step {
 		c.price = before
 		return in
 	}
-	c.passes(in.rows, 2+len(in.columns))
+	c.loops(in.rows, 2+len(in.columns))
 	return in.then(in.shape, func(m *memory, r relation) relation { return m.pickRows(r, m.trueRows(test.of(m, r))) })
 }
 
@@ -133,7 +133,7 @@ func (c *compiler) union(arms []*step) *step {
 			needed, _ = include(needed, reading)
 		}
 	}
-	c.passes(out.rows, 3+len(out.columns))
+	c.loops(out.rows, 3+len(out.columns))
 	c.time(out.rows, digitTime)
 	return &step{out, [][]*Reading{needed}, func(w *worker) relation {
 		return w.interleave(each(arms, func(arm *step) relation { return arm.run(w) }))

@@ -36,7 +36,7 @@ func (c *compiler) value(e *Expr, in shape) value {
 	}
 	before := c.price
 	args := c.values(e.Args, in)
-	c.passes(in.rows, max(1, len(args)-1))
+	c.loops(in.rows, max(1, len(args)-1))
 	var v value
 	switch e.Kind {
 	case Constant:
@@ -60,7 +60,7 @@ func (c *compiler) value(e *Expr, in shape) value {
 	}
 	if v.facts = c.inRange(v.facts); v.least == v.most && !v.nullable {
 		c.price, v = before, constant(v.least)
-		c.passes(in.rows, 1)
+		c.loops(in.rows, 1)
 	}
 	return v
 }

@@ -19,7 +19,7 @@ func (c *compiler) group(n *Node) *step {
 		out.columns[i].alike = min(out.columns[i].alike, mostDistinct(slices.Concat(keys[:i], keys[i+1:])))
 	}
 	c.priceRuns(in.rows, len(keys))
-	c.passes(rows, 1+len(keys))
+	c.loops(rows, 1+len(keys))
 	return sorted.then(out, func(m *memory, r relation) relation {
 		keyed := relation{r.patients, r.columns[:len(keys)]}
 		run, groups := m.runs(r.patients, keyed.columns)
@@ -74,7 +74,7 @@ func (c *compiler) window(n *Node, in *step) *step {
 	out := shape{in.rows, slices.Clone(sorted.columns[:width])}
 	aggregates, usesPeers := make([]aggregate, len(n.Aggregates)), false
 	for i, a := range n.Aggregates {
-		c.passes(in.rows, 3)
+		c.loops(in.rows, 3)
 		f := a.Frame
 		if usesPeers = usesPeers || f.Peers || a.Function > RowNumber; a.Function >= RowNumber {
 			out.columns = append(out.columns, between(1, max(1, longest), false))
@@ -169,8 +169,8 @@ func (c *compiler) firstRow(n *Node, in *step) *step {
 	keys := c.totalOrder(n, in.shape)
 	s, out := c.sorter(keys, in.shape), shape{in.rows.atMost(1), in.columns}
 	c.priceRuns(in.rows, 0)
-	c.time(in.rows, branchTime+int64(len(s.words))*passTime)
-	c.passes(out.rows, 2+len(in.columns))
+	c.time(in.rows, branchTime+int64(len(s.words))*loopTime)
+	c.loops(out.rows, 2+len(in.columns))
 	return in.then(out, func(m *memory, r relation) relation {
 		words := s.pack(m, r.patients, each(keys, func(k sortKey) vector { return k.of(m, r) }))
 		_, patients := m.runs(r.patients, nil)

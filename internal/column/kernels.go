@@ -33,6 +33,9 @@ type kernels struct {
 	// chunks. It may write anywhere in packed, which is as long as they are.
 	pack func(packed, lanes []uint32, mask []uint64) int
 
+	// packBits is pack for single bits. It is given a packed of zeros.
+	packBits func(packed, rows, mask *vector)
+
 	// lookUp sets a bit of rows for each lane, to the bit of members that the lane
 	// names. The lanes are whole chunks.
 	lookUp func(members []uint64, lanes []uint32, rows []uint64)
@@ -120,6 +123,7 @@ var portable = kernels{
 	decode:     decode,
 	deal:       deal,
 	pack:       pack,
+	packBits:   packBits,
 	lookUp:     lookUp,
 	weighRows:  weighRows,
 	lookUpPage: func(planes *[pageBits]*vector, members *page, rows *vector, _ []*vector) {
@@ -226,6 +230,16 @@ func lookUp(members []uint64, lanes []uint32, rows []uint64) {
 			word |= members[code/64] >> (code % 64) & 1 << row
 		}
 		rows[at] = word
+	}
+}
+
+func packBits(packed, rows, mask *vector) {
+	count := 0
+	for at, word := range mask {
+		for ; word != 0; word &= word - 1 {
+			packed[count/64] |= rows[at] >> bits.TrailingZeros64(word) & 1 << (count % 64)
+			count++
+		}
 	}
 }
 

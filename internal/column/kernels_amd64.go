@@ -25,6 +25,7 @@ var avx512 = kernels{
 	},
 	deal:           dealAVX512,
 	pack:           packAVX512,
+	packBits:       packBitsBMI2,
 	lookUp:         lookUpAVX512,
 	weighRows:      weighRowsAVX512,
 	lookUpPage:     lookUpPageAVX512,
@@ -46,6 +47,7 @@ var avx2 = kernels{
 	},
 	deal:           dealAVX2,
 	pack:           packAVX2,
+	packBits:       packBitsBMI2,
 	lookUp:         lookUp,
 	weighRows:      weighRowsAVX2,
 	lookUpPage:     lookUpPageAVX2,
@@ -78,6 +80,9 @@ var setBitPositions = func() (table [256][8]uint8) {
 	}
 	return table
 }()
+
+//go:noescape
+func packBitsBMI2(packed, rows, mask *vector)
 
 //go:noescape
 func packAVX2(packed, lanes []uint32, mask []uint64) int

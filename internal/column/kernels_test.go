@@ -224,3 +224,17 @@ func TestPackKeepsTheLanesInTheMask(t *testing.T) {
 		return slices.Equal(packed[:k.pack(packed[:stepRows], lanes, mask[:])], want) && packed[stepRows] == 0
 	})
 }
+
+func TestPackBitsKeepsTheBitsInTheMask(t *testing.T) {
+	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		vectors := append(randomVectors(random, 4), &constants[operandHigh], &constants[operandLow])
+		rows, mask := vectors[random.IntN(6)], vectors[random.IntN(6)]
+		var got, want [2]vector
+		for row, count := 0, 0; row < tileRows; row++ {
+			want[0][count/64] |= uint64(rows.bit(row)&mask.bit(row)) << (count % 64)
+			count += int(mask.bit(row))
+		}
+		k.packBits(&got[0], rows, mask)
+		return got == want
+	})
+}

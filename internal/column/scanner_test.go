@@ -137,28 +137,33 @@ func TestReadersAgreeWithTheNaiveEvaluator(t *testing.T) {
 		h := newHistory(seed)
 		for range 4 {
 			table, scan, days := h.ask()
-			columns, partBits := []int{h.IntN(len(table.Columns)), len(table.Columns) - 1}, h.Uint32N(3)
-			missing := map[[4]uint32]int{}
-			for i, planned := range days {
-				d := int(scan.Days.First) + i
-				for row, patient := range h.days[d].Patients {
-					if column.NaivePasses(table, scan.Where, planned, row, i) {
-						missing[[4]uint32{uint32(d), patient, valueOf(h.days[d], columns[0], row), valueOf(h.days[d], columns[1], row)}]++
+			choices := []column.Choice{{Where: scan.Where}}
+			for _, m := range scan.Measures[1:] {
+				choices = append(choices, column.Choice{Where: m.Where})
+			}
+			missing := map[[5]uint32]int{}
+			for c := range choices {
+				columns := []int{h.IntN(len(table.Columns)), len(table.Columns) - 1}
+				choices[c].Columns, choices[c].Days = columns, true
+				for i, planned := range days {
+					d := int(scan.Days.First) + i
+					for row, patient := range h.days[d].Patients {
+						if column.NaivePasses(table, choices[c].Where, planned, row, i) {
+							missing[[5]uint32{uint32(c), uint32(d), patient, valueOf(h.days[d], columns[0], row), valueOf(h.days[d], columns[1], row)}]++
+						}
 					}
 				}
 			}
-			reader := must(segment.NewReader(table, scan.Days, scan.Where, columns))
-			for index := range uint32(1) << partBits {
-				for _, s := range h.segments {
-					err := reader.Read(s, segment.Part{Index: index, Bits: partBits}, func(b *segment.Batch) bool {
-						for row, patient := range b.Patients {
-							missing[[4]uint32{uint32(b.Days[row]), patient, b.Values[0][row], b.Values[1][row]}]--
-						}
-						return slices.IsSorted(b.Days) && !slices.ContainsFunc(b.Patients, func(p uint32) bool { return p%(1<<partBits) != index })
-					})
-					if err != nil {
-						t.Fatal(seed, err)
+			reader := must(segment.NewReader(table, scan.Days, choices...))
+			for _, s := range h.segments {
+				err := reader.Read(s, func(b *segment.Batch) bool {
+					for row, patient := range b.Patients {
+						missing[[5]uint32{uint32(b.Choice), uint32(b.Days[row]), patient, b.Values[0][row], b.Values[1][row]}]--
 					}
+					return slices.IsSorted(b.Days)
+				})
+				if err != nil {
+					t.Fatal(seed, err)
 				}
 			}
 			for row, count := range missing {
@@ -226,7 +231,7 @@ func TestPassesStopAndRefuse(t *testing.T) {
 		}
 	}
 	calls := 0
-	err := must(segment.NewReader(table, s.Days, nil, nil)).Read(s, segment.Part{}, func(*segment.Batch) bool { calls++; return false })
+	err := must(segment.NewReader(table, s.Days, column.Choice{}, column.Choice{})).Read(s, func(*segment.Batch) bool { calls++; return false })
 	if !errors.Is(err, column.ErrStopped) || calls != 1 {
 		t.Errorf("a stopped reader made %d calls, and returned %v", calls, err)
 	}

@@ -98,13 +98,13 @@ func BenchmarkReader(b *testing.B) {
 		{"few-cost", "diagnosis LIKE 'J1%'", []int{visits.Index("cost")}},
 		{"all-cost", "TRUE", []int{visits.Index("cost")}},
 	} {
-		reader := must(segment.NewReader(visits, threeYears, plan("SELECT COUNT(*) FROM visits WHERE "+c.where, threeYears).Where, c.columns))
+		reader := must(segment.NewReader(visits, threeYears, column.Choice{Where: plan("SELECT COUNT(*) FROM visits WHERE "+c.where, threeYears).Where, Columns: c.columns, Days: true}))
 		all := buckets()
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
 				for _, segments := range all {
 					for _, s := range segments {
-						if err := reader.Read(s, segment.Part{}, func(*segment.Batch) bool { return true }); err != nil {
+						if err := reader.Read(s, func(*segment.Batch) bool { return true }); err != nil {
 							b.Fatal(err)
 						}
 					}

@@ -1,31 +1,38 @@
 package column
 
 import (
-	"errors"
 	"math/bits"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"ration/internal/day"
 	"ration/internal/schema"
 )
 
-// Selection gives out the rows of periods that pass a filter. It is safe for concurrent use.
+// Selection gives out the rows of periods that pass each of some filters. It is safe for concurrent use.
 //
-// It decodes every row and then packs those that pass, with no branch on any row.
+// Fetching and decoding the planes takes most of the time, so it does that once for all filters. It decodes
+// every row, packs those that pass any filter, and packs them again for each. No branch depends on a row.
 type Selection struct {
 	scanner *Scanner
-	columns []int
+	choices []Choice
+	columns []int // of all the choices
+	days    bool  // whether any choice wants them
 }
 
-// Part picks the patients whose numbers have Index as their low Bits bits. The zero Part is everybody.
-// Within a part, number >> Bits is again a dense number.
-type Part struct{ Index, Bits uint32 }
+// Choice asks a Selection for the patients of some rows, and perhaps for more of those rows.
+type Choice struct {
+	Where   *Filter // nil passes every row
+	Columns []int
+	Days    bool
+}
 
-// Batch is the rows of one tile that pass. Their days ascend. Within a day their order means nothing.
+// Batch is the rows of one tile that pass a choice's filter. Their days ascend. Within a day their order means nothing.
 type Batch struct {
+	Choice   int
 	Patients []uint32
-	Days     []day.Day
+	Days     []day.Day // nil unless the choice wants them
 	// Values has value numbers for each chosen column. One above the column's size is a value that
 	// a later revision added.
 	Values [][]uint32
@@ -34,18 +41,23 @@ type Batch struct {
 // BatchRows bounds the rows of a Batch.
 const BatchRows = tileRows
 
-// NewSelection checks a filter, in which DayColumn counts from days.First. A nil filter passes every row.
-func NewSelection(table *schema.Schema, days day.Range, where *Filter, columns []int) (*Selection, error) {
-	scan := &Scan{Days: days, Where: where}
-	for _, column := range columns { // as sums, they are checked and count as read
-		scan.Measures = append(scan.Measures, Measure{Kind: Sum, Column: column})
+// NewSelection checks the choices, which must not change afterwards. In their filters DayColumn counts from days.First.
+func NewSelection(table *schema.Schema, days day.Range, choices ...Choice) (*Selection, error) {
+	s, scan := &Selection{choices: choices}, &Scan{Days: days}
+	for _, choice := range choices { // as measures, they are checked and count as read
+		s.days, scan.Measures = s.days || choice.Days, append(scan.Measures, Measure{Where: choice.Where})
+		for _, column := range choice.Columns {
+			if !slices.Contains(s.columns, column) {
+				s.columns, scan.Measures = append(s.columns, column), append(scan.Measures, Measure{Kind: Sum, Column: column})
+			}
+		}
 	}
 	checked, err := Check(table, scan)
 	if err != nil {
 		return nil, err
 	}
 	checked.readsPatients = true
-	s := &Selection{NewScanner(checked), slices.Clone(columns)}
+	s.scanner = NewScanner(checked)
 	s.scanner.compile = s.compile
 	return s, nil
 }
@@ -53,9 +65,12 @@ func NewSelection(table *schema.Schema, days day.Range, where *Filter, columns [
 func (s *Selection) compile(l layout) (*Program, error) {
 	c := s.scanner.checked.newCompiler(l, s.scanner.kernels)
 	c.present = c.input(input{kind: inputPresent})
-	g := &gatherer{mask: c.output(c.and(c.filter(c.scan.Where), c.present)), patients: c.outputs(c.patientPlanes(), high)}
+	g := &gatherer{Selection: s, patients: c.outputs(c.patientPlanes(), high)}
+	for _, choice := range s.choices {
+		g.masks = append(g.masks, c.output(c.and(c.filter(choice.Where), c.present)))
+	}
 	for _, column := range s.columns {
-		g.columns = append(g.columns, c.outputs(c.stored(column).resized(max(1, c.coding(column).planes)), high))
+		g.planes = append(g.planes, c.outputs(c.stored(column).resized(max(1, c.coding(column).planes)), high))
 	}
 	if c.tooLarge {
 		return nil, errTooLarge
@@ -63,12 +78,9 @@ func (s *Selection) compile(l layout) (*Program, error) {
 	return c.program([]tally{{measures: noMeasures, counter: g, cost: 3 * (1 + len(s.columns)) * c.costs.laneByte}}), nil
 }
 
-// Read calls use for each tile of a period, even if none of its rows pass. The batch is valid only
+// Read calls use for each tile of a period and each choice, even if no row passes. The batch is valid only
 // during the call. If use returns false, Read stops with ErrStopped.
-func (s *Selection) Read(period *Period, sections Sections, part Part, use func(*Batch) bool) error {
-	if part.Bits > 32 || uint64(part.Index)>>part.Bits != 0 {
-		return errors.New("there is no such part of the patients")
-	}
+func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) bool) error {
 	if period.Days.Intersect(s.scanner.checked.scan.Days).Len() == 0 {
 		return nil
 	}
@@ -77,7 +89,7 @@ func (s *Selection) Read(period *Period, sections Sections, part Part, use func(
 		return err
 	}
 	g := gatherings.Get().(*gathering)
-	g.part, g.use, g.shapes = part, use, g.shapes[:0]
+	g.use, g.shapes = use, g.shapes[:0]
 	for _, column := range s.columns {
 		shape := ColumnShape{Category: true}
 		if column < len(period.Shape) {
@@ -96,55 +108,78 @@ func (s *Selection) Read(period *Period, sections Sections, part Part, use func(
 
 // gathering is the state of one call of Read.
 type gathering struct {
-	part   Part
 	use    func(*Batch) bool
-	shapes Shape // of the chosen columns
+	shapes Shape // of the selection's columns
 
-	mask    vector
-	numbers [][]uint32 // room for the patients, and then for each column
-	values  [][]uint32
-	days    [tileRows + 8]day.Day
-	batch   Batch
+	mask     vector // the tile's rows that pass any filter
+	chosen   vector // of those rows, the ones that pass one filter
+	all, one Batch  // likewise
+	days     [tileRows + 8]day.Day
+	rooms    [][]uint32 // each for a number of every row
 }
 
 var gatherings = sync.Pool{New: func() any { return new(gathering) }}
 
-// gatherer takes a counter's place, and makes a Batch of each tile.
+func (g *gathering) room(index int) []uint32 {
+	for len(g.rooms) <= index {
+		g.rooms = append(g.rooms, resident[uint32](tileRows))
+	}
+	return g.rooms[index]
+}
+
+// gatherer takes a counter's place, and makes batches of each tile.
 type gatherer struct {
 	noTotals
-	mask     operand
+	*Selection
+	masks    []operand // by choice
 	patients []operand
-	columns  [][]operand
+	planes   [][]operand // by the selection's column
 }
 
 func (r *gatherer) add(w *worker, _ *totals) {
 	g := w.gathering
-	g.maskPart(w.operands[r.mask], w.vectors(0, r.patients))
-	for len(g.numbers) <= len(r.columns) {
-		g.numbers = append(g.numbers, resident[uint32](tileRows))
+	g.mask = vector{}
+	for _, mask := range r.masks {
+		for at, word := range w.operands[mask] {
+			g.mask[at] |= word
+		}
 	}
-	patients := g.gather(w, r.patients, g.numbers[0])
-	g.values = g.values[:0]
-	for i, planes := range r.columns {
-		g.values = append(g.values, g.gather(w, planes, g.numbers[1+i]))
-		g.shapes[i].ToValues(g.values[i])
+	g.all = Batch{Patients: g.gather(w, r.patients, g.room(0)), Values: g.all.Values[:0]}
+	for i, planes := range r.planes {
+		g.all.Values = append(g.all.Values, g.gather(w, planes, g.room(1+i)))
+		g.shapes[i].ToValues(g.all.Values[i])
 	}
-	g.batch = Batch{patients, g.passingDays(w), g.values}
-	w.stopped = !g.use(&g.batch)
+	if r.days {
+		g.all.Days = g.passingDays(w)
+	}
+	for choice := 0; choice < len(r.choices) && !w.stopped; choice++ {
+		w.stopped = !g.use(r.batchOf(w, choice))
+	}
 }
 
-// maskPart sets the mask to the passing rows whose patients are in the part.
-func (g *gathering) maskPart(passing *vector, patients []*vector) {
-	g.mask = *passing
-	for bit := range int(g.part.Bits) {
-		plane, flip := &constants[operandLow], uint64(g.part.Index>>bit&1)-1
-		if bit < len(patients) {
-			plane = patients[bit]
-		}
-		for at, word := range plane {
-			g.mask[at] &= word ^ flip
-		}
+// batchOf picks one choice's rows from those that pass any filter.
+func (r *gatherer) batchOf(w *worker, choice int) *Batch {
+	g := w.gathering
+	if len(r.choices) == 1 && len(r.choices[0].Columns) == len(r.columns) {
+		return &g.all
 	}
+	g.chosen = vector{}
+	w.kernels.packBits(&g.chosen, w.operands[r.masks[choice]], &g.mask)
+	rows, rooms := min((len(g.all.Patients)+w.dither(chunkRows))/chunkRows+1, tileChunks)*chunkRows, len(r.columns)
+	pack := func(numbers []uint32) []uint32 {
+		rooms++
+		room := g.room(rooms)
+		return room[:w.kernels.pack(room[:rows], numbers[:rows], g.chosen[:])]
+	}
+	g.one = Batch{Choice: choice, Patients: pack(g.all.Patients), Values: g.one.Values[:0]}
+	for _, column := range r.choices[choice].Columns {
+		g.one.Values = append(g.one.Values, pack(g.all.Values[slices.Index(r.columns, column)]))
+	}
+	if r.choices[choice].Days {
+		days := pack((*[tileRows]uint32)(unsafe.Pointer(&g.days))[:])
+		g.one.Days = unsafe.Slice((*day.Day)(unsafe.Pointer(unsafe.SliceData(days))), len(days))
+	}
+	return &g.one
 }
 
 // gather returns the numbers of the rows in the mask.

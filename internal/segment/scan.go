@@ -24,29 +24,25 @@ func (s *Scanner) Start(partial *column.Partial, patients uint32, proceed func()
 // Add adds a segment's rows on the scan's days. It fetches all the sections that it needs before it reads a row.
 func (p *Pass) Add(s *Segment) error { return p.Pass.Add(&s.period, scanned{s}) }
 
-type (
-	// Part picks some of a bucket's patients.
-	Part = column.Part
-	// Batch is some rows that passed a Reader's filter.
-	Batch = column.Batch
-)
+// Batch is some rows that passed one of a Reader's filters.
+type Batch = column.Batch
 
-// Reader gives out the rows of segments that pass a filter. It is safe for concurrent use.
+// Reader gives out the rows of segments that pass each of some filters. It is safe for concurrent use.
 type Reader struct{ selection *column.Selection }
 
-// NewReader prepares to read some columns of a table. In where, column.DayColumn counts from days.First.
-func NewReader(table *schema.Schema, days day.Range, where *column.Filter, columns []int) (*Reader, error) {
-	selection, err := column.NewSelection(table, days, where, columns)
+// NewReader prepares to read some rows of a table. In a filter, column.DayColumn counts from days.First.
+func NewReader(table *schema.Schema, days day.Range, choices ...column.Choice) (*Reader, error) {
+	selection, err := column.NewSelection(table, days, choices...)
 	if err != nil {
 		return nil, err
 	}
 	return &Reader{selection}, nil
 }
 
-// Read calls use for each tile of a segment, even if none of its rows pass. The batch is valid only
+// Read calls use for each tile of a segment and each choice, even if no row passes. The batch is valid only
 // during the call. If use returns false, Read stops with column.ErrStopped.
-func (r *Reader) Read(s *Segment, part Part, use func(*Batch) bool) error {
-	return r.selection.Read(&s.period, scanned{s}, part, use)
+func (r *Reader) Read(s *Segment, use func(*Batch) bool) error {
+	return r.selection.Read(&s.period, scanned{s}, use)
 }
 
 // scanned is a segment as column.Sections.

@@ -221,7 +221,7 @@ func TestAFailedReadIsReturned(t *testing.T) {
 	_, scanErr := run(scans[0], s)
 	_, rowsErr := s.Rows(100)
 	_, buildErr := Build(table, week, nil, s)
-	readErr := must(NewReader(table, week.Days, nil, nil)).Read(s, Part{}, func(*Batch) bool { return true })
+	readErr := must(NewReader(table, week.Days, column.Choice{})).Read(s, func(*Batch) bool { return true })
 	for i, err := range []error{scanErr, rowsErr, buildErr, readErr} {
 		if !errors.Is(err, errHung) {
 			t.Errorf("call %d returned %v", i, err)
@@ -268,7 +268,7 @@ func FuzzOpen(f *testing.F) {
 		for _, scan := range scans {
 			_, _ = run(scan, s)
 		}
-		_ = must(NewReader(table, week.Days, nil, []int{1, 2})).Read(s, Part{}, func(*Batch) bool { return true })
+		_ = must(NewReader(table, week.Days, column.Choice{Columns: []int{1, 2}, Days: true})).Read(s, func(*Batch) bool { return true })
 		_, _ = Build(table, week, nil, s)
 		if rows := must(s.Rows(s.Days.Last)); len(rows.Patients) != s.Len(day.Range{First: s.Days.Last, Last: s.Days.Last}) {
 			t.Error("a day's rows disagree with its length")

@@ -1,0 +1,68 @@
+package cohort
+
+import (
+	"fmt"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/segment"
+)
+
+// Pass makes several readings of the same table and days at once, which takes little longer than one.
+type Pass struct {
+	readings []*Reading
+	reader   *segment.Reader
+}
+
+// mostPassReadings bounds the arrays of state that a pass keeps in the cache.
+const mostPassReadings = 16
+
+// passesFor groups the readings, in the order in which they are given.
+func (c *compiler) passesFor(readings []*Reading) (passes []*Pass, err error) {
+	placed := make([]bool, len(c.readings))
+	for _, r := range readings {
+		if placed[r.index] {
+			continue
+		}
+		at := slices.IndexFunc(passes, func(p *Pass) bool {
+			return p.readings[0].position == r.position && p.readings[0].Days == r.Days && len(p.readings) < mostPassReadings
+		})
+		if at < 0 {
+			at, passes = len(passes), append(passes, &Pass{})
+		}
+		passes[at].readings, placed[r.index] = append(passes[at].readings, r), true
+	}
+	for _, p := range passes {
+		if err := c.finish(p); err != nil {
+			return nil, err
+		}
+	}
+	return passes, nil
+}
+
+// finish makes a pass ready once its columns are known, and adds its price. A patient's rows of one day are
+// read together, so only the first of them has to fetch each piece of the patient's state.
+func (c *compiler) finish(p *Pass) (err error) {
+	first := p.readings[0]
+	filters := &column.Scan{Days: first.Days, Measures: each(p.readings, func(r *Reading) column.Measure { return column.Measure{Where: r.Where} })}
+	if filters.Weigh(first.Table, column.MaxProgramBytes-c.tableBytes) != nil {
+		return fmt.Errorf("%w: its conditions list too many values", ErrTooLarge)
+	}
+	// The measures only kept the filters apart while they were weighed. Nothing is counted here.
+	filters.Measures, filters.Where = nil, &column.Filter{Op: column.OpOr, Children: each(p.readings, func(r *Reading) *column.Filter { return r.Where })}
+	c.tableBytes += filters.ProgramBytes
+	c.time(first.days(), int64(filters.Shift(first.Table)))
+	for _, r := range p.readings {
+		c.tableBytes += int64(2+len(r.Columns)) * 2 * 4 * mostChunkRows
+		c.time(r.days(), sharedCacheTime)
+		c.time(r.rows(), int64(2+2*len(r.Columns))*loopTime)
+		if r.shelved {
+			c.time(r.days(), 3*sharedCacheTime)
+			c.time(r.rows(), int64(8+4*len(r.Columns))*loopTime)
+		}
+	}
+	p.reader, err = segment.NewReader(first.Table, first.Days, each(p.readings, func(r *Reading) column.Choice {
+		return column.Choice{Where: r.Where, Columns: r.Columns, Days: r.usesDays}
+	})...)
+	return err
+}
