@@ -15,6 +15,7 @@ const (
 	termPicoseconds                                       = 100
 	groupPicoseconds, mostMeasurePicoseconds              = 10, 2500
 	patientPicoseconds                                    = 25_000
+	markPicoseconds, listPicoseconds                      = 1500, 8000 // for distinct patients on segments
 	// A sum takes a pass for each bit of its column.
 	passesPerSum = 24
 
@@ -61,7 +62,14 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 		switch m.Kind {
 		case Distinct:
 			c.Distinct = true
-			c.rowPicoseconds += common + patientPicoseconds // it is scanned by itself
+			switch {
+			case !table.OnSegments:
+				c.rowPicoseconds += common + patientPicoseconds // it is scanned by itself
+			case groups <= mostMarkedGroups:
+				c.rowPicoseconds += markPicoseconds
+			default:
+				c.rowPicoseconds += listPicoseconds
+			}
 		case Sum, SumOfSquares:
 			passes = passesPerSum
 		case Count, Histogram:
