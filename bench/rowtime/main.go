@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	// copies of each block are timed, since a block's address moves its time too.
-	copies = 48
+	// copies of each block are timed, since a block's address moves its time too. For the same
+	// reason, the days with and without the row swap their addresses in each of so many rounds.
+	copies, rounds = 48, 16
 	// criticalZ is that of bench/timing.
 	criticalZ = 4.6
 	// patients is the limit on the numbers of a segment's patients.
@@ -113,30 +114,40 @@ func dayRows(count int, alike, added bool) column.Rows {
 	return rows
 }
 
-// scans returns a function for each copy of a day, which scans that copy.
-func scans(program *column.Program, scanner *segment.Scanner, rows column.Rows) (all []func()) {
+// files returns the stored forms of a day, one for each copy.
+func files(rows column.Rows) [][]byte {
 	if *onBlocks {
-		for data := must(column.Build(visits, rows)); len(all) < copies; {
-			block := must(column.Open(visits, slices.Clone(data)))
-			all = append(all, func() {
+		return slices.Repeat([][]byte{must(column.Build(visits, rows))}, copies)
+	}
+	return segmentsOf(rows)
+}
+
+// opener opens a stored day, and returns a function that scans it.
+type opener func(file []byte) (scan func())
+
+func newOpener(program *column.Program) opener {
+	if *onBlocks {
+		return func(file []byte) func() {
+			block := must(column.Open(visits, file))
+			return func() {
 				partial := program.NewPartial()
 				program.Add(partial, today, block)
 				partial.Cells(0)
-			})
+			}
 		}
-		return all
 	}
-	for _, s := range segmentsOf(rows) {
-		all = append(all, func() {
+	scanner := segment.NewScanner(program.Checked)
+	return func(file []byte) func() {
+		s := must(segment.Open(file))
+		return func() {
 			pass := scanner.Start(program.NewPartial(), patients, func() bool { return true })
 			must(0, errors.Join(pass.Add(s), pass.Finish()))
-		})
+		}
 	}
-	return all
 }
 
 // segmentsOf returns a segment for each of many seeds. The rows are of its last day, so that a scan reads on into its tail.
-func segmentsOf(rows column.Rows) (built []*segment.Segment) {
+func segmentsOf(rows column.Rows) (built [][]byte) {
 	numbered := segment.Rows{Values: rows.Codes}
 	for _, hash := range rows.Patients {
 		numbered.Patients = append(numbered.Patients, uint32(hash%patients))
@@ -148,7 +159,7 @@ func segmentsOf(rows column.Rows) (built []*segment.Segment) {
 	}
 	for seed := range byte(copies) {
 		header := segment.Header{Days: day.Range{First: today - 1, Last: today}, Patients: patients, Seed: [16]byte{seed}}
-		built = append(built, must(segment.Build(visits, header, map[day.Day]segment.Rows{today: numbered})))
+		built = append(built, must(segment.Build(visits, header, map[day.Day]segment.Rows{today: numbered})).Bytes())
 	}
 	return built
 }
@@ -162,21 +173,34 @@ func (e estimate) exceeds(limit float64) bool {
 	return math.Abs(e.value) > limit+criticalZ*e.standardError
 }
 
-// difference returns how much longer a scan takes with the row. The median sees past the random number of tiles.
-func difference(without, with []func()) (mean, median estimate) {
-	scan := func(copies []func()) float64 {
-		run, start := copies[rand.IntN(len(copies))], time.Now()
-		run()
-		return float64(time.Since(start))
+// sample returns how much longer a scan took with the row, each time that both were timed.
+func sample(open opener, without, with [][]byte) (differences []float64) {
+	var memory [2][copies][]byte
+	for i := range copies {
+		memory[0][i], memory[1][i] = make([]byte, 0, len(with[i])), make([]byte, 0, len(with[i]))
 	}
-	var differences []float64
-	for start := time.Now(); time.Since(start) < *patience; {
-		if rand.IntN(2) == 0 {
-			differences = append(differences, scan(with)-scan(without))
-		} else {
-			differences = append(differences, -scan(without)+scan(with))
+	for round := range rounds {
+		var scans [2][copies]func()
+		for i := range copies {
+			scans[0][i], scans[1][i] = open(append(memory[round%2][i], without[i]...)), open(append(memory[1-round%2][i], with[i]...))
+		}
+		for began := time.Now(); time.Since(began) < *patience/rounds; {
+			var took [2]float64
+			first := rand.IntN(2)
+			for _, which := range [...]int{first, 1 - first} {
+				scan, start := scans[which][rand.IntN(copies)], time.Now()
+				scan()
+				took[which] = float64(time.Since(start))
+			}
+			differences = append(differences, took[1]-took[0])
 		}
 	}
+	return differences
+}
+
+// difference returns how much longer a scan takes with the row. The median sees past the random number of tiles.
+func difference(open opener, without, with [][]byte) (mean, median estimate) {
+	differences := sample(open, without, with)
 	slices.Sort(differences)
 	count := float64(len(differences))
 	at := func(offset float64) float64 { return differences[int(count/2+offset)] }
@@ -195,11 +219,11 @@ func difference(without, with []func()) (mean, median estimate) {
 }
 
 // report times two days, which differ by some rows, and reports whether each of those took more than was paid for.
-func report(name string, without, with func() []func(), rows, paid float64) (leaks bool) {
+func report(name string, open opener, without, with func() [][]byte, rows, paid float64) (leaks bool) {
 	if !regexp.MustCompile(*only).MatchString(name) {
 		return false
 	}
-	mean, median := difference(without(), with())
+	mean, median := difference(open, without(), with())
 	mean, median = estimate{mean.value / rows, mean.standardError / rows}, estimate{median.value / rows, median.standardError / rows}
 	verdict := ""
 	if leaks = mean.exceeds(paid) || median.exceeds(paid); leaks {
@@ -216,21 +240,21 @@ func main() {
 	for _, q := range queries() {
 		scan := must(query.Prepare(must(query.Parse(q[1])), schema.Of(visits), day.Range{First: today, Last: today}, privacy.Ask{Rho: "1"})).Scan
 		program, paid := must(column.Compile(visits, scan)), float64(scan.Shift(visits))
-		scanner := segment.NewScanner(program.Checked)
+		open := newOpener(program)
 		for _, alike := range []bool{true, false} {
 			kind := map[bool]string{true: "alike", false: "at random"}[alike]
-			dayOf := func(size int, added bool) func() []func() {
-				return func() []func() { return scans(program, scanner, dayRows(size, alike, added)) }
+			dayOf := func(size int, added bool) func() [][]byte {
+				return func() [][]byte { return files(dayRows(size, alike, added)) }
 			}
 			for _, size := range sizes {
 				if size > 0 || alike {
-					leaks = report(fmt.Sprintf("%s, %d rows %s", q[0], size, kind), dayOf(size, false), dayOf(size, true), 1, paid) || leaks
+					leaks = report(fmt.Sprintf("%s, %d rows %s", q[0], size, kind), open, dayOf(size, false), dayOf(size, true), 1, paid) || leaks
 				}
 			}
 			// One row's own work is too small to see, so time many.
 			const many = 1 << 15
 			name := fmt.Sprintf("%s, each of %d more rows %s", q[0], many, kind)
-			leaks = report(name, dayOf(many, false), dayOf(2*many, false), many, paid/float64(visits.Unit.RowsPerDay)) || leaks
+			leaks = report(name, open, dayOf(many, false), dayOf(2*many, false), many, paid/float64(visits.Unit.RowsPerDay)) || leaks
 		}
 	}
 	if leaks {

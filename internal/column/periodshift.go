@@ -7,6 +7,9 @@ import "time"
 const (
 	// periodRowShift is the row's share of the work that every tile takes.
 	periodRowShift = 2 * time.Nanosecond
+	// patientDayShift is for the few branches that a day's rows can make the processor guess wrongly.
+	// It is also about the least that bench/rowtime can resolve.
+	patientDayShift = 20 * time.Nanosecond
 	// planesPerNanosecond is for the row's bits, from memory that other cores keep busy.
 	planesPerNanosecond = 32
 	// sharedCacheShift is one access to the cache that the cores share.
@@ -19,7 +22,7 @@ const (
 func (r *reads) periodShift(s *Scan) time.Duration {
 	row := periodRowShift + time.Duration(s.Instructions/instructionsPerNanosecond+r.planes()/planesPerNanosecond)
 	row += time.Duration(r.lookups) * accessShift(r.lookups <= mostWarmLookups && !r.wideLookups)
-	var patientDay time.Duration
+	patientDay := patientDayShift
 	groups, warm := s.Groups(), r.keepsWarm(s)
 	for i := range s.Measures {
 		switch {
