@@ -87,9 +87,9 @@ attached, and the allowance, are in the catalog, and reach each shard through it
 | Manifest | The list of a dataset's buckets, segments and unmerged parcels |
 
 1. **Files.** Parcels, segments and manifests are immutable, and are named by the SHA-256 of their bytes. The store and the vault treat them as opaque. A name comes from rows, so it is secret, and never reaches an analyst, an auditor or a log line.
-2. **A segment's layout,** format 6, after block format 5. A footer has the table's number, the bucket, the period, the last load that it includes, where each day's rows start, and the place and checksum of each
-   section. A section is one column's planes, the dense numbers of the rows' patients, the patients' hashes, or the rows' sources. Sections start on pages, so a scan reads and checks only its own. A column that has no section is all NULL, and a column's
-   planes above those stored are all 0. Other orders of the same rows are further sections, which any holder can rebuild.
+2. **A segment's layout,** format 6, after block format 5. A header has the table's number, the bucket, the period, where each day's rows start, and the checksum of each
+   section. A section is one column's planes, the dense numbers of the rows' patients, or the rows' sources or keys. Sections start on pages, so a scan reads and checks only its own. A column that has no section is all NULL, and a category's
+   planes above those stored are all 0. Other orders of the same rows are further sections. The patients' hashes are in the bucket's own files, as all of its segments share them. [The format's page](segment-format.md) says why only categories store NULL as 0.
 3. **Order.** The catalog gives each load a version, and refuses none for another's sake. A bucket's rows as of a version are a pure function of the parcels up to that version, in order, so every copy keeps the same rows and writes the same bytes.
    Any randomness that this needs, such as padding, comes from a secret seed in the load's entry.
 4. **Kept days** are in [a file for each bucket and run](applying-loads.md#kept-days), shared by its tables, so applying a load reads no old rows. The patients' hashes are in files of their own too.

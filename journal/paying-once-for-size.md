@@ -13,7 +13,7 @@
 With buckets, each of 40 groups must add the whole delay, since any of them may hold the patient. For three years that is 40 × 48 ms, against 1.45 core-seconds of real work. Cohorts are
 far worse. With 100 days a year, 20 rows a day and ten years, a patient has 17,500 rows. At 490 ns each the proof needs a jitter of 1.3 s, and the job is refused.
 
-Everything below is calculated. None of it is built: what survives needs the segment format, and what does not need it gains too little.
+Everything below is calculated. [Segments](segment-format.md) have since been built with the fixed layout, and without dummy rows.
 
 | Design | Shift of a row | Three-year count: delay in each group | That cohort query: delay in each group; jobs/s on 200 cores |
 |---|---|---|---|
