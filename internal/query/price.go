@@ -17,8 +17,13 @@ func (p *planner) timePrice() privacy.TimePrice {
 	return p.exposure().Price(p.table.Cap, p.table.DayCap(), breadthOf(p.table, p.Slice))
 }
 
-// timePrice030 returns the rule of release 0.3.0.
-func (p *planner) timePrice030() privacy.TimePrice { return p.exposure().BriefPrice() }
+// timePrice030 returns the rule of release 0.3.0, which had only day blocks.
+func (p *planner) timePrice030() privacy.TimePrice {
+	onBlocks, exposure := *p.table, p.exposure()
+	onBlocks.OnSegments = false
+	exposure.Shift = p.Scan.Shift(&onBlocks)
+	return exposure.BriefPrice()
+}
 
 // price sets the plan's cost, and the noise and the jitter that the cost pays for.
 func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
