@@ -152,11 +152,11 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing its leader. Check the network and the disks."
       - alert: RationBlocksMissing
-        expr: ration_blocks_missing > 0 or ration_blocks_damaged > 0
+        expr: ration_blocks_missing > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} cannot rebuild some copies of blocks."
+          summary: "{{ $labels.instance }} cannot rebuild some copies of rows."
       - alert: RationAnswerStoreFailing
         expr: ration_answers_failing == 1
         for: 5m

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/catalog"
 	"ration/internal/testing/clustertest"
 	"ration/test/faults/inject"
 	"ration/test/faults/traffic"
@@ -82,16 +83,22 @@ func TestDataNodeDiesDuringAScanOrALoad(t *testing.T) {
 func TestCorruptBlocksGiveTheRightAnswerAndAreRebuilt(t *testing.T) {
 	s := newScene(t, 3, 1, 3)
 	const victim = 2
+	clustertest.Await(t, func() error {
+		if parcels := s.RowFiles(victim, ".parcel"); len(parcels) > 0 { // which would be deleted, and not rebuilt
+			return fmt.Errorf("%d parcels are not merged", len(parcels))
+		}
+		return nil
+	})
 	s.Kill(victim)
 	sound := map[string][]byte{}
-	for _, path := range s.Blocks(victim) {
+	for _, path := range s.RowFiles(victim, inject.RowSuffixes...) {
 		content, err := os.ReadFile(path)
 		clustertest.Must(t, err)
 		clustertest.Must(t, inject.Corrupt(path))
 		sound[path] = content
 	}
-	if len(sound) != s.days.Len() {
-		t.Fatalf("the node has %d blocks for %s", len(sound), s.days)
+	if len(sound) < catalog.FirstBuckets*s.days.Len()/28 {
+		t.Fatalf("the node has %d files for %s", len(sound), s.days)
 	}
 
 	s.Restart(victim)

@@ -29,10 +29,10 @@ func TestANodeThatMissedALoadIsNotHealthyWithoutItsBlocks(t *testing.T) {
 			}
 			return nil
 		})
-		have := len(s.Blocks(node))
+		have := len(s.RowFiles(node, ".segment"))
 		s.answer(s.job(0, client.Range{First: next, Last: next}), node) // so it knows of the load
 		s.awaitHealthy()
-		if want := len(s.Blocks(node)); have < want {
+		if want := len(s.RowFiles(node, ".segment")); have < want {
 			t.Fatalf("the cluster was healthy when node %d had %d of its %d blocks", node, have, want)
 		}
 	}

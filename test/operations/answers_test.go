@@ -30,8 +30,8 @@ func TestAnswersOutlastEveryDiskAndNodeThatFirstHadThem(t *testing.T) {
 	for job := range 30 {
 		answers = append(answers, submit(1, job))
 	}
-	// The blocks go once no charge pins them, and then no answer can be computed again.
-	old := blockFiles(cluster, 1)
+	// The rows go once no charge pins them, and then no answer can be computed again.
+	old := awaitManifests(t, cluster, 1)
 	cluster.LoadMore("visits", spec)
 	awaitDeletion(t, old)
 

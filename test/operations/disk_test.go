@@ -66,11 +66,6 @@ func addFile(t *testing.T, path string) (undo func() error) {
 	return func() error { return os.Remove(path) }
 }
 
-func resealBlock(file []byte) {
-	end := len(file) - crc32.Size
-	binary.LittleEndian.PutUint32(file[end:], crc32.Checksum(file[:end], castagnoli))
-}
-
 // alterFrames changes the frames of a Raft log's file, which must keep their sizes.
 func alterFrames(t *testing.T, segment []byte, change func(frame *raftlog.Frame, entries []byte)) {
 	const headBytes = 20
@@ -124,11 +119,11 @@ func TestDataFromALaterReleaseStopsTheNodeAndIsLeftAlone(t *testing.T) {
 		"the answers":          func() func() error { return addFile(t, data+"/answers/format.99") },
 		"the catalog":          func() func() error { return addFile(t, data+"/catalog/entries.99") },
 		"the owner's name":     func() func() error { return addFile(t, data+"/owner.99") },
-		"a block": func() func() error {
-			return alter(t, data+"/blocks/*.block", func(file []byte) { file[0] = later; resealBlock(file) })
-		},
-		"a block's file": func() func() error {
-			return alter(t, data+"/blocks/*.block", func(file []byte) { file[len(file)-8] = later; resealBlock(file) })
+		"a manifest": func() func() error {
+			path := fmt.Sprintf("%s/blocks/1_9_%x.manifest", data, sha256.Sum256([]byte{later}))
+			undo := addFile(t, path)
+			must(t, os.WriteFile(path, []byte{later}, 0o600))
+			return undo
 		},
 		"the Raft log": func() func() error {
 			return alter(t, data+"/replica/current/log/*.log", func(segment []byte) {

@@ -15,6 +15,7 @@ import (
 	"ration/client"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
+	"ration/internal/segment"
 	"ration/internal/testing/clustertest"
 )
 
@@ -32,7 +33,7 @@ func strandAnAnswer(t *testing.T) strandedAnswer {
 	days := s.LoadVisits(synth.Schema(), spec)
 	s.request = client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "0.01"}
 	s.body = s.submit(t, 1).Body
-	old := blockFiles(s.Cluster, 1)
+	old := awaitManifests(t, s.Cluster, 1)
 	s.LoadMore("visits", spec)
 	awaitDeletion(t, old) // which shows that the answer is stored, and cannot be computed again
 
@@ -82,8 +83,20 @@ func wantUnavailable(t *testing.T, cluster *clustertest.Cluster, through int, re
 	}
 }
 
-func blockFiles(cluster *clustertest.Cluster, id int) []string {
-	paths, _ := filepath.Glob(filepath.Join(cluster.Node(id).Dir, "blocks", "*.block"))
+func rowFiles(cluster *clustertest.Cluster, id int, pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(cluster.Node(id).Dir, "blocks", pattern))
+	return paths
+}
+
+// awaitManifests returns a node's manifests, once they cover all loads.
+func awaitManifests(t *testing.T, cluster *clustertest.Cluster, id int) (paths []string) {
+	clustertest.Await(t, func() error {
+		parcels := rowFiles(cluster, id, "*.parcel")
+		if paths = rowFiles(cluster, id, "*.manifest"); len(parcels) > 0 || len(paths) == 0 {
+			return fmt.Errorf("node %d has %d parcels and %d manifests", id, len(parcels), len(paths))
+		}
+		return nil
+	})
 	return paths
 }
 
@@ -131,12 +144,19 @@ func TestALostAnswerIsReportedUntilAStewardAcknowledgesIt(t *testing.T) {
 
 func TestALostDayIsNamedAndChargesNothingUntilItIsLoadedAgain(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 4, Replicas: 3})
-	spec := synth.Spec{From: day.Date(2026, 1, 1), Days: 40, Rows: 400}
+	spec := synth.Spec{From: day.Date(2026, 1, 1), Days: 70, Rows: 400}
 	days := cluster.LoadVisits(synth.Schema(), spec)
 	cluster.AwaitHealthy()
 	bystander := 0
 	for id := 1; id <= 4; id++ {
-		paths, _ := filepath.Glob(filepath.Join(cluster.Node(id).Dir, "blocks", fmt.Sprintf("1_%d_*", int(days.First))))
+		awaitManifests(t, cluster, id)
+	}
+	for id := 1; id <= 4; id++ {
+		paths := slices.DeleteFunc(rowFiles(cluster, id, "*.segment"), func(path string) bool {
+			data, _ := os.ReadFile(path) // a failure leaves no segment
+			opened, err := segment.Open(data)
+			return err != nil || opened.Bucket.First != 0 || !opened.Days.Contains(days.First)
+		})
 		if len(paths) == 0 {
 			bystander = id
 			continue
@@ -149,7 +169,7 @@ func TestALostDayIsNamedAndChargesNothingUntilItIsLoadedAgain(t *testing.T) {
 			cluster.Restart(id)
 		}
 	}
-	awaitProblem(t, cluster.Through(bystander), "every copy of visits from 2026-01-01 to 2026-01-01 is lost")
+	awaitProblem(t, cluster.Through(bystander), "every copy of visits from 2026-01-01 to "+days.First.Run().Days().Last.String()+" is lost")
 	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "0.01"}
 	wantUnavailable(t, cluster, bystander, request)
 	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)

@@ -83,13 +83,13 @@ func TestRowsAndAnswersReachTheVaultThroughAnOutageAndComeBack(t *testing.T) {
 	store, err := node.OpenVault(cluster.ConfigDir(1))
 	must(t, err)
 	clustertest.Await(t, func() error {
-		blocks := 0
-		for _, err := range store.List(t.Context(), "blocks/") {
+		files, kept := 0, len(awaitManifests(t, cluster, 1))+len(rowFiles(cluster, 1, "*.segment"))
+		for _, err := range store.List(t.Context(), "segments/") {
 			must(t, err)
-			blocks++
+			files++
 		}
-		if blocks != visitDays {
-			return fmt.Errorf("the vault has %d blocks of %d days", blocks, visitDays)
+		if files != kept {
+			return fmt.Errorf("the vault has %d files of rows, and a node %d", files, kept)
 		}
 		return nil
 	})

@@ -47,7 +47,7 @@ func TestANodeThatCannotWriteToTheVaultHandsItsGroupsOver(t *testing.T) {
 	readOnly := t.TempDir()
 	url := "file://" + filepath.Join(readOnly, "vault")
 	cluster, w := start(t, clustertest.Options{Shards: 3, Vault: url, Allowance: "none"})
-	for _, name := range []string{"label", "groups", "blocks", "answers"} {
+	for _, name := range []string{"label", "groups", "segments", "answers"} {
 		must(t, os.Symlink(filepath.Join("vault", name), filepath.Join(readOnly, name)))
 	}
 	must(t, os.WriteFile(filepath.Join(readOnly, ".drafts"), nil, 0o600))

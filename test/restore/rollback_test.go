@@ -124,7 +124,7 @@ func TestADrillChangesNothingAndFindsWhatIsMissing(t *testing.T) {
 		t.Error("the drill changed the vault")
 	}
 	whole := backUp(t, folder)
-	for lost, words := range map[string]string{"blocks": "lacks the rows", "groups/1/state": "shard 0 cannot", "groups/0": "the catalog cannot"} {
+	for lost, words := range map[string]string{"segments": "lacks the rows", "groups/1/state": "shard 0 cannot", "groups/0": "the catalog cannot"} {
 		must(t, os.RemoveAll(filepath.Join(folder, lost)))
 		refused(t, cluster, words, drill...)
 		whole()

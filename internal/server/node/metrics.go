@@ -92,10 +92,10 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("catalog_age_seconds", "How long ago this node's catalog was known to be the newest.", g.catalog.Age().Seconds(), nil)
 	gauge("receipt_key_exposed", "Whether a removed node has the key that signs receipts.",
 		oneIf(view.RemovedNodeHasKey), nil)
-	blocks := g.store.Status()
-	gauge("blocks", "Days of which this node holds a copy, whatever their rows.", float64(blocks.Blocks), nil)
-	gauge("blocks_missing", "Blocks that this node should have a copy of, and lacks.", float64(blocks.Missing), nil)
-	gauge("blocks_lost", "Whether every copy of some day that this node should hold is lost.", oneIf(len(blocks.Lost) > 0), nil)
+	blocks := g.rowsStatus()
+	gauge("blocks", "Segments of which this node should have a copy, whatever their rows.", float64(blocks.Segments), nil)
+	gauge("blocks_missing", "Segments that this node has yet to fetch or make, damaged ones too.", float64(blocks.Missing), nil)
+	gauge("blocks_lost", "Whether every copy of some day is lost.", oneIf(len(blocks.Lost) > 0), nil)
 	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses))+oneIf(g.missingAnswers.Load() > 0), nil)
 	for _, dataset := range view.Datasets() {
 		for _, late := range dataset.LateSources(time.Now()) {
@@ -107,8 +107,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 				float64(dataset.Newest.Time().Unix()), prometheus.Labels{"dataset": dataset.Schema.Name})
 		}
 	}
-	gauge("blocks_damaged", "Copies that the last check found unreadable.", float64(blocks.Damaged), nil)
-	gauge("scans_waiting", "Scans queued for a core.", float64(blocks.Waiting), nil)
+	gauge("scans_waiting", "Scans queued for a core.", float64(g.admission.Cores.Usage().Waiting), nil)
 	g.measureVault(gauge)
 	answers := g.answers.Status()
 	gauge("answers", "Answers of which this node holds a copy.", float64(answers.Answers), nil)
@@ -138,11 +137,11 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		description := prometheus.NewDesc("ration_peer_frames_total", "Messages, calls and replies to other nodes.", nil, prometheus.Labels{"kind": kind})
 		out <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(count))
 	}
-	counter("blocks_fetched_total", "Copies of blocks fetched or rebuilt.", blocks.Fetched)
+	counter("blocks_fetched_total", "Copies of segments fetched.", blocks.Fetched)
 	counter("answer_reads_failed_total", "Reads of a stored answer that found no copy on any reachable node.",
 		g.answers.FailedReads())
-	counter("scan_calls_total", "Calls to other nodes to scan their blocks.", blocks.Calls)
-	counter("scan_hedges_total", "Scan calls that failed, and were repeated elsewhere.", blocks.Hedges)
+	counter("scan_calls_total", "Calls to other nodes to scan their buckets.", blocks.Calls)
+	counter("scan_hedges_total", "Scan calls that failed, and were repeated elsewhere.", blocks.Failures)
 	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {
 		gauge("nodes", "The cluster's nodes.", float64(len(view.NodesIn(state))), prometheus.Labels{"state": state.String()})
 	}

@@ -76,6 +76,11 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 	}
 	defer place.leave()
 	_ = s.catchUp(ctx, place.catalogVersion) // or else the trial is overtaken
+	if seesCounts(c.user) {
+		if place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) }); err != nil {
+			return reply, err
+		}
+	}
 	for {
 		view := s.catalog.View()
 		dataset := view.DatasetByID(c.Dataset)

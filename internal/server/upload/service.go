@@ -31,6 +31,8 @@ type Store interface {
 	Confirm(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) error
 	// Try says, for each bucket and each of the load's days, what the load would do after the dataset's loads.
 	Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) ([]segmentstore.Trial, error)
+	// GiveUpLostFiles lets the load replace days of which every copy is lost.
+	GiveUpLostFiles(ctx context.Context, dataset uint32, load catalog.Load) error
 	// Discard deletes the parcels of a load that the catalog has refused.
 	Discard(dataset *catalog.Dataset, load catalog.Load)
 }

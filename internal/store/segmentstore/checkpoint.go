@@ -113,7 +113,7 @@ func (s *Store) mergeLoads(ctx context.Context, id uint32) error {
 type sealing struct {
 	version uint64             // of its last load
 	cut     bool               // each bucket is cut in two
-	lost    map[bucketID][]key // files to give up: see giveUpLostFiles
+	lost    map[bucketID][]key // files to give up: see GiveUpLostFiles
 }
 
 // seal makes the files of a dataset's next checkpoint durable, on the keepers and in the vault.

@@ -56,8 +56,9 @@ func (s *Store) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.
 	return append(lost, days)
 }
 
-// giveUpLostFiles makes a checkpoint without the dataset's lost files, if a load is to replace a day that needs one.
-func (s *Store) giveUpLostFiles(ctx context.Context, id uint32, load catalog.Load) error {
+// GiveUpLostFiles makes a checkpoint without the dataset's lost files, if a load is to replace a day that needs one.
+// That can't be undone, so it is only for a load that a steward commits.
+func (s *Store) GiveUpLostFiles(ctx context.Context, id uint32, load catalog.Load) error {
 	view := s.view()
 	dataset := view.DatasetByID(id)
 	if !load.Kind.Folds() || !s.hasLostFiles(dataset) {

@@ -50,7 +50,9 @@ func (s *Store) maintain() (pause time.Duration) {
 	wanted, status := map[key]bool{}, Status{Version: view.Version}
 	for _, v := range surveys {
 		for _, file := range v.wanted {
-			wanted[file.key] = true
+			if wanted[file.key] = true; file.isSegment {
+				status.Segments++
+			}
 		}
 	}
 	s.steering.Store(&steering{view.Version, wanted})
@@ -126,7 +128,9 @@ func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp bool) (missing int) {
 	forSpeed := 0
 	for _, v := range surveys {
-		if absent := len(s.absentFiles(v)); v.placement.isKeeper(s.self, v.bucket) {
+		files := s.absentFiles(v)
+		absent := max(min(len(files), 1), len(those(files, func(file liveFile) bool { return file.isSegment })))
+		if v.placement.isKeeper(s.self, v.bucket) {
 			missing += absent
 		} else {
 			forSpeed += absent
@@ -170,6 +174,9 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool) {
 			if data == nil {
 				unfound.Store(true)
 				return nil
+			}
+			if file.isSegment {
+				s.fetched.Add(1)
 			}
 			return s.shelf.write(file.key, data)
 		})

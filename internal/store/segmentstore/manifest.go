@@ -37,7 +37,7 @@ const manifestFormat = 1
 type manifest struct {
 	state *bucket.State
 	files []liveFile
-	// givenUp has the days that are marked as lost: see giveUpLostFiles.
+	// givenUp has the days that are marked as lost: see GiveUpLostFiles.
 	givenUp []day.Range
 }
 

@@ -94,7 +94,7 @@ func (c *cluster) put(through transport.NodeID, days day.Range, kind bucket.Kind
 func (c *cluster) finish(through transport.NodeID, load catalog.Load) error {
 	n, view := c.node(through), c.view()
 	s, dataset := n.store, view.DatasetByID(1)
-	if err := errors.Join(n.Await(s.ctx, view.Version), s.Confirm(s.ctx, dataset, load)); err != nil {
+	if err := errors.Join(n.Await(s.ctx, view.Version), s.Confirm(s.ctx, dataset, load), s.GiveUpLostFiles(s.ctx, 1, load)); err != nil {
 		return err
 	}
 	trials, err := s.Try(s.ctx, dataset, load)

@@ -120,7 +120,8 @@ type Store struct {
 
 	steering    atomic.Pointer[steering]
 	report      atomic.Pointer[Status] // what maintenance last counted
-	cannotStore rate.Sometimes         // limits the log lines about a full disk
+	fetched     atomic.Uint64
+	cannotStore rate.Sometimes // limits the log lines about a full disk
 
 	maintenance, applying, searching, checkpointing alarm
 
@@ -243,7 +244,7 @@ func sleep(ctx context.Context, pause time.Duration) error {
 	return ctx.Err()
 }
 
-// Status is the state of one node's files.
+// Status is the state of one node's files. No figure counts parcels, since their number follows the rows.
 type Status struct {
 	// Version is that of the catalog by which the rest was counted.
 	Version uint64
@@ -252,6 +253,10 @@ type Status struct {
 	// Surplus counts the files that belong elsewhere, and are not yet safe there.
 	Surplus int
 	Lost    []LostDays
+
+	Segments int // that belong on this node
+	// Since the node started: segments fetched, scan calls to other nodes, and those of them that failed.
+	Fetched, Calls, Failures uint64
 }
 
 // LostDays are consecutive days of which no node has a sound copy.
@@ -263,7 +268,8 @@ type LostDays struct {
 // Status returns figures for operators.
 func (s *Store) Status() Status {
 	status := *s.report.Load()
-	status.Lost = s.lostDays()
+	status.Lost, status.Fetched = s.lostDays(), s.fetched.Load()
+	status.Calls, status.Failures = s.peers.Counts()
 	return status
 }
 

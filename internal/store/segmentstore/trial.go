@@ -25,9 +25,6 @@ type Trial struct {
 func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) (trials []Trial, err error) {
 	version := headOf(dataset).version
 	err = persist(ctx, func() error {
-		if err := s.giveUpLostFiles(ctx, dataset.ID, load); err != nil {
-			return err
-		}
 		view := s.view()
 		now := view.DatasetByID(dataset.ID) // whose buckets may have been cut
 		p := s.placementOf(view, now)

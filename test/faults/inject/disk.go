@@ -12,8 +12,6 @@ import (
 	"ration/internal/cluster/replica"
 )
 
-const blockSuffix = ".block"
-
 // Empty deletes a stopped node's data.
 func (c *Cluster) Empty(node int) { c.log.Fail(os.RemoveAll(c.path("data", node))) }
 
@@ -60,7 +58,7 @@ func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
 	c.log.Fail(err)
 	for _, path := range c.files(node, "") {
 		target := filepath.Join(saved, path[len(data):])
-		if err = os.MkdirAll(filepath.Dir(target), 0o700); err == nil && filepath.Ext(path) == blockSuffix {
+		if err = os.MkdirAll(filepath.Dir(target), 0o700); err == nil && slices.Contains(RowSuffixes, filepath.Ext(path)) {
 			err = os.Link(path, target) // nothing writes to a block in place, and there are thousands
 		} else if err == nil {
 			err = rewrite(path, target, func(content []byte) []byte { return content })
@@ -128,9 +126,12 @@ func (c *Cluster) timesSetAside(node int) int {
 	return bytes.Count(log, []byte(`"moved_to"`))
 }
 
-// Blocks returns the files that hold a node's blocks.
-func (c *Cluster) Blocks(node int) []string {
-	return slices.DeleteFunc(c.files(node, "blocks"), func(path string) bool { return filepath.Ext(path) != blockSuffix })
+// RowSuffixes end the names of the files that hold rows, or list those.
+var RowSuffixes = []string{".segment", ".manifest", ".parcel"}
+
+// RowFiles returns a node's files that have one of some RowSuffixes.
+func (c *Cluster) RowFiles(node int, suffixes ...string) []string {
+	return slices.DeleteFunc(c.files(node, "blocks"), func(path string) bool { return !slices.Contains(suffixes, filepath.Ext(path)) })
 }
 
 // Corrupt flips one bit of a file.

@@ -82,7 +82,7 @@ var faults = []fault{
 	}},
 	{name: "corrupt blocks", losesData: true, inject: func(s *storm, node int, _ *record.Event) {
 		s.Kill(node)
-		for _, path := range s.Blocks(node) {
+		for _, path := range s.RowFiles(node, RowSuffixes...) {
 			if below(50) == 0 {
 				s.log.Fail(Corrupt(path))
 			}
@@ -99,7 +99,7 @@ type storm struct {
 	// restore takes the machine of snapshotOf back to before some episodes.
 	restore    func(wholeMachine bool)
 	snapshotOf int
-	replaced   []string // the blocks that abandoned jobs pinned
+	replaced   []int // the IDs of the datasets whose rows abandoned jobs pinned
 }
 
 // Storm injects overlapping faults until ctx ends, and undoes them all. Most are

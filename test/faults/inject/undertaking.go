@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"ration/client"
 	"ration/test/faults/record"
 	"ration/test/faults/traffic"
 )
@@ -103,16 +101,14 @@ func (s *storm) drain(node int) (undertaking, error) {
 // still needs it. So the old blocks' going shows that the cluster stored every answer by itself.
 func (s *storm) interrupt(node int) (undertaking, error) {
 	ctx := context.Background()
-	earlier := s.blocksOf(traffic.AbandonedDays)
+	earlier := s.newestDataset()
 	dataset, err := s.crowd.NewAbandoned(ctx)
 	if err != nil {
 		return undertaking{}, err
 	}
-	pinned := slices.DeleteFunc(s.blocksOf(traffic.AbandonedDays), func(name string) bool {
-		return slices.Contains(earlier, name)
-	})
-	if len(pinned) < traffic.AbandonedDays.Len() {
-		return undertaking{}, fmt.Errorf("found %d blocks of %s", len(pinned), dataset.Name)
+	pinned := s.newestDataset()
+	if pinned == earlier {
+		return undertaking{}, fmt.Errorf("found no files of %s", dataset.Name)
 	}
 
 	begun := undertaking{name: "crash after charges", struck: []int{node}}
@@ -132,35 +128,42 @@ func (s *storm) interrupt(node int) (undertaking, error) {
 	})
 	begun.finish = func() error {
 		undone.Wait()
-		s.replaced = append(s.replaced, pinned...)
+		s.replaced = append(s.replaced, pinned)
 		return nil
 	}
 	return begun, nil
 }
 
-// blocksOf lists the names of the files that hold any dataset's blocks of some days.
-func (c *Cluster) blocksOf(days client.Range) (names []string) {
-	for _, node := range c.Others() {
-		for _, path := range c.Blocks(node) {
-			var dataset, day int
-			_, err := fmt.Sscanf(filepath.Base(path), "%d_%d_", &dataset, &day)
-			if err == nil && days.Contains(client.Day(day)) {
-				names = append(names, filepath.Base(path))
-			}
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
+// ownersOf reads the name of a file of rows: its dataset's ID, and for a manifest the number of its checkpoint.
+func ownersOf(path string) (dataset int, checkpoint uint64) {
+	_, _ = fmt.Sscanf(filepath.Base(path), "%d_%d_", &dataset, &checkpoint) // a failure leaves 0
+	return dataset, checkpoint
 }
 
-// awaitDeletion waits until no node has a block that abandoned jobs pinned.
+// newestDataset returns the highest ID of a dataset that has files.
+func (c *Cluster) newestDataset() (newest int) {
+	for _, node := range c.Others() {
+		for _, path := range c.RowFiles(node, RowSuffixes...) {
+			dataset, _ := ownersOf(path)
+			newest = max(newest, dataset)
+		}
+	}
+	return newest
+}
+
+// awaitDeletion waits until no node has the rows that abandoned jobs pinned. While a job pins
+// them, the nodes keep the parcels of the load that replaced them, and any earlier checkpoint.
 func (s *storm) awaitDeletion() error {
 	return traffic.Persist(context.Background(), func() error {
 		for _, node := range s.Others() {
-			for _, name := range s.replaced {
-				if _, err := os.Stat(filepath.Join(s.path("data", node), "blocks", name)); err == nil {
-					return fmt.Errorf("node %d keeps the replaced block %s for an unstored answer", node, name)
+			checkpoints := map[int]uint64{}
+			for _, path := range s.RowFiles(node, ".manifest", ".parcel") {
+				dataset, checkpoint := ownersOf(path)
+				other, found := checkpoints[dataset]
+				if slices.Contains(s.replaced, dataset) && (filepath.Ext(path) == ".parcel" || found && other != checkpoint) {
+					return fmt.Errorf("node %d keeps replaced rows of dataset %d for an unstored answer", node, dataset)
 				}
+				checkpoints[dataset] = checkpoint
 			}
 		}
 		return nil

@@ -1,12 +1,11 @@
 """A job that fits doesn't run while every copy of its day is down, although its shard has a majority.
 
-Of seven nodes, the three that hold one day are killed. The job waits uncharged, and is told why.
+Of seven nodes, the three that hold one bucket are killed. The job waits uncharged, and is told why.
 The case sees it run by itself once a copy is back. The control leaves one copy up.
 """
 
 # known: racy
 
-import datetime
 from collections import defaultdict
 
 from lab import CONTROL, Cluster, verdict
@@ -19,12 +18,10 @@ shard = set(members(healthy(cluster)["shards"][0]))
 
 holders = defaultdict(set)
 for node in range(7):
-    for block in folder(cluster, node).glob("blocks/*.block"):
-        holders[int(block.name.split("_")[1])].add(node)
-number, nodes = next(
-    (n, nodes) for n, nodes in holders.items() if len(nodes) == 3 and len(shard - nodes) >= 2
-)
-day, up = str(datetime.date(1970, 1, 1) + datetime.timedelta(number)), min(shard - nodes)
+    for segment in folder(cluster, node).glob("blocks/*.segment"):
+        holders[segment.name].add(node)
+nodes = next(nodes for nodes in holders.values() if len(nodes) == 3 and len(shard - nodes) >= 2)
+day, up = "2023-01-01", min(shard - nodes)
 
 down = sorted(nodes)[1:] if CONTROL else sorted(nodes)
 for node in down:

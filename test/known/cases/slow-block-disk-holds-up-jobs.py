@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One node takes a second to open each block. Its jobs wait for that, though other nodes have copies."""
+"""One node takes a second to open each file. Its jobs wait for that, though other nodes have copies."""
 # known: slow
 
 import fcntl
@@ -36,11 +36,11 @@ def delay_next_opening(descriptor: int) -> None:
 
 
 signal.signal(signal.SIGIO, signal.SIG_IGN)
-for path in (folder(cluster, 0) / "blocks").glob("*.block"):
+for path in (folder(cluster, 0) / "blocks").glob("*.segment"):
     leased = os.open(path, os.O_RDWR)
     fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     threading.Thread(target=delay_next_opening, args=[leased], daemon=True).start()
 began = time.time()
 code, _ = cluster.job(analyst, "job", COUNT + " WHERE age > 20", FIRST, LAST, wait=60, rho=1)
 took = time.time() - began
-verdict(code == 200 and took < 10, f"{code} after {took:.0f} s; the status: {problems(cluster) or 'healthy'}")
+verdict(code == 200 and took < 3, f"{code} after {took:.0f} s; the status: {problems(cluster) or 'healthy'}")
