@@ -51,7 +51,7 @@ func (s *Scan) Weigh(table *schema.Schema, mostBytes int64) error {
 	if err != nil {
 		return err
 	}
-	program, err := checked.compile(&portable, mostBytes)
+	program, err := checked.compileFor(checked.dearestLayout(), &portable, mostBytes)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,17 @@ func (c *Checked) layoutOf(p *Period) (layout, error) {
 	return l, nil
 }
 
+// dearestLayout returns the layout that a scan is weighed for. A period of another revision may have no
+// runs of a column, and its tests then take gates. So on segments, a scan is weighed with no side order.
+func (c *Checked) dearestLayout() layout {
+	if !c.schema.OnSegments {
+		return layout{orders: orders(c.schema)}
+	}
+	shape := ShapeOf(c.schema)
+	l, _ := c.layoutOf(&Period{Shape: shape, Orders: shape.Orders()[:sideOrder], Patients: math.MaxUint32}) // a table fits its own shape
+	return l
+}
+
 func (c *Checked) patientPlanesOf(p *Period) int {
 	if !c.readsPatients {
 		return 0

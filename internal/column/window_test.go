@@ -127,3 +127,19 @@ func TestSegmentsHaveASmallerShiftThanDayBlocks(t *testing.T) {
 		t.Errorf("a count of patients has a shift of %v for 16 rows", shift)
 	}
 }
+
+func TestAScanOfSegmentsIsWeighedWithTheGatesThatItMayNeed(t *testing.T) {
+	table, m := tableOf(-1500, -3), newMaker(1) // only day blocks have runs of so many values
+	table.OnSegments = true
+	var spans []Span
+	for code := uint32(0); code < 1500; code += 2 + m.Uint32N(4) {
+		spans = append(spans, Span{code, code})
+	}
+	scan := &Scan{Where: In(0, spans...), Measures: []Measure{{}}}
+	must(0, scan.Weigh(table, MaxProgramBytes))
+	scanner := NewScanner(must(Check(table, scan)))
+	scanner.kernels = &portable
+	if took := must(scanner.suit(compiled{}, &Period{Shape: ShapeOf(table), Orders: ShapeOf(table).Orders()})).program.Instructions(); took > scan.Instructions {
+		t.Errorf("the scan takes %d instructions, and was weighed at %d", took, scan.Instructions)
+	}
+}
