@@ -30,12 +30,13 @@ at most 32 days of one segment, cut wherever a key on the day changes the group.
 2. **Its tiles.** Their number is that length plus a second fresh number below 8,192, rounded up. A tile past the last row runs the whole circuit on memory that is really there: later days, or a tail of zeros that each plane has to itself.
    So the mean number of tiles, and of cache lines read, rises evenly with the rows.
 3. **Where planes lie.** The distance between planes is 3,136 bytes plus whole pages. So no number of rows changes which planes share a set of the nearest cache. That, and the first two points, remove the 70 ns and the 5 ns a plane that day blocks pay.
+   Every 32,768th row still adds a page to each plane. So the planes have spare room for a secret number of rows, the sum of two draws below 3,072, and a row changes the chance of that step by at most 1 in 3,072.
 4. **Days that did not pay.** A window reads some rows of its neighbours, and masks them before anything forms an address from them. Their values can change nothing.
 5. **Runs.** Every run of every day is weighed, with rows or without. Run starts are stored at a fixed width.
 6. **Patients in up to 128 groups.** Each patient has a bit for each group, all in one cache line, and every row writes there whether or not it counts. So a patient-day costs at most one read of memory, and its other rows find the line in the cache.
    With one or two groups the bits are read every four tiles, so that read is from a cache too. Clearing and counting the bits take a time that follows from the bucket's limit on patients' numbers, which is noisy. That warming is within a row's
    price for up to 16 million numbers in a bucket.
-7. **Patients in more groups.** Every row gives an entry, which is sorted twice by its patient, in batches of a random size. Only the last step, a group's counter, has an address that the row's values choose.
+7. **Patients in more groups.** Every row gives an entry, which is sorted twice by its patient, in batches of a random size. Only finding its group, and that group's counter, have addresses that the row's values choose.
 8. **Long lists of codes.** Up to 16 tables of up to 17 bits are read every four tiles, like small tables of groups, so a look-up in them is priced as warm.
 9. **The reader** decodes and packs every row with the same instructions. It does about a nanosecond more for each column of a row that passes.
 
@@ -43,7 +44,47 @@ at most 32 days of one segment, cut wherever a key on the day changes the group.
 
 - Earlier days of a segment decide where a window starts, and so whether it meets one more page in some plane. The random start makes that one miss of the address cache in 512, about 0.1 ns for a row, and no day pays for it.
   Starting each day on a tile would not remove it, as a page holds four tiles of a plane.
-- A section that is read from a disk is read whole, with the days that the job didn't ask for, and its length grows by a page for each plane at every 32,768th row. No job pays for that step. It can be seen only by someone who knows the period's other rows
-  to within one patient's, when they lie that close to a step, on a node whose data doesn't fit its memory. Dummy rows would remove it.
+- The step of a page follows from all of a segment's rows, also those of days that the job didn't ask for. In memory it is up to 2.3 µs for the longest filters, so 0.7 ns for a row, and those days don't pay for it.
+  A section that comes from a disk is read whole, so there the step is a page for each plane: by calculation, 0.7 ns a plane for each row at 2 GB/s. The shift doesn't cover that. Either way, the most that can be learnt is the
+  planes' number of pages, which is the segment's number of rows, plus noise with a deviation of 1,250, rounded to 32,768. Dummy rows, which are paid for, would remove it.
 
 **Room for dummy rows.** The mask of real rows is one input of the circuit, which is now made from the days' starts. A later format can read it from a plane instead, and no kernel changes.
+
+### Measured
+
+`bench/rowtime` times a day with and without one row, for 13 queries at 14 sizes, and also finds the mean of 32,768 more rows. Other work shared the machine.
+
+| Query | Each of many rows, ns | Priced for a row | And for a patient-day |
+|---|---|---|---|
+| A sum in 12 groups | 0.2 | 7 | 20 |
+| A count in several hundred groups | 0.5 | 7 | 20 |
+| A count in 120,000 groups | 1.1 | 164 | 20 |
+| A filter of 660 alternatives | 3.7 | 33 | 20 |
+| Patients | 1.5 | 7 | 40 |
+| Patients by payer | 1.6 | 7 | 180 |
+| Patients by diagnosis | 10 | 207 | 20 |
+
+None of the 377 comparisons exceeded its price by 4.6 standard errors. For a single row those errors are about 10 ns on the quickest scans, and 100 ns or more on patient counts and long filters, so smaller steps could hide there.
+
+**Two wrong guesses.** I thought that growing by whole pages would cost nothing. The 40,449th row took 0.2 to 2.3 µs in most queries, probably because neighbouring planes then stop sharing a page. That led to the secret spare room.
+Then a few small days seemed to differ by 30 to 145 ns, but with another sign in each run. The two days' copies lay at different addresses, and the benchmark now swaps them.
+The 20 ns for each patient-day was added at the same time, since the benchmark cannot see less.
+
+## Speed
+
+[The manual](../docs/storage.md#speed) has the table, for 11,000 rows in a bucket's day. Times are for three years of 60 million rows on one core, and each change was measured by itself.
+
+| Change | Before | After |
+|---|---|---|
+| Count patients in bits, by their numbers | 850 ms | 60 ms, or 1.0 ns a row |
+| By region: find the group with gates, so that one number names the bit | 3.5 ns a row | 1.3 |
+| By diagnosis: sort entries of 4 bytes by dense numbers | 930 ms | 420 |
+| A count of whole runs takes their lengths, and weighs nothing (on day blocks) | 4.6 to 7.5 ms | 1.7 to 2.5 |
+
+The four queries of the standard mix together took 46, 53 and 49 ms on day blocks before this work, and 45, 53 and 65 ms on segments, timed in turn. The average by two sorting columns is about a fifth slower, as
+five buckets have five times the runs. With only 1,000 rows in a bucket's day it is 2.7 times slower, and a count by diagnosis 5 times. Scatter would win there, but choosing it needs a public size of a day.
+
+A bucket of 500,000 patients and 126 million rows takes 1.16 GB. Over ten years, a filtered count takes 0.08 to 0.15 ns a row, a count of patients 1.1 to 1.5, and a count by 74,000 codes 0.73.
+Building takes 72 ns a row. Replacing one day of 28, in 300,000 rows, takes 4.6 ms. Adding an encoded result of 74,000 groups takes 0.14 ms.
+
+Quarters sorted by patient were not tried. They read days that did not pay, so they need dummy rows first.

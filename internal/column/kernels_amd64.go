@@ -69,7 +69,7 @@ func padToBytes(padded *[32]*vector, planes []*vector) int {
 }
 
 // setBitPositions lists the positions of each byte's set bits, for packAVX2.
-var setBitPositions = func() (table [256][8]uint8) {
+var setBitPositions = func() (table [256][8]uint8) { //nolint:unused // Only assembly reads it.
 	for value := range table {
 		positions := table[value][:0]
 		for bit := range uint8(8) {

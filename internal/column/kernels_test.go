@@ -231,7 +231,7 @@ func TestPackBitsKeepsTheBitsInTheMask(t *testing.T) {
 		rows, mask := vectors[random.IntN(6)], vectors[random.IntN(6)]
 		var got, want [2]vector
 		for row, count := 0, 0; row < tileRows; row++ {
-			want[0][count/64] |= uint64(rows.bit(row)&mask.bit(row)) << (count % 64)
+			want[0][count/64] |= rows.bit(row) & mask.bit(row) << (count % 64)
 			count += int(mask.bit(row))
 		}
 		k.packBits(&got[0], rows, mask)
