@@ -1,6 +1,9 @@
 package query
 
 import (
+	"math"
+	"slices"
+
 	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/schema"
@@ -63,12 +66,28 @@ type piece struct {
 // evaluations a step, or two if the steps are of one width.
 func (p *planner) tabulate(n *expr.Node, most int) []piece {
 	t := tabulation{planner: p, node: n, most: most, pieces: make([]piece, 0, 8)}
-	size := p.size(n.Reads)
+	if n.Op != expr.Apply || n.Name() == "" || n.Args[0].Op != expr.Variable || !p.isCategory(n.Reads) || n.Rounds {
+		return t.all()
+	}
+	stepsAfter := p.steps - n.Size*int(p.size(n.Reads))
+	pieces := memoryOf(&p.table.Columns[n.Reads-1]).functions.Get(n.Name(), func() ([]piece, int) {
+		t.most = math.MaxInt
+		pieces := t.all()
+		return pieces, len(pieces)
+	})
+	if p.spend(n, p.steps-stepsAfter); len(pieces)-1 > most {
+		return nil
+	}
+	return slices.Clone(pieces)
+}
+
+func (t *tabulation) all() []piece {
+	n, size := t.node, t.size(t.node.Reads)
 	if t.last = size - 1; !t.cover(0, t.last) {
 		return nil
 	}
 	if n.Reads != dayVariable {
-		t.pieces = append(t.pieces, p.pieceAt(n, size))
+		t.pieces = append(t.pieces, t.pieceAt(n, size))
 	}
 	return t.pieces
 }

@@ -8,8 +8,6 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/query/expr"
-	"ration/internal/query/memo"
-	"ration/internal/schema"
 )
 
 // The planner's filters have no NOT, no constant below the root, and at most
@@ -95,44 +93,17 @@ func (p *planner) listed(n *expr.Node) []column.Span {
 		return slices.Clone(set)
 	}
 	c := &p.table.Columns[n.Reads-1]
-	var named []column.Span
-	next := 0 // the code after the last that was found, which is often the next of a long list
+	set := codesIn(c, n)
 	p.pauser.count(len(n.Set))
-	for _, value := range n.Set {
-		code, found := next, next < len(c.Values) && c.Values[next] == value.Text()
-		if !found {
-			code, found = codeOf(c, value.Text())
-		}
-		if found && code == next && next > 0 {
-			named[len(named)-1].Last, next = uint32(code), code+1
-		} else if found {
-			named, next = append(named, column.Span{First: uint32(code), Last: uint32(code)}), code+1
-		} else {
-			p.noteOf(c, "%.40q is not a declared value of %s, so no row has it.", value.Text(), c.Name)
-		}
+	for _, value := range set.undeclared {
+		p.noteOf(c, "%.40q is not a declared value of %s, so no row has it.", value, c.Name)
 	}
 	if p.lists == nil {
 		p.lists = map[*expr.Node][]column.Span{}
 	}
-	p.lists[n] = asSet(named)
+	p.lists[n] = set.codes
 	return slices.Clone(p.lists[n])
 }
-
-func codeOf(c *schema.Column, value string) (code int, found bool) {
-	// Long code lists are nearly always sorted, and a hit is right either way.
-	if code, found = slices.BinarySearch(c.Values, value); !found {
-		code, found = codesOf(c)[value]
-	}
-	return code, found
-}
-
-var codesOf = memo.Of(func(c *schema.Column) map[string]int {
-	codes := make(map[string]int, len(c.Values))
-	for code, value := range c.Values {
-		codes[value] = code
-	}
-	return codes
-})
 
 // listedNumbers is listed for a column whose values ascend with its codes.
 func (p *planner) listedNumbers(n *expr.Node) (set []column.Span) {

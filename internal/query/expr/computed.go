@@ -31,14 +31,26 @@ func ComputedValue(v Value, like *Node) *Computed {
 
 // ComputedSet returns the test for being in a set, which ascends and has no NULL.
 func ComputedSet(set []Value) *Computed {
-	return &Computed{Name: Digest(set), node: Node{Op: In, Type: Boolean, Set: set, setDigest: digestOf(set)}}
+	c := &Computed{Name: Digest(set), node: Node{Op: In, Type: Boolean, Set: set}}
+	if len(set) > shortSet {
+		c.node.setDigest = c.Name
+	}
+	return c
 }
 
 // ComputedFunction returns a function whose results are NULL, or values of a variable. It gives NULL for NULL.
 func ComputedFunction(name string, results *Node, of func(Value) Value) *Computed {
 	function, digest := unary(of, nil), sha256.Sum256([]byte(name))
-	function.results = results
-	return &Computed{Name: string(digest[:]), node: Node{Op: Apply, Type: results.Type, Function: function, places: results.places}}
+	function.results, function.name = results, string(digest[:])
+	return &Computed{Name: function.name, node: Node{Op: Apply, Type: results.Type, Function: function, places: results.places}}
+}
+
+// Name stands for n's long set, or for its ComputedFunction. It is empty if n has neither.
+func (n *Node) Name() string {
+	if n.Op == Apply {
+		return n.Function.name
+	}
+	return n.setDigest
 }
 
 func (b Binder) computed(e *syntax.Expr) *Node {

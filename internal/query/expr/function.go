@@ -20,6 +20,7 @@ type Function struct {
 	Periodic bool
 	// results, unless it is nil, is a variable that can hold every result. See ComputedFunction.
 	results *Node
+	name    string
 }
 
 func always(a, b Range) bool { return true }

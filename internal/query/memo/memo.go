@@ -22,3 +22,30 @@ func Of[Key, Value any](compute func(*Key) Value) func(*Key) Value {
 		return value.(Value)
 	}
 }
+
+// Recent keeps results by name, up to a total size. It forgets them all when the next would not fit.
+type Recent[Value any] struct {
+	Capacity int
+
+	mutex sync.Mutex
+	known map[string]Value
+	used  int
+}
+
+// Get returns the result with a name, which it computes if it does not have it.
+func (r *Recent[Value]) Get(name string, compute func() (value Value, size int)) Value {
+	r.mutex.Lock()
+	value, found := r.known[name]
+	r.mutex.Unlock()
+	if found {
+		return value
+	}
+	value, size := compute()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if size += len(name); r.known == nil || r.used+size > r.Capacity {
+		r.known, r.used = map[string]Value{}, 0
+	}
+	r.known[name], r.used = value, r.used+size
+	return value
+}

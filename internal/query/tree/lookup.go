@@ -9,9 +9,10 @@ import (
 
 // index finds the rows of a Public relation by the value of one expression. A NULL finds none.
 type index struct {
-	rows map[expr.Value][]int32
-	most int            // rows of any one value
-	set  *expr.Computed // of the values
+	rows    map[expr.Value][]int32
+	most    int // rows of any one value
+	hasNull bool
+	set     *expr.Computed // of the values
 }
 
 func newIndex(values []expr.Value) *index {
@@ -22,7 +23,7 @@ func newIndex(values []expr.Value) *index {
 		}
 	}
 	slices.SortFunc(sorted, func(a, b int32) int { return expr.Compare(values[a], values[b]) })
-	x, distinct := &index{rows: map[expr.Value][]int32{}}, []expr.Value(nil)
+	x, distinct := &index{rows: map[expr.Value][]int32{}, hasNull: len(sorted) < len(values)}, []expr.Value(nil)
 	for run := range runs(sorted, func(a, b int32) bool { return values[a] == values[b] }) {
 		x.rows[values[run[0]]], x.most, distinct = run, max(x.most, len(run)), append(distinct, values[run[0]])
 	}
@@ -44,14 +45,11 @@ func (b *binder) indexBy(r *Relation, key *Expr) *index {
 func (b *binder) inPublic(operand *Expr, rows *Result, wanted interest) *Expr {
 	both := b.unified(operand, rows.Items[0].Expr)
 	rows.Items[0].Expr = both[1]
-	values := b.valuesOf(rows)
-	b.spend(operand.Offset, stepsPerIndexedRow*len(values))
-	hasNull, set := slices.Contains(values, expr.Null), slices.DeleteFunc(values, expr.Value.IsNull)
-	slices.SortFunc(set, expr.Compare)
-	switch test := expr.ComputedSet(slices.Compact(set)).Of(operand.Offset, both[0]); {
-	case len(values) == 0: // not even a NULL is among none
+	x := b.indexBy(b.compute(rows))
+	switch test := x.set.Of(operand.Offset, both[0]); {
+	case len(rows.Input.Rows) == 0: // not even a NULL is among none
 		return call("coalesce", test, boolean(false, operand.Offset))
-	case hasNull && wanted != whetherTrue:
+	case x.hasNull && wanted != whetherTrue:
 		return operator("or", test, null(operand.Offset))
 	default:
 		return test
@@ -85,6 +83,9 @@ func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok b
 		}
 		if matches, ok = x.set.Of(join.Offset, both[1]), true; !onlyMatches {
 			values = b.functionsOf(right, x, both[0], both[1])
+			if key := ColumnOf(both[0]); key != nil && join.Kind == Inner && key.Variable.Type == expr.Text && RoleOf(both[1]) == Plain {
+				values[key.Position] = both[1]
+			}
 		}
 	}
 	if !ok {

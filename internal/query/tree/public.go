@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strconv"
 	"sync"
@@ -14,24 +15,42 @@ import (
 // maxSeries allows every day of a hundred years.
 const maxSeries = 40_000
 
-// parsedLookup is a lookup in the form that queries use. All queries share it.
+// parsedLookup is a lookup, or its rows that pass a filter, in the form that queries use. All queries share it.
 type parsedLookup struct {
 	rows      [][]expr.Value
 	variables []*expr.Node
-	indexes   []func() *index // by column, each built at its first use
-	digest    string
+	// These are worked out at their first use.
+	indexes  []func() *index // by column
+	digest   func() string
+	filtered *memo.Recent[*parsedLookup] // nil unless it has all of the lookup's rows
+}
+
+func newParsedLookup(rows [][]expr.Value, variables []*expr.Node) *parsedLookup {
+	p := &parsedLookup{rows: rows, variables: variables, digest: sync.OnceValue(func() string { return expr.Digest(rows...) })}
+	for position := range variables {
+		p.indexes = append(p.indexes, sync.OnceValue(func() *index {
+			values := make([]expr.Value, len(rows))
+			for i, row := range rows {
+				values[i] = row[position]
+			}
+			return newIndex(values)
+		}))
+	}
+	return p
 }
 
 var parsed = memo.Of(func(lookup *schema.Lookup) *parsedLookup {
-	width, digest := len(lookup.Columns), lookup.Digest()
-	p := &parsedLookup{rows: slices.Collect(slices.Chunk(make([]expr.Value, width*lookup.Len()), width)), digest: string(digest[:])}
+	width := len(lookup.Columns)
+	rows, variables := slices.Collect(slices.Chunk(make([]expr.Value, width*lookup.Len()), width)), make([]*expr.Node, width)
 	for i, column := range lookup.Columns {
-		values, variable := expr.ReadColumn(column.Values, types[column.Type])
+		var values []expr.Value
+		values, variables[i] = expr.ReadColumn(column.Values, types[column.Type])
 		for row, value := range values {
-			p.rows[row][i] = value
+			rows[row][i] = value
 		}
-		p.variables, p.indexes = append(p.variables, variable), append(p.indexes, sync.OnceValue(func() *index { return newIndex(values) }))
 	}
+	p := newParsedLookup(rows, variables)
+	p.filtered = &memo.Recent[*parsedLookup]{Capacity: 2 * len(rows)}
 	return p
 })
 
@@ -52,7 +71,7 @@ func (b *binder) lookup(lookup *schema.Lookup, offset int) *Relation {
 // digest stands for the rows of a Public relation.
 func (r *Relation) digest() string {
 	if r.lookup != nil {
-		return r.lookup.digest
+		return r.lookup.digest()
 	}
 	return expr.Digest(r.Rows...)
 }
@@ -136,13 +155,13 @@ func (b *binder) isPublic(result *Result) bool {
 	return !r.has(Table) && !r.has(Noisy) && !b.isCorrelated(r) && b.readsOnly(operator("row", result.expressions()...), r)
 }
 
-// valuesOf computes the first column of a public result.
-func (b *binder) valuesOf(result *Result) []expr.Value {
+// compute returns a public result's rows, and its first column.
+func (b *binder) compute(result *Result) (*Relation, *Expr) {
 	b.simplify(result)
 	if result.Input.Op != Public {
 		refuseLateral(result.Input.Offset)
 	}
-	return b.eachRow(result.Input, result.Items[0].Expr)
+	return result.Input, result.Items[0].Expr
 }
 
 // eachRow computes an expression for each row of a Public relation.
@@ -160,7 +179,11 @@ func (b *binder) computed(r *Relation) *Relation {
 	if r.Inputs == nil || slices.ContainsFunc(r.Inputs, func(input *Relation) bool { return input.Op != Public }) || b.isCorrelated(r) {
 		return r
 	}
-	if r.Op == Filter && r.Inputs[0].lookup != nil {
+	whole := r.Inputs[0].lookup
+	filtersLookup := r.Op == Filter && whole != nil && whole.filtered != nil
+	var name [sha256.Size]byte
+	if filtersLookup {
+		name = sha256.Sum256([]byte(newPrinter().relation(r)))
 		b.narrow(r.Inputs[0], r.Conditions)
 	}
 	step := b.stepOf(r, nil)
@@ -169,9 +192,22 @@ func (b *binder) computed(r *Relation) *Relation {
 	for position, column := range public.Columns {
 		column.Of, column.Position, column.Value = public, position, nil
 	}
-	for _, row := range step.run(nil) {
-		public.Rows = append(public.Rows, row.Values)
+	run := func() (rows [][]expr.Value) {
+		for _, row := range step.run(nil) {
+			rows = append(rows, row.Values)
+		}
+		return rows
 	}
+	if !filtersLookup {
+		public.Rows = run()
+		return public
+	}
+	public.lookup = whole.filtered.Get(string(name[:]), func() (*parsedLookup, int) {
+		rows := run()
+		return newParsedLookup(rows, whole.variables), len(rows)
+	})
+	public.Rows = public.lookup.rows
+	b.spend(r.Offset, stepsPerIndexedRow*len(public.Rows))
 	return public
 }
 

@@ -146,7 +146,7 @@ func (k *block) scalar(e *Expr) *Expr {
 		syntax.Refuse(syntax.WrongType, e.Offset, "a subquery that stands for a value must select one column: remove the others")
 	}
 	if k.isPublic(rows) {
-		values := k.valuesOf(rows)
+		values := k.eachRow(k.compute(rows))
 		if len(values) > 1 {
 			refuseManyRows(e.Offset)
 		}

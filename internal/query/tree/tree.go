@@ -115,7 +115,7 @@ type Relation struct {
 	Order       []syntax.Order
 	Limit, Skip int
 
-	lookup *parsedLookup // of a Public relation that still has all of its rows
+	lookup *parsedLookup // of a Public relation whose rows are shared with other queries
 	scalar bool          // of a Left join that has yet to be shown to match at most one row
 }
 
