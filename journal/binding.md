@@ -1,32 +1,64 @@
-# When a change binds
+# Binding a statement to a tree
 
 ## The problem
 
-Tokens, limits and loads are decided by the catalog, and charges by the shards. Release 0.1 confirmed a change once the catalog had it, and
-checked a token only on arrival. So 42 of 100 jobs sent to a cut-off node after a revocation were answered at the heal, a limit of 1 let
-an analyst spend 100, and a revoked analyst's waiting job ran later. None of these was built two ways. They were decided by argument, and
-are tested on real processes and in the simulation.
+Release 0.3.0 planned one `SELECT` from one table. Analysts and tools write the same question with `WITH`, subqueries, joins and set operations, and each
+spelling must get one price and reuse one answer. Planning is free, so no spelling may make it slow. Queries that already ran must keep their plans and bytes.
 
-## Decisions
+## What the tree is made of
 
-**Shards log the catalog's changes, and the command waits for them.** Asking the catalog at each charge would make every job depend on
-a group that is not its own. Leases would make the clock part of safety. Waiting costs one more commit for the command and nothing for a job.
-A revocation waits for every shard. A reload waits for each shard that can be home to a job on its days, and a first load only for its own.
+| Option for expressions | Why not, or why |
+|---|---|
+| Typed nodes of `expr` | They have lost the form that a join needs: `a = b` is two `<=` there. The planner of a scan would also need a second way in. |
+| Parsed expressions whose columns point at their operators | Chosen. Flattening is substitution, and its result is a `SELECT` that the planner of a scan reads as it is. |
 
-**A job carries its user's last revocation, not its token.** Every revocation and replacement ends all of a user's earlier tokens, so one number
-says whether a token still stands. The shard keeps one number for each user who was ever revoked. It follows that replacing a token cancels the
-jobs that the old one left waiting. That may annoy somebody who only rotates it, but a replacement is also what follows a theft.
+No expression holds a subquery. Each becomes a join that marks a row or adds a column, and a condition on the mark turns that into a semi-join or an anti-join.
+Two passes then take turns: one moves conditions down, and one drops what nothing reads. Seven spellings of "had this test" and five of "never had it" end as one tree each.
 
-**Every read commits an empty entry.** A final record is true on any replica, so release 0.1 gave it out at once. But a deposed leader may not
-know of a revocation. A read now costs a share of a commit.
+A job's **fingerprint** hashes that normal form, with the names of the answer's columns. Its **plan hash** still covers the words, and the rows of each lookup that it read.
+A charge stores that hash, and a later release must be free to normalise more.
 
-**Holds name the settings that they were checked under.** A shard could hold under the old limit, both shards could log the new one, the
-command could succeed, and only then the home commit. The home now refuses an attempt whose settings are not its present ones, and tries again.
+A statement in the old grammar skips the tree. Binding and printing one take about 60 µs, against 5 µs for the whole plan of a simple count.
 
-**Patience runs on the shard's own clock.** A leader whose time of day jumped forward used to expire every waiting job. Comparing clocks among
-nodes fails when all of them jump. The shard now adds up the time that its leaders see pass, at most 250 ms for each turn, and logs it at least every
-10 s while jobs wait. A job can outlast its patience by an outage and those 10 s, and can never be cut short.
+## Staying bounded
 
-**One ID cannot always name one request.** If the analyst's index is cut off, and two requests share an ID but no shard, each must still run within
-five minutes. [The proof](one-id-two-sides.md) says where that ends, and [the fixes](bugs/id-names-two-requests.md) cover the rest. Each request is then charged and listed,
-and reads prefer the one that claimed the ID.
+A `WITH` query is bound anew for each use, since each use gets other conditions. Sixty lines can therefore ask for 2⁶⁰ tables or terms. Three counters stop that: of operators, of terms as they
+are written out, and of steps. The dearest refusal in `BenchmarkExplosiveStatements` takes under 0.1 s, with a lookup of 74,000 rows.
+
+## Lookups
+
+A join whose public side matches at most once becomes a set and some functions of one column. Such a query needs no operator on patients, and gets a slice.
+
+The first version evaluated those for every code, in every plan: 32 ms for a `GROUP BY` chapter over 74,000 codes. Keeping whole plans does not help, because each job has its own days.
+Now a lookup keeps its indexes and its recent filters, and a category keeps what recent sets and functions came to: 0.2 ms. Steps are counted as if nothing were kept, so all nodes refuse the same queries.
+
+## Several aggregates in one job
+
+| Option | Why not, or why |
+|---|---|
+| Add up noisy groups for a `ROLLUP` | It is wrong for distinct patients, means and percentiles, and a total of 1,500 groups has 39 times the noise. |
+| Repeat each row for each of L levels, in one scan | A patient then has L times the rows, which costs L² times as much. |
+| One whole plan for each aggregate | Chosen. It costs L times as much and takes L scans, and needs no new rule of pricing. |
+
+**Why the sum of the costs is enough.** Each part is a mechanism that was priced for its own noise and time, on its own days. The parts draw from different seeds. So their costs add, and the job is charged that sum on
+every day from the first to the last that any part reads. It has a slice only if every part was priced on that same slice, and each scan applies it. A node that finishes a charged job does not know each part's cost. It
+takes the price of the part's noises, which is lower, and a lower cost only gets a longer jitter.
+
+The outer query reads noisy values and public rows only. Its sizes are bounded before the charge, and it cannot fail afterwards.
+
+## Intervals of an outer query
+
+Every value carries a range. A sum of rows gets the sum of their ranges, which is too wide by about the root of their number. Adding them as squares would be tighter, but is
+wrong once a join repeats a row. `MIN`, `MAX` and sums of derived values hold only if all of their inputs do, so those inputs are widened as for [picked rows](picked-rows.md).
+Where noise decides which rows a value comes from, as for a rank, the interval has no ends.
+
+## Extremes
+
+A first idea was the percentile at 0 or 1. Its rank lies within the noise of the empty buckets, so it lands anywhere between the declared bound and the data. `MIN` instead takes the rank that is twice the noise's reach from the end. Its
+interval still runs to the declared bound, since one patient could be there.
+
+## Groups
+
+Leaving out the groups that `WHERE` rules out would change stored answers, and the rows that programs expect. So an old `SELECT` keeps them unless it would be too large. Every newer form drops them, since an outer `AVG` would count them.
+
+With a `LIMIT`, a query may have as many groups as a scan has cells, about four million. Each gets its noise, so an empty group can pass a threshold, as it must. More would need a scan with a sparse result, and a way to draw only the empty groups that pass.

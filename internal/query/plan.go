@@ -152,7 +152,7 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node
 // gives 64 µs of jitter to any job that it finishes, so the job must pay for no more than that. It knows no slices, no searches, and no later sampler than its own.
 func PrepareBeside030(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	if !statement.tree.Flat || statement.tree.From.Dataset != "" || statement.onlyTable(dataset) == nil {
+	if statement.tree.Needs040 || statement.onlyTable(dataset) == nil {
 		return nil, &Error{Code: syntax.Unsupported, Message: awaitsUpgrade}
 	}
 	return planThen(SamplerBeside030, statement, dataset, asked, func(p *planner) {

@@ -129,7 +129,10 @@ func (b Binder) operator(e *syntax.Expr) *Node {
 	if e.Text == "+" || e.Text == "-" {
 		if interval := e.Args[1]; interval.Kind == syntax.Cast && interval.Text == "interval" {
 			b.spend(interval, len(interval.Args[0].Text)/8)
-			return shift(b.Bind(e.Args[0]), interval.Args[0], e.Text == "-")
+			return shift(b.Bind(e.Args[0]), interval.Args[0], nil, e.Text == "-")
+		}
+		if isMultipleOfInterval(e.Args[1]) && b.Rules.Has(Sampler040) {
+			return b.shiftByMultiple(e)
 		}
 	}
 	if e.Text == "in" {
@@ -172,6 +175,8 @@ func (b Binder) operator(e *syntax.Expr) *Node {
 		return apply(Like, Boolean, Coerce(args[0], Text), pattern(args[1]))
 	case "ilike":
 		return apply(Like, Boolean, apply(lowerCase, Text, Coerce(args[0], Text)), apply(lowerCase, Text, pattern(args[1])))
+	case "~", "~*":
+		return matchesPattern(args[0], args[1], e.Text == "~*")
 	case "^":
 		return b.raised(args[0], args[1])
 	case "||":
@@ -302,14 +307,34 @@ func arithmetic(operator string, a, b *Node) *Node {
 	return result
 }
 
-// shift adds an interval to a date, or subtracts it.
-func shift(n *Node, interval *syntax.Expr, backwards bool) *Node {
+// shiftByMultiple binds such as fill_date + days_supply * INTERVAL '1 day'.
+func (b Binder) shiftByMultiple(e *syntax.Expr) *Node {
+	times, interval := e.Args[1].Args[0], e.Args[1].Args[1]
+	if isInterval(times) {
+		times, interval = interval, times
+	}
+	b.spend(interval, len(interval.Args[0].Text)/8)
+	count := b.Bind(times)
+	if count.Type != Bigint {
+		count = Coerce(count, Integer)
+	}
+	return shift(b.Bind(e.Args[0]), interval.Args[0], count, e.Text == "-")
+}
+
+// shift adds an interval to a date, or subtracts it. It does so several times, unless times is nil.
+func shift(n *Node, interval *syntax.Expr, times *Node, backwards bool) *Node {
 	months, days, ok := parseInterval(interval.Text)
 	if !ok || interval.Kind != syntax.String {
 		syntax.Refuse(syntax.WrongType, interval.Offset, "write an interval in whole days, weeks, months or years, as INTERVAL '3 months'")
 	}
 	if backwards {
 		months, days = -months, -days
+	}
+	if times != nil {
+		if n = Coerce(n, Date); months != 0 {
+			n = apply(addMonths, Date, n, arithmetic("*", times, integer(months, n.Offset)))
+		}
+		return apply(addDays, Date, n, arithmetic("*", times, integer(days, n.Offset)))
 	}
 	return apply(addDays, Date, apply(addMonths, Date, Coerce(n, Date), integer(months, n.Offset)), integer(days, n.Offset))
 }

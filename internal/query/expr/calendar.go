@@ -70,6 +70,10 @@ var fields = map[string]*Function{
 var (
 	addDays    = &Function{apply: func(d, days Value) Value { return date(d.Int() + days.Int()) }, monotone: always}
 	addMonths  = &Function{apply: monthsLater, monotone: always}
+	dateDigits = ofDate(func(d day.Day) int {
+		year, month, dayOfMonth := d.Time().Date()
+		return 10_000*year + 100*int(month) + dayOfMonth
+	}, always, false)
 	textToDate = unary(parseDate, nil)
 	dateToText = unary(func(v Value) Value { return String(v.Day().String()) }, nil)
 	toChar     = &Function{apply: formatDate, monotone: formatAscends, Periodic: true}
@@ -85,6 +89,10 @@ func formatAscends(_, format Range) bool { return ascendingFormat.MatchString(fo
 
 // monthsLater keeps the day of the month, or stops at a shorter month's end.
 func monthsLater(d, months Value) Value {
+	const calendarMonths = 12 * 10_000
+	if magnitude(months.Int()) > calendarMonths {
+		return Null
+	}
 	year, month, dayOfMonth := d.Day().Time().Date()
 	month += time.Month(months.Int())
 	return date(int64(min(day.Date(year, month, dayOfMonth), day.Date(year, month+1, 0))))

@@ -50,14 +50,29 @@ var builtins = map[string]builtin{
 	"to_char":    {2, 2, formatted},
 }
 
+// builtins040 are unknown to release 0.3.0.
+var builtins040 = map[string]builtin{
+	"starts_with": {2, 2, ofTexts(startsWith, Boolean)},
+	"strpos":      {2, 2, ofTexts(position, Integer)},
+	"trim":        {1, 1, ofTexts(trimmed, Text)},
+	"split_part":  {3, 3, splitPart},
+}
+
 func (b Binder) call(e *syntax.Expr) *Node {
+	if b.Rules.Has(Sampler040) && (e.Text == "extract" || e.Text == "date_part") && len(e.Args) == 2 && isForm(e.Args[1], syntax.Call, "age") {
+		return b.yearsOfAge(e)
+	}
 	simple, isSimple := ofOneNumber[e.Text]
 	f, known := builtins[e.Text]
+	if !known && b.Rules.Has(Sampler040) {
+		f, known = builtins040[e.Text]
+	}
 	switch {
 	case !known && !isSimple:
 		names := slices.AppendSeq(slices.Collect(maps.Keys(builtins)), maps.Keys(ofOneNumber))
+		names = slices.AppendSeq(names, maps.Keys(builtins040))
 		slices.Sort(names)
-		syntax.Refuse(syntax.UnknownFunction, e.Offset, "there is no function %s: the aggregates are count, sum, avg, variance, stddev, median, percentile_cont and percentile_disc, and the other functions are %s",
+		syntax.Refuse(syntax.UnknownFunction, e.Offset, "there is no function %s: the aggregates are count, sum, avg, min, max, variance, stddev, median, percentile_cont and percentile_disc, and the other functions are %s",
 			e.Text, strings.Join(slices.Compact(names), ", "))
 	case e.Clauses != nil:
 		syntax.Refuse(syntax.Misplaced, e.Offset, "%s is not an aggregate: put *, DISTINCT, FILTER or WITHIN GROUP on the aggregate itself", e.Text)
@@ -178,6 +193,20 @@ func datePart(parts map[string]*Function, t Type, args []*Node) *Node {
 		syntax.Refuse(syntax.Unsupported, args[0].Offset, "name one of these parts of a date: '%s'", strings.Join(slices.Sorted(maps.Keys(parts)), "', '"))
 	}
 	return apply(f, t, Coerce(args[1], Date))
+}
+
+// yearsOfAge binds EXTRACT(year FROM AGE(later, earlier)). With both dates as numbers such as 20261201, that is their difference in ten thousands.
+func (b Binder) yearsOfAge(e *syntax.Expr) *Node {
+	dates := b.all(e.Args[1].Args)
+	if len(dates) != 2 || strings.TrimSuffix(strings.ToLower(e.Args[0].Text), "s") != "year" {
+		syntax.Refuse(syntax.Unsupported, e.Offset, "only the whole years between two dates can be taken from AGE: write EXTRACT(year FROM AGE(day, birth_date)), or subtract the dates")
+	}
+	difference := arithmetic("-", apply(dateDigits, Integer, Coerce(dates[0], Date)), apply(dateDigits, Integer, Coerce(dates[1], Date)))
+	years := arithmetic("/", difference, integer(10_000, e.Offset))
+	if e.Text == "extract" {
+		return convert(years, Numeric)
+	}
+	return convert(years, Float)
 }
 
 func formatted(args []*Node) *Node {

@@ -45,7 +45,7 @@ func ComputedFunction(name string, results *Node, of func(Value) Value) *Compute
 	return &Computed{Name: function.name, node: Node{Op: Apply, Type: results.Type, Function: function, places: results.places}}
 }
 
-// Name stands for n's long set, or for its ComputedFunction. It is empty if n has neither.
+// Name stands for n's long set, or for a function that was made for its query. It is empty if n has neither.
 func (n *Node) Name() string {
 	if n.Op == Apply {
 		return n.Function.name

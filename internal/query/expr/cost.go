@@ -71,6 +71,9 @@ func (n *Node) extraSteps() (steps int) {
 			steps += arg.Width / bytesPerStep
 		}
 	}
+	if n.Op == Apply {
+		steps += n.Function.steps
+	}
 	switch n.Function {
 	case Like:
 		steps++

@@ -95,7 +95,7 @@ func (b Binder) noteCast(n *Node, to Type) {
 func (b Binder) refuseUnfaithful(e *syntax.Expr) {
 	switch {
 	case isForm(e, syntax.Cast, "text", "varchar") && e != b.cutToDate, isForm(e, syntax.Operator, "||"), isForm(e, syntax.Call, "concat"),
-		isForm(e, syntax.Operator, "-") && !isInterval(e.Args[1]):
+		isForm(e, syntax.Operator, "-") && !IsTimestamp(e):
 		if i := slices.IndexFunc(e.Args, IsTimestamp); i >= 0 {
 			syntax.Refuse(syntax.Unsupported, e.Args[i].Offset, "in PostgreSQL this is a timestamp, whose text has a time of day and whose differences are intervals: "+
 				"cast it to date first, as in (visit_date + INTERVAL '1 month')::date")
@@ -117,6 +117,10 @@ func isForm(e *syntax.Expr, kind syntax.Kind, names ...string) bool {
 
 func isInterval(e *syntax.Expr) bool { return isForm(e, syntax.Cast, "interval") }
 
+func isMultipleOfInterval(e *syntax.Expr) bool {
+	return isForm(e, syntax.Operator, "*") && slices.ContainsFunc(e.Args, func(arg *syntax.Expr) bool { return isInterval(arg) && len(arg.Args) == 1 })
+}
+
 // isWholeWithin reports whether e is a whole number, written out, from low to high.
 func isWholeWithin(e *syntax.Expr, low, high int) bool {
 	if isForm(e, syntax.Operator, "-") && isForm(e.Args[0], syntax.Number, "0") {
@@ -133,7 +137,7 @@ func IsTimestamp(e *syntax.Expr) bool {
 	}
 	switch {
 	case isForm(e, syntax.Operator, "+", "-"):
-		return isInterval(e.Args[1])
+		return isInterval(e.Args[1]) || isMultipleOfInterval(e.Args[1])
 	case isForm(e, syntax.Call, "date_trunc"):
 		return !strings.HasPrefix(strings.ToLower(e.Args[0].Text), "epiweek") // which only Ration has
 	case e.Kind == syntax.Case || isForm(e, syntax.Call, "coalesce", "nullif", "greatest", "least"):

@@ -20,7 +20,9 @@ type Function struct {
 	Periodic bool
 	// results, unless it is nil, is a variable that can hold every result. See ComputedFunction.
 	results *Node
-	name    string
+	// name stands for a function that is made for one query, and steps is its work beyond the usual.
+	name  string
+	steps int
 }
 
 func always(a, b Range) bool { return true }

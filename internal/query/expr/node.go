@@ -197,7 +197,7 @@ func (n *Node) retyped(t Type) *Node {
 // way. Either may be nil.
 func Equal(a, b *Node) bool {
 	return a == b || a != nil && b != nil && a.Size == b.Size && a.Op == b.Op && a.Reads == b.Reads && a.Value == b.Value &&
-		a.Function == b.Function && a.setDigest == b.setDigest && (a.setDigest != "" || slices.Equal(a.Set, b.Set)) &&
+		a.Name() == b.Name() && (a.Name() != "" || a.Function == b.Function && slices.Equal(a.Set, b.Set)) &&
 		slices.EqualFunc(a.Args, b.Args, Equal)
 }
 

@@ -41,7 +41,7 @@ func (p *parser) precedence() int {
 		return comparison
 	case "between", "in", "like", "ilike", "similar":
 		return membership
-	case "||":
+	case "||", "~", "~*", "!~", "!~*":
 		return concatenation
 	case "+", "-":
 		return addition
@@ -118,6 +118,10 @@ func (p *parser) infix(left *Expr, level int) *Expr {
 		}
 		return p.notIf(negated, p.membership(left, t))
 	}
+	if level == concatenation && t.text != "||" {
+		p.needs040 = true
+		return p.notIf(t.text[0] == '!', p.node(Operator, t.offset, strings.TrimPrefix(t.text, "!"), left, p.expr(level+1)))
+	}
 	if level == comparison && p.atQuantifier() {
 		return p.quantified(left, t, false)
 	}
@@ -157,7 +161,7 @@ func (p *parser) membership(left *Expr, t token) *Expr {
 		p.expect("and")
 		e.Text, e.Args = "and", []*Expr{p.node(Operator, t.offset, ">=", left, low), p.node(Operator, t.offset, "<=", left, p.expr(membership+1))}
 	case "similar":
-		Refuse(Unsupported, t.offset, "SIMILAR TO is not supported: use LIKE, and OR for alternatives")
+		Refuse(Unsupported, t.offset, "SIMILAR TO is not supported: use LIKE, or a regular expression as in code ~ '^(E10|E11)'")
 	default:
 		if e.Args = append(e.Args, p.expr(membership+1)); p.peek().is("escape") {
 			Refuse(Unsupported, p.peek().offset, `ESCAPE is not supported: put a backslash before %% or _, as in 'urgent\_%%'`)
@@ -235,7 +239,7 @@ var opposites = map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">
 // quantified reads the rest of a comparison with ANY or ALL of a subquery or an array.
 func (p *parser) quantified(left *Expr, operator token, negated bool) *Expr {
 	all := p.take().is("all")
-	p.flat = false
+	p.needs040 = true
 	if opposite := opposites[operator.text]; opposite != "" && p.atSubquery() {
 		if all {
 			operator.text = opposite
@@ -267,7 +271,7 @@ func (p *parser) column() *Expr {
 		} else if p.peek().kind != word && p.peek().kind != quotedName {
 			p.expected("the name of a column")
 		}
-		e.Table, e.Text, p.flat = e.Text, p.take().text, p.flat && parts == 1
+		e.Table, e.Text, p.needs040 = e.Text, p.take().text, p.needs040 || parts > 1
 	}
 	return e
 }

@@ -65,7 +65,7 @@ func (p *parser) source() *Source {
 // table reads the name of a table, a lookup or a WITH query.
 func (p *parser) table(source *Source) {
 	if source.Alias = p.name("the name of a table"); p.accept(".") {
-		source.Dataset = source.Alias
+		source.Dataset, p.needs040 = source.Alias, true
 		source.Alias = p.name("the name of a table")
 	}
 	for _, common := range slices.Backward(p.commons) {

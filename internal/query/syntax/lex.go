@@ -148,14 +148,15 @@ func endOfNumber(sql string, start int) int {
 }
 
 func endOfSymbol(sql string, at int) int {
+	if rest, isMatch := strings.CutPrefix(strings.TrimPrefix(sql[at:], "!"), "~"); isMatch {
+		return len(sql) - len(strings.TrimPrefix(rest, "*"))
+	}
 	switch sql[at:min(at+2, len(sql))] {
 	case "<=", ">=", "<>", "!=", "||", "::":
 		return at + 2
 	}
 	switch sql[at] {
 	case '(', ')', ',', '.', ';', '+', '-', '*', '/', '%', '^', '<', '>', '=', '[', ']':
-	case '~':
-		Refuse(Unsupported, at, "regular expressions are not supported: use LIKE, as in diagnosis LIKE 'J1%%'")
 	case '`':
 		Refuse(BadSyntax, at, "quote names with double quotes, and text with single quotes")
 	default:

@@ -19,6 +19,7 @@ func Parse(sql string) (statement *Select, err error) {
 	}
 	statement.SQL, statement.Digest = sql, digestOf(p.tokens)
 	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
+	statement.Needs040 = p.needs040 || !statement.Flat
 	return statement, nil
 }
 
@@ -42,9 +43,9 @@ type parser struct {
 	windows []*Window // of this SELECT, that name another
 
 	// See the fields of Select.
-	tables  []*Source
-	counted []*Expr
-	flat    bool
+	tables         []*Source
+	counted        []*Expr
+	flat, needs040 bool
 }
 
 // is reports whether t is the given keyword or symbol.

@@ -75,10 +75,6 @@ func Tokens(sql string) (tokens []Token, err error) {
 		case c == '$' && digitFollows:
 			at = endOfNumber(sql, at)
 			next.Kind, next.Text = ParameterToken, sql[start+1:at]
-		case c == '~':
-			next.Text = "~"
-		case strings.HasPrefix(sql[start:], "!~"):
-			next.Text, at = "!~", at+1
 		default:
 			at = endOfSymbol(sql, start)
 			next.Text = strings.Replace(sql[start:at], "!=", "<>", 1)

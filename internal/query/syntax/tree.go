@@ -23,8 +23,10 @@ type Select struct {
 	Digest [32]byte
 	// Tables are the stored tables and lookups that the statement names, in order.
 	Tables []*Source
-	// Flat says that the statement is one SELECT from one table, with no subquery, window, star, DISTINCT or grouping set.
+	// Flat says that the statement is one SELECT from one table, with no subquery, window, star, DISTINCT, grouping set or list in parentheses.
 	Flat bool
+	// Needs040 says that release 0.3.0 could not parse it.
+	Needs040 bool
 	// Counted has the argument of each COUNT(DISTINCT ...).
 	Counted []*Expr
 
@@ -156,6 +158,9 @@ const Unbounded = 1 << 40
 func (e *Expr) name() (name string, strong bool) {
 	switch e.Kind {
 	case Column, Call:
+		if e.Kind == Call && e.Text == "trim" {
+			return "btrim", true
+		}
 		return e.Text, true
 	case Nested:
 		first := e.Query

@@ -20,7 +20,13 @@ for (pipeline in list(
   week |> summarise(cost = mean(cost, na.rm = TRUE)),
   week |> group_by(sex) |> summarise(patients = n_distinct(patient_id)),
   week |> filter(sex %in% c("F", "M"), age > 65) |> count(visit_date),
-  week |> count(sex) |> filter(n > 1000)
+  week |> count(sex) |> filter(n > 1000),
+  week |> mutate(band = if_else(age < 18, "child", "adult")) |> count(band),
+  week |> mutate(decade = floor(age / 10), old = decade > 6) |> filter(old) |> count(decade),
+  week |> count(sex) |> mutate(share = n / sum(n, na.rm = TRUE)),
+  week |> count(visit_date) |> dbplyr::window_order(visit_date) |> mutate(total = cumsum(n), change = n - lag(n)),
+  week |> count(sex, age) |> group_by(sex) |> slice_max(n, n = 3, with_ties = FALSE) |> ungroup(),
+  week |> distinct(patient_id, sex) |> count(sex)
 )) {
   printed <- as.data.frame(head(pipeline, 21))
   stopifnot(nrow(printed) > 0, all.equal(printed, head(as.data.frame(pipeline), 21))) # a second charge would draw other noise
