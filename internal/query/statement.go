@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -81,7 +82,7 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 		return bound
 	}
 	bound.Query = tree.Bind(s.tree, dataset, bound.pauser.count)
-	bound.normalForm = sha256.Sum256([]byte(bound.String()))
+	bound.normalForm = sha256.Sum256(fmt.Append(nil, bound.flat, bound.Query)) // a flat statement lists more groups
 	for _, lookup := range bound.Lookups {
 		rows := lookup.Digest()
 		bound.digest = sha256.Sum256(append(bound.digest[:], rows[:]...))

@@ -110,6 +110,9 @@ func (b *binder) selection(s *syntax.Select, outer *scope) (result *Result) {
 	}
 	k := &block{binder: b, scope: &scope{outer: outer, columns: result.Items}, Result: *result}
 	k.bindOrder(s)
+	for _, term := range k.order {
+		refuseAggregates(term.Expr, "this ORDER BY")
+	}
 	k.attachSubqueries()
 	result.Input = b.top(k.Input, nil, k.order, s.Limit, s.Skip)
 	return result

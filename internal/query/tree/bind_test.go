@@ -44,6 +44,9 @@ func TestSpellingsOfOneQuestionHaveOneNormalForm(t *testing.T) {
 		"$old LEFT JOIN labs l ON l.patient_id = v.patient_id AND test = 'T0001' WHERE l.patient_id IS NULL",
 		"SELECT COUNT(*) FROM (SELECT patient_id FROM visits EXCEPT $tested) t",
 	}, {
+		"$old WHERE patient_id NOT IN (SELECT patient_id FROM labs FULL JOIN prescriptions USING (patient_id))",
+		"$old WHERE NOT EXISTS (SELECT FROM labs FULL JOIN prescriptions USING (patient_id) WHERE patient_id = v.patient_id)",
+	}, {
 		"SELECT sex, COUNT(*) FROM visits WHERE patient_id IN ($tested) GROUP BY 1",
 		"SELECT sex, COUNT(*) FROM visits JOIN (SELECT DISTINCT * FROM ($tested) t) t USING (patient_id) GROUP BY sex",
 		"SELECT v.sex, COUNT(*) FROM ($tested GROUP BY 1) t NATURAL JOIN visits v GROUP BY 1",

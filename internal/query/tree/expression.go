@@ -124,17 +124,27 @@ func isConstant(e *Expr) bool {
 }
 
 // mayBeNull is false only for a table's patient or day, where no outer join can have padded it.
-func mayBeNull(e *Expr) bool {
-	column := ColumnOf(e)
-	switch {
-	case column == nil || column.padded:
+func mayBeNull(e *Expr) bool { return mayBeNullUnder(e, 0) }
+
+// eitherSide is the Bound of a column of FULL JOIN ... USING. That join never pads both of its sides.
+type eitherSide struct{}
+
+// mayBeNullUnder is mayBeNull before the last few outer joins.
+func mayBeNullUnder(e *Expr, joins int) bool {
+	switch column := ColumnOf(e); {
+	case e.Bound == eitherSide{}:
+		return mayBeNullUnder(e.Args[0], joins+1) || mayBeNullUnder(e.Args[1], joins+1)
+	case column == nil || column.paddings > joins:
 		return true
 	case column.Of.Op == Table:
 		return column.Position >= FirstDeclared
 	case column.Of.Op == Union:
 		return slices.ContainsFunc(column.Of.Arms, func(arm []*Expr) bool { return mayBeNull(arm[column.Position]) })
+	case column.Of.Op == Compute:
+		return mayBeNullUnder(column.Value, joins)
+	default:
+		return column.Of.Op != Group || mayBeNull(column.Value)
 	}
-	return column.Of.Op != Group || mayBeNull(column.Value)
 }
 
 var strictOperators = []string{"=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "like", "ilike", "not"}

@@ -142,6 +142,7 @@ func (b *binder) merge(s *syntax.Source, left, right []syntax.Item) (columns []s
 			first = both[1]
 		case "full":
 			first = call("coalesce", both...)
+			first.Bound = eitherSide{}
 		default:
 			first = both[0]
 		}
@@ -157,7 +158,7 @@ func (b *binder) merge(s *syntax.Source, left, right []syntax.Item) (columns []s
 func (b *binder) pad(r *Relation, names *scope) *Relation {
 	r = b.materialize(r, names, func(e *Expr) bool { return isNullWhenPadded(e, r) })
 	for _, column := range r.Visible() {
-		column.padded = true
+		column.paddings++
 	}
 	return r
 }

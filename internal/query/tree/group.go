@@ -37,8 +37,12 @@ func (k *block) group(s *syntax.Select, outer *scope, calls []*Expr) {
 			sets[0] = append(sets[0], i)
 		}
 	}
+	public, _ := k.publicSide(calls)
 	grouped := k.groupBy(sets[0], calls)
-	if len(sets) > 1 {
+	if public != nil && s.Sets == nil {
+		join, _ := unfiltered(k.Input)
+		join.Kind, grouped = Inner, k.withPublicGroups(grouped, k.newBlock(s, outer), calls)
+	} else if len(sets) > 1 {
 		levels := []*Result{grouped}
 		for _, set := range sets[1:] {
 			again := k.newBlock(s, outer)
@@ -80,7 +84,7 @@ func (k *block) groupBy(set []int, calls []*Expr) *Result {
 		}
 	}
 	aggregates := slices.DeleteFunc(slices.Clone(calls), func(e *Expr) bool { return e.Text == "grouping" })
-	group, computed := k.newGroup(k.Input, keys, aggregates), slices.Concat(keys, aggregates)
+	group, computed := k.chosenGroups(keys, aggregates), slices.Concat(keys, aggregates)
 	result := &Result{Input: group.Input}
 	for position, e := range slices.Concat(k.keys, calls) {
 		if i := k.indexOf(computed, e); i >= 0 {

@@ -59,7 +59,7 @@ func (p *pruner) simpler(r *Relation, asSet bool) *Relation {
 	if (r.Op == Compute || r.Op == Window) && len(r.Columns) == 0 {
 		return r.Inputs[0]
 	}
-	mustStay := func(c *Column) bool { return c.Position >= r.Keys || c.padded && !isNullWhenPadded(c.Value, r) }
+	mustStay := func(c *Column) bool { return c.Position >= r.Keys || c.paddings > 0 && !isNullWhenPadded(c.Value, r) }
 	if r.Op == Group && r.Keys > 0 && !slices.ContainsFunc(r.Columns, mustStay) && (asSet || p.isDistinct(r)) {
 		for _, column := range r.Columns {
 			if p.read[column] {

@@ -88,7 +88,7 @@ func (b *binder) constants(written []*Expr, names *scope, refusal string) (list 
 	k := &block{binder: b, scope: &scope{outer: names}}
 	for _, e := range written {
 		e = k.resolve(e, anyValue).Rewrite(func(part *Expr) *Expr {
-			if c := ColumnOf(part); c != nil && c.Of.Op == Public && c.Of.isOneRow() && !c.padded {
+			if c := ColumnOf(part); c != nil && c.Of.Op == Public && c.Of.isOneRow() && c.paddings == 0 {
 				return b.constantLike(part, c.Of.Rows[0][c.Position])
 			}
 			return nil
@@ -168,7 +168,7 @@ func (b *binder) compute(result *Result) (*Relation, *Expr) {
 func (b *binder) eachRow(r *Relation, e *Expr) []expr.Value {
 	node, values := b.compile(layoutOf(r.Columns), e)[0], make([]expr.Value, len(r.Rows))
 	for i, row := range r.Rows {
-		b.spend(e.Offset, node.Size)
+		b.spend(e.Offset, stepsOf(node))
 		values[i] = node.on(row)
 	}
 	return values

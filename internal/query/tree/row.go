@@ -138,8 +138,13 @@ func isNoisy(formulas ...formula) bool {
 	return slices.ContainsFunc(formulas, func(f formula) bool { return f.noise != exact })
 }
 
+// stepsOf weighs the time of some formulas, and the memory of their texts.
 func stepsOf(formulas ...formula) (steps int) {
+	const bytesPerStep = 8
 	for _, f := range formulas {
+		if f.Op != expr.Variable {
+			steps += f.Width / bytesPerStep
+		}
 		if steps += f.Size; f.noise != exact {
 			steps += 3 * f.Size
 		}

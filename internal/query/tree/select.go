@@ -19,6 +19,8 @@ type block struct {
 
 	// subqueries are the joins that expressions need, and that lack their left input yet.
 	subqueries []*Relation
+	// choices are those that wait for GROUP BY. See deferChoices.
+	choices []*Relation
 	// inKeys has the value of each subquery in GROUP BY, so that it is the same where the query repeats it.
 	inKeys      []boundSubquery
 	bindingKeys bool
@@ -29,6 +31,7 @@ func (b *binder) plainSelect(s *syntax.Select, outer *scope) *Result {
 	if calls := k.aggregateCalls(); calls != nil || s.GroupBy != nil || s.Sets != nil || s.Having != nil {
 		k.group(s, outer, calls)
 	}
+	k.subqueries = append(k.subqueries, k.choices...)
 	k.attachSubqueries()
 	k.Input = b.filter(k.Input, k.having...)
 	k.addWindows()
@@ -47,7 +50,7 @@ func (b *binder) newBlock(s *syntax.Select, outer *scope) *block {
 	if s.Sets != nil { // a set makes one name NULL, and not another that happens to have the same expression
 		k.Input = b.materialize(k.Input, k.scope, func(*Expr) bool { return false })
 	}
-	where := k.conditions(s.Where, "WHERE")
+	where := k.deferChoices(k.conditions(s.Where, "WHERE"))
 	k.attachSubqueries()
 	k.Input = b.filter(k.Input, where...)
 

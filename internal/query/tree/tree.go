@@ -142,7 +142,7 @@ type Column struct {
 	Value    *Expr     // nil unless Of is a Compute, a Group or a Window
 
 	timestamp bool
-	padded    bool // an outer join above it can make it NULL
+	paddings  int // the outer joins above it that can make it NULL
 }
 
 // The positions of a Table's first columns. The declared ones follow in their order.

@@ -104,6 +104,8 @@ func resultOf(e *Expr, typer expr.Binder) *expr.Node {
 	switch {
 	case s.needsWindow && !isWindow(e):
 		syntax.Refuse(syntax.Misplaced, e.Offset, "%s needs a window: add such as OVER (PARTITION BY patient_id ORDER BY day)", e.Text)
+	case e.Text == "grouping" && e.Clauses != nil:
+		syntax.Refuse(syntax.Misplaced, e.Offset, "GROUPING takes only terms of GROUP BY: remove the rest")
 	case ordered != (e.Clauses != nil && e.Within != nil):
 		syntax.Refuse(syntax.BadSyntax, e.Offset, "WITHIN GROUP goes with percentiles alone: write PERCENTILE_CONT(0.9) WITHIN GROUP (ORDER BY column)")
 	case e.Text == "count" && e.Clauses != nil && e.Star:
@@ -117,6 +119,10 @@ func resultOf(e *Expr, typer expr.Binder) *expr.Node {
 			values = append(values, typer.Bind(e.Args[2]))
 		}
 		return expr.Common(values...)
+	case expr.Float:
+		if subject := subjectOf(e); subject != nil {
+			expr.Number(typer.Bind(subject))
+		}
 	case expr.Boolean:
 		typer.Condition(e.Args[0])
 	case expr.Numeric:
@@ -144,12 +150,16 @@ var castNames = [...]string{
 	expr.Boolean: "bool", expr.Text: "text", expr.Date: "date", expr.Integer: "int4", expr.Bigint: "int8", expr.Numeric: "numeric", expr.Float: "float8",
 }
 
+func cast(e *Expr, to expr.Type) *Expr {
+	return &Expr{Kind: syntax.Cast, Offset: e.Offset, Text: castNames[to], Args: []*Expr{e}}
+}
+
 // unified casts some values to the one type that fits them all.
 func (b *binder) unified(values ...*Expr) []*Expr {
 	common, values := b.variableFor(values...).Type, slices.Clone(values)
 	for i, value := range values {
 		if b.typeOf(value).Type != common {
-			values[i] = &Expr{Kind: syntax.Cast, Offset: value.Offset, Text: castNames[common], Args: []*Expr{value}}
+			values[i] = cast(value, common)
 		}
 	}
 	return values
