@@ -162,6 +162,7 @@ func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
 func FuzzQuery(f *testing.F) {
 	for seed := range uint64(100) {
 		f.Add(randomQuery(seed))
+		f.Add(randomNestedQuery(seed))
 	}
 	f.Add("SELECT EXP(COUNT(*) * 1e300) / 0, LN(-COUNT(*)), ROUND(SUM(cost) * 9223372036854775807, -400), COUNT(*) % 0 ^ -1 FROM visits")
 	data := clinicData(7, 1)
@@ -173,11 +174,13 @@ func FuzzQuery(f *testing.F) {
 			}
 			return
 		}
-		if _, err := column.Compile(clinic, plan.Scan); err != nil {
-			t.Fatal(err)
+		for _, part := range plan.Parts() {
+			if _, err := column.Compile(part.table, part.Scan); err != nil {
+				t.Fatal(err)
+			}
 		}
 		if plan.Cells < 5000 {
-			if text := plan.Release(data.scan(plan), privacy.NewSeed(), nil); !json.Valid(text) || int64(len(text)) > plan.Work.AnswerBytes {
+			if text := plan.ReleaseParts(data.scanParts(plan), privacy.NewSeed(), nil); !json.Valid(text) || int64(len(text)) > plan.Work.AnswerBytes {
 				t.Fatalf("got %s", text)
 			}
 		}
