@@ -31,7 +31,7 @@ func TestAnswersOutlastEveryDiskAndNodeThatFirstHadThem(t *testing.T) {
 		answers = append(answers, submit(1, job))
 	}
 	// The rows go once no charge pins them, and then no answer can be computed again.
-	old := awaitManifests(t, cluster, 1)
+	old := cluster.AwaitMerged(1)
 	cluster.LoadMore("visits", spec)
 	awaitDeletion(t, old)
 

@@ -33,7 +33,7 @@ func strandAnAnswer(t *testing.T) strandedAnswer {
 	days := s.LoadVisits(synth.Schema(), spec)
 	s.request = client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "0.01"}
 	s.body = s.submit(t, 1).Body
-	old := awaitManifests(t, s.Cluster, 1)
+	old := s.AwaitMerged(1)
 	s.LoadMore("visits", spec)
 	awaitDeletion(t, old) // which shows that the answer is stored, and cannot be computed again
 
@@ -81,23 +81,6 @@ func wantUnavailable(t *testing.T, cluster *clustertest.Cluster, through int, re
 	if reply.Status == http.StatusOK {
 		t.Fatalf("the job got %s, %v", reply.Body, err)
 	}
-}
-
-func rowFiles(cluster *clustertest.Cluster, id int, pattern string) []string {
-	paths, _ := filepath.Glob(filepath.Join(cluster.Node(id).Dir, "blocks", pattern))
-	return paths
-}
-
-// awaitManifests returns a node's manifests, once they cover all loads.
-func awaitManifests(t *testing.T, cluster *clustertest.Cluster, id int) (paths []string) {
-	clustertest.Await(t, func() error {
-		parcels := rowFiles(cluster, id, "*.parcel")
-		if paths = rowFiles(cluster, id, "*.manifest"); len(parcels) > 0 || len(paths) == 0 {
-			return fmt.Errorf("node %d has %d parcels and %d manifests", id, len(parcels), len(paths))
-		}
-		return nil
-	})
-	return paths
 }
 
 func awaitDeletion(t *testing.T, paths []string) {
@@ -149,10 +132,10 @@ func TestALostDayIsNamedAndChargesNothingUntilItIsLoadedAgain(t *testing.T) {
 	cluster.AwaitHealthy()
 	bystander := 0
 	for id := 1; id <= 4; id++ {
-		awaitManifests(t, cluster, id)
+		cluster.AwaitMerged(id)
 	}
 	for id := 1; id <= 4; id++ {
-		paths := slices.DeleteFunc(rowFiles(cluster, id, "*.segment"), func(path string) bool {
+		paths := slices.DeleteFunc(cluster.RowFiles(id, "*.segment"), func(path string) bool {
 			data, _ := os.ReadFile(path) // a failure leaves no segment
 			opened, err := segment.Open(data)
 			return err != nil || opened.Bucket.First != 0 || !opened.Days.Contains(days.First)

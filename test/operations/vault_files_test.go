@@ -83,7 +83,7 @@ func TestRowsAndAnswersReachTheVaultThroughAnOutageAndComeBack(t *testing.T) {
 	store, err := node.OpenVault(cluster.ConfigDir(1))
 	must(t, err)
 	clustertest.Await(t, func() error {
-		files, kept := 0, len(awaitManifests(t, cluster, 1))+len(rowFiles(cluster, 1, "*.segment"))
+		files, kept := 0, len(cluster.AwaitMerged(1))+len(cluster.RowFiles(1, "*.segment"))
 		for _, err := range store.List(t.Context(), "segments/") {
 			must(t, err)
 			files++

@@ -80,6 +80,7 @@ func TestAnOldCopyOfTheVaultIsRefused(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()
 	cluster, w := start(t, clustertest.Options{Vault: "file://" + folder, Allowance: "none"})
+	cluster.AwaitMerged(3) // so that the copy is old only in the shard's record
 	each(nodes, cluster.Kill)
 	oldVault := backUp(t, folder)
 	each(nodes, cluster.Restart)

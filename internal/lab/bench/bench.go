@@ -90,7 +90,7 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 			return nil, err
 		}
 	}
-	before, err := admin.Budget(ctx, options.Dataset, day.Range{First: r.days.First, Last: r.growth.first - 1})
+	before, err := admin.Budget(ctx, r.Dataset, day.Range{First: r.days.First, Last: r.growth.first - 1})
 	if err != nil {
 		return nil, err
 	}
