@@ -71,7 +71,7 @@ func head(line, token string, bodyBytes int) string {
 
 // beginLoad returns the ID of a new load of the last day.
 func (c *crowd) beginLoad() string {
-	body := strings.NewReader(fmt.Sprintf(`{"from": %q, "to": %[1]q, "id_rules": 2}`, lastDay))
+	body := strings.NewReader(fmt.Sprintf(`{"from": %q, "to": %[1]q, "sends_all_rows": true, "id_rules": 2}`, lastDay))
 	outgoing, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.urls[0]+"/v1/datasets/visits/loads", body)
 	if err != nil {
 		log.Fatal(err)

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"os"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -96,13 +95,21 @@ func (c *Catalog) RevokeTokens(ctx context.Context, actor, user string) error {
 
 // CreateDataset creates a dataset. The caller has validated both arguments.
 func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings) (*Dataset, error) {
+	return c.createDataset(ctx, actor, s, settings, c.View().Allows(Release040))
+}
+
+// CreateOnBlocks creates a dataset as release 0.3.0 did, for tests of what such a dataset needs.
+func (c *Catalog) CreateOnBlocks(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings) (*Dataset, error) {
+	return c.createDataset(ctx, actor, s, settings, false)
+}
+
+func (c *Catalog) createDataset(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings, onSegments bool) (*Dataset, error) {
 	encoded, err := json.Marshal(s.Pack())
 	if err != nil {
 		return nil, fmt.Errorf("encoding the schema: %w", err)
 	}
-	change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: make([]byte, 32), Settings: encode(settings)}
+	change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: make([]byte, 32), Settings: encode(settings), OnSegments: onSegments}
 	rand.Read(change.HashKey)
-	change.OnSegments = c.View().Allows(Release040) && os.Getenv("RATION_SEGMENTS") != ""
 	if err := c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}); err != nil {
 		return nil, err
 	}

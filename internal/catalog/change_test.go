@@ -44,7 +44,7 @@ func addUser(t testing.TB, c *catalog.Catalog, name string) (token string) {
 }
 
 func createVisits(t *testing.T, c *catalog.Catalog) (*catalog.Dataset, error) {
-	return c.CreateDataset(t.Context(), "admin", schema.Of(&schema.Schema{Name: "visits"}), budget.DefaultSettings())
+	return c.CreateOnBlocks(t.Context(), "admin", schema.Of(&schema.Schema{Name: "visits"}), budget.DefaultSettings())
 }
 
 func TestAConfirmedChangeIsOnEveryNode(t *testing.T) {

@@ -32,7 +32,7 @@ func TestANodeOlderThanTheRecordedReleaseStopsAndChangesNothing(t *testing.T) {
 
 	mark := filepath.Join(t.TempDir(), "mark")
 	_, err := catalog.Open(catalog.Config{
-		Dir: cluster.Dir(2), MarkFile: mark, Release: catalog.ThisRelease, Logger: slog.New(slog.DiscardHandler),
+		Dir: cluster.Dir(2), MarkFile: mark, Founding: cluster.Founding, Release: catalog.ThisRelease, Logger: slog.New(slog.DiscardHandler),
 	})
 	if _, ok := errors.AsType[catalog.OutdatedError](err); !ok {
 		t.Errorf("an older program opened a newer copy, with %v", err)

@@ -19,6 +19,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
+	"ration/internal/trim"
 )
 
 // A ledger can be spent only once, so the trials lie side by side: each ward either has one
@@ -96,15 +97,16 @@ func TestAPatientSeen150DaysAYearIsHiddenAsTheCapSays(t *testing.T) {
 	t.Logf("right guesses: %v with one share, %v with the rest of the cap, %v with one share of a patient-day's cap", modest, everybody, unprotected)
 }
 
-func TestANodeChecksTheLimitOnBlocksThatOthersHold(t *testing.T) {
+func TestNoLoaderPassesAPatientsDaysThroughAnyNode(t *testing.T) {
 	c := &clinic{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 4, Replicas: 1}), t: t}
 	c.Run("dataset", "create", c.file(strings.Replace(schemaOf("immediate", firstColumns), "protect: day", "days_per_year: 3, burst: 2", 1)))
 	c.Run(c.load("id,date,code\nP01,2025-01-01,A\nP02,2025-06-01,A\n", year)...)
 	for node := 1; node <= 4; node++ {
-		// Each block has one copy, so most nodes must ask others for the three days of this patient.
+		// Each bucket has one copy, so most nodes must ask another. Only two of this patient's three days fit.
 		loader := c.Through(node)
-		ticket, err := loader.BeginLoad(t.Context(), "clinic", client.LoadRequest{From: &year.First, To: &year.Last, Append: true, IDRules: schema.OneFormIDRules})
+		ticket, err := loader.BeginLoad(t.Context(), "clinic", client.LoadRequest{From: &year.First, To: &year.Last, Append: true, IDRules: schema.OneFormIDRules, SendsAllRows: true})
 		clustertest.Must(t, err)
+		request := client.CommitRequest{Clamps: make([]trim.Clamps, year.Len())}
 		for first := year.First; first <= year.Last; first += apitypes.MaxUploadDays {
 			var body []byte
 			for of := first; of <= min(first+apitypes.MaxUploadDays-1, year.Last); of++ {
@@ -115,13 +117,14 @@ func TestANodeChecksTheLimitOnBlocksThatOthersHold(t *testing.T) {
 				body, err = ingest.AppendDay(body, rows)
 				clustertest.Must(t, err)
 			}
-			_, err = loader.UploadDays(t.Context(), "clinic", ticket.ID, first, body)
+			reply, err := loader.UploadDays(t.Context(), "clinic", ticket.ID, first, body)
 			clustertest.Must(t, err)
+			request.Parts = append(request.Parts, reply.Part)
 		}
-		if _, err := loader.CommitLoad(t.Context(), "clinic", ticket.ID, client.CommitRequest{}); !apitypes.HasCode(err, "too_many_patient_days") {
-			t.Errorf("node %d gave %v", node, err)
+		if commit, err := loader.CommitLoad(t.Context(), "clinic", ticket.ID, request); err != nil || commit.Outcome.Counts.BeyondDays != 1 {
+			t.Errorf("node %d gave %+v, %v", node, commit.Outcome, err)
 		}
 	}
 	c.Run(c.load("id,date,code,cost\nP01,2025-05-01,B,5\nP01,2025-12-01,B,7\n", year, "--append")...)
-	c.expect("SELECT COUNT(*) FROM clinic", year, "[[3]]")
+	c.expect("SELECT COUNT(*) FROM clinic", year, "[[5]]")
 }

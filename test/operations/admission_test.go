@@ -165,7 +165,7 @@ func TestSilentConnectionsMakeWayAndAreClosed(t *testing.T) {
 	n.expect(stranger, http.StatusUnauthorized, "no_token")
 
 	var ticket apitypes.LoadTicket
-	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s", "id_rules": %d}`, n.days.Last, schema.OneFormIDRules)
+	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s", "sends_all_rows": true, "id_rules": %d}`, n.days.Last, schema.OneFormIDRules)
 	must(t, json.Unmarshal([]byte(n.ask(steward, "POST /v1/datasets/visits/loads", days, http.StatusOK, "")), &ticket))
 	path := fmt.Sprintf("PUT /v1/datasets/visits/loads/%s/days/%s", ticket.ID, n.days.Last)
 	upload := n.open(steward, path, apitypes.MaxUploadBytes, "")

@@ -31,7 +31,7 @@ type Cluster struct {
 
 	t        testing.TB
 	dir      string
-	founding *catalogpb.Entry
+	Founding *catalogpb.Entry
 	catalogs map[transport.NodeID]*catalog.Catalog
 	releases map[transport.NodeID]catalog.Release // of the nodes that were upgraded
 	store    kv.Memory                            // the machine's
@@ -55,7 +55,7 @@ func New(t testing.TB, nodes, shards, replicas int) *Cluster {
 		founders = append(founders, catalog.Node{ID: transport.NodeID(i + 1), PeerAddress: fmt.Sprint("node", i+1)})
 	}
 	var err error
-	if c.founding, c.AdminToken, err = catalog.Found(founders, shards, replicas); err != nil {
+	if c.Founding, c.AdminToken, err = catalog.Found(founders, shards, replicas); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
@@ -100,7 +100,7 @@ func (c *Cluster) Open(node transport.NodeID) *catalog.Catalog {
 		network = c.Link(network)
 	}
 	opened, err := catalog.Open(catalog.Config{
-		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.founding, Network: network,
+		Dir: c.Dir(node), MarkFile: c.Dir(node) + ".mark", Self: node, Founding: c.Founding, Network: network,
 		Release:         cmp.Or(c.releases[node], catalog.ThisRelease),
 		Stop:            func(cause error) { c.stopped.Store(node, cause) },
 		Patience:        func() time.Duration { return c.patience(node) },

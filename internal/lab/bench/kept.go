@@ -15,7 +15,7 @@ import (
 func keptRows(ctx context.Context, cluster *client.Client, dataset client.Dataset, generator *synth.Generator) (*ingest.Days, error) {
 	days := generator.Days()
 	// Beginning a load changes nothing.
-	ticket, err := cluster.BeginLoad(ctx, dataset.Name, client.LoadRequest{From: &days.First, To: &days.Last, IDRules: dataset.Schema.Unit.IDRules})
+	ticket, err := cluster.BeginLoad(ctx, dataset.Name, client.LoadRequest{From: &days.First, To: &days.Last, IDRules: dataset.Schema.Unit.IDRules, SendsAllRows: true})
 	if err != nil {
 		return nil, err
 	}

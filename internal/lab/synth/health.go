@@ -56,8 +56,10 @@ func (h *Health) Batch(index int) (tables [healthTables]Rows) {
 	for t := range tables {
 		tables[t].Codes = make([][]uint32, len(declared.Tables[t].Columns))
 	}
+	// A part has consecutive numbers. If it had every tenth, a load would take its IDs for rounded.
+	first, end := h.spec.Patients*h.spec.Part/h.spec.Parts, h.spec.Patients*(h.spec.Part+1)/h.spec.Parts
 	for i := range h.batchPatients() {
-		if number := (index*h.batchPatients()+i)*h.spec.Parts + h.spec.Part; number < h.spec.Patients {
+		if number := first + index*h.batchPatients() + i; number < end {
 			newHistory(h.spec, uint64(number), &tables).generate()
 		}
 	}

@@ -28,7 +28,7 @@ func TestOnlyLiveAnalystsWeighOnAShare(t *testing.T) {
 	}
 	table, err := schema.Parse([]byte("name: visits\ncap: {rho: 1}\nunit: {column: p, rows_per_day: 1, protect: day}\nday: {column: t}\ncolumns: {x: {type: boolean}}"))
 	must(err)
-	_, err = cat.CreateDataset(t.Context(), "admin", schema.Of(table), &budget.Settings{Weights: weights})
+	_, err = cat.CreateOnBlocks(t.Context(), "admin", schema.Of(table), &budget.Settings{Weights: weights})
 	must(err)
 	must(cat.RevokeTokens(t.Context(), "admin", "intern"))
 

@@ -152,7 +152,7 @@ func newFixture(t testing.TB) *fixture {
 		}
 		f.tokens[name] = token
 	}
-	if _, err := f.Catalog.CreateDataset(t.Context(), "admin", schema.Of(synth.Schema()), budget.DefaultSettings()); err != nil {
+	if _, err := f.Catalog.CreateOnBlocks(t.Context(), "admin", schema.Of(synth.Schema()), budget.DefaultSettings()); err != nil {
 		t.Fatal(err)
 	}
 	f.markLoaded(december)

@@ -59,7 +59,7 @@ func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
 	f.reachable.Store(1)
 	table, err := schema.Parse([]byte(visits))
 	f.must(err)
-	_, err = f.catalog.CreateDataset(t.Context(), "admin", schema.Of(table), settings)
+	_, err = f.catalog.CreateOnBlocks(t.Context(), "admin", schema.Of(table), settings)
 	f.must(err)
 	f.must(f.catalog.AddUser(t.Context(), "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), time.Time{}))
 	f.user = f.catalog.View().UserNamed("ada")

@@ -66,8 +66,6 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 	return newClusterOf(t, `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, `+unit+`}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99, nullable: true}}}`)
 }
 
-func init() { os.Setenv("RATION_SEGMENTS", "1") }
-
 func newClusterOf(t *testing.T, declared string) *cluster {
 	c := &cluster{T: t, header: "id,date,n", catalogs: catalogtest.New(t, 3, 1, 3)}
 	logger := slog.New(slog.DiscardHandler)

@@ -67,7 +67,7 @@ func startCluster(t testing.TB, nodes, replicas int, options ...func(*cluster)) 
 	for _, option := range options {
 		option(c)
 	}
-	if _, err := c.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(testSchema(t)), budget.DefaultSettings()); err != nil {
+	if _, err := c.Catalog(1).CreateOnBlocks(t.Context(), "admin", schema.Of(testSchema(t)), budget.DefaultSettings()); err != nil {
 		t.Fatal(err)
 	}
 	for node := range transport.NodeID(nodes) {

@@ -84,7 +84,7 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 	}
 	visits, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, ` + unit + `}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99, nullable: true}}}`))
 	c.check(err)
-	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(visits), budget.DefaultSettings())
+	_, err = c.catalogs.Catalog(1).CreateOnBlocks(t.Context(), "admin", schema.Of(visits), budget.DefaultSettings())
 	c.check(err)
 	c.client, err = client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken})
 	c.check(err)

@@ -16,7 +16,7 @@ func TestAnAppendAfterACorrectedPatientDateStops(t *testing.T) {
 	waits, err := schema.Parse([]byte("{name: waits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date}, " +
 		"patients: {key: id}, columns: {wait: {type: integer, min: 0, max: 99, days_between: [patients.seen, resulted]}}}"))
 	c.check(err)
-	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(waits), budget.DefaultSettings())
+	_, err = c.catalogs.Catalog(1).CreateOnBlocks(t.Context(), "admin", schema.Of(waits), budget.DefaultSettings())
 	c.check(err)
 	write := func(text string) string {
 		path := filepath.Join(t.TempDir(), "file.csv")
