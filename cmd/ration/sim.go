@@ -31,6 +31,7 @@ type simReport struct {
 
 func simCommand() *cobra.Command {
 	settings := budget.DefaultSettings()
+	settings.Sharing = &budget.Sharing{}
 	var outcomes, from string
 	var compare, reuse bool
 	var replacedDays uint16
@@ -86,6 +87,7 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 	flags.Uint32Var(&settings.Parameter, "parameter", 0, "N for dpf-n (default: the jobs per block), or days for dpf-t and dpack (default 365)")
 	flags.Uint32Var(&settings.HorizonDays, "horizon", settings.HorizonDays, "the age in `days` up to which budget is paced")
 	flags.BoolVar(&reuse, "reuse", false, "answer a repeated query from its earlier release")
+	flags.Uint32Var(&settings.Sharing.Percent, "shared-percent", budget.MaxSharedPercent, "with --reuse, the most of each day's cap that shared tables may spend")
 	flags.Uint16Var(&replacedDays, "replace", 0, "have each night's load replace so many earlier `days`, which folds them (default: it appends)")
 	flags.StringVar(&outcomes, "outcomes", "", "write when each job was granted to this `file`")
 	flags.StringVar(&from, "score", "", "score the outcomes in this `file`, as ration bench writes them, and simulate nothing")
@@ -192,6 +194,8 @@ func scoreLines(s policysim.Score) [][2]string {
 		{"Number of exhausted blocks", fmt.Sprint(s.Exhausted.Part)},
 		{"Ranges that they make unaskable", percent(s.Unaskable)},
 		{"Jobs answered by reuse", percent(s.Reused)},
+		{"  from shared tables", percent(s.Shared)},
+		{"Most of a block's cap spent on shared tables", number(s.SharedSpend)},
 		{"Budget saved by reuse", number(s.Saved)},
 	}...)
 }

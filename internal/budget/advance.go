@@ -66,12 +66,13 @@ func (b *Book) Available(analyst Analyst, days day.Range) (available []privacy.R
 // terms are the rules for one claim.
 type terms struct {
 	*Book
-	cost     privacy.Rho
-	advances bool
-	weight   int64
-	share    privacy.Rho
-	loan     privacy.Rho // see loanShares
-	limit    privacy.Rho
+	cost       privacy.Rho
+	advances   bool
+	isPurchase bool // of a shared table
+	weight     int64
+	share      privacy.Rho
+	loan       privacy.Rho // see loanShares
+	limit      privacy.Rho
 	// reach is the claim's days times the analyst's jobs in RateDays.
 	reach int64
 	// appetite is what the analyst would take of every block over its life if
@@ -85,6 +86,7 @@ type terms struct {
 func (b *Book) termsFor(claim Claim) terms {
 	t := terms{Book: b, cost: claim.Cost, advances: b.settings.PolicyName() == PolicyFair, weight: b.settings.Weight(claim.Analyst)}
 	t.limit, t.saved, t.savedOwn = b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
+	t.isPurchase = claim.Analyst == Buyer
 	if t.advances {
 		t.share = min(b.Share(claim.Analyst), b.MaxAdvance())
 		t.reach = int64(claim.Days.Len()) * int64(b.rates[claim.Analyst]+b.baseRate+1)
@@ -109,7 +111,9 @@ func (b *Book) termsFor(claim Claim) terms {
 func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	used, mine := r.less(t.saved, i, r.used[i]+r.proposed[i]), r.less(t.savedOwn, i, own.taken(i))
 	room := r.unlocked[i] - used
-	if t.advances {
+	if t.isPurchase {
+		room = t.cap // it unlocks what it spends
+	} else if t.advances {
 		modest := t.share
 		if own.asked[i] > t.share {
 			modest /= 2

@@ -50,6 +50,7 @@ type run struct {
 	unlocked amounts // ≤ cap, never falls
 	used     amounts // held + spent, ≤ cap
 	held     amounts
+	shared   amounts             // the part of used that shared tables have spent
 	excess   amounts             // spent besides used: see ForceCharge
 	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
@@ -171,6 +172,8 @@ type Block struct {
 	Excess privacy.Rho
 	// WrittenOff is the part of Spent that restores added, and no charge.
 	WrittenOff privacy.Rho
+	// Shared is the part of Spent that bought shared tables.
+	Shared privacy.Rho
 	// Steps counts the unlock steps since the day was first loaded.
 	Steps uint64
 }
@@ -188,7 +191,7 @@ func (b *Book) All(days day.Range) iter.Seq[Block] {
 			if !yield(Block{
 				Day: r.day(i), Version: r.versions[i], Cap: b.cap,
 				Unlocked: max(r.unlocked[i], r.used[i]), Advanced: max(0, r.used[i]-r.unlocked[i]),
-				Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], WrittenOff: r.writtenOff[i], Steps: r.steps[i],
+				Held: r.held[i], Spent: r.used[i] - r.held[i], Excess: r.excess[i], WrittenOff: r.writtenOff[i], Shared: r.shared[i], Steps: r.steps[i],
 			}) {
 				return
 			}

@@ -154,7 +154,9 @@ type Settings struct {
 	// The same for every analyst who is not in limits.
 	DefaultLimit *int64 `protobuf:"varint,9,opt,name=default_limit,json=defaultLimit,proto3,oneof" json:"default_limit,omitempty"`
 	// Whose earlier answers may be given again at no cost.
-	Reuse         Reuse `protobuf:"varint,10,opt,name=reuse,proto3,enum=ration.budget.Reuse" json:"reuse,omitempty"`
+	Reuse Reuse `protobuf:"varint,10,opt,name=reuse,proto3,enum=ration.budget.Reuse" json:"reuse,omitempty"`
+	// Absent for a dataset that spends nothing on shared tables, and never has.
+	Sharing       *Sharing `protobuf:"bytes,45,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,149 @@ func (x *Settings) GetReuse() Reuse {
 	return Reuse_REUSE_ANYONE
 }
 
+func (x *Settings) GetSharing() *Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return nil
+}
+
+// Sharing says which shared tables are bought for each day.
+type Sharing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most of a day's cap that they may spend.
+	Percent  uint32   `protobuf:"varint,1,opt,name=percent,proto3" json:"percent,omitempty"`
+	Declared []*Order `protobuf:"bytes,2,rep,name=declared,proto3" json:"declared,omitempty"`
+	// What demand last chose, the most wanted first.
+	Chosen []*Order `protobuf:"bytes,3,rep,name=chosen,proto3" json:"chosen,omitempty"`
+	// Columns that no chosen shared table may have.
+	Forbidden     []string `protobuf:"bytes,4,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sharing) Reset() {
+	*x = Sharing{}
+	mi := &file_internal_budget_budget_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sharing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sharing) ProtoMessage() {}
+
+func (x *Sharing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sharing.ProtoReflect.Descriptor instead.
+func (*Sharing) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sharing) GetPercent() uint32 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+func (x *Sharing) GetDeclared() []*Order {
+	if x != nil {
+		return x.Declared
+	}
+	return nil
+}
+
+func (x *Sharing) GetChosen() []*Order {
+	if x != nil {
+		return x.Chosen
+	}
+	return nil
+}
+
+func (x *Sharing) GetForbidden() []string {
+	if x != nil {
+		return x.Forbidden
+	}
+	return nil
+}
+
+// Order asks for a shared table on each day.
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As query.ParseSharedTable reads it.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// What each day is to have spent on it, for its present rows.
+	Cost int64 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Unless this is 0, it is bought only for the newest so many days.
+	Days          uint32 `protobuf:"varint,3,opt,name=days,proto3" json:"days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Order) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Order) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *Order) GetDays() uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
+}
+
 // Verdict describes a claim that does not fit. A nil Verdict means it fits.
 type Verdict struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -285,7 +430,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_budget_budget_proto_msgTypes[1]
+	mi := &file_internal_budget_budget_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +442,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[1]
+	mi := &file_internal_budget_budget_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +455,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{1}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Verdict) GetObstacle() Obstacle {
@@ -405,7 +550,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +562,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +575,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{2}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Step) GetNumber() uint64 {
@@ -499,7 +644,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +656,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +669,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{3}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ask) GetAnalyst() uint32 {
@@ -594,7 +739,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +751,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +764,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outlook) GetFreshLevel() int64 {
@@ -668,7 +813,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +825,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +838,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Votes) GetColumn() uint32 {
@@ -735,7 +880,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +892,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +905,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetCap() int64 {
@@ -866,7 +1011,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1023,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1036,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Waiting) GetRun() int32 {
@@ -926,7 +1071,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1083,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1096,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outline) GetColumn() uint32 {
@@ -983,7 +1128,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1140,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1153,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CounterState) GetFold() uint64 {
@@ -1062,7 +1207,7 @@ type SlicedHold struct {
 
 func (x *SlicedHold) Reset() {
 	*x = SlicedHold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1219,7 @@ func (x *SlicedHold) String() string {
 func (*SlicedHold) ProtoMessage() {}
 
 func (x *SlicedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1232,7 @@ func (x *SlicedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicedHold.ProtoReflect.Descriptor instead.
 func (*SlicedHold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SlicedHold) GetAnalyst() uint32 {
@@ -1151,7 +1296,7 @@ type KeptFold struct {
 
 func (x *KeptFold) Reset() {
 	*x = KeptFold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1308,7 @@ func (x *KeptFold) String() string {
 func (*KeptFold) ProtoMessage() {}
 
 func (x *KeptFold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1321,7 @@ func (x *KeptFold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFold.ProtoReflect.Descriptor instead.
 func (*KeptFold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeptFold) GetVersion() uint64 {
@@ -1214,7 +1359,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1371,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1384,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -1288,13 +1433,15 @@ type RunState struct {
 	Outage        bool    `protobuf:"varint,54,opt,name=outage,proto3" json:"outage,omitempty"`
 	AgainstLimits []int64 `protobuf:"varint,43,rep,packed,name=against_limits,json=againstLimits,proto3" json:"against_limits,omitempty"`
 	CountsWhole   bool    `protobuf:"varint,44,opt,name=counts_whole,json=countsWhole,proto3" json:"counts_whole,omitempty"`
+	// What shared tables have spent. Empty if it is zero on every day.
+	Shared        []int64 `protobuf:"varint,45,rep,packed,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1453,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1466,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -1441,6 +1588,13 @@ func (x *RunState) GetCountsWhole() bool {
 	return false
 }
 
+func (x *RunState) GetShared() []int64 {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
 // AnalystState is what one analyst holds or has spent on one run.
 type AnalystState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1458,7 +1612,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1624,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1637,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -1525,7 +1679,7 @@ var File_internal_budget_budget_proto protoreflect.FileDescriptor
 
 const file_internal_budget_budget_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/budget/budget.proto\x12\rration.budget\"\x9a\x04\n" +
+	"\x1cinternal/budget/budget.proto\x12\rration.budget\"\xcc\x04\n" +
 	"\bSettings\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1c\n" +
 	"\tparameter\x18\x02 \x01(\rR\tparameter\x12\x1c\n" +
@@ -1538,14 +1692,24 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x06limits\x18\b \x03(\v2#.ration.budget.Settings.LimitsEntryR\x06limits\x12(\n" +
 	"\rdefault_limit\x18\t \x01(\x03H\x00R\fdefaultLimit\x88\x01\x01\x12*\n" +
 	"\x05reuse\x18\n" +
-	" \x01(\x0e2\x14.ration.budget.ReuseR\x05reuse\x1a:\n" +
+	" \x01(\x0e2\x14.ration.budget.ReuseR\x05reuse\x120\n" +
+	"\asharing\x18- \x01(\v2\x16.ration.budget.SharingR\asharing\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a9\n" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\x9d\x02\n" +
+	"\x0e_default_limit\"\xa1\x01\n" +
+	"\aSharing\x12\x18\n" +
+	"\apercent\x18\x01 \x01(\rR\apercent\x120\n" +
+	"\bdeclared\x18\x02 \x03(\v2\x14.ration.budget.OrderR\bdeclared\x12,\n" +
+	"\x06chosen\x18\x03 \x03(\v2\x14.ration.budget.OrderR\x06chosen\x12\x1c\n" +
+	"\tforbidden\x18\x04 \x03(\tR\tforbidden\"C\n" +
+	"\x05Order\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\x9d\x02\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1629,7 +1793,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xd0\x03\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xe8\x03\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1648,7 +1812,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x0fearlier_savings\x185 \x03(\x03R\x0eearlierSavings\x12\x16\n" +
 	"\x06outage\x186 \x01(\bR\x06outage\x12%\n" +
 	"\x0eagainst_limits\x18+ \x03(\x03R\ragainstLimits\x12!\n" +
-	"\fcounts_whole\x18, \x01(\bR\vcountsWhole\"\x91\x01\n" +
+	"\fcounts_whole\x18, \x01(\bR\vcountsWhole\x12\x16\n" +
+	"\x06shared\x18- \x03(\x03R\x06shared\"\x91\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
@@ -1680,50 +1845,55 @@ func file_internal_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
 	(*Settings)(nil),     // 2: ration.budget.Settings
-	(*Verdict)(nil),      // 3: ration.budget.Verdict
-	(*Step)(nil),         // 4: ration.budget.Step
-	(*Ask)(nil),          // 5: ration.budget.Ask
-	(*Outlook)(nil),      // 6: ration.budget.Outlook
-	(*Votes)(nil),        // 7: ration.budget.Votes
-	(*Snapshot)(nil),     // 8: ration.budget.Snapshot
-	(*Waiting)(nil),      // 9: ration.budget.Waiting
-	(*Outline)(nil),      // 10: ration.budget.Outline
-	(*CounterState)(nil), // 11: ration.budget.CounterState
-	(*SlicedHold)(nil),   // 12: ration.budget.SlicedHold
-	(*KeptFold)(nil),     // 13: ration.budget.KeptFold
-	(*Notes)(nil),        // 14: ration.budget.Notes
-	(*RunState)(nil),     // 15: ration.budget.RunState
-	(*AnalystState)(nil), // 16: ration.budget.AnalystState
-	nil,                  // 17: ration.budget.Settings.WeightsEntry
-	nil,                  // 18: ration.budget.Settings.LimitsEntry
+	(*Sharing)(nil),      // 3: ration.budget.Sharing
+	(*Order)(nil),        // 4: ration.budget.Order
+	(*Verdict)(nil),      // 5: ration.budget.Verdict
+	(*Step)(nil),         // 6: ration.budget.Step
+	(*Ask)(nil),          // 7: ration.budget.Ask
+	(*Outlook)(nil),      // 8: ration.budget.Outlook
+	(*Votes)(nil),        // 9: ration.budget.Votes
+	(*Snapshot)(nil),     // 10: ration.budget.Snapshot
+	(*Waiting)(nil),      // 11: ration.budget.Waiting
+	(*Outline)(nil),      // 12: ration.budget.Outline
+	(*CounterState)(nil), // 13: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 14: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 15: ration.budget.KeptFold
+	(*Notes)(nil),        // 16: ration.budget.Notes
+	(*RunState)(nil),     // 17: ration.budget.RunState
+	(*AnalystState)(nil), // 18: ration.budget.AnalystState
+	nil,                  // 19: ration.budget.Settings.WeightsEntry
+	nil,                  // 20: ration.budget.Settings.LimitsEntry
 }
 var file_internal_budget_budget_proto_depIdxs = []int32{
-	17, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	18, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	19, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	20, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
-	1,  // 3: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
-	6,  // 4: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
-	5,  // 5: ration.budget.Step.asks:type_name -> ration.budget.Ask
-	7,  // 6: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
-	2,  // 7: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	15, // 8: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	16, // 9: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	6,  // 10: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	14, // 11: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	11, // 12: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
-	12, // 13: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
-	13, // 14: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
-	9,  // 15: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 3: ration.budget.Settings.sharing:type_name -> ration.budget.Sharing
+	4,  // 4: ration.budget.Sharing.declared:type_name -> ration.budget.Order
+	4,  // 5: ration.budget.Sharing.chosen:type_name -> ration.budget.Order
+	1,  // 6: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
+	8,  // 7: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
+	7,  // 8: ration.budget.Step.asks:type_name -> ration.budget.Ask
+	9,  // 9: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
+	2,  // 10: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
+	17, // 11: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	18, // 12: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	8,  // 13: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	16, // 14: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	13, // 15: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	14, // 16: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	15, // 17: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	11, // 18: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_budget_budget_proto_init() }
@@ -1738,7 +1908,7 @@ func file_internal_budget_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_budget_budget_proto_rawDesc), len(file_internal_budget_budget_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

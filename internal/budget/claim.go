@@ -74,6 +74,9 @@ func (b *Book) allows(claim Claim) bool {
 }
 
 func (b *Book) limitOf(analyst Analyst) privacy.Rho {
+	if analyst == Buyer {
+		return b.settings.SharedLimit(b.cap)
+	}
 	if limit, limited := b.settings.Limit(analyst); limited {
 		return limit
 	}
@@ -203,6 +206,9 @@ func (b *Book) move(claim Claim, how movement) {
 	}
 	for _, r := range b.overlapping(claim.Days) {
 		for i, end := offsets(r.number, claim.Days); i < end; i++ {
+			if claim.Analyst == Buyer {
+				r.notePurchase(i, how.spent*claim.Cost, b.cap)
+			}
 			if !r.sound(i, b.cap) {
 				panic(r.unsound(i, b.cap)) // going on would overspend or refund spend, which is worse than stopping
 			}

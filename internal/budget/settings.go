@@ -65,7 +65,7 @@ func (s *Settings) Validate() error {
 	if lowest < 0 {
 		return fmt.Errorf("a limit cannot be negative")
 	}
-	return nil
+	return s.GetSharing().validate()
 }
 
 // PolicyName returns the policy in force.

@@ -185,7 +185,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		r := b.ensureRun(day.Run(state.Run))
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
-		r.growth = state.Growth
+		r.growth, r.shared = state.Growth, toAmounts(state.Shared)
 		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		for i, version := range r.versions {
@@ -207,6 +207,7 @@ func (r *run) state() *RunState {
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
 		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
 		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), AgainstLimits: r.againstLimits.listIfAny(), Growth: r.growth,
+		Shared: r.shared.listIfAny(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package privacy
 
 import (
+	"math"
 	"math/big"
 	"math/bits"
 )
@@ -14,6 +15,15 @@ type Int128 struct {
 
 // Int128Of widens an integer.
 func Int128Of(value int64) Int128 { return Int128{value >> 63, uint64(value)} }
+
+// NearestInt128 rounds a number below 2^127 in size. Ties go to even, so that they cancel out.
+func NearestInt128(value float64) Int128 {
+	if math.Abs(value) < 0x1p62 {
+		return Int128Of(int64(math.RoundToEven(value)))
+	}
+	high := math.Floor(value / 0x1p64)
+	return Int128{int64(high), uint64(value - float64(high*0x1p64))}
+}
 
 // Add returns a + b.
 func (a Int128) Add(b Int128) Int128 {

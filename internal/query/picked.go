@@ -38,7 +38,7 @@ func (p *Plan) hasPickedIntervals() bool {
 	if p.outer != nil {
 		return p.outer.Joint
 	}
-	return p.aggregates[0].picked
+	return p.shared == nil && p.aggregates[0].picked
 }
 
 func (p *planner) picksRows() bool {

@@ -55,6 +55,7 @@ type Plan struct {
 	digest        [sha256.Size]byte // see boundStatement
 	normalForm    [sha256.Size]byte
 	rules         expr.Rules
+	shared        *SharedTable // set if the plan buys one
 	dimensions    []dimension
 	statistics    []statistic // one for each of Noises
 	aggregates    []aggregate

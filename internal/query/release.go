@@ -41,6 +41,9 @@ func (p *Plan) release(exact []*column.Partial, seed privacy.Seed, scanned []byt
 	if p.outer != nil {
 		return p.releaseParts(exact, seed, scanned, notes)
 	}
+	if p.shared != nil {
+		return p.addNoise(exact[0], seed, scanned).encodeSharedTable()
+	}
 	return p.addNoise(exact[0], seed, scanned).answer(notes)
 }
 

@@ -6,7 +6,9 @@ import (
 	"io"
 	"math"
 
+	"ration/internal/day"
 	"ration/internal/lab/workload"
+	"ration/internal/privacy"
 )
 
 // Never is the time at which a job that is not answered is granted.
@@ -17,13 +19,16 @@ type Outcome struct {
 	GrantedAt []float64
 	// Reused marks the jobs that were given an earlier answer.
 	Reused []bool
+	// Shared marks those of them that shared tables answered, and SharedSpend has what each day spent on those.
+	Shared      []bool
+	SharedSpend map[day.Day]privacy.Rho
 	// Estimates holds the wait, in seconds, that each job was told to expect
 	// when it was queued, and zero for the others, and for those that were told that it is up to demand.
 	Estimates []float32
 }
 
 func newOutcome(jobs int) Outcome {
-	outcome := Outcome{make([]float64, jobs), make([]bool, jobs), make([]float32, jobs)}
+	outcome := Outcome{make([]float64, jobs), make([]bool, jobs), make([]bool, jobs), map[day.Day]privacy.Rho{}, make([]float32, jobs)}
 	for index := range jobs {
 		outcome.GrantedAt[index] = Never
 	}

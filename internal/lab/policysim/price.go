@@ -21,18 +21,27 @@ type request struct {
 	ask  privacy.Ask
 }
 
+func (r request) plan(dataset *schema.Dataset) (*query.Plan, error) {
+	statement, err := query.Parse(r.sql)
+	if err != nil {
+		return nil, err
+	}
+	return query.Prepare(statement, dataset, r.days, r.ask)
+}
+
 // price is what a request would be charged. Its Claim has no analyst, and no cost if the planner refuses it.
 type price struct {
 	budget.Claim
 	timeCost privacy.Rho
+	request  request
 }
 
 // A pricer prices the jobs of one trace. Under a patient's cap it plans their SQL on the
 // synthetic visits, as a node would. Otherwise it takes each job's cost as it stands.
 type pricer struct {
-	limit privacy.Cap
-	table *schema.Schema // nil if jobs are not planned
-	known map[request]price
+	limit   privacy.Cap
+	dataset *schema.Dataset // nil if jobs are not planned
+	known   map[request]price
 }
 
 func newPricer(header workload.Header) (*pricer, error) {
@@ -45,30 +54,26 @@ func newPricer(header workload.Header) (*pricer, error) {
 		return nil, err
 	}
 	table.Cap = limit
-	return &pricer{limit, table, map[request]price{}}, nil
+	return &pricer{limit, schema.Of(table), map[request]price{}}, nil
 }
 
 func (p *pricer) dayCap() privacy.Rho {
-	if p.table == nil {
+	if p.dataset == nil {
 		return p.limit.Rho
 	}
-	return p.table.DayCap()
+	return p.dataset.DayCap()
 }
 
 func (p *pricer) price(job workload.Job) (price, error) {
 	asked := request{job.SQL, day.Range{First: day.Day(job.First), Last: day.Day(job.Last)}, privacy.Ask{Rho: job.Rho, Epsilon: job.Epsilon, Error: job.Error}}
-	if p.table == nil {
+	if p.dataset == nil {
 		cost, _, err := privacy.Calibrate(p.limit, asked.ask, nil, privacy.TimePrice{})
 		return price{Claim: budget.Claim{Days: asked.days, Cost: cost}}, err
 	}
 	if found, known := p.known[asked]; known {
 		return found, nil
 	}
-	statement, err := query.Parse(job.SQL)
-	if err != nil {
-		return price{}, err
-	}
-	plan, err := query.Prepare(statement, schema.Of(p.table), asked.days, asked.ask)
+	plan, err := asked.plan(p.dataset)
 	if _, refused := errors.AsType[*query.Error](err); refused {
 		return price{Claim: budget.Claim{Days: asked.days}}, nil
 	}
@@ -78,6 +83,6 @@ func (p *pricer) price(job workload.Job) (price, error) {
 	if len(p.known) == mostPrices {
 		clear(p.known)
 	}
-	p.known[asked] = price{budget.Claim{Days: plan.Days, Cost: plan.Cost, Sliced: plan.Sliced()}, plan.TimeCost}
+	p.known[asked] = price{budget.Claim{Days: plan.Days, Cost: plan.Cost, Sliced: plan.Sliced()}, plan.TimeCost, asked}
 	return p.known[asked], nil
 }

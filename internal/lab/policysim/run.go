@@ -22,6 +22,7 @@ type replay struct {
 	Outcome
 	book   *budget.Book
 	demand scheduler.Demand
+	shared *sharedTables // may be nil
 	// released holds the highest cost paid for each question.
 	released map[release]privacy.Rho
 	// waiting and indexes list the same jobs.
@@ -43,7 +44,7 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	settings.Analysts = uint32(w.accounts())
 	r := &replay{
 		Workload: w, book: budget.NewBook(w.Cap, 0, 1), released: map[release]privacy.Rho{},
-		Outcome: newOutcome(len(w.Jobs)), leave: map[int]func(){},
+		Outcome: newOutcome(len(w.Jobs)), leave: map[int]func(){}, shared: newSharedTables(w, settings),
 		newest: w.Header.Blocks - 1, stepSeconds: w.Header.DaySeconds / budget.StepsPerDay,
 	}
 	r.book.Configure(settings)
@@ -77,7 +78,9 @@ func (r *replay) load(newest int) {
 		if r.replacedDays > 0 {
 			r.book.Fold(r.folded(r.newest, newest), uint64(newest))
 		}
-		r.newest = newest
+		if r.newest = newest; r.shared != nil {
+			r.buySharedTables()
+		}
 	}
 }
 
@@ -113,6 +116,10 @@ func (r *replay) pending(index int, now float64) bool {
 func (r *replay) arrive(index int) {
 	job := &r.Jobs[index]
 	if !r.possible(job) {
+		return
+	}
+	if r.shared != nil && r.shared.answer(job, r.newest) {
+		r.GrantedAt[index], r.Reused[index], r.Shared[index] = job.At, true, true
 		return
 	}
 	if key, reusable := r.release(job); reusable && r.released[key] >= job.Cost {

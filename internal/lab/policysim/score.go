@@ -80,6 +80,9 @@ type Score struct {
 	// Saved is the percentage of the answered jobs' cost that reuse spared.
 	Reused Count   `json:"reused"`
 	Saved  float64 `json:"saved_by_reuse_percent"`
+	// Shared counts the jobs that shared tables answered, and SharedSpend is the largest percentage of one block's cap that bought them.
+	Shared      Count   `json:"from_shared_tables"`
+	SharedSpend float64 `json:"shared_tables_percent"`
 }
 
 // Score scores an outcome, from the simulator or from a cluster.
@@ -106,6 +109,7 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 		perAnalyst[job.Analyst].add(answered)
 		s.Answered.add(answered)
 		s.Reused.add(reused)
+		s.Shared.add(outcome.Shared[index])
 		class, _ := slices.BinarySearch(WidthLimits[:], width)
 		s.ByWidth[class].add(answered)
 		if answered {
@@ -128,6 +132,10 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 	supply := float64(w.Cap) * float64(max(1, w.blocks()))
 	s.Load, s.Saved = asked/supply, 100*saved/max(1, saved+spent)
 	all, forTime := w.spend(outcome)
+	for of, cost := range outcome.SharedSpend {
+		all.add(day.Range{First: of, Last: of}, cost)
+		s.SharedSpend = max(s.SharedSpend, 100*float64(cost)/float64(w.Cap))
+	}
 	s.addBlocks(all, forTime, w.Cap, w.share(), horizonDays)
 	return s
 }

@@ -12,6 +12,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/lab/workload"
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 // Workload is a trace, priced and ready to be run any number of times. Block
@@ -24,7 +25,8 @@ type Workload struct {
 	Analysts []string
 	Jobs     []Job // in time order, without retries
 
-	replacedDays int // see ReplaceNightly
+	dataset      *schema.Dataset // nil if jobs are not planned
+	replacedDays int             // see ReplaceNightly
 }
 
 // Job is one job of a Workload. Times are in seconds.
@@ -37,6 +39,7 @@ type Job struct {
 	Modest bool
 	// question numbers the job's SQL and kind of noise. Zero means no SQL.
 	question uint32
+	request  request
 	timeCost privacy.Rho // the part of Cost that pays for time
 }
 
@@ -46,7 +49,7 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 	if err != nil {
 		return nil, err
 	}
-	w := &Workload{Header: header, Cap: pricer.dayCap()}
+	w := &Workload{Header: header, Cap: pricer.dayCap(), dataset: pricer.dataset}
 	analysts, questions := map[string]budget.Analyst{}, map[string]uint32{}
 	var seen []map[string]struct{} // each analyst's job IDs
 	for job, err := range jobs {
@@ -74,7 +77,7 @@ func Load(header workload.Header, jobs iter.Seq2[workload.Job, error]) (*Workloa
 		}
 		price.Analyst = analyst
 		w.Jobs = append(w.Jobs, Job{
-			Claim: price.Claim, timeCost: price.timeCost,
+			Claim: price.Claim, timeCost: price.timeCost, request: price.request,
 			ID: job.ID, At: job.At, Deadline: job.At + job.Patience, question: questions[job.SQL],
 		})
 	}

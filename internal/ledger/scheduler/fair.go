@@ -100,10 +100,11 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		}
 		return int64(max(1, min(level*limit, float64(budget.OpenLevel))))
 	}
-	step.Outlook.FreshLevel = units(o.at(0, 0).level(1))
+	step.Outlook.FreshLevel = units(o.at(0, 0).level(1 - float64(book.Settings().SharedDue(book.Cap(), 0))/limit))
 	for block := range book.All(span) {
 		future := o.at(int(book.Newest()-block.Day), o.idleDays)
-		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent) / limit))
+		toBuy := max(0, book.Settings().SharedDue(block.Cap, int(book.Newest()-block.Day))-block.Shared)
+		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent-toBuy) / limit))
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*shortestLifeDays-float64(block.Steps), 1)

@@ -1,0 +1,71 @@
+package budget
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"ration/internal/privacy"
+)
+
+// Buyer is the analyst whose jobs buy shared tables. Users are counted from 1, and never this far.
+const Buyer Analyst = math.MaxInt32
+
+// BuyerName stands for it wherever users are named. No user can have such a name.
+const BuyerName = "(shared tables)"
+
+const (
+	// MaxSharedPercent is the most of a day's cap that shared tables may spend. A new dataset allows that much.
+	MaxSharedPercent = 80
+	// MaxOrders bounds the declared shared tables, and also the chosen ones.
+	MaxOrders = 64
+)
+
+func (s *Sharing) validate() error {
+	switch {
+	case s.GetPercent() > MaxSharedPercent:
+		return fmt.Errorf("shared tables may have at most %d%% of the cap", MaxSharedPercent)
+	case len(s.GetDeclared()) > MaxOrders:
+		return fmt.Errorf("at most %d shared tables may be declared", MaxOrders)
+	}
+	return nil
+}
+
+// FollowsDemand reports whether analysts' requests choose shared tables. They do only where
+// anyone may be given what another's request has led to.
+func (s *Settings) FollowsDemand() bool {
+	return s.GetReuse() == Reuse_REUSE_ANYONE && s.GetSharing().GetPercent() > 0
+}
+
+// Orders returns the shared tables to buy, the declared ones first.
+func (s *Settings) Orders() []*Order {
+	if !s.FollowsDemand() {
+		return s.GetSharing().GetDeclared()
+	}
+	return slices.Concat(s.Sharing.Declared, s.Sharing.Chosen)
+}
+
+// SharedLimit returns the most that shared tables may spend on a day with this cap.
+func (s *Settings) SharedLimit(dayCap privacy.Rho) privacy.Rho {
+	return scale(dayCap, int64(s.GetSharing().GetPercent()), 100)
+}
+
+// Covers reports whether the order is for a day that is age days older than the newest.
+func (o *Order) Covers(age int) bool { return o.Days == 0 || age < int(o.Days) }
+
+// SharedDue returns what such a day is to spend on shared tables.
+func (s *Settings) SharedDue(dayCap privacy.Rho, age int) (due privacy.Rho) {
+	limit := s.SharedLimit(dayCap)
+	for _, order := range s.Orders() {
+		if order.Covers(age) {
+			due = min(due+privacy.Rho(order.Cost), limit)
+		}
+	}
+	return due
+}
+
+// notePurchase leaves as much unlocked and unused as there was before a shared table was charged.
+func (r *run) notePurchase(i int, cost, dayCap privacy.Rho) {
+	r.shared[i] += cost
+	r.unlocked[i] = min(dayCap, r.unlocked[i]+cost)
+}

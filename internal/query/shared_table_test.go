@@ -1,0 +1,241 @@
+package query
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+func TestATableHasOneName(t *testing.T) {
+	for text, want := range map[string]string{
+		"count":                                      "count",
+		" COUNT by  Sex,age ( 65, 18,18 ) ":          "count by age(18,65), sex",
+		"sum(cost) by left(diagnosis,1), cost()":     "sum(cost) by left(diagnosis,1)",
+		"variance(change) by change(-5),fever(37.5)": "variance(change) by change(-5), fever(37.5)",
+		"count by stay(1,2,3,4,5,6,7,8,9,10,11,12)":  "count by stay",
+		"count by":                  "write a shared table as",
+		"count by patient_id":       "no column",
+		"count by sex, sex":         "twice",
+		"count by cost":             "too many values",
+		"count by age(111)":         "not a value",
+		"count by age(nan)":         "not a value",
+		"count by sex(1)":           "cannot be divided",
+		"sum(sex)":                  "no column of numbers",
+		"count by age, fever, stay": "at most",
+	} {
+		table, err := ParseSharedTable(text, clinic)
+		if err == nil && (table.Name != want || must(ParseSharedTable(want, clinic)).Cells != table.Cells) || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %+v, %v; want %q", text, table, err, want)
+		}
+	}
+}
+
+// bought is a shared table on all of a dataset's days, before its noise.
+type bought struct {
+	*SharedTable
+	plans []*Plan
+	exact []*column.Partial
+}
+
+func (d *dataset) buy(table *SharedTable, cost privacy.Rho) bought {
+	b := bought{Table: table}
+	for of := d.days.First; of <= d.days.Last; of++ {
+		plan := must(table.Prepare(of, cost))
+		b.plans, b.exact = append(b.plans, plan), append(b.exact, d.scan(plan))
+	}
+	return b
+}
+
+// fromTables answers a plan with fresh noise, or with none for seed 0.
+func (d *dataset) fromTables(plan *Plan, seed int, tables ...bought) (answer, *Blend) {
+	question := plan.Question()
+	var fits []*Fit
+	for _, table := range tables {
+		fits = append(fits, question.Fit(table.SharedTable))
+	}
+	var sources []Source
+	for offset := range plan.Days.Len() {
+		for i, table := range tables {
+			sources = append(sources, Source{Fit: fits[i], Day: offset, Variance: table.plans[0].Noises[0].Variance(), Index: i})
+		}
+	}
+	blend := question.Blend(sources)
+	var totals [][]Totals
+	for _, source := range blend.Sources {
+		table, at := tables[source.Index], int(plan.Days.First-d.days.First)+source.Day
+		buying := table.plans[at]
+		if seed == 0 {
+			buying = silenced(buying)
+		}
+		totals = append(totals, []Totals{must(table.Read(buying.Release(table.exact[at], privacy.Seed{byte(seed), byte(seed >> 8)}, nil), table.SharedTable))})
+	}
+	return decodeAnswer(blend.Release(totals)), blend
+}
+
+// withStrayNulls has NULLs also in the columns that do not declare any.
+func withStrayNulls(d *dataset) *dataset {
+	return newDataset(d.table, d.days, func(of day.Day) column.Rows {
+		rows := d.rows[of-d.days.First]
+		for c := range rows.Codes {
+			rows.Codes[c][c] = d.table.Columns[c].Null()
+		}
+		return rows
+	})
+}
+
+func TestExactTablesGiveWhatAScanGives(t *testing.T) {
+	data, answered, withTotals := withStrayNulls(clinicData(1, 20)), 0, 0
+	for seed := range uint64(1500) {
+		sql := randomQuery(seed)
+		plan, err := prepare(sql, data.table, day.Range{First: data.days.First + 10, Last: data.days.First + 19}, hugeRho)
+		if err != nil || plan.Question() == nil || plan.Question().SharedTable() == nil {
+			continue
+		}
+		table := must(ParseSharedTable(plan.Question().SharedTable().Name, data.table))
+		if table.Cells > 1000 || plan.Question().Fit(table) == nil {
+			continue
+		}
+		part := &dataset{data.table, plan.Days, nil, data.blocks[plan.Days.First-data.days.First:]}
+		tables := []bought{part.buy(table, privacy.MaxRho)}
+		if split := plan.Question().split; split != noColumn {
+			total := must(newSharedTable(data.table, slices.DeleteFunc(slices.Clone(table.axes), func(a axis) bool { return a.column == split }), 0, 1))
+			tables, withTotals = append(tables, part.buy(total, privacy.MaxRho)), withTotals+1
+		}
+		got, _ := part.fromTables(plan, 0, tables...)
+		want := decodeAnswer(silenced(plan).Release(data.scan(plan), privacy.Seed{}, nil))
+		same := func(a, b any) bool {
+			x, isNumber := a.(float64)
+			y, alsoNumber := b.(float64)
+			return a == b || isNumber && alsoNumber && near(x, y)
+		}
+		if !slices.EqualFunc(got.Rows, want.Rows, func(a, b []any) bool { return slices.EqualFunc(a, b, same) }) {
+			t.Fatalf("%s\nfrom %s gives %v,\nnot %v", sql, table.Name, got.Rows, want.Rows)
+		}
+		answered++
+	}
+	if t.Logf("%d queries were answered, %d with a total", answered, withTotals); answered < 100 || withTotals < 10 {
+		t.Error("too few")
+	}
+}
+
+// The tolerances are 4.5 standard errors, so all the checks together fail by chance once in about 5,000 choices of seeds.
+func TestAnswersFromTablesAreUnbiasedAndCovered(t *testing.T) {
+	const trials, errors = 400, 4.5
+	data := withStrayNulls(clinicData(2, 400))
+	data.days.Last = data.days.First + 3
+	for _, c := range []struct {
+		selected string
+		tables   []string
+		unbiased bool
+	}{
+		{"COUNT(*) FROM visits WHERE sex = 'F'", []string{"count by sex", "count by sex, readmitted", "sum(stay) by sex"}, true},
+		{"COUNT(*) FROM visits WHERE age >= 18 AND diagnosis LIKE 'J%'", []string{"count by age(18,65), diagnosis", "count by age(40), diagnosis", "count by left(diagnosis,1)"}, true},
+		{"COUNT(*) FROM visits WHERE age IS NULL OR age >= 65", []string{"count by age(18,65)", "count by age(65), sex"}, true},
+		{"SUM(change) FROM visits WHERE diagnosis LIKE 'J%'", []string{"sum(change) by left(diagnosis,1)", "variance(change) by diagnosis"}, true},
+		{"AVG(cost) FROM visits", []string{"sum(cost) by sex"}, false},
+		{"AVG(stay) FROM visits WHERE stay >= 8", []string{"sum(stay) by stay(8)"}, false},
+		{"AVG(CASE WHEN stay >= 2 THEN 1 ELSE 0 END) FROM visits", []string{"count by stay"}, false},
+		{"100.0 * COUNT(*) FILTER (WHERE readmitted) / COUNT(*) FROM visits", []string{"count by readmitted"}, false},
+		{"STDDEV(age) FROM visits", []string{"variance(age)"}, false},
+	} {
+		sql := "SELECT " + c.selected
+		plan, truth := data.plan(t, sql, privacy.Ask{Rho: "0.001"}), data.exactly(t, sql).Rows[0][0].(float64)
+		var tables []bought
+		for _, name := range c.tables {
+			tables = append(tables, data.buy(must(ParseSharedTable(name, clinic)), privacy.One/5))
+		}
+		var covered, sum, squares float64
+		for seed := 1; seed <= trials; seed++ {
+			got, _ := data.fromTables(plan, seed, tables...)
+			off := got.Rows[0][0].(float64) - truth
+			sum, squares = sum+off, squares+off*off
+			if covers(got.Intervals[0][0], truth) {
+				covered++
+			}
+		}
+		slack := errors * math.Sqrt(0.95*0.05/trials)
+		if covered/trials < 0.95-slack || c.unbiased && (math.Abs(sum) > errors*math.Sqrt(squares) || covered == trials) || squares == 0 {
+			t.Errorf("%s: %v of %d cover, and the errors sum to %v with squares of %v", sql, covered, trials, sum, squares)
+		}
+	}
+}
+
+func TestTheFreeOffersAreJustEnough(t *testing.T) {
+	data := clinicData(3, 5)
+	table := data.buy(must(ParseSharedTable("sum(cost) by sex", clinic)), privacy.One/100)
+	for _, sql := range []string{"SELECT sex, COUNT(*), SUM(cost) FROM visits GROUP BY sex", "SELECT visit_date, COUNT(*) FROM visits GROUP BY 1"} {
+		blendAt := func(ask privacy.Ask) *Blend {
+			_, blend := data.fromTables(data.plan(t, sql, ask), 0, table)
+			return blend
+		}
+		short := blendAt(hugeRho)
+		cost, free := short.FreeCost(), short.FreeError()
+		for ask, want := range map[privacy.Ask]bool{
+			{Rho: json.Number(cost.String())}: true, {Rho: json.Number((cost + cost/50).String())}: false,
+			{Error: json.Number(fmt.Sprint(free))}: true, {Error: json.Number(fmt.Sprint(free * 0.98))}: false,
+		} {
+			if blendAt(ask).Suffices() != want {
+				t.Errorf("%s at %+v: want %v", sql, ask, want)
+			}
+		}
+	}
+}
+
+func TestSomeQuestionsFitNoTable(t *testing.T) {
+	data, table := &dataset{table: clinic, days: clinicDays}, must(ParseSharedTable("sum(stay) by age(18), left(diagnosis,1)", clinic))
+	for _, selected := range []string{
+		"COUNT(DISTINCT patient_id) FROM visits", "MEDIAN(stay) FROM visits", "COUNT(*) FROM visits WHERE age > 18", "COUNT(*) FROM visits WHERE sex = 'F'",
+		"COUNT(*) FROM visits WHERE diagnosis = 'J10'", "VARIANCE(stay) FROM visits", "SUM(age) FROM visits", "COUNT(*) FROM visits WHERE stay > age",
+	} {
+		if question := data.plan(t, "SELECT "+selected, hugeRho).Question(); question != nil && question.Fit(table).Alone() {
+			t.Errorf("%s fits", selected)
+		}
+	}
+}
+
+func TestATableIsReadUnderAGrownSchema(t *testing.T) {
+	under := func(name string, values ...string) *SharedTable {
+		table := *clinic
+		table.Columns = []schema.Column{{Name: "code", Type: schema.Category, Values: values}}
+		return must(ParseSharedTable(name, &table))
+	}
+	got, err := under("count by code", "A1", "A2", "B1").Read([]byte(`{"rows":[[1,2,3]]}`), under("count by code", "A1", "B1"))
+	if err != nil || !slices.Equal(got[0], []float64{1, 0, 2, 3}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	if under("count by left(code,1)", "A1", "B1", "A2").CanRead(under("count by left(code,1)", "A1", "A2")) {
+		t.Error("a class that is split is read")
+	}
+}
+
+func TestNoPatientMovesATableFurtherThanItPaidFor(t *testing.T) {
+	random, patient := rand.New(rand.NewPCG(6, 6)), clinicFor(clinic.Cap, 24, 3)
+	for _, name := range []string{
+		"count", "count by age(18,65), sex", "sum(cost) by left(diagnosis,1)", "variance(change) by change(-5), fever(37.5)", "variance(stay) by stay",
+	} {
+		for _, under := range []*schema.Schema{clinic, patient} {
+			plan, most := must(must(ParseSharedTable(name, under)).Prepare(clinicDays.First, privacy.One/100)), 0.0
+			for range 200 {
+				exact, loss := onePatientDay(random, clinicDays.First).scan(plan), 0.0
+				for i := range plan.statistics {
+					for _, change := range plan.statistics[i].exact(exact, plan.Scan.Groups()) {
+						loss += math.Pow(change.Float64()/plan.Noises[i].Scale, 2) / 2
+					}
+				}
+				most = max(most, loss)
+			}
+			if paid := (plan.Cost - plan.TimeCost).Float64(); most > paid || most < 0.99*paid || plan.Scan.Jitter == 0 {
+				t.Errorf("%s: the worst day lost %g of %g, with a jitter of %v", name, most, paid, plan.Scan.Jitter)
+			}
+		}
+	}
+}

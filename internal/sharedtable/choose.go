@@ -1,0 +1,193 @@
+// Package sharedtable decides which shared tables to buy, and when. It is pure, so the cluster and
+// the simulator run the same code. It reads requests, prices and the times of loads, and never a row or an answer.
+package sharedtable
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"ration/internal/budget"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/schema"
+)
+
+// journal/buying-shared-tables.md says what each of these is worth.
+const (
+	// Demand is each analyst's newest JobsPerAnalyst jobs of the last DemandDays. So a flood counts for no more than steady use.
+	DemandDays     = 7
+	JobsPerAnalyst = 16
+	// A shared table must answer jobs of leastAnalysts. One that fits a few one-off questions answers no later one.
+	leastAnalysts = 5
+	// Shared tables take capPerJobs times as much of the cap as they answer of the jobs.
+	capPerJobs = 1.25
+	// A request counts for a more popular shared table if that has at most mostFiner times the cells that it needs.
+	mostFiner = 2
+	// A shared table is bought for as many days back as this part of the jobs that it answers reach.
+	reachCovered = 0.95
+	// mostCandidates and rounds bound the time of a choice.
+	mostCandidates, rounds = 256, 4
+)
+
+// Request is a recent job that allowed reuse, whatever became of it.
+type Request struct {
+	Analyst budget.Analyst
+	Plan    *query.Plan
+	// Newest was the dataset's newest day when it came.
+	Newest day.Day
+}
+
+// question is a request that some shared table could answer.
+type question struct {
+	Request
+	*query.Question
+	cells int // of the smallest that could
+}
+
+// candidate is a shared table that may be bought, with the requests that count for it.
+type candidate struct {
+	shared             *query.SharedTable
+	requests, answered []question
+	cost               privacy.Rho // for each day
+}
+
+// Choose returns the shared tables that some requests call for, the most wanted first.
+//
+// It starts with all the budget that they may have, divided in proportion to their requests. Each round then
+// finds the jobs that they would answer, drops those that answer too few, and lowers the budget to what the jobs justify.
+func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Request) (orders []*budget.Order) {
+	dayCap, candidates := dataset.DayCap(), candidatesFor(dataset, settings, requests)
+	most := spendable(settings.SharedLimit(dayCap))
+	var declared []query.Purchase
+	for _, order := range settings.GetSharing().GetDeclared() {
+		if shared, err := query.ParseSharedTable(order.Name, dataset); err == nil {
+			declared, most = appendPurchase(declared, shared, privacy.Rho(order.Cost)), max(0, most-privacy.Rho(order.Cost))
+		}
+	}
+	total := most
+	for range rounds {
+		divide(total, candidates)
+		findAnswered(candidates, declared)
+		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.answered) < leastAnalysts })
+		total = min(most, justified(candidates, len(requests), dayCap))
+	}
+	divide(total, candidates)
+	for _, c := range candidates {
+		if c.cost > 0 {
+			orders = append(orders, &budget.Order{Name: c.shared.Name, Cost: int64(c.cost), Days: c.reach()})
+		}
+	}
+	return orders
+}
+
+// candidatesFor gives each request to the most popular shared table that suits it.
+func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests []Request) []*candidate {
+	byName := map[string]*candidate{}
+	for _, request := range requests {
+		asked := request.Plan.Question(dataset)
+		if asked == nil {
+			continue
+		}
+		own := asked.SharedTable()
+		if own == nil || slices.ContainsFunc(settings.GetSharing().GetForbidden(), own.Has) || IsDeclared(settings, own.Name) {
+			continue
+		}
+		if byName[own.Name] == nil {
+			byName[own.Name] = &candidate{shared: own}
+		}
+		byName[own.Name].requests = append(byName[own.Name].requests, question{request, asked, own.Cells})
+	}
+	candidates := mostWanted(slices.Collect(maps.Values(byName)), mostCandidates)
+	// Bands at 18 and 65 also answer those who ask about children alone.
+	for _, coarse := range slices.Backward(candidates) {
+		for _, fine := range candidates {
+			misfits := func(q question) bool { return fine.shared.Cells > mostFiner*q.cells || !q.Fits(fine.shared) }
+			if fine != coarse && !slices.ContainsFunc(coarse.requests, misfits) && analystsOf(fine.requests) >= leastAnalysts {
+				fine.requests, coarse.requests = append(fine.requests, coarse.requests...), nil
+				break
+			}
+		}
+	}
+	return mostWanted(slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.requests) < leastAnalysts }), budget.MaxOrders)
+}
+
+// IsDeclared reports whether a steward has ordered a shared table.
+func IsDeclared(settings *budget.Settings, name string) bool {
+	return slices.ContainsFunc(settings.GetSharing().GetDeclared(), func(order *budget.Order) bool { return order.Name == name })
+}
+
+func mostWanted(candidates []*candidate, count int) []*candidate {
+	slices.SortFunc(candidates, func(a, b *candidate) int {
+		return cmp.Or(len(b.requests)-len(a.requests), cmp.Compare(a.shared.Name, b.shared.Name))
+	})
+	return candidates[:min(count, len(candidates))]
+}
+
+func analystsOf(questions []question) int {
+	analysts := map[budget.Analyst]bool{}
+	for _, q := range questions {
+		analysts[q.Analyst] = true
+	}
+	return len(analysts)
+}
+
+func divide(total privacy.Rho, candidates []*candidate) {
+	requests := 0
+	for _, c := range candidates {
+		requests += len(c.requests)
+	}
+	for _, c := range candidates {
+		c.cost = total / privacy.Rho(requests) * privacy.Rho(len(c.requests))
+	}
+}
+
+// appendPurchase appends nothing if the cost does not cover the scan's time.
+func appendPurchase(held []query.Purchase, shared *query.SharedTable, cost privacy.Rho) []query.Purchase {
+	plan, err := shared.Prepare(0, cost)
+	if err != nil {
+		return held
+	}
+	return append(held, query.Purchase{Shared: shared, Cost: cost, Variance: plan.Noises[0].Variance()})
+}
+
+// findAnswered tries each request as if all its days had every candidate.
+func findAnswered(candidates []*candidate, declared []query.Purchase) {
+	held := slices.Clone(declared)
+	for _, c := range candidates {
+		held = appendPurchase(held, c.shared, c.cost)
+	}
+	for _, c := range candidates {
+		c.answered = slices.DeleteFunc(slices.Clone(c.requests), func(q question) bool {
+			blend := q.Blend(slices.Repeat([][]query.Purchase{held}, q.Plan.Days.Len()))
+			return blend == nil || !blend.Suffices()
+		})
+	}
+}
+
+// justified returns what the jobs that are answered are worth, for each day. That is never more than they
+// would pay by themselves, so a cap that is ample for them is left alone.
+func justified(candidates []*candidate, requests int, dayCap privacy.Rho) privacy.Rho {
+	var answered, wouldPay float64
+	for _, c := range candidates {
+		for _, q := range c.answered {
+			answered++
+			wouldPay += float64(q.Plan.Cost) * float64(q.Plan.Days.Len()) / DemandDays
+		}
+	}
+	return privacy.Rho(min(wouldPay, min(1, capPerJobs*answered/float64(max(1, requests)))*float64(dayCap)))
+}
+
+// reach returns for how many days back a candidate is worth buying. No single analyst can lengthen that.
+func (c *candidate) reach() uint32 {
+	var ofJobs []int
+	ofAnalysts := map[budget.Analyst]int{}
+	for _, q := range c.answered {
+		reach := int(q.Newest-q.Plan.Days.First) + 1
+		ofJobs, ofAnalysts[q.Analyst] = append(ofJobs, reach), max(ofAnalysts[q.Analyst], reach)
+	}
+	slices.Sort(ofJobs)
+	secondFurthest := slices.Sorted(maps.Values(ofAnalysts))[len(ofAnalysts)-2]
+	return uint32(min(ofJobs[int(reachCovered*float64(len(ofJobs)))], secondFurthest))
+}
