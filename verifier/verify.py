@@ -39,6 +39,7 @@ Json = dict[str, Any]
 UNITS = 10**12  # in one rho
 RUN_DAYS = 28
 MARK_BYTES = 16
+BUYER, BUYER_NAME = 2**31 - 1, "(shared tables)"  # the user whose jobs buy shared tables
 YEAR_DAYS = 365
 MOST_RANGES = 64  # of a slice
 EPOCH = date(1970, 1, 1)
@@ -492,7 +493,8 @@ class Ledger:
         self.changes = Mark()
         self.unit = ""
         self.users: list[str] = []
-        self.user_numbers: dict[str, int] = {}
+        self.user_numbers: dict[str, int] = {BUYER_NAME: BUYER}
+        self.purchases: dict[tuple[str, int], bytes] = {}  # the marks of shared tables, by job ID and day
         self.loads: dict[int, range] = {}
         self.loaded = range(0)
         self.shards: list[Shard] = []
@@ -583,9 +585,13 @@ class Ledger:
     def may_be_forgotten(self, receipt: Receipt) -> bool:
         """Tell whether a restore of its home may have come after a receipt's charge, and not kept it."""
         home = self.shards[self.shard_of(receipt.days[-1])]
-        is_older = receipt.catalog_version < self.restored_at.get((home.number, len(home.kept)), math.inf)
+        is_older = self.is_restored_since(home.number, receipt.catalog_version)
         place = receipt.charge[1].length if receipt.charge else math.inf
         return is_older and any(kept < place for kept in home.kept)
+
+    def is_restored_since(self, shard: int, catalog_version: int) -> bool:
+        restores = len(self.shards[shard].kept)
+        return restores > 0 and catalog_version < self.restored_at.get((shard, restores), math.inf)
 
     def must_extend_earlier(self, shard: Shard) -> bool:
         """Tell whether there is an earlier export, whose log no restore since has cut short."""
@@ -729,7 +735,7 @@ class Ledger:
         width = self.width_of(days)
         if not (
             cost > 0
-            and 1 <= analyst <= len(self.users)
+            and (1 <= analyst <= len(self.users) or analyst == BUYER)
             and days[0] in self.loaded
             and days[-1] in self.loaded
             and home == self.shard_of(days[-1])
@@ -739,6 +745,8 @@ class Ledger:
         ):
             self.fail("bad_charge", f"shard {shard.number} cannot have {line}")
             return
+        if analyst == BUYER and len(days) == 1 and answer:
+            self.purchases[job_id, days[0]] = answer
         job = self.terms_of(days, cost, sliced)
         for totals in (shard.used, shard.spent) if charged else (shard.used,):
             totals.add(days, cost, None if on_base else job.sliced)
@@ -825,7 +833,7 @@ class Ledger:
             self.fail("missing_charge", f"{self.name_of(*job)} is not charged by all of its shards")
 
     def user_name(self, number: int) -> str:
-        return self.users[number - 1]
+        return BUYER_NAME if number == BUYER else self.users[number - 1]
 
     def name_of(self, analyst: int, terms: bytes) -> str:
         return f"a job of {self.user_name(analyst)} at {read_terms(terms)}"
@@ -919,6 +927,13 @@ class OtherDataset(NamedTuple):
     name: str
 
 
+class Purchases(NamedTuple):
+    """The purchases of shared tables that an answer was worked out from."""
+
+    runs: list[tuple[str, range]]  # a series, and its days
+    marks: bytes  # the hash of all their marks
+
+
 class Receipt(NamedTuple):
     analyst: str
     job: str
@@ -933,6 +948,7 @@ class Receipt(NamedTuple):
     alone: bool  # it came with no answer
     sliced: Sliced | None
     catalog_version: int
+    purchases: Purchases | None
 
 
 # The keys that signed last are tried first, as their tables are still cached.
@@ -951,6 +967,16 @@ def check_signer(keys: dict[int, bytes], signed: Json, signature: bytes) -> Prob
     if any(is_signed(key, message, signature) for start, key in keys.items() if start < in_force):
         return Problem("retired_key", "its receipt is signed with a key that was retired before its charge")
     return Problem("bad_receipt", "its receipt was altered, or is signed with a key that the export lacks")
+
+
+def read_purchases(signed: Json) -> Purchases | None:
+    release = signed["release"]
+    if signed["format"] != 4 or release.get("purchases") is None:
+        return None
+    if signed.get("charge") is not None or to_units(release["cost"]) or release["noise"]:
+        raise ValueError("it is from shared tables, and yet has a charge or noise of its own")
+    runs = [(str(run["series"]), to_days(run)) for run in release["purchases"]["runs"]]
+    return Purchases(runs, bytes.fromhex(release["purchases"]["marks_sha256"]))
 
 
 def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> Opened:
@@ -996,7 +1022,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         sealed = release
         if signed["format"] == 2:
             sealed = {name: release[name] for name in ("catalog_version", "data_version", "noise", "nonce")}
-        if signed["format"] >= 3:
+        bought = read_purchases(signed)
+        if signed["format"] >= 3 and not bought:
             terms = {name: release[name] for name in ("noise", "plan", "request_sha256")}
             if charge:  # it paid itself, so the seal must be for the request that it shows
                 terms["request_sha256"] = sha256(canonical(signed["request"]).encode()).hex()
@@ -1006,12 +1033,11 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
         analyst, job = str(signed["analyst"]), str(signed["job"])
         shown = sha256(bytes.fromhex(release.get("nonce", "") + release["answer_sha256"]))[:MARK_BYTES]
         part = None
-        if signed["format"] == 4:
+        if signed["format"] == 4 and not bought:
             part = read_slice(release["slice"], release["catalog_version"], cost)
         logged = int(release.get("catalog_version", 0))
-        return Receipt(
-            analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part, logged
-        )
+        fields = analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part
+        return Receipt(*fields, logged, bought)
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -1088,7 +1114,10 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     signed = ledger.terms_of(days, receipt.cost, receipt.sliced)
     analyst, terms = ledger.user_numbers.get(receipt.analyst), signed.pack()
     forgettable = ledger.may_be_forgotten(receipt)
-    seals.add(receipt.seal, number, terms, receipt.answer, mark is None, forgettable)
+    if not receipt.purchases:
+        seals.add(receipt.seal, number, terms, receipt.answer, mark is None, forgettable)
+    elif problem := check_purchases(ledger, receipt, receipt.purchases):
+        return problem._replace(message=f"{name} {problem.message}")
     if receipt.price > receipt.cost:
         short = f"paid {to_rho(receipt.cost)} for noise that costs {to_rho(receipt.price)}"
         return Problem("underpriced", f"{name} {short}")
@@ -1114,6 +1143,26 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     if not analyst or not load or load[0] > days[-1] or load[-1] < days[0]:
         lacking = "by a user or on a load that is not in the catalog"
         return Problem("rolled_back", f"{name} is {lacking}. {OR_LATER}")
+    return None
+
+
+def check_purchases(ledger: Ledger, receipt: Receipt, named: Purchases) -> Problem | None:
+    """Require a charge for each purchase, with the answer that was read, unless the export may lack it."""
+    shards = map(ledger.shard_of, (*receipt.days[::RUN_DAYS], receipt.days[-1]))
+    restored = {shard for shard in shards if ledger.is_restored_since(shard, receipt.catalog_version)}
+    marks = []
+    for series, days in named.runs:
+        if days[0] not in receipt.days or days[-1] not in receipt.days:
+            return Problem("missing_charge", "names shared tables outside its own days")
+        for day in days:
+            marks.append(ledger.purchases.get((f"{series}.{to_date(day)}", day), b""))
+            if not marks[-1] and day not in ledger.unseen and ledger.shard_of(day) not in restored:
+                lacking = f"is made from a shared table whose charge for {to_date(day)} is not in the export"
+                return Problem("missing_charge", f"{lacking}. {OR_LATER}")
+    if not marks:
+        return Problem("missing_charge", "names no shared table")
+    if all(marks) and not restored and sha256(b"".join(marks)) != named.marks:
+        return Problem("two_answers", "is made from other shared tables than their charges paid for")
     return None
 
 

@@ -189,6 +189,13 @@ func describeOffer(offer *client.Offer) string {
 	case offer.Rho > 0:
 		text = fmt.Sprintf("These days can pay up to --rho %s now.\n", offer.Rho)
 	}
+	if free := offer.Free; free != nil {
+		for flag, amount := range map[string]string{"error": free.Error.String(), "epsilon": free.Epsilon.String(), "rho": free.Rho.String()} {
+			if amount != "" {
+				text += fmt.Sprintf("Shared tables answer it free with --%s %s.\n", flag, amount)
+			}
+		}
+	}
 	if offer.From != nil && offer.To != nil {
 		text += fmt.Sprintf("This cost would run now with --from %s --to %s.\n", offer.From, offer.To)
 	}
@@ -252,6 +259,9 @@ func printQuote(w io.Writer, quote client.Quote) {
 		cost = "free, as an earlier release answers it. With --reuse=false: " + cost
 	}
 	printTable(w, []string{"Cost", cost}, rows)
+	if quote.NotFree != "" {
+		fmt.Fprintln(w, "It is not free.", printable(quote.NotFree))
+	}
 	fmt.Fprint(w, describeOffer(quote.Offer))
 }
 

@@ -51,10 +51,10 @@ func (a *account) awaitPace(ctx context.Context, used time.Duration) error {
 	}
 	a.mutex.Unlock()
 	if late {
-		return cmp.Or(sleep(ctx, until.Sub(now)), error(ErrOverloaded))
+		return cmp.Or(Sleep(ctx, until.Sub(now)), error(ErrOverloaded))
 	}
 	if delay > 0 {
-		return sleep(ctx, delay)
+		return Sleep(ctx, delay)
 	}
 	return nil
 }

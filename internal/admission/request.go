@@ -99,7 +99,7 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 	hold := c.open.tryTake(arrival.User, connectionBytes)
 	if hold == nil {
 		// Even a refusal waits, or its caller would come straight back.
-		return nil, nil, cmp.Or(sleep(ctx, refusalDelay), error(ErrTooManyOpen))
+		return nil, nil, cmp.Or(Sleep(ctx, refusalDelay), error(ErrTooManyOpen))
 	}
 	now, queueing := time.Now(), max(arrival.Wait, LeastQueueing)
 	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), holds: []*Hold{hold}}
@@ -129,7 +129,8 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 	return ctx, r, nil
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
+// Sleep returns an error if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
 		return nil
@@ -157,7 +158,7 @@ func (r *Request) Receiving(ctx context.Context, bytes int64) error {
 // Streaming waits until the user's pace allows more bytes of a long reply.
 func (r *Request) Streaming(ctx context.Context, bytes int) error {
 	if delay := r.slow(1 + int64(bytes/streamBytesPerPace)); delay > 0 {
-		return sleep(ctx, delay)
+		return Sleep(ctx, delay)
 	}
 	return context.Cause(ctx)
 }
@@ -233,7 +234,7 @@ func (c *Controller) Reserve(ctx context.Context, bytes int64) error {
 	}
 	r.prepaid += requests
 	if delay := r.slow(requests); delay > 0 {
-		return sleep(ctx, delay)
+		return Sleep(ctx, delay)
 	}
 	return nil
 }

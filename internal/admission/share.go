@@ -102,7 +102,7 @@ func (s *share) rest(ctx context.Context, duration time.Duration) error {
 	for until := now.Add(duration); now.Before(until) && s.inCompany(now); now = time.Now() {
 		pause := min(until.Sub(now), longestRest)
 		s.company.rested.Add(int64(pause))
-		if err := sleep(ctx, pause); err != nil {
+		if err := Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}

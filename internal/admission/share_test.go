@@ -32,7 +32,7 @@ func busyPart(t *testing.T, heavyUsers int, gap time.Duration) (part float64) {
 				}
 			})
 		}
-		for submit(For(ctx, 1)); sleep(ctx, gap) == nil; {
+		for submit(For(ctx, 1)); Sleep(ctx, gap) == nil; {
 			submit(For(ctx, 1))
 		}
 		workers.Wait()

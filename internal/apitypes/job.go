@@ -109,7 +109,7 @@ type Job struct {
 	Unit      string          `json:"unit,omitempty" doc:"What the noise protects."`
 	Notes     []string        `json:"notes,omitempty"`
 	Charged   privacy.Rho     `json:"charged" required:"false" doc:"ρ charged to each block; 0 if reused."`
-	Reused    bool            `json:"reused,omitempty" doc:"The answer is an earlier release of the same question."`
+	Reused    bool            `json:"reused,omitempty" doc:"The answer is an earlier release of the same question, or comes from shared tables."`
 	Receipt   json.RawMessage `json:"receipt,omitempty" doc:"Signed record of the charge, for audits."`
 	Reason    *Reason         `json:"reason,omitempty"`
 	Offer     *Offer          `json:"offer,omitempty"`
@@ -122,6 +122,7 @@ type Offer struct {
 	Epsilon json.Number `json:"epsilon,omitempty" doc:"For a request in epsilon: the largest, to three digits, that would run now over the same days."`
 	From    *day.Day    `json:"from,omitempty" doc:"With to, the nearest range that would run now at the same cost."`
 	To      *day.Day    `json:"to,omitempty"`
+	Free    *FreeOffer  `json:"free,omitempty" doc:"The best that shared tables would give at no cost."`
 }
 
 // JobSummary is a job without its answer. If its State is Unavailable then only ID and Reason
@@ -156,20 +157,22 @@ type JobList struct {
 
 // Quote tells what a job would cost and when it would run.
 type Quote struct {
-	Cost         privacy.Rho   `json:"cost" doc:"ρ that each block would be charged."`
-	From         day.Day       `json:"from" doc:"First day that would pay."`
-	To           day.Day       `json:"to" doc:"Last day that would pay."`
-	Price        Price         `json:"price"`
-	Available    privacy.Rho   `json:"available" doc:"The largest cost that is open to the caller now on these days, on the job's slice if it has one."`
-	Hint         string        `json:"hint,omitempty" doc:"How to get more for the same cost."`
-	Errors       []ColumnError `json:"errors"`
-	Notes        []string      `json:"notes,omitempty"`
-	Reused       bool          `json:"reused,omitempty" doc:"An earlier release would answer it, so it would be free. Cost is then the price of a new one."`
-	RunsNow      bool          `json:"runs_now"`
-	WaitSeconds  *float64      `json:"wait_seconds" doc:"Expected wait if no other job goes first: 0 if it runs now, null if there is no estimate or it can never run."`
-	MoreLikeThis int64         `json:"more_like_this" doc:"How many more jobs of this cost on these days are open to the caller now, after this one."`
-	Reason       *Reason       `json:"reason,omitempty"`
-	Offer        *Offer        `json:"offer,omitempty"`
+	Cost             privacy.Rho   `json:"cost" doc:"ρ that each block would be charged."`
+	From             day.Day       `json:"from" doc:"First day that would pay."`
+	To               day.Day       `json:"to" doc:"Last day that would pay."`
+	Price            Price         `json:"price"`
+	Available        privacy.Rho   `json:"available" doc:"The largest cost that is open to the caller now on these days, on the job's slice if it has one."`
+	Hint             string        `json:"hint,omitempty" doc:"How to get more for the same cost."`
+	Errors           []ColumnError `json:"errors"`
+	Notes            []string      `json:"notes,omitempty"`
+	Reused           bool          `json:"reused,omitempty" doc:"An earlier release would answer it, so it would be free. Cost is then the price of a new one."`
+	FromSharedTables bool          `json:"from_shared_tables,omitempty" doc:"It would be free because shared tables answer it. Errors are then theirs."`
+	NotFree          string        `json:"not_free,omitempty" doc:"Why the dataset's shared tables do not answer it."`
+	RunsNow          bool          `json:"runs_now"`
+	WaitSeconds      *float64      `json:"wait_seconds" doc:"Expected wait if no other job goes first: 0 if it runs now, null if there is no estimate or it can never run."`
+	MoreLikeThis     int64         `json:"more_like_this" doc:"How many more jobs of this cost on these days are open to the caller now, after this one."`
+	Reason           *Reason       `json:"reason,omitempty"`
+	Offer            *Offer        `json:"offer,omitempty"`
 }
 
 // ColumnError is the accuracy of one noisy column.

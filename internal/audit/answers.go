@@ -55,7 +55,7 @@ func (v *verifier) takeReply(judged verdict) bool {
 	switch {
 	case judged.problem.Code != "":
 		v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
-		if opened != nil {
+		if opened != nil && opened.Purchases == nil {
 			v.addSealUse(v.sealUseOf(v.lines, opened))
 		}
 	case opened == nil:
@@ -107,7 +107,9 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)
 	}
-	v.addSealUse(v.sealUseOf(line, opened))
+	if opened.Purchases == nil {
+		v.addSealUse(v.sealUseOf(line, opened))
+	}
 	if m.job.analyst != 0 {
 		v.addMention(m)
 	}
@@ -278,6 +280,12 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 	fail := func(code, format string, args ...any) verdict {
 		name := JobName{opened.Analyst, opened.Job}
 		return verdict{opened: opened, problem: Problem{code, name.String() + " " + fmt.Sprintf(format, args...)}}
+	}
+	if opened.Purchases != nil {
+		if code, fault := v.faultOfPurchases(opened); fault != "" {
+			return fail(code, "%s", fault)
+		}
+		return verdict{opened: opened}
 	}
 	place := opened.Charge
 	if v.schema.Unit.ProtectsPatient() && slices.ContainsFunc(opened.Noises, func(n privacy.Noise) bool { return n.Days == 0 }) {

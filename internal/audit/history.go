@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/privacy"
@@ -19,18 +20,23 @@ type history struct {
 	loads    map[uint64]day.Range // by version
 	datasets map[string]bool      // all that were created
 	folds    folds
-	loaded   day.Range // from the oldest loaded day to the newest
+	// purchases has the mark of each shared table's answer, as the shards' charges are read.
+	purchases map[purchaseName][ledger.MarkBytes]byte
+	loaded    day.Range // from the oldest loaded day to the newest
 }
 
 func newHistory() history {
 	return history{
-		datasets: map[string]bool{}, ids: map[string]uint32{}, loads: map[uint64]day.Range{},
-		folds: folds{byDay: map[day.Day][]uint64{}}, loaded: day.Range{First: 1},
+		datasets: map[string]bool{}, ids: map[string]uint32{budget.BuyerName: buyer}, loads: map[uint64]day.Range{},
+		folds: folds{byDay: map[day.Day][]uint64{}}, loaded: day.Range{First: 1}, purchases: map[purchaseName][ledger.MarkBytes]byte{},
 	}
 }
 
 // userName returns the empty text for a user who was never added.
 func (h *history) userName(id uint32) string {
+	if id == buyer {
+		return budget.BuyerName
+	}
 	if id == 0 || int(id) > len(h.names) {
 		return ""
 	}

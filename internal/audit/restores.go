@@ -36,9 +36,13 @@ func newRestores() restores {
 // mayBeForgotten reports whether a restore of its home may have come after a receipt's charge, and not kept it.
 func (v *verifier) mayBeForgotten(opened *receipt.Opened) bool {
 	home := ledger.Home(opened.Release.Days, v.shards)
-	kept := v.kept[home]
-	version, recorded := v.restores.recordedAt[restoreName{home, len(kept)}]
-	return len(kept) > 0 && (!recorded || opened.Release.CatalogVersion < version) && (opened.Charge == nil || opened.Charge.Charges > slices.Min(kept))
+	return v.isRestoredSince(home, opened.Release.CatalogVersion) && (opened.Charge == nil || opened.Charge.Charges > slices.Min(v.kept[home]))
+}
+
+// isRestoredSince reports whether a shard may have been restored after a version of the catalog.
+func (v *verifier) isRestoredSince(shard int, catalogVersion uint64) bool {
+	version, recorded := v.restores.recordedAt[restoreName{shard, len(v.kept[shard])}]
+	return len(v.kept[shard]) > 0 && (!recorded || catalogVersion < version)
 }
 
 // lostEarlierHead reports whether a restore since the earlier export has cut a shard's log short of that export's.

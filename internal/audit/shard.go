@@ -45,6 +45,7 @@ func (v *verifier) charge(charge ledger.Charge) {
 	v.count(charge, s.spent)
 	s.base.add(charge.Days, charge.Cost-charge.Sliced.Cost)
 	v.addCharge(charge)
+	v.notePurchase(charge)
 }
 
 // count adds a charge or a hold to one of the shard's totals.

@@ -277,7 +277,9 @@ type Sharing struct {
 	// What demand last chose, the most wanted first.
 	Chosen []*Order `protobuf:"bytes,3,rep,name=chosen,proto3" json:"chosen,omitempty"`
 	// Columns that no chosen shared table may have.
-	Forbidden     []string `protobuf:"bytes,4,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
+	Forbidden []string `protobuf:"bytes,4,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
+	// Set for good by the first order. Until then no job looks for shared tables.
+	HasOrdered    bool `protobuf:"varint,5,opt,name=has_ordered,json=hasOrdered,proto3" json:"has_ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *Sharing) GetForbidden() []string {
 		return x.Forbidden
 	}
 	return nil
+}
+
+func (x *Sharing) GetHasOrdered() bool {
+	if x != nil {
+		return x.HasOrdered
+	}
+	return false
 }
 
 // Order asks for a shared table on each day.
@@ -1700,12 +1709,14 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\xa1\x01\n" +
+	"\x0e_default_limit\"\xc2\x01\n" +
 	"\aSharing\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x120\n" +
 	"\bdeclared\x18\x02 \x03(\v2\x14.ration.budget.OrderR\bdeclared\x12,\n" +
 	"\x06chosen\x18\x03 \x03(\v2\x14.ration.budget.OrderR\x06chosen\x12\x1c\n" +
-	"\tforbidden\x18\x04 \x03(\tR\tforbidden\"C\n" +
+	"\tforbidden\x18\x04 \x03(\tR\tforbidden\x12\x1f\n" +
+	"\vhas_ordered\x18\x05 \x01(\bR\n" +
+	"hasOrdered\"C\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +

@@ -22,6 +22,7 @@ import (
 type loadedDay struct {
 	first, last *Load   // nil if the day is not loaded
 	folds       []*Load // by table: the last load that did more than append, or nil
+	lasts       []*Load // by table: the last load of any kind, or nil
 	arrived     feedSet // the feeds that have loaded the day
 	// isUnmeasured says that the day has rows from a load whose losses nobody counted.
 	isUnmeasured bool
@@ -77,15 +78,22 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 
 func (l *loadedDay) add(load *Load, feed int, isMeasured bool) {
 	l.first, l.last, l.arrived = cmp.Or(l.first, load), load, l.arrived.with(feed)
+	l.lasts = withLoad(l.lasts, load)
 	if !load.Appends {
-		folds := make([]*Load, max(len(l.folds), load.Table+1))
-		copy(folds, l.folds)
-		folds[load.Table], l.folds = load, folds
+		l.folds = withLoad(l.folds, load)
 		if load.Table == 0 && load.Source == 0 { // releases that counted no losses had no other tables or sources
 			l.isUnmeasured = false
 		}
 	}
 	l.isUnmeasured = l.isUnmeasured || !isMeasured
+}
+
+// withLoad returns a copy of a list by table, with a load in its table's place.
+func withLoad(byTable []*Load, load *Load) []*Load {
+	changed := make([]*Load, max(len(byTable), load.Table+1))
+	copy(changed, byTable)
+	changed[load.Table] = load
+	return changed
 }
 
 // recentLoads is how many loads stay in memory even if no pin needs them.

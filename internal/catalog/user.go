@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 )
 
@@ -146,8 +147,14 @@ func (v *View) IsActiveAnalyst(id uint32) bool {
 	return user != nil && user.activeAnalysts() > 0
 }
 
+// Buyer is the user whose jobs buy shared tables. It has no role or token, and is not among Users.
+var Buyer = &User{ID: uint32(budget.Buyer), Name: budget.BuyerName}
+
 // User returns the user with this ID, or nil.
 func (v *View) User(id uint32) *User {
+	if id == Buyer.ID {
+		return Buyer
+	}
 	if id == 0 || int(id) > len(v.users) {
 		return nil
 	}

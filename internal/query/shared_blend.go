@@ -106,6 +106,5 @@ func (b *Blend) Release(totals []Totals, notes ...string) []byte {
 		}
 	}
 	r.estimate()
-	groups := r.selectGroups()
-	return r.encode(groups, slices.Concat(plan.Notes, notes, r.emptyRowsNotes(groups)))
+	return r.answer(slices.Concat(plan.Notes, notes))
 }

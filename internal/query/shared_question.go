@@ -3,6 +3,7 @@ package query
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"ration/internal/column"
 	"ration/internal/schema"
@@ -181,6 +182,15 @@ func (q *Question) axisFor(index int) axis {
 		}
 	}
 	return wholeAxis(table, index)
+}
+
+// Position returns that of the table whose rows it asks about.
+func (q *Question) Position() int { return q.plan.table.Position }
+
+// MatchTime estimates the part of Blend's work that does not grow with the days.
+func (q *Question) MatchTime() time.Duration {
+	const usualCells = 1000
+	return addendTime * time.Duration(min(maxFitSteps, (1+q.tests)*usualCells))
 }
 
 // tellsApart reports whether all codes in each of a shared table's classes of a column count alike for the question.

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"encoding/json"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +13,7 @@ import (
 	"ration/internal/schema"
 )
 
-func TestATableHasOneName(t *testing.T) {
+func TestASharedTableHasOneName(t *testing.T) {
 	for text, want := range map[string]string{
 		"count":                                      "count",
 		" COUNT by  Sex,age ( 65, 18,18 ) ":          "count by age(18,65), sex",
@@ -32,12 +30,18 @@ func TestATableHasOneName(t *testing.T) {
 		"sum(sex)":                  "no column of numbers",
 		"count by age, fever, stay": "at most",
 	} {
-		table, err := ParseSharedTable(text, clinic)
-		if err == nil && (table.Name != want || must(ParseSharedTable(want, clinic)).Cells != table.Cells) || err != nil && !strings.Contains(err.Error(), want) {
+		table, err := ParseSharedTable(text, onlyOf(clinic))
+		if err == nil && (table.Name != want || must(ParseSharedTable(want, onlyOf(clinic))).Cells != table.Cells) || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %+v, %v; want %q", text, table, err, want)
 		}
 	}
 }
+
+func onlyOf(table *schema.Schema) *schema.Dataset {
+	return &schema.Dataset{Tables: []*schema.Schema{table}}
+}
+
+func questionOf(plan *Plan) *Question { return plan.Question(onlyOf(plan.table)) }
 
 // bought is a shared table on all of a dataset's days, before its noise.
 type bought struct {
@@ -47,7 +51,7 @@ type bought struct {
 }
 
 func (d *dataset) buy(table *SharedTable, cost privacy.Rho) bought {
-	b := bought{Table: table}
+	b := bought{SharedTable: table}
 	for of := d.days.First; of <= d.days.Last; of++ {
 		plan := must(table.Prepare(of, cost))
 		b.plans, b.exact = append(b.plans, plan), append(b.exact, d.scan(plan))
@@ -57,26 +61,24 @@ func (d *dataset) buy(table *SharedTable, cost privacy.Rho) bought {
 
 // fromTables answers a plan with fresh noise, or with none for seed 0.
 func (d *dataset) fromTables(plan *Plan, seed int, tables ...bought) (answer, *Blend) {
-	question := plan.Question()
-	var fits []*Fit
-	for _, table := range tables {
-		fits = append(fits, question.Fit(table.SharedTable))
-	}
-	var sources []Source
-	for offset := range plan.Days.Len() {
-		for i, table := range tables {
-			sources = append(sources, Source{Fit: fits[i], Day: offset, Variance: table.plans[0].Noises[0].Variance(), Index: i})
+	held := make([][]Purchase, plan.Days.Len())
+	for offset := range held {
+		for _, table := range tables {
+			held[offset] = append(held[offset], Purchase{Shared: table.SharedTable, Variance: table.plans[0].Noises[0].Variance()})
+		}
+		if offset == 1 { // so that days differ
+			held[offset] = held[offset][:1]
 		}
 	}
-	blend := question.Blend(sources)
-	var totals [][]Totals
+	blend := questionOf(plan).Blend(held)
+	var totals []Totals
 	for _, source := range blend.Sources {
 		table, at := tables[source.Index], int(plan.Days.First-d.days.First)+source.Day
 		buying := table.plans[at]
 		if seed == 0 {
 			buying = silenced(buying)
 		}
-		totals = append(totals, []Totals{must(table.Read(buying.Release(table.exact[at], privacy.Seed{byte(seed), byte(seed >> 8)}, nil), table.SharedTable))})
+		totals = append(totals, must(table.Read(buying.Release(table.exact[at], privacy.Seed{byte(seed), byte(seed >> 8)}, nil), table.SharedTable)))
 	}
 	return decodeAnswer(blend.Release(totals)), blend
 }
@@ -92,23 +94,25 @@ func withStrayNulls(d *dataset) *dataset {
 	})
 }
 
-func TestExactTablesGiveWhatAScanGives(t *testing.T) {
+func TestExactSharedTablesGiveWhatAScanGives(t *testing.T) {
 	data, answered, withTotals := withStrayNulls(clinicData(1, 20)), 0, 0
 	for seed := range uint64(1500) {
 		sql := randomQuery(seed)
 		plan, err := prepare(sql, data.table, day.Range{First: data.days.First + 10, Last: data.days.First + 19}, hugeRho)
-		if err != nil || plan.Question() == nil || plan.Question().SharedTable() == nil {
+		if err != nil || questionOf(plan) == nil || questionOf(plan).SharedTable() == nil {
 			continue
 		}
-		table := must(ParseSharedTable(plan.Question().SharedTable().Name, data.table))
-		if table.Cells > 1000 || plan.Question().Fit(table) == nil {
+		table := must(ParseSharedTable(questionOf(plan).SharedTable().Name, onlyOf(data.table)))
+		if table.Cells > 1000 || questionOf(plan).sumCells(table) == nil {
 			continue
 		}
 		part := &dataset{data.table, plan.Days, nil, data.blocks[plan.Days.First-data.days.First:]}
 		tables := []bought{part.buy(table, privacy.MaxRho)}
-		if split := plan.Question().split; split != noColumn {
-			total := must(newSharedTable(data.table, slices.DeleteFunc(slices.Clone(table.axes), func(a axis) bool { return a.column == split }), 0, 1))
-			tables, withTotals = append(tables, part.buy(total, privacy.MaxRho)), withTotals+1
+		if questionOf(plan).box != nil {
+			for i := range table.axes {
+				total := must(newSharedTable(data.table, slices.Delete(slices.Clone(table.axes), i, i+1), 0, 1))
+				tables, withTotals = append(tables, part.buy(total, privacy.MaxRho)), withTotals+1
+			}
 		}
 		got, _ := part.fromTables(plan, 0, tables...)
 		want := decodeAnswer(silenced(plan).Release(data.scan(plan), privacy.Seed{}, nil))
@@ -128,7 +132,7 @@ func TestExactTablesGiveWhatAScanGives(t *testing.T) {
 }
 
 // The tolerances are 4.5 standard errors, so all the checks together fail by chance once in about 5,000 choices of seeds.
-func TestAnswersFromTablesAreUnbiasedAndCovered(t *testing.T) {
+func TestAnswersFromSharedTablesAreUnbiasedAndCovered(t *testing.T) {
 	const trials, errors = 400, 4.5
 	data := withStrayNulls(clinicData(2, 400))
 	data.days.Last = data.days.First + 3
@@ -140,6 +144,8 @@ func TestAnswersFromTablesAreUnbiasedAndCovered(t *testing.T) {
 		{"COUNT(*) FROM visits WHERE sex = 'F'", []string{"count by sex", "count by sex, readmitted", "sum(stay) by sex"}, true},
 		{"COUNT(*) FROM visits WHERE age >= 18 AND diagnosis LIKE 'J%'", []string{"count by age(18,65), diagnosis", "count by age(40), diagnosis", "count by left(diagnosis,1)"}, true},
 		{"COUNT(*) FROM visits WHERE age IS NULL OR age >= 65", []string{"count by age(18,65)", "count by age(65), sex"}, true},
+		{"COUNT(*) FROM visits WHERE sex = 'F' GROUP BY FLOOR(age / 40), readmitted", []string{"count by age(40,80), readmitted, sex", "count by age(5,10,40,80), sex", "count by sex", "count"}, true},
+		{"COUNT(*) + COUNT(*) FILTER (WHERE age >= 18) FROM visits", []string{"count by age(18,30,40,65)"}, true},
 		{"SUM(change) FROM visits WHERE diagnosis LIKE 'J%'", []string{"sum(change) by left(diagnosis,1)", "variance(change) by diagnosis"}, true},
 		{"AVG(cost) FROM visits", []string{"sum(cost) by sex"}, false},
 		{"AVG(stay) FROM visits WHERE stay >= 8", []string{"sum(stay) by stay(8)"}, false},
@@ -151,7 +157,7 @@ func TestAnswersFromTablesAreUnbiasedAndCovered(t *testing.T) {
 		plan, truth := data.plan(t, sql, privacy.Ask{Rho: "0.001"}), data.exactly(t, sql).Rows[0][0].(float64)
 		var tables []bought
 		for _, name := range c.tables {
-			tables = append(tables, data.buy(must(ParseSharedTable(name, clinic)), privacy.One/5))
+			tables = append(tables, data.buy(must(ParseSharedTable(name, onlyOf(clinic))), privacy.One/5))
 		}
 		var covered, sum, squares float64
 		for seed := 1; seed <= trials; seed++ {
@@ -169,44 +175,53 @@ func TestAnswersFromTablesAreUnbiasedAndCovered(t *testing.T) {
 	}
 }
 
-func TestTheFreeOffersAreJustEnough(t *testing.T) {
-	data := clinicData(3, 5)
-	table := data.buy(must(ParseSharedTable("sum(cost) by sex", clinic)), privacy.One/100)
-	for _, sql := range []string{"SELECT sex, COUNT(*), SUM(cost) FROM visits GROUP BY sex", "SELECT visit_date, COUNT(*) FROM visits GROUP BY 1"} {
-		blendAt := func(ask privacy.Ask) *Blend {
-			_, blend := data.fromTables(data.plan(t, sql, ask), 0, table)
-			return blend
-		}
-		short := blendAt(hugeRho)
-		cost, free := short.FreeCost(), short.FreeError()
-		for ask, want := range map[privacy.Ask]bool{
-			{Rho: json.Number(cost.String())}: true, {Rho: json.Number((cost + cost/50).String())}: false,
-			{Error: json.Number(fmt.Sprint(free))}: true, {Error: json.Number(fmt.Sprint(free * 0.98))}: false,
-		} {
-			if blendAt(ask).Suffices() != want {
-				t.Errorf("%s at %+v: want %v", sql, ask, want)
+// The answer is linear in the cells, so its true variance is the sum of each cell's squared weight times its variance.
+func TestLeastSquaresStatesItsExactVariance(t *testing.T) {
+	data := &dataset{table: clinic, days: day.Range{First: clinicDays.First, Last: clinicDays.First}}
+	plan := data.plan(t, "SELECT COUNT(*) FROM visits WHERE sex = 'F' GROUP BY age >= 65", hugeRho)
+	var held []Purchase
+	for i, name := range []string{"count by age(18,65), sex", "count by age(10,20,30,65,80)", "count by sex", "count by age(40), sex", "count"} {
+		held = append(held, Purchase{Shared: must(ParseSharedTable(name, onlyOf(plan.table))), Variance: float64(10 + i)})
+	}
+	blend := questionOf(plan).Blend([][]Purchase{held})
+	totals, variances := make([]Totals, len(blend.Sources)), make([]float64, plan.Scan.Groups())
+	for i, source := range blend.Sources {
+		totals[i] = Totals{make([]float64, held[source.Index].Shared.Cells)}
+	}
+	for i, source := range blend.Sources {
+		for cell := range totals[i][0] {
+			weights := make([]float64, len(variances))
+			totals[i][0][cell] = 1
+			blend.addUp(totals, [][]float64{weights})
+			totals[i][0][cell] = 0
+			for group, weight := range weights {
+				variances[group] += weight * weight * held[source.Index].Variance
 			}
 		}
 	}
+	alone := questionOf(plan).Blend([][]Purchase{held[:1]}).variances[0]
+	if stated := blend.variances[0]; !near(stated, slices.Max(variances)) || !near(alone, 20) || stated > 0.8*alone {
+		t.Errorf("it states %v for %v, and %v from the first alone", stated, variances, alone)
+	}
 }
 
-func TestSomeQuestionsFitNoTable(t *testing.T) {
-	data, table := &dataset{table: clinic, days: clinicDays}, must(ParseSharedTable("sum(stay) by age(18), left(diagnosis,1)", clinic))
+func TestSomeQuestionsFitNoSharedTable(t *testing.T) {
+	data, table := &dataset{table: clinic, days: clinicDays}, must(ParseSharedTable("sum(stay) by age(18), left(diagnosis,1)", onlyOf(clinic)))
 	for _, selected := range []string{
 		"COUNT(DISTINCT patient_id) FROM visits", "MEDIAN(stay) FROM visits", "COUNT(*) FROM visits WHERE age > 18", "COUNT(*) FROM visits WHERE sex = 'F'",
 		"COUNT(*) FROM visits WHERE diagnosis = 'J10'", "VARIANCE(stay) FROM visits", "SUM(age) FROM visits", "COUNT(*) FROM visits WHERE stay > age",
 	} {
-		if question := data.plan(t, "SELECT "+selected, hugeRho).Question(); question != nil && question.Fit(table).Alone() {
+		if question := questionOf(data.plan(t, "SELECT "+selected, hugeRho)); question != nil && question.Fits(table) {
 			t.Errorf("%s fits", selected)
 		}
 	}
 }
 
-func TestATableIsReadUnderAGrownSchema(t *testing.T) {
+func TestASharedTableIsReadUnderAGrownSchema(t *testing.T) {
 	under := func(name string, values ...string) *SharedTable {
 		table := *clinic
 		table.Columns = []schema.Column{{Name: "code", Type: schema.Category, Values: values}}
-		return must(ParseSharedTable(name, &table))
+		return must(ParseSharedTable(name, onlyOf(&table)))
 	}
 	got, err := under("count by code", "A1", "A2", "B1").Read([]byte(`{"rows":[[1,2,3]]}`), under("count by code", "A1", "B1"))
 	if err != nil || !slices.Equal(got[0], []float64{1, 0, 2, 3}) {
@@ -217,13 +232,13 @@ func TestATableIsReadUnderAGrownSchema(t *testing.T) {
 	}
 }
 
-func TestNoPatientMovesATableFurtherThanItPaidFor(t *testing.T) {
+func TestNoPatientMovesASharedTableFurtherThanItPaidFor(t *testing.T) {
 	random, patient := rand.New(rand.NewPCG(6, 6)), clinicFor(clinic.Cap, 24, 3)
 	for _, name := range []string{
 		"count", "count by age(18,65), sex", "sum(cost) by left(diagnosis,1)", "variance(change) by change(-5), fever(37.5)", "variance(stay) by stay",
 	} {
 		for _, under := range []*schema.Schema{clinic, patient} {
-			plan, most := must(must(ParseSharedTable(name, under)).Prepare(clinicDays.First, privacy.One/100)), 0.0
+			plan, most := must(must(ParseSharedTable(name, onlyOf(under))).Prepare(clinicDays.First, privacy.One/100)), 0.0
 			for range 200 {
 				exact, loss := onePatientDay(random, clinicDays.First).scan(plan), 0.0
 				for i := range plan.statistics {

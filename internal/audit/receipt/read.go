@@ -27,6 +27,8 @@ type Opened struct {
 	Signature []byte
 	// Alone says that it came with no answer, as an auditor gets it.
 	Alone bool
+	// Purchases is set for an answer from shared tables.
+	Purchases *Purchases
 }
 
 // Open checks an answered job's reply against its receipt. The reply may have
@@ -54,20 +56,7 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 	opened := read(signed)
 	signed.Remove("signature")
 	text := signed.Append(make([]byte, 0, len(json)))
-	release := signed.Get("release")
-	if format >= FormatV2 {
-		opened.Release.CatalogVersion, opened.Release.Nonce = release.Get("catalog_version").Whole(64), readHex(release.Get("nonce"))
-	}
-	if format >= FormatV3 {
-		opened.Release.Plan, opened.Release.RequestSHA256 = readHex(release.Get("plan")), release.Get("request_sha256").Hash()
-		if opened.Charge != nil { // it paid itself, so the seal must be for the request that it shows
-			opened.Release.RequestSHA256 = sha256.Sum256(opened.Request)
-		}
-	}
-	var malformed error
-	if format == FormatV4 {
-		opened.Release.Sliced, malformed = ReadSlice(release.Get("slice"), opened.Release.Cost)
-	}
+	malformed := opened.readRelease(signed.Get("release"), format)
 	forged := keys.check(text, opened.Signature, opened.Release.CatalogVersion)
 	opened.Seal = [sha256.Size]byte(opened.Release.Seal())
 
@@ -84,6 +73,33 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 		return nil, ErrAltered
 	}
 	return opened, nil
+}
+
+// readRelease reads the fields that came after format 1.
+func (o *Opened) readRelease(release canonical.Value, format uint64) (err error) {
+	if format >= FormatV2 {
+		o.Release.CatalogVersion = release.Get("catalog_version").Whole(64)
+	}
+	if named := release.Get("purchases"); format == FormatV4 && named.Present() {
+		o.Purchases, o.Release.Purchases = readPurchases(named), named.Append(nil)
+		if o.Charge != nil || o.Release.Cost != 0 || o.Noises != nil {
+			return errors.New("it is from shared tables, and yet has a charge or noise of its own")
+		}
+		return nil
+	}
+	if format >= FormatV2 {
+		o.Release.Nonce = readHex(release.Get("nonce"))
+	}
+	if format >= FormatV3 {
+		o.Release.Plan, o.Release.RequestSHA256 = readHex(release.Get("plan")), release.Get("request_sha256").Hash()
+		if o.Charge != nil { // it paid itself, so the seal must be for the request that it shows
+			o.Release.RequestSHA256 = sha256.Sum256(o.Request)
+		}
+	}
+	if format == FormatV4 {
+		o.Release.Sliced, err = ReadSlice(release.Get("slice"), o.Release.Cost)
+	}
+	return err
 }
 
 func (o *Opened) isFor(reply canonical.Value, buffer []byte) bool {

@@ -28,7 +28,7 @@ const (
 	FormatV2 = 2
 	// FormatV3 also seals the plan and the request: see Terms.
 	FormatV3 = 3
-	// FormatV4 is for a release that was charged on a slice. Any other keeps format 3.
+	// FormatV4 is for a release that was charged on a slice, or comes from shared tables. Any other keeps format 3.
 	FormatV4 = 4
 )
 
@@ -50,6 +50,8 @@ type Release struct {
 	RequestSHA256 [sha256.Size]byte
 	// Sliced is the part of Cost that was charged on a slice, at CatalogVersion. It has no Version of its own.
 	Sliced slicing.Part
+	// Purchases, from AppendPurchases, is set for an answer from shared tables. That has no cost, noise, nonce or plan.
+	Purchases []byte
 }
 
 // Seal returns the hash that the ledger logs with the release's charge.
@@ -68,6 +70,8 @@ func (r Release) Seal() []byte {
 
 func (r Release) format() int64 {
 	switch {
+	case r.Purchases != nil:
+		return FormatV4
 	case r.Nonce == nil:
 		return FormatV1
 	case r.Plan == nil:
@@ -92,11 +96,13 @@ func (r Release) append(json []byte) []byte {
 	if r.Nonce != nil {
 		json = append(hex.AppendEncode(append(json, `,"nonce":"`...), r.Nonce), '"')
 	}
-	if r.format() >= FormatV3 {
+	if r.Purchases != nil {
+		json = append(append(json, `,"purchases":`...), r.Purchases...)
+	} else if r.format() >= FormatV3 {
 		json = hex.AppendEncode(append(json, `,"plan":"`...), r.Plan)
 		json = append(hex.AppendEncode(append(json, `","request_sha256":"`...), r.RequestSHA256[:]), '"')
 	}
-	if r.format() == FormatV4 {
+	if r.format() == FormatV4 && r.Purchases == nil {
 		json = AppendSlice(append(json, `,"slice":`...), r.Sliced)
 	}
 	json = r.Days.Last.Append(append(json, `,"to":"`...))

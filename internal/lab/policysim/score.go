@@ -132,7 +132,8 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 	supply := float64(w.Cap) * float64(max(1, w.blocks()))
 	s.Load, s.Saved = asked/supply, 100*saved/max(1, saved+spent)
 	all, forTime := w.spend(outcome)
-	for of, cost := range outcome.SharedSpend {
+	for of := range day.Day(w.blocks()) {
+		cost := outcome.SharedSpend[of]
 		all.add(day.Range{First: of, Last: of}, cost)
 		s.SharedSpend = max(s.SharedSpend, 100*float64(cost)/float64(w.Cap))
 	}

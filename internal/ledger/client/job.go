@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"hash/crc32"
 	"time"
 
@@ -37,6 +38,15 @@ type Request struct {
 	Data Pin
 	// Plan is the hash of the logical plan. It is nil for a job from before format 3.
 	Plan []byte
+	// Derived is set if shared tables answer the job. It then ends as Reused.
+	Derived *Derived
+}
+
+// Revision returns that of the schema that the job was planned under. It follows the hash in Plan, unless it is 0.
+func (r *Request) Revision() uint64 {
+	const hashBytes = 16
+	revision, _ := binary.Uvarint(r.Plan[min(len(r.Plan), hashBytes):])
+	return revision
 }
 
 // A Search finds a release under one of its fingerprints whose scales are within its limits.
@@ -130,9 +140,11 @@ type Release struct {
 	// Seed decides the noise of an answer that is still to be stored.
 	Seed   *privacy.Seed
 	Stored *StoredAnswer
-	// Inline is the answer itself, which format 1 kept in the ledger.
+	// Inline is the answer itself, which the ledger keeps if it is of format 1, or from shared tables.
 	Inline     []byte
 	Compressed bool
+	// Purchases is set for an answer from shared tables, which no charge of its own paid for. See Derived.
+	Purchases []byte
 }
 
 // StoredAnswer says where the answer store has an answer.
@@ -154,7 +166,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt, UntilMillis: max(0, user.Until.UnixMilli()),
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
-		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user),
+		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
 	}
 }
 
@@ -218,6 +230,12 @@ func obstacleOf(obstacle *pb.Obstacle) Obstacle {
 }
 
 func releaseOf(paid *pb.Record) *Release {
+	if derived := paid.Job.Derived; derived != nil {
+		return &Release{
+			Request: requestOf(paid.Job), CatalogVersion: paid.CatalogVersion, Data: Pin{Version: paid.Job.DataVersion},
+			Inline: derived.Answer, Compressed: derived.Compressed, Purchases: derived.Purchases,
+		}
+	}
 	logged := paid.Release
 	if logged == nil {
 		return nil

@@ -28,7 +28,7 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 	job.Indexing = job.IndexingAt(home, c.Shards())
 	submission := &pb.Request{Bearer: bearerOf(user)}
 	switch {
-	case request.ReuseOnly:
+	case request.ReuseOnly && request.Derived == nil:
 		submission.Kind = &pb.Request_SubmitReuseOnly{SubmitReuseOnly: pb.Encode(job)}
 	case dataless:
 		submission.Kind = &pb.Request_SubmitDataless{SubmitDataless: pb.Encode(job)}
@@ -43,6 +43,10 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 		return nil, ErrConflict
 	case reply.Status == pb.Status_STATUS_QUEUE_FULL:
 		return nil, errQueueFull
+	case reply.Status == pb.Status_STATUS_NO_ROOM:
+		return nil, ErrNoRoom
+	case reply.Status == pb.Status_STATUS_STALE:
+		return nil, ErrBehind
 	}
 	return c.own(ctx, user, request, jobIn(reply, job))
 }

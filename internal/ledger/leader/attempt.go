@@ -30,6 +30,8 @@ type attempt struct {
 	given *pb.Obstacle
 	// cannotWait says that it arrived when its analyst's queue was full. A probe then comes first, and claims no ID.
 	cannotWait bool
+	// isDerived says that it comes with its answer, from shared tables.
+	isDerived bool
 	// probe asks the shards what stands in the job's way, and holds nothing.
 	probe bool
 	// ordered takes holds one shard at a time, the home's among them. Of two
@@ -102,8 +104,13 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
 	l.attempts[a.key] = a
 	a.startedAt, a.awaited = l.now, 1
-	if a.submitter != nil && !a.probe {
+	if a.submitter != nil && !a.probe && a.key.Analyst != pb.Buyer { // a purchase's ID names its day, and so its home
 		l.claimID(a, job)
+	}
+	if a.isDerived = job.Derived != nil; a.isDerived {
+		a.block() // it needs no budget
+		l.heard(a)
+		return
 	}
 	l.proceed(a, l.SourceFor(job))
 }

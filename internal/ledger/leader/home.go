@@ -75,6 +75,8 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 		if *running.submitter != from {
 			running.then(func() { l.submit(from, encoded, given) })
 		}
+	case job.Derived != nil && l.Waiter(key) != nil && !l.IsBehind(job.Claim.Dataset, job.DataVersion):
+		l.deriveWaiting(from, key, encoded)
 	case l.Stored(key) != nil:
 		if l.IsMisused(&job) && l.Record(key).Unsent() { // the cancellation came too late for another request
 			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
@@ -86,7 +88,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
-		full := l.mayQueueNoMore(key.Analyst) && !l.takeSparePlace(&job)
+		full := job.Derived == nil && l.mayQueueNoMore(key.Analyst) && !l.takeSparePlace(&job)
 		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, cannotWait: full, probe: full}, &job)
 	}
 }
@@ -144,7 +146,7 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	}
 	reply, paid := &pb.Reply{Created: to.creating, CatalogVersion: l.CatalogVersion()}, record
 	if brief {
-		record.Release, record.Job.Noise = nil, nil
+		record.Release, record.Job.Noise, record.Job.Derived = nil, nil, nil
 		if record.Source != nil && l.Record(record.Source.Key()).State == pb.State_STATE_ABANDONED {
 			record.State = pb.State_STATE_ABANDONED
 		}

@@ -195,6 +195,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.queueLongRead(from, func() *pb.Reply { return l.chargesFor(request.Charges) })
 	case *pb.Request_Usage:
 		l.queueLongRead(from, func() *pb.Reply { return l.usageFor(request.Usage) })
+	case *pb.Request_Shared:
+		l.readShared(from, request.Shared)
 	case *pb.Request_Makeup:
 		l.queueLongRead(from, func() *pb.Reply { return l.makeupFor(request.Makeup) })
 	case *pb.Request_Nudge:

@@ -31,6 +31,10 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Record: s.finishRevoked(record)}
 	case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
+	case arrives && job.Claim.Analyst == pb.Buyer:
+		return s.decidePurchase(decide)
+	case job.Derived != nil:
+		return s.decideDerived(job, record)
 	case decide.Attempt != nil && decide.SettingsVersion != d.settingsVersion:
 		// The other shards held it under a limit that may no longer allow it.
 		return Result{Status: pb.Status_STATUS_BEHIND}
@@ -180,6 +184,9 @@ func (s *Shard) setFinal(record *pb.Record) {
 	} else {
 		s.records.setFinal(record)
 		s.answers.noteArchived(record)
+	}
+	if record.Job.Claim.Analyst == pb.Buyer {
+		s.listPurchase(record.Job)
 	}
 }
 

@@ -72,6 +72,7 @@ type Dataset struct {
 	settingsVersion uint64
 	restores        []uint64 // as in the DatasetHeader
 	loads           loadVersions
+	sharedUses      map[uint64]uint64 // see SharedUses
 	// demand is advice for unlocking. It is not stored, and nothing here reads it.
 	demand scheduler.Demand
 }
@@ -111,6 +112,9 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
 		d.restores = stored.Restores
+		for _, use := range stored.SharedUses {
+			d.sharedUses[use.Key] = use.Jobs
+		}
 		prefix := numberedKey(prefixBook, stored.Id)
 		for key, value := range store.Range(prefix, numberedKey(prefixBook, stored.Id+1)) {
 			if err := d.book.Restore(key[len(prefix):], value); err != nil {
@@ -138,7 +142,7 @@ func requireFormat(format uint32) {
 
 func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
 	s.datasets[id] = &Dataset{
-		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head),
+		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head), sharedUses: map[uint64]uint64{},
 	}
 	if allowance, attached := s.Allowance(); attached {
 		s.datasets[id].book.UseVault(allowance)
@@ -169,7 +173,7 @@ func (s *Shard) Checkpoint() {
 		d.charges.checkpoint()
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
-			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores,
+			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, SharedUses: d.SharedUses(),
 		})
 	}
 	s.outcomes.checkpoint()

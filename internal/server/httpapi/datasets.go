@@ -57,6 +57,9 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 		}
 	}
 	settings := budget.DefaultSettings()
+	if s.Catalog.View().Allows(catalog.Release040) {
+		settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent}
+	}
 	settings.Immediate = declared.Unlock == schema.Immediate
 	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, declared, settings)
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 
 // Jobs is the job service. Its errors are *apitypes.Error or *catalog.Error.
 type Jobs interface {
+	SharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error)
 	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
 	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)
 	Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error)
@@ -82,6 +83,7 @@ func New(config Config) *Server {
 	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI()}
 	s.addJobRoutes()
 	s.addDatasetRoutes()
+	s.addSharingRoutes()
 	s.addPriceRoutes()
 	s.addPolicyRoutes()
 	s.addCatalogRoute()

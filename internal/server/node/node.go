@@ -238,6 +238,9 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
 	loops.Go(func() { n.retireExposedKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
+	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }
+	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, leadsCatalog) })
+	loops.Go(func() { n.jobs.BuySharedTables(ctx, leadsCatalog) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })

@@ -23,8 +23,8 @@ const leastAnswerWait = 8 * time.Second
 const (
 	// readCopies counts a stored answer as it is fetched, and unpacked.
 	readCopies = 2
-	// format1Growth is the same for an answer that has been fetched, by its compressed size.
-	format1Growth = 16
+	// inlineGrowth is the same for an answer that has been fetched, by its compressed size.
+	inlineGrowth = 16
 	// recoveryPause lies between two searches for an answer that has no copy.
 	recoveryPause = 500 * time.Millisecond
 )
@@ -34,9 +34,9 @@ var (
 		"The job is answered, but no copy of its answer can be reached from this node. Retry with the same ID, which costs nothing more.")
 )
 
-// format1Answers reads the answers that are compressed in ledger records of
-// format 1. It cannot fail with these options.
-var format1Answers, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+// inlineAnswers reads the answers that are compressed in ledger records.
+// It cannot fail with these options.
+var inlineAnswers, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 
 // answerLimit is how long a request that may last until a time waits for an answer that is paid for.
 func answerLimit(until time.Time) time.Duration { return max(time.Until(until), leastAnswerWait) }
@@ -83,9 +83,9 @@ func (s *Service) readAnswer(ctx context.Context, stored client.StoredAnswer, un
 
 func (s *Service) inlineAnswer(ctx context.Context, release *client.Release) (client.Answer, error) {
 	json := release.Inline
-	err := s.Admission.Reserve(ctx, format1Growth*int64(len(json)))
+	err := s.Admission.Reserve(ctx, inlineGrowth*int64(len(json)))
 	if err == nil && release.Compressed {
-		json, err = format1Answers.DecodeAll(json, nil)
+		json, err = inlineAnswers.DecodeAll(json, nil)
 	}
 	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, err
 }
@@ -106,13 +106,18 @@ func (s *Service) receiptFor(
 		signed.Charge = &receipt.Charge{Chain: stored.Head.Chain, Charges: stored.Head.Charges, Shard: s.Ledger.Home(stored.Claim.Days)}
 	}
 	const otherFieldsBytes = 896
-	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+otherFieldsBytes)
+	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+len(release.Purchases)+otherFieldsBytes)
 	return signed.AppendSigned(buffer, s.Catalog.ReceiptKey(stored.CatalogVersion)), nil
 }
 
 // releaseOf returns what a receipt says of a job's answer, but for its hash and its dataset.
 func releaseOf(stored *client.Job) receipt.Release {
 	paid := stored.Release
+	if paid.Purchases != nil {
+		return receipt.Release{
+			Days: stored.Claim.Days, DataVersion: paid.Data.Version, CatalogVersion: paid.CatalogVersion, Noise: []byte("[]"), Purchases: paid.Purchases,
+		}
+	}
 	return receipt.Release{
 		Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost, Sliced: paid.Request.Claim.Sliced,
 		DataVersion: paid.Data.Version, Noise: paid.Request.Noise, Nonce: paid.Nonce, CatalogVersion: paid.CatalogVersion,

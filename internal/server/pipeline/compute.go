@@ -128,7 +128,7 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 
 // pinnedData returns the dataset with the loads that a charge pinned, and the schema that its job was planned under.
 func (s *Service) pinnedData(ctx context.Context, release *client.Release) (*catalog.Dataset, error) {
-	revision := revisionOf(&release.Request)
+	revision := release.Request.Revision()
 	if err := s.awaitCatalog(ctx, max(release.Data.Version, revision)); err != nil {
 		return nil, err
 	}

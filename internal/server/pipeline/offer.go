@@ -78,5 +78,11 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 	defer turn.Release()
 	var request apitypes.JobRequest
 	_ = json.Unmarshal(job.Text, &request) // identityOf wrote it
-	return s.offer(ctx, user, dataset, job.Claim, request)
+	offer := s.offer(ctx, user, dataset, job.Claim, request)
+	if request.Reuse = &job.Reuse; dataset.Settings.GetSharing().GetHasOrdered() {
+		if p, err := s.prepareWith(ctx, s.Catalog.View(), request); err == nil {
+			offer = withFree(offer, s.quoteShared(ctx, new(apitypes.Quote), p, user, request))
+		}
+	}
+	return offer
 }

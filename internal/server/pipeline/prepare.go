@@ -195,6 +195,9 @@ func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query
 	if err != nil {
 		return nil, err
 	}
+	if job.Claim.Analyst == budget.Buyer {
+		return planPurchase(job, dataset, charge)
+	}
 	charge.Waited = job.Sampler == 1 && release.Data.History != 0 // no charge of the releases with that sampler has one
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {

@@ -24,14 +24,26 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	}
 	defer end()
 	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
+	free := s.quoteShared(ctx, &quote, p, user, request)
+	quote, err = s.quoteBudget(ctx, quote, p, user, request)
+	if quote.Reused {
+		quote.NotFree = ""
+	} else {
+		quote.Offer = withFree(quote.Offer, free)
+	}
+	return quote, err
+}
+
+// quoteBudget completes a quote with what the ledger says of its job.
+func (s *Service) quoteBudget(ctx context.Context, quote apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error) {
 	claim := p.claim(user)
 	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request))
 	if err != nil {
 		return quote, err
 	}
-	quote.Reused, quote.Available = prospect.Reusable, prospect.Available
+	quote.Reused, quote.Available = prospect.Reusable || quote.FromSharedTables, prospect.Available
 	s.describePrice(ctx, &quote, p, user, request)
-	if prospect.Stored != nil {
+	if prospect.Stored != nil && !quote.FromSharedTables {
 		_, err := s.readAnswer(ctx, *prospect.Stored, time.Time{})
 		if err != nil && !errors.Is(err, errNoAnswer) {
 			return quote, err

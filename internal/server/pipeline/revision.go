@@ -19,13 +19,6 @@ func nameOf(plan *query.Plan, dataset *catalog.Dataset) []byte {
 	return binary.AppendUvarint(hash[:], dataset.Revision)
 }
 
-// revisionOf returns the revision of the schema that a job was planned under.
-func revisionOf(job *client.Request) uint64 {
-	const hashBytes = 16
-	revision, _ := binary.Uvarint(job.Plan[min(len(job.Plan), hashBytes):])
-	return revision
-}
-
 // searchesOf returns the plan's searches for an answer to reuse. An update can change what the same words
 // ask, so the fingerprints cover each update to something that the SQL names. Other questions stay free.
 func searchesOf(plan *query.Plan, dataset *catalog.Dataset, sql string) []client.Search {

@@ -20,6 +20,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/server/account"
+	"ration/internal/sharedtable/stock"
 	"ration/internal/store/answerstore"
 )
 
@@ -61,6 +62,7 @@ type Service struct {
 	Config
 	metrics metrics
 	plans   plans
+	stock   stock.Stock
 
 	// ctx ends at Close. Charged jobs are finished under it, not under their requests.
 	ctx  context.Context
@@ -72,6 +74,9 @@ func New(config Config) *Service {
 	s := &Service{
 		Config: config, metrics: newMetrics(config.Registry, config.Ledger),
 	}
+	s.stock = stock.Stock{Catalog: s.Catalog, Ledger: s.Ledger, Read: func(ctx context.Context, answer client.StoredAnswer) ([]byte, error) {
+		return s.Answers.Get(admission.For(ctx, catalog.Buyer.ID), keyOf(answer))
+	}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.Ledger.Serve(worker{s})
 	return s

@@ -81,6 +81,10 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 	planned := p.request(user, id, request)
 	deciding, cancel := context.WithTimeoutCause(t.ctx, admission.WorkTimeout, admission.ErrDeadline)
 	defer cancel()
+	if planned.Derived, err = s.derive(deciding, p, p.sharedQuestion(user, request)); err != nil {
+		t.end()
+		return job{}, err
+	}
 	stored, err := s.decide(deciding, user, p, planned)
 	if err != nil || !paysFor(stored, planned) {
 		t.end()
@@ -102,7 +106,7 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 		return s.Ledger.Earlier(ctx, user, request, err)
 	}
 	submit := s.Ledger.Submit
-	if !request.ReuseOnly && !s.Blocks.Reachable(p.dataset, p.Days) {
+	if !request.ReuseOnly && request.Derived == nil && !s.Blocks.Reachable(p.dataset, p.Days) {
 		if request.Patience < leastPatienceForData {
 			return s.Ledger.Earlier(ctx, user, request, errNoData)
 		}
@@ -111,6 +115,7 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 	stored, err := submit(ctx, user, request)
 	if err == nil && stored.Created { // the home keeps the request whatever it decides
 		size := recordBytes + len(request.ID) + len(request.Text) + len(request.Noise) + (s.Ledger.Shards()-1)*(claimBytes+len(request.ID))
+		size += len(request.Derived.GetAnswer()) + len(request.Derived.GetPurchases())
 		if stored.State == client.Waiting {
 			size += int(p.Work.AnswerBytes) // nothing asks again before it is charged
 		}

@@ -92,17 +92,23 @@ const (
 	Status_STATUS_QUEUE_FULL Status = 4
 	// The node cannot read the answer.
 	Status_STATUS_UNREADABLE Status = 5
+	// A shared table was not bought.
+	Status_STATUS_NO_ROOM Status = 45
+	// The node that answered from shared tables has missed a load or a change of settings.
+	Status_STATUS_STALE Status = 46
 )
 
 // Enum value maps for Status.
 var (
 	Status_name = map[int32]string{
-		0: "STATUS_OK",
-		1: "STATUS_BEHIND",
-		2: "STATUS_REVOKED",
-		3: "STATUS_CONFLICT",
-		4: "STATUS_QUEUE_FULL",
-		5: "STATUS_UNREADABLE",
+		0:  "STATUS_OK",
+		1:  "STATUS_BEHIND",
+		2:  "STATUS_REVOKED",
+		3:  "STATUS_CONFLICT",
+		4:  "STATUS_QUEUE_FULL",
+		5:  "STATUS_UNREADABLE",
+		45: "STATUS_NO_ROOM",
+		46: "STATUS_STALE",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":         0,
@@ -111,6 +117,8 @@ var (
 		"STATUS_CONFLICT":   3,
 		"STATUS_QUEUE_FULL": 4,
 		"STATUS_UNREADABLE": 5,
+		"STATUS_NO_ROOM":    45,
+		"STATUS_STALE":      46,
 	}
 )
 
@@ -359,6 +367,7 @@ type Request struct {
 	//	*Request_Charges
 	//	*Request_Usage
 	//	*Request_Makeup
+	//	*Request_Shared
 	//	*Request_Nudge
 	//	*Request_Survey
 	//	*Request_Unlock
@@ -618,6 +627,15 @@ func (x *Request) GetMakeup() *ReadMakeup {
 	return nil
 }
 
+func (x *Request) GetShared() *ReadShared {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Shared); ok {
+			return x.Shared
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNudge() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Nudge); ok {
@@ -767,6 +785,10 @@ type Request_Makeup struct {
 	Makeup *ReadMakeup `protobuf:"bytes,44,opt,name=makeup,proto3,oneof"`
 }
 
+type Request_Shared struct {
+	Shared *ReadShared `protobuf:"bytes,45,opt,name=shared,proto3,oneof"`
+}
+
 type Request_Nudge struct {
 	// Scheduling.
 	Nudge uint32 `protobuf:"varint,15,opt,name=nudge,proto3,oneof"`
@@ -832,6 +854,8 @@ func (*Request_Charges) isRequest_Kind() {}
 func (*Request_Usage) isRequest_Kind() {}
 
 func (*Request_Makeup) isRequest_Kind() {}
+
+func (*Request_Shared) isRequest_Kind() {}
 
 func (*Request_Nudge) isRequest_Kind() {}
 
@@ -2027,6 +2051,85 @@ func (x *Grant) GetBlind() []uint32 {
 	return nil
 }
 
+// ReadShared asks for the Records of a run's purchases of shared tables, after the first skip.
+type ReadShared struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Run     int32                  `protobuf:"zigzag32,2,opt,name=run,proto3" json:"run,omitempty"`
+	Skip    uint64                 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	// It asks for the SharedUses instead.
+	Uses bool `protobuf:"varint,4,opt,name=uses,proto3" json:"uses,omitempty"`
+	// Unless this is 0, it asks instead for the Records of the waiting jobs that allow reuse, from this ticket on.
+	WaitingFrom   uint64 `protobuf:"varint,5,opt,name=waiting_from,json=waitingFrom,proto3" json:"waiting_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadShared) Reset() {
+	*x = ReadShared{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadShared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadShared) ProtoMessage() {}
+
+func (x *ReadShared) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadShared.ProtoReflect.Descriptor instead.
+func (*ReadShared) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReadShared) GetDataset() uint32 {
+	if x != nil {
+		return x.Dataset
+	}
+	return 0
+}
+
+func (x *ReadShared) GetRun() int32 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *ReadShared) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+func (x *ReadShared) GetUses() bool {
+	if x != nil {
+		return x.Uses
+	}
+	return false
+}
+
+func (x *ReadShared) GetWaitingFrom() uint64 {
+	if x != nil {
+		return x.WaitingFrom
+	}
+	return 0
+}
+
 // Reply has only the fields that its request calls for.
 type Reply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2057,10 +2160,11 @@ type Reply struct {
 	CatalogVersion uint64     `protobuf:"varint,16,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Refusals       []*Refusal `protobuf:"bytes,18,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The listings of a round whose IDs name other requests, by position. listings has those requests.
-	Conflicts []uint32      `protobuf:"varint,19,rep,packed,name=conflicts,proto3" json:"conflicts,omitempty"`
-	Usage     []*Usage      `protobuf:"bytes,20,rep,name=usage,proto3" json:"usage,omitempty"`
-	Makeup    *Makeup       `protobuf:"bytes,44,opt,name=makeup,proto3" json:"makeup,omitempty"`
-	Stuck     []*Unfinished `protobuf:"bytes,21,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	Conflicts  []uint32      `protobuf:"varint,19,rep,packed,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Usage      []*Usage      `protobuf:"bytes,20,rep,name=usage,proto3" json:"usage,omitempty"`
+	Makeup     *Makeup       `protobuf:"bytes,44,opt,name=makeup,proto3" json:"makeup,omitempty"`
+	SharedUses []*SharedUse  `protobuf:"bytes,45,rep,name=shared_uses,json=sharedUses,proto3" json:"shared_uses,omitempty"`
+	Stuck      []*Unfinished `protobuf:"bytes,21,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	// For each of pages, the marks of its charges' answers.
 	Marks [][]byte `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	// This very request made the record.
@@ -2079,7 +2183,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2195,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2208,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -2247,6 +2351,13 @@ func (x *Reply) GetMakeup() *Makeup {
 	return nil
 }
 
+func (x *Reply) GetSharedUses() []*SharedUse {
+	if x != nil {
+		return x.SharedUses
+	}
+	return nil
+}
+
 func (x *Reply) GetStuck() []*Unfinished {
 	if x != nil {
 		return x.Stuck
@@ -2314,7 +2425,7 @@ type ReadFreeJobs struct {
 
 func (x *ReadFreeJobs) Reset() {
 	*x = ReadFreeJobs{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2437,7 @@ func (x *ReadFreeJobs) String() string {
 func (*ReadFreeJobs) ProtoMessage() {}
 
 func (x *ReadFreeJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2450,7 @@ func (x *ReadFreeJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFreeJobs.ProtoReflect.Descriptor instead.
 func (*ReadFreeJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadFreeJobs) GetDataset() uint32 {
@@ -2367,7 +2478,7 @@ type FreeJobs struct {
 
 func (x *FreeJobs) Reset() {
 	*x = FreeJobs{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2490,7 @@ func (x *FreeJobs) String() string {
 func (*FreeJobs) ProtoMessage() {}
 
 func (x *FreeJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2503,7 @@ func (x *FreeJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeJobs.ProtoReflect.Descriptor instead.
 func (*FreeJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FreeJobs) GetJobs() []*JobKey {
@@ -2424,7 +2535,7 @@ type RecordCursor struct {
 
 func (x *RecordCursor) Reset() {
 	*x = RecordCursor{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2547,7 @@ func (x *RecordCursor) String() string {
 func (*RecordCursor) ProtoMessage() {}
 
 func (x *RecordCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2560,7 @@ func (x *RecordCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
 func (*RecordCursor) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordCursor) GetTerm() uint64 {
@@ -2484,7 +2595,7 @@ type ListedAnswers_Tally struct {
 
 func (x *ListedAnswers_Tally) Reset() {
 	*x = ListedAnswers_Tally{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2607,7 @@ func (x *ListedAnswers_Tally) String() string {
 func (*ListedAnswers_Tally) ProtoMessage() {}
 
 func (x *ListedAnswers_Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2654,7 @@ type Makeup_Level struct {
 
 func (x *Makeup_Level) Reset() {
 	*x = Makeup_Level{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2666,7 @@ func (x *Makeup_Level) String() string {
 func (*Makeup_Level) ProtoMessage() {}
 
 func (x *Makeup_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2707,7 @@ type Makeup_Peak struct {
 
 func (x *Makeup_Peak) Reset() {
 	*x = Makeup_Peak{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2719,7 @@ func (x *Makeup_Peak) String() string {
 func (*Makeup_Peak) ProtoMessage() {}
 
 func (x *Makeup_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2774,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xfd\t\n" +
+	"\x06_shard\"\xb2\n" +
+	"\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x18\n" +
@@ -2688,7 +2800,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04read\x18\r \x01(\v2\x13.ration.ledger.ReadH\x00R\x04read\x126\n" +
 	"\acharges\x18\x0e \x01(\v2\x1a.ration.ledger.ReadChargesH\x00R\acharges\x120\n" +
 	"\x05usage\x18\x1b \x01(\v2\x18.ration.ledger.ReadUsageH\x00R\x05usage\x123\n" +
-	"\x06makeup\x18, \x01(\v2\x19.ration.ledger.ReadMakeupH\x00R\x06makeup\x12\x16\n" +
+	"\x06makeup\x18, \x01(\v2\x19.ration.ledger.ReadMakeupH\x00R\x06makeup\x123\n" +
+	"\x06shared\x18- \x01(\v2\x19.ration.ledger.ReadSharedH\x00R\x06shared\x12\x16\n" +
 	"\x05nudge\x18\x0f \x01(\rH\x00R\x05nudge\x12/\n" +
 	"\x06survey\x18\x10 \x01(\v2\x15.ration.ledger.SurveyH\x00R\x06survey\x12/\n" +
 	"\x06unlock\x18\x11 \x01(\v2\x15.ration.ledger.UnlockH\x00R\x06unlock\x12,\n" +
@@ -2803,7 +2916,14 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xd8\b\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x83\x01\n" +
+	"\n" +
+	"ReadShared\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\rR\adataset\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x11R\x03run\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
+	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
+	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\"\x93\t\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -2824,7 +2944,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\brefusals\x18\x12 \x03(\v2\x16.ration.ledger.RefusalR\brefusals\x12\x1c\n" +
 	"\tconflicts\x18\x13 \x03(\rR\tconflicts\x12*\n" +
 	"\x05usage\x18\x14 \x03(\v2\x14.ration.ledger.UsageR\x05usage\x12-\n" +
-	"\x06makeup\x18, \x01(\v2\x15.ration.ledger.MakeupR\x06makeup\x12/\n" +
+	"\x06makeup\x18, \x01(\v2\x15.ration.ledger.MakeupR\x06makeup\x129\n" +
+	"\vshared_uses\x18- \x03(\v2\x18.ration.ledger.SharedUseR\n" +
+	"sharedUses\x12/\n" +
 	"\x05stuck\x18\x15 \x03(\v2\x19.ration.ledger.UnfinishedR\x05stuck\x12\x14\n" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
@@ -2846,14 +2968,16 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
-	"\x11FRESHNESS_SETTLED\x10\x02*\x81\x01\n" +
+	"\x11FRESHNESS_SETTLED\x10\x02*\xa7\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_BEHIND\x10\x01\x12\x12\n" +
 	"\x0eSTATUS_REVOKED\x10\x02\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\x03\x12\x15\n" +
 	"\x11STATUS_QUEUE_FULL\x10\x04\x12\x15\n" +
-	"\x11STATUS_UNREADABLE\x10\x05*J\n" +
+	"\x11STATUS_UNREADABLE\x10\x05\x12\x12\n" +
+	"\x0eSTATUS_NO_ROOM\x10-\x12\x10\n" +
+	"\fSTATUS_STALE\x10.*J\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -2872,7 +2996,7 @@ func file_internal_ledger_internal_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(Freshness)(0),              // 0: ration.ledger.Freshness
 	(Status)(0),                 // 1: ration.ledger.Status
@@ -2896,96 +3020,100 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*ReadCharges)(nil),         // 19: ration.ledger.ReadCharges
 	(*Survey)(nil),              // 20: ration.ledger.Survey
 	(*Grant)(nil),               // 21: ration.ledger.Grant
-	(*Reply)(nil),               // 22: ration.ledger.Reply
-	(*ReadFreeJobs)(nil),        // 23: ration.ledger.ReadFreeJobs
-	(*FreeJobs)(nil),            // 24: ration.ledger.FreeJobs
-	(*RecordCursor)(nil),        // 25: ration.ledger.RecordCursor
-	(*ListedAnswers_Tally)(nil), // 26: ration.ledger.ListedAnswers.Tally
-	(*Makeup_Level)(nil),        // 27: ration.ledger.Makeup.Level
-	(*Makeup_Peak)(nil),         // 28: ration.ledger.Makeup.Peak
-	(*JobKey)(nil),              // 29: ration.ledger.JobKey
-	(*Release)(nil),             // 30: ration.ledger.Release
-	(*Attempt)(nil),             // 31: ration.ledger.Attempt
-	(*Unlock)(nil),              // 32: ration.ledger.Unlock
-	(*Recover)(nil),             // 33: ration.ledger.Recover
-	(*Claim)(nil),               // 34: ration.ledger.Claim
-	(*Listing)(nil),             // 35: ration.ledger.Listing
-	(*Resolve)(nil),             // 36: ration.ledger.Resolve
-	(*budget.Verdict)(nil),      // 37: ration.budget.Verdict
-	(*Job)(nil),                 // 38: ration.ledger.Job
-	(*budget.Outline)(nil),      // 39: ration.budget.Outline
-	(*Obstacle)(nil),            // 40: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 41: ration.budget.Snapshot
-	(*Hold)(nil),                // 42: ration.ledger.Hold
-	(*Head)(nil),                // 43: ration.ledger.Head
-	(*Waiter)(nil),              // 44: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 45: ration.scheduler.Report
-	(*Unfinished)(nil),          // 46: ration.ledger.Unfinished
+	(*ReadShared)(nil),          // 22: ration.ledger.ReadShared
+	(*Reply)(nil),               // 23: ration.ledger.Reply
+	(*ReadFreeJobs)(nil),        // 24: ration.ledger.ReadFreeJobs
+	(*FreeJobs)(nil),            // 25: ration.ledger.FreeJobs
+	(*RecordCursor)(nil),        // 26: ration.ledger.RecordCursor
+	(*ListedAnswers_Tally)(nil), // 27: ration.ledger.ListedAnswers.Tally
+	(*Makeup_Level)(nil),        // 28: ration.ledger.Makeup.Level
+	(*Makeup_Peak)(nil),         // 29: ration.ledger.Makeup.Peak
+	(*JobKey)(nil),              // 30: ration.ledger.JobKey
+	(*Release)(nil),             // 31: ration.ledger.Release
+	(*Attempt)(nil),             // 32: ration.ledger.Attempt
+	(*Unlock)(nil),              // 33: ration.ledger.Unlock
+	(*Recover)(nil),             // 34: ration.ledger.Recover
+	(*Claim)(nil),               // 35: ration.ledger.Claim
+	(*Listing)(nil),             // 36: ration.ledger.Listing
+	(*Resolve)(nil),             // 37: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 38: ration.budget.Verdict
+	(*Job)(nil),                 // 39: ration.ledger.Job
+	(*budget.Outline)(nil),      // 40: ration.budget.Outline
+	(*Obstacle)(nil),            // 41: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 42: ration.budget.Snapshot
+	(*Hold)(nil),                // 43: ration.ledger.Hold
+	(*Head)(nil),                // 44: ration.ledger.Head
+	(*Waiter)(nil),              // 45: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 46: ration.scheduler.Report
+	(*SharedUse)(nil),           // 47: ration.ledger.SharedUse
+	(*Unfinished)(nil),          // 48: ration.ledger.Unfinished
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
-	22, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
-	22, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
+	23, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
+	23, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
 	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
 	7,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	29, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	29, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	29, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	29, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	29, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	30, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
-	29, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	30, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	30, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	30, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	30, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	30, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	31, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
+	30, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
 	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
 	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	31, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	31, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	32, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	32, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
 	12, // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
 	19, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
 	15, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
 	17, // 19: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
-	20, // 20: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	32, // 21: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	21, // 22: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	33, // 23: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	34, // 24: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
-	11, // 25: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	35, // 26: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	36, // 27: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	37, // 28: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	31, // 29: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	34, // 30: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 31: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	38, // 32: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	13, // 33: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	23, // 34: ration.ledger.Read.free_jobs:type_name -> ration.ledger.ReadFreeJobs
-	39, // 35: ration.ledger.Read.columns:type_name -> ration.budget.Outline
-	26, // 36: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	27, // 37: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
-	28, // 38: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
-	1,  // 39: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	40, // 40: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	35, // 41: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 42: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	41, // 43: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	42, // 44: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	43, // 45: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	44, // 46: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	45, // 47: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 48: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 49: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	18, // 50: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
-	46, // 51: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	30, // 52: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	14, // 53: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	24, // 54: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
-	25, // 55: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
-	29, // 56: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
-	25, // 57: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	22, // 20: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
+	20, // 21: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	33, // 22: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	21, // 23: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	34, // 24: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	35, // 25: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	11, // 26: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	36, // 27: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	37, // 28: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	38, // 29: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	32, // 30: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	35, // 31: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 32: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	39, // 33: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	13, // 34: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
+	24, // 35: ration.ledger.Read.free_jobs:type_name -> ration.ledger.ReadFreeJobs
+	40, // 36: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	27, // 37: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	28, // 38: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
+	29, // 39: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
+	1,  // 40: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	41, // 41: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	36, // 42: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 43: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	42, // 44: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	43, // 45: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	44, // 46: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	45, // 47: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	46, // 48: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 49: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 50: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	18, // 51: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
+	47, // 52: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
+	48, // 53: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	31, // 54: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	14, // 55: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	25, // 56: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
+	26, // 57: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
+	30, // 58: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
+	26, // 59: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -3019,6 +3147,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Charges)(nil),
 		(*Request_Usage)(nil),
 		(*Request_Makeup)(nil),
+		(*Request_Shared)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Survey)(nil),
 		(*Request_Unlock)(nil),
@@ -3031,7 +3160,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_message_proto_rawDesc), len(file_internal_ledger_internal_pb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

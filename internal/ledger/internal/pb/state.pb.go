@@ -413,7 +413,9 @@ type Job struct {
 	Scales   *Scales   `protobuf:"bytes,90,opt,name=scales,proto3" json:"scales,omitempty"`
 	Searches []*Search `protobuf:"bytes,91,rep,name=searches,proto3" json:"searches,omitempty"`
 	// A checksum of its analyst's name, or 0. A catalog that was rolled back can give the analyst's number to another.
-	Owner         uint32 `protobuf:"fixed32,18,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner uint32 `protobuf:"fixed32,18,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Set if the node has answered it from shared tables. It is then recorded as reused.
+	Derived       *Derived `protobuf:"bytes,45,opt,name=derived,proto3" json:"derived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +590,147 @@ func (x *Job) GetOwner() uint32 {
 	return 0
 }
 
+func (x *Job) GetDerived() *Derived {
+	if x != nil {
+		return x.Derived
+	}
+	return nil
+}
+
+// Derived is an answer that was worked out from shared tables.
+type Derived struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// With zstd.
+	Compressed bool `protobuf:"varint,2,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// Those that it read, as a receipt names them.
+	Purchases []byte `protobuf:"bytes,3,opt,name=purchases,proto3" json:"purchases,omitempty"`
+	// The key of each shared table among them. A record leaves these out.
+	Keys []uint64 `protobuf:"fixed64,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// The version of the settings that allowed it.
+	SettingsVersion uint64 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Derived) Reset() {
+	*x = Derived{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Derived) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Derived) ProtoMessage() {}
+
+func (x *Derived) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Derived.ProtoReflect.Descriptor instead.
+func (*Derived) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Derived) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *Derived) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
+func (x *Derived) GetPurchases() []byte {
+	if x != nil {
+		return x.Purchases
+	}
+	return nil
+}
+
+func (x *Derived) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Derived) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+// SharedUse counts the jobs that a shared table has helped to answer.
+type SharedUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Jobs          uint64                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedUse) Reset() {
+	*x = SharedUse{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedUse) ProtoMessage() {}
+
+func (x *SharedUse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedUse.ProtoReflect.Descriptor instead.
+func (*SharedUse) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SharedUse) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *SharedUse) GetJobs() uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
 // Alike is a job's question under the fingerprint of another kind of noise.
 type Alike struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -602,7 +745,7 @@ type Alike struct {
 
 func (x *Alike) Reset() {
 	*x = Alike{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +757,7 @@ func (x *Alike) String() string {
 func (*Alike) ProtoMessage() {}
 
 func (x *Alike) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +770,7 @@ func (x *Alike) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alike.ProtoReflect.Descriptor instead.
 func (*Alike) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Alike) GetFingerprint() []byte {
@@ -665,7 +808,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +820,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +833,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pin) GetVersion() uint64 {
@@ -736,7 +879,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +891,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +904,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Release) GetAnswer() []byte {
@@ -873,7 +1016,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1028,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1041,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Obstacle) GetVerdict() *budget.Verdict {
@@ -961,7 +1104,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1116,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1129,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetJob() *Job {
@@ -1068,7 +1211,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1223,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1236,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unfinished) GetId() string {
@@ -1149,7 +1292,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1304,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1317,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Head) GetCharges() uint64 {
@@ -1209,7 +1352,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1364,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1377,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Waiter) GetTicket() uint64 {
@@ -1299,7 +1442,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1454,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1467,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1370,7 +1513,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1525,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1538,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Listing) GetAnalyst() uint32 {
@@ -1444,7 +1587,7 @@ type Listings struct {
 
 func (x *Listings) Reset() {
 	*x = Listings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1599,7 @@ func (x *Listings) String() string {
 func (*Listings) ProtoMessage() {}
 
 func (x *Listings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1612,7 @@ func (x *Listings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listings.ProtoReflect.Descriptor instead.
 func (*Listings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Listings) GetListings() []*Listing {
@@ -1502,7 +1645,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1657,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1670,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -1572,7 +1715,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1727,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1740,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Told) GetShard() uint32 {
@@ -1648,7 +1791,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1803,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1816,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Source) GetAnalyst() uint32 {
@@ -1759,7 +1902,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1914,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1927,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -1919,7 +2062,7 @@ type YoungJobs struct {
 
 func (x *YoungJobs) Reset() {
 	*x = YoungJobs{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2074,7 @@ func (x *YoungJobs) String() string {
 func (*YoungJobs) ProtoMessage() {}
 
 func (x *YoungJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2087,7 @@ func (x *YoungJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungJobs.ProtoReflect.Descriptor instead.
 func (*YoungJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *YoungJobs) GetRecords() [][]byte {
@@ -1969,14 +2112,15 @@ type DatasetHeader struct {
 	SteppedMillis   int64                  `protobuf:"varint,4,opt,name=stepped_millis,json=steppedMillis,proto3" json:"stepped_millis,omitempty"`
 	SettingsVersion uint64                 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// The length of the charge log at each restore.
-	Restores      []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
+	Restores      []uint64     `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
+	SharedUses    []*SharedUse `protobuf:"bytes,45,rep,name=shared_uses,json=sharedUses,proto3" json:"shared_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2132,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2145,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -2046,6 +2190,13 @@ func (x *DatasetHeader) GetRestores() []uint64 {
 	return nil
 }
 
+func (x *DatasetHeader) GetSharedUses() []*SharedUse {
+	if x != nil {
+		return x.SharedUses
+	}
+	return nil
+}
+
 // Batch is one log entry.
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2064,7 +2215,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2227,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2240,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -2154,7 +2305,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2317,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2330,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2464,7 +2615,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2627,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2640,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -2585,7 +2736,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2748,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2761,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -2669,7 +2820,7 @@ type Unvaulted struct {
 
 func (x *Unvaulted) Reset() {
 	*x = Unvaulted{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2832,7 @@ func (x *Unvaulted) String() string {
 func (*Unvaulted) ProtoMessage() {}
 
 func (x *Unvaulted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2845,7 @@ func (x *Unvaulted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unvaulted.ProtoReflect.Descriptor instead.
 func (*Unvaulted) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Unvaulted) GetFirst() uint64 {
@@ -2732,7 +2883,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2895,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2908,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -2803,7 +2954,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2966,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2979,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -2871,7 +3022,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3034,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3047,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -2934,7 +3085,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3097,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3110,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -2993,7 +3144,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3156,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3169,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -3055,7 +3206,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3218,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3231,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -3143,7 +3294,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3306,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3319,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3198,7 +3349,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3361,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3374,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -3264,7 +3415,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3427,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3440,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -3349,7 +3500,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3512,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3525,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -3423,7 +3574,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3586,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3599,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -3483,7 +3634,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3646,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3659,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -3537,7 +3688,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3700,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3713,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Ceilings) GetEdition() uint64 {
@@ -3590,7 +3741,7 @@ type DatasetCeilings struct {
 
 func (x *DatasetCeilings) Reset() {
 	*x = DatasetCeilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3753,7 @@ func (x *DatasetCeilings) String() string {
 func (*DatasetCeilings) ProtoMessage() {}
 
 func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3766,7 @@ func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
 func (*DatasetCeilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DatasetCeilings) GetId() uint32 {
@@ -3645,7 +3796,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3808,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3821,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Shipped) GetCeilings() []byte {
@@ -3698,7 +3849,7 @@ type Scales struct {
 
 func (x *Scales) Reset() {
 	*x = Scales{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3861,7 @@ func (x *Scales) String() string {
 func (*Scales) ProtoMessage() {}
 
 func (x *Scales) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3874,7 @@ func (x *Scales) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scales.ProtoReflect.Descriptor instead.
 func (*Scales) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Scales) GetGaussian() []float64 {
@@ -3751,7 +3902,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3914,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3927,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Search) GetFingerprints() [][]byte {
@@ -3816,7 +3967,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xa4\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd6\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -3840,7 +3991,19 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06alikes\x18\x11 \x03(\v2\x14.ration.ledger.AlikeR\x06alikes\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x121\n" +
 	"\bsearches\x18[ \x03(\v2\x15.ration.ledger.SearchR\bsearches\x12\x14\n" +
-	"\x05owner\x18\x12 \x01(\aR\x05ownerJ\x04\b\x03\x10\x04\"U\n" +
+	"\x05owner\x18\x12 \x01(\aR\x05owner\x120\n" +
+	"\aderived\x18- \x01(\v2\x16.ration.ledger.DerivedR\aderivedJ\x04\b\x03\x10\x04\"\x9e\x01\n" +
+	"\aDerived\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x02 \x01(\bR\n" +
+	"compressed\x12\x1c\n" +
+	"\tpurchases\x18\x03 \x01(\fR\tpurchases\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\x06R\x04keys\x12)\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"1\n" +
+	"\tSharedUse\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"U\n" +
 	"\x05Alike\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x14\n" +
 	"\x05wants\x18\x02 \x01(\x01R\x05wants\x12\x14\n" +
@@ -3958,14 +4121,16 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05epoch\x185 \x01(\x06R\x05epoch\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\xc8\x01\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\x83\x02\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
 	"\x04head\x18\x03 \x01(\v2\x13.ration.ledger.HeadR\x04head\x12%\n" +
 	"\x0estepped_millis\x18\x04 \x01(\x03R\rsteppedMillis\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1a\n" +
-	"\brestores\x182 \x03(\x04R\brestores\"\x95\x01\n" +
+	"\brestores\x182 \x03(\x04R\brestores\x129\n" +
+	"\vshared_uses\x18- \x03(\v2\x18.ration.ledger.SharedUseR\n" +
+	"sharedUses\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -4117,7 +4282,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -4125,117 +4290,121 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Attempt)(nil),         // 3: ration.ledger.Attempt
 	(*JobKey)(nil),          // 4: ration.ledger.JobKey
 	(*Job)(nil),             // 5: ration.ledger.Job
-	(*Alike)(nil),           // 6: ration.ledger.Alike
-	(*Pin)(nil),             // 7: ration.ledger.Pin
-	(*Release)(nil),         // 8: ration.ledger.Release
-	(*Obstacle)(nil),        // 9: ration.ledger.Obstacle
-	(*Record)(nil),          // 10: ration.ledger.Record
-	(*Unfinished)(nil),      // 11: ration.ledger.Unfinished
-	(*Head)(nil),            // 12: ration.ledger.Head
-	(*Waiter)(nil),          // 13: ration.ledger.Waiter
-	(*Hold)(nil),            // 14: ration.ledger.Hold
-	(*Listing)(nil),         // 15: ration.ledger.Listing
-	(*Listings)(nil),        // 16: ration.ledger.Listings
-	(*Arrival)(nil),         // 17: ration.ledger.Arrival
-	(*Told)(nil),            // 18: ration.ledger.Told
-	(*Source)(nil),          // 19: ration.ledger.Source
-	(*Header)(nil),          // 20: ration.ledger.Header
-	(*YoungJobs)(nil),       // 21: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),   // 22: ration.ledger.DatasetHeader
-	(*Batch)(nil),           // 23: ration.ledger.Batch
-	(*Command)(nil),         // 24: ration.ledger.Command
-	(*Decide)(nil),          // 25: ration.ledger.Decide
-	(*Stored)(nil),          // 26: ration.ledger.Stored
-	(*Unvaulted)(nil),       // 27: ration.ledger.Unvaulted
-	(*End)(nil),             // 28: ration.ledger.End
-	(*Recover)(nil),         // 29: ration.ledger.Recover
-	(*Forward)(nil),         // 30: ration.ledger.Forward
-	(*LostCharge)(nil),      // 31: ration.ledger.LostCharge
-	(*Resolve)(nil),         // 32: ration.ledger.Resolve
-	(*Configure)(nil),       // 33: ration.ledger.Configure
-	(*Fork)(nil),            // 34: ration.ledger.Fork
-	(*Revocation)(nil),      // 35: ration.ledger.Revocation
-	(*DatasetChange)(nil),   // 36: ration.ledger.DatasetChange
-	(*DayChange)(nil),       // 37: ration.ledger.DayChange
-	(*Unlock)(nil),          // 38: ration.ledger.Unlock
-	(*Allowance)(nil),       // 39: ration.ledger.Allowance
-	(*Ceilings)(nil),        // 40: ration.ledger.Ceilings
-	(*DatasetCeilings)(nil), // 41: ration.ledger.DatasetCeilings
-	(*Shipped)(nil),         // 42: ration.ledger.Shipped
-	(*Scales)(nil),          // 43: ration.ledger.Scales
-	(*Search)(nil),          // 44: ration.ledger.Search
-	(*budget.Verdict)(nil),  // 45: ration.budget.Verdict
-	(*budget.Step)(nil),     // 46: ration.budget.Step
+	(*Derived)(nil),         // 6: ration.ledger.Derived
+	(*SharedUse)(nil),       // 7: ration.ledger.SharedUse
+	(*Alike)(nil),           // 8: ration.ledger.Alike
+	(*Pin)(nil),             // 9: ration.ledger.Pin
+	(*Release)(nil),         // 10: ration.ledger.Release
+	(*Obstacle)(nil),        // 11: ration.ledger.Obstacle
+	(*Record)(nil),          // 12: ration.ledger.Record
+	(*Unfinished)(nil),      // 13: ration.ledger.Unfinished
+	(*Head)(nil),            // 14: ration.ledger.Head
+	(*Waiter)(nil),          // 15: ration.ledger.Waiter
+	(*Hold)(nil),            // 16: ration.ledger.Hold
+	(*Listing)(nil),         // 17: ration.ledger.Listing
+	(*Listings)(nil),        // 18: ration.ledger.Listings
+	(*Arrival)(nil),         // 19: ration.ledger.Arrival
+	(*Told)(nil),            // 20: ration.ledger.Told
+	(*Source)(nil),          // 21: ration.ledger.Source
+	(*Header)(nil),          // 22: ration.ledger.Header
+	(*YoungJobs)(nil),       // 23: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),   // 24: ration.ledger.DatasetHeader
+	(*Batch)(nil),           // 25: ration.ledger.Batch
+	(*Command)(nil),         // 26: ration.ledger.Command
+	(*Decide)(nil),          // 27: ration.ledger.Decide
+	(*Stored)(nil),          // 28: ration.ledger.Stored
+	(*Unvaulted)(nil),       // 29: ration.ledger.Unvaulted
+	(*End)(nil),             // 30: ration.ledger.End
+	(*Recover)(nil),         // 31: ration.ledger.Recover
+	(*Forward)(nil),         // 32: ration.ledger.Forward
+	(*LostCharge)(nil),      // 33: ration.ledger.LostCharge
+	(*Resolve)(nil),         // 34: ration.ledger.Resolve
+	(*Configure)(nil),       // 35: ration.ledger.Configure
+	(*Fork)(nil),            // 36: ration.ledger.Fork
+	(*Revocation)(nil),      // 37: ration.ledger.Revocation
+	(*DatasetChange)(nil),   // 38: ration.ledger.DatasetChange
+	(*DayChange)(nil),       // 39: ration.ledger.DayChange
+	(*Unlock)(nil),          // 40: ration.ledger.Unlock
+	(*Allowance)(nil),       // 41: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 42: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 43: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 44: ration.ledger.Shipped
+	(*Scales)(nil),          // 45: ration.ledger.Scales
+	(*Search)(nil),          // 46: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 47: ration.budget.Verdict
+	(*budget.Step)(nil),     // 48: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
-	6,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	43, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
-	44, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
-	45, // 5: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	5,  // 6: ration.ledger.Record.job:type_name -> ration.ledger.Job
-	1,  // 7: ration.ledger.Record.state:type_name -> ration.ledger.State
-	8,  // 8: ration.ledger.Record.release:type_name -> ration.ledger.Release
-	12, // 9: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	9,  // 10: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 11: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
-	2,  // 12: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
-	7,  // 13: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
-	2,  // 14: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 15: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 16: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	15, // 17: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
-	17, // 18: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
-	2,  // 19: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
-	19, // 20: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
-	43, // 21: ration.ledger.Source.scales:type_name -> ration.ledger.Scales
-	22, // 22: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	14, // 23: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	34, // 24: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	39, // 25: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
-	12, // 26: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	25, // 27: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	28, // 28: ration.ledger.Command.end:type_name -> ration.ledger.End
-	14, // 29: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	32, // 30: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 31: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	15, // 32: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	15, // 33: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	33, // 34: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	38, // 35: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	26, // 36: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	29, // 37: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	30, // 38: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	18, // 39: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	42, // 40: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	5,  // 41: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	8,  // 42: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 43: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	9,  // 44: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	7,  // 45: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 46: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 47: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 48: ration.ledger.End.state:type_name -> ration.ledger.State
-	9,  // 49: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	31, // 50: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 51: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	29, // 52: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	10, // 53: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 54: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	36, // 55: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	35, // 56: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	34, // 57: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	39, // 58: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	37, // 59: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	46, // 60: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	41, // 61: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	43, // 62: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	8,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
+	45, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	46, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
+	47, // 6: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 7: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	1,  // 8: ration.ledger.Record.state:type_name -> ration.ledger.State
+	10, // 9: ration.ledger.Record.release:type_name -> ration.ledger.Release
+	14, // 10: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	11, // 11: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 12: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
+	2,  // 13: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	9,  // 14: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
+	2,  // 15: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 16: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 17: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	17, // 18: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
+	19, // 19: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
+	2,  // 20: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
+	21, // 21: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
+	45, // 22: ration.ledger.Source.scales:type_name -> ration.ledger.Scales
+	24, // 23: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	16, // 24: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	36, // 25: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	41, // 26: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	14, // 27: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	7,  // 28: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
+	27, // 29: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	30, // 30: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 31: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	34, // 32: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 33: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 34: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 35: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	35, // 36: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	40, // 37: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	28, // 38: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	31, // 39: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	32, // 40: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 41: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	44, // 42: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	5,  // 43: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 44: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 45: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 46: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 47: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 48: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 49: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 50: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 51: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	33, // 52: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 53: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	31, // 54: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 55: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 56: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	38, // 57: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	37, // 58: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	36, // 59: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	41, // 60: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	39, // 61: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	48, // 62: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	43, // 63: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	45, // 64: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -4243,7 +4412,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	if File_internal_ledger_internal_pb_state_proto != nil {
 		return
 	}
-	file_internal_ledger_internal_pb_state_proto_msgTypes[22].OneofWrappers = []any{
+	file_internal_ledger_internal_pb_state_proto_msgTypes[24].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -4267,7 +4436,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ func (j *Job) Digest() []byte {
 
 // IndexingAt says how a new job is indexed if nothing fails, given its home.
 func (j *Job) IndexingAt(home, shards int) Indexing {
-	if ledger.IndexShard(j.Claim.Analyst, shards) == home {
+	if ledger.IndexShard(j.Claim.Analyst, shards) == home && j.Claim.Analyst != Buyer {
 		return Indexing_INDEXING_HERE
 	}
 	return Indexing_INDEXING_DONE
@@ -139,3 +139,6 @@ func NewScales(scales privacy.Scales) *Scales {
 func (s *Scales) Value() privacy.Scales {
 	return privacy.Scales{Gaussian: s.GetGaussian(), Laplace: s.GetLaplace()}
 }
+
+// Buyer is budget.Buyer, as messages give an analyst.
+const Buyer = uint32(budget.Buyer)

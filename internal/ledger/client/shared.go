@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
+)
+
+// ErrNoRoom says that a shared table was not bought, and that its job's ID is still free.
+var ErrNoRoom = errors.New("the shared table does not fit its day, or the day has been loaded again")
+
+// Derived is an answer that a node has worked out from shared tables. Its job's record keeps it whole.
+type Derived = pb.Derived
+
+func sharedRequest(read *pb.ReadShared) *pb.Request {
+	return &pb.Request{Kind: &pb.Request_Shared{Shared: read}}
+}
+
+// Purchases returns the jobs that have bought shared tables for a run of days, in the order in which their
+// answers were stored or given up, and without the first skip. After an error it returns those that it has read.
+func (c *Client) Purchases(ctx context.Context, dataset uint32, run day.Run, skip int) (jobs []*Job, err error) {
+	for more := true; more; {
+		read := &pb.ReadShared{Dataset: dataset, Run: int32(run), Skip: uint64(skip + len(jobs))}
+		reply, err := c.ask(ctx, run.Shard(c.Shards()), required, sharedRequest(read))
+		if err != nil {
+			return jobs, err
+		}
+		jobs, more = append(jobs, jobsInPages(reply)...), reply.Next != 0
+	}
+	return jobs, nil
+}
+
+func jobsInPages(reply *pb.Reply) (jobs []*Job) {
+	for _, record := range reply.GetPages() {
+		jobs = append(jobs, JobOf(pb.Decode[pb.Record](record), nil))
+	}
+	return jobs
+}
+
+// Waiting returns a page of the jobs that wait at a home for a dataset's budget, and allow reuse.
+// from is 1, or the next of an earlier call, which is 0 at the end or after an error.
+func (c *Client) Waiting(ctx context.Context, home int, dataset uint32, from uint64) (jobs []*Job, next uint64, err error) {
+	reply, err := c.ask(ctx, home, required, sharedRequest(&pb.ReadShared{Dataset: dataset, WaitingFrom: from}))
+	return jobsInPages(reply), reply.GetNext(), err
+}
+
+// SharedUses counts, by the key of each shared table, the jobs on some days that it has helped to answer.
+func (c *Client) SharedUses(ctx context.Context, dataset uint32, days day.Range) (map[uint64]uint64, error) {
+	replies, err := c.askEach(ctx, ledger.ShardsOf(days, c.Shards()), required, sharedRequest(&pb.ReadShared{Dataset: dataset, Uses: true}))
+	uses := map[uint64]uint64{}
+	for _, reply := range replies {
+		for _, use := range reply.GetSharedUses() {
+			uses[use.Key] += use.Jobs
+		}
+	}
+	return uses, err
+}

@@ -1,0 +1,148 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+
+	"ration/internal/apitypes"
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/schema"
+)
+
+func (s *Server) addSharingRoutes() {
+	const sharedPath = "/v1/datasets/{name}/shared-tables"
+	handleJSON(s, route{
+		name: "getSharedTables", method: http.MethodGet, path: sharedPath, roles: catalog.Analyst | catalog.Steward | catalog.Auditor,
+		summary: "List a dataset's shared tables, with what each cost and answered",
+	}, s.getSharedTables)
+	handleJSON(s, route{
+		name: "changeSharing", method: http.MethodPatch, path: sharedPath, roles: catalog.Steward,
+		summary: "Declare, forbid or bound a dataset's shared tables",
+	}, s.changeSharing)
+}
+
+func (s *Server) getSharedTables(c *call, _ none) (apitypes.SharedTables, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return apitypes.SharedTables{}, err
+	}
+	end, err := s.Admission.Read(c.context())
+	if err != nil {
+		return apitypes.SharedTables{}, err
+	}
+	defer end()
+	list, err := s.Jobs.SharedTables(c.context(), dataset)
+	if !c.user.Roles.Has(catalog.Steward) && !c.user.Roles.Has(catalog.Auditor) {
+		list.SharedTables = forAnalysts(list.SharedTables, dataset.Settings)
+	}
+	return list, err
+}
+
+// forAnalysts hides how often others have asked, and the shared tables that no job may use.
+func forAnalysts(all []apitypes.SharedTable, settings *budget.Settings) []apitypes.SharedTable {
+	for i := range all {
+		all[i].Jobs = 0
+	}
+	return slices.DeleteFunc(all, func(shown apitypes.SharedTable) bool {
+		return settings.GetReuse() != budget.Reuse_REUSE_ANYONE && shown.Source != "declared"
+	})
+}
+
+func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes.SharedTables, error) {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return apitypes.SharedTables{}, err
+	}
+	if !s.Catalog.View().Allows(catalog.Release040) {
+		return apitypes.SharedTables{}, &catalog.Error{Code: catalog.CodeUpgrading, Message: "shared tables need release 0.4.0 on every node: finish the upgrade"}
+	}
+	declared := dataset.Schema
+	dataset, err = s.Catalog.Configure(c.context(), c.user.Name, declared.Name, func(settings *budget.Settings) error {
+		if err := applySharing(declared, settings, change); err != nil {
+			return badRequest("bad_shared_table", "%v", err)
+		}
+		return nil
+	})
+	if err == nil {
+		err = s.Accounts.AwaitSettings(c.context(), dataset)
+	}
+	if err != nil {
+		return apitypes.SharedTables{}, err
+	}
+	return s.Jobs.SharedTables(c.context(), dataset)
+}
+
+func applySharing(dataset *schema.Dataset, settings *budget.Settings, change apitypes.SharingChange) error {
+	if len(change.Declare)+len(change.Drop)+len(change.Forbid)+len(change.Allow) > 4*budget.MaxOrders {
+		return errors.New("that is too many changes at once")
+	}
+	settings.Sharing = cmp.Or(settings.Sharing, &budget.Sharing{})
+	sharing := settings.Sharing
+	sharing.Percent = *cmp.Or(change.Percent, &sharing.Percent)
+	for _, name := range change.Drop {
+		if shared, err := query.ParseSharedTable(name, dataset); err == nil {
+			name = shared.Name
+		}
+		if !slices.ContainsFunc(sharing.Declared, isOrderOf(name)) {
+			return fmt.Errorf("%.80q is not declared; to be rid of a shared table that demand chose, forbid one of its columns", name)
+		}
+		sharing.Declared = slices.DeleteFunc(sharing.Declared, isOrderOf(name))
+	}
+	for _, declared := range change.Declare {
+		shared, err := query.ParseSharedTable(declared.Name, dataset)
+		if err == nil {
+			_, err = shared.Prepare(0, declared.Rho)
+		}
+		if err != nil {
+			return err
+		}
+		order := &budget.Order{Name: shared.Name, Cost: int64(declared.Rho), Days: min(declared.Days, math.MaxUint16)}
+		sharing.Declared = append(slices.DeleteFunc(sharing.Declared, isOrderOf(shared.Name)), order)
+		sharing.Chosen, sharing.HasOrdered = slices.DeleteFunc(sharing.Chosen, isOrderOf(shared.Name)), true
+	}
+	if err := forbidColumns(dataset, sharing, change); err != nil {
+		return err
+	}
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	var total privacy.Rho
+	for _, order := range sharing.Declared {
+		total = min(total+privacy.Rho(order.Cost), privacy.MaxRho+1)
+	}
+	if limit := settings.SharedLimit(dataset.DayCap()); total > limit && len(change.Declare) > 0 {
+		return fmt.Errorf("the declared shared tables would cost rho %s a day, and may spend %s, which is %d%% of a day's cap: lower their rho, or raise the percent", total, limit, sharing.Percent)
+	}
+	return nil
+}
+
+func isOrderOf(name string) func(*budget.Order) bool {
+	return func(order *budget.Order) bool { return order.Name == name }
+}
+
+// forbidColumns also ends the orders that demand has made with those columns.
+func forbidColumns(dataset *schema.Dataset, sharing *budget.Sharing, change apitypes.SharingChange) error {
+	for i, name := range slices.Concat(change.Forbid, change.Allow) {
+		name = strings.ToLower(name)
+		if !slices.ContainsFunc(dataset.Tables, func(table *schema.Schema) bool { return table.Index(name) >= 0 }) {
+			return fmt.Errorf("%s has no column %.40q", dataset.Name, name)
+		}
+		sharing.Forbidden = slices.DeleteFunc(sharing.Forbidden, func(other string) bool { return other == name })
+		if i < len(change.Forbid) {
+			sharing.Forbidden = append(sharing.Forbidden, name)
+		}
+	}
+	sharing.Chosen = slices.DeleteFunc(sharing.Chosen, func(order *budget.Order) bool {
+		shared, err := query.ParseSharedTable(order.Name, dataset)
+		return err != nil || slices.ContainsFunc(sharing.Forbidden, shared.Has)
+	})
+	return nil
+}

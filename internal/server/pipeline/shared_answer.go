@@ -1,0 +1,172 @@
+package pipeline
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/admission"
+	"ration/internal/apitypes"
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client"
+	"ration/internal/query"
+	"ration/internal/sharedtable/stock"
+)
+
+// An answer from shared tables is made from released answers alone, so it may be made before its
+// job is logged. The job's record then keeps it, and a retry reads it there.
+
+const (
+	// A node's list of purchases may be listLife old, or missLife if the job would have to pay.
+	listLife, missLife = time.Minute, 100 * time.Millisecond
+	// For up to freshWait after a load, a job waits for that load's shared tables.
+	freshWait = 2 * time.Second
+	// An answer above leastPackedBytes is compressed. If it is still above mostDerivedBytes, its job pays.
+	leastPackedBytes, mostDerivedBytes = 4 << 10, 256 << 10
+	// matchTimePerDay is for 30 shared tables.
+	matchTimePerDay = 2 * time.Microsecond
+
+	sharedNote = "This answer is worked out from shared tables, at no cost."
+)
+
+// answerPacker cannot fail with these options.
+var answerPacker, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(mostDerivedBytes))
+
+// sharedQuestion returns nil if the job may not be answered from shared tables, or no shared table could answer it.
+func (p prepared) sharedQuestion(user *catalog.User, request apitypes.JobRequest) *query.Question {
+	if !p.mayShare(user, request) {
+		return nil
+	}
+	return p.Question(p.dataset.Schema)
+}
+
+func (p prepared) mayShare(user *catalog.User, request apitypes.JobRequest) bool {
+	limit, isLimited := p.dataset.Settings.Limit(budget.Analyst(user.ID))
+	return p.dataset.Settings.GetSharing().GetHasOrdered() && request.MayReuse() && (!isLimited || limit > 0)
+}
+
+// match returns the best that shared tables can do for a question, which may be nil. It returns nil if they can do nothing.
+func (s *Service) match(ctx context.Context, p prepared, question *query.Question) (m *stock.Match) {
+	if question == nil {
+		return nil
+	}
+	try := func() {
+		// If the request has ended, so does its job at its next step.
+		_ = s.Admission.Cores.Compute(ctx, question.MatchTime()+matchTimePerDay*time.Duration(p.Days.Len()), func() { m = s.stock.Match(p.dataset, p.Days, question) })
+	}
+	s.stock.Refresh(s.ctx, p.dataset.ID, p.Days, listLife)
+	try()
+	for maxAge := missLife; m == nil || !m.Suffices(); maxAge = listedPoll {
+		if found, _ := s.stock.Refresh(s.ctx, p.dataset.ID, p.Days, maxAge); found {
+			try()
+		} else if !s.expectsPurchase(p, question) || admission.Sleep(ctx, listedPoll) != nil {
+			break
+		}
+	}
+	return m
+}
+
+// expectsPurchase reports whether a job's last day has just been loaded, and has yet to get a shared
+// table that fits the job. A dashboard that is refreshed as a load ends would otherwise pay.
+func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
+	dataset, last := p.dataset, p.Days.Last
+	if _, loadedAt := dataset.LastLoadOf(question.Position(), last); time.Since(loadedAt).Abs() > freshWait || !dataset.HasExpectedSources(question.Position(), last) {
+		return false
+	}
+	has := s.stock.Days(dataset, p.Days)[p.Days.Len()-1]
+	return dataset.Settings.Sharing.Percent > 0 && slices.ContainsFunc(dataset.Settings.Orders(), func(order *budget.Order) bool {
+		shared := s.stock.Parse(dataset.Schema, order.Name)
+		return shared != nil && question.Fits(shared) && order.Covers(int(dataset.Newest-p.Days.First)) && has.Earlier(order.Name) == 0
+	})
+}
+
+// derive answers a job from shared tables, or returns nil if it is to go on as any other job.
+func (s *Service) derive(ctx context.Context, p prepared, question *query.Question) (*client.Derived, error) {
+	const tries = 2 // the second does without the purchases that could not be read
+	for range tries {
+		m := s.match(ctx, p, question)
+		if m == nil || !m.Suffices() {
+			break
+		}
+		if totals, err := s.stock.Totals(s.ctx, m); err == nil {
+			return s.deriveFrom(ctx, p, m, totals)
+		}
+	}
+	return nil, nil
+}
+
+func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []query.Totals) (*client.Derived, error) {
+	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
+	err := s.Admission.Cores.Compute(ctx, m.Time, func() {
+		derived.Purchases, derived.Keys = m.Names()
+		derived.Answer = m.Release(totals, append(lossNotes(p.dataset, p.Days), sharedNote)...)
+		if len(derived.Answer) > leastPackedBytes {
+			derived.Answer, derived.Compressed = answerPacker.EncodeAll(derived.Answer, nil), true
+		}
+	})
+	if err != nil || len(derived.Answer)+len(derived.Purchases) > mostDerivedBytes {
+		return nil, err
+	}
+	return derived, nil
+}
+
+// answerWaiting tries every job that waits for a dataset's budget against its shared tables.
+// A shard that is down does not hold up the others. A change of the dataset ends it, since buying comes first.
+func (s *Service) answerWaiting(ctx context.Context, dataset *catalog.Dataset) (failure error) {
+	for _, home := range ledger.ShardsOf(dataset.LoadedDays(), s.Ledger.Shards()) {
+		for next := uint64(1); next != 0 && s.isNewest(dataset); {
+			var jobs []*client.Job
+			var err error
+			jobs, next, err = s.Ledger.Waiting(ctx, home, dataset.ID, next)
+			var tries errgroup.Group
+			tries.SetLimit(listsAtOnce)
+			for _, waiting := range jobs {
+				tries.Go(func() error { return s.deriveWaiting(ctx, waiting) })
+			}
+			failure = errors.Join(failure, err, tries.Wait())
+		}
+	}
+	return failure
+}
+
+// deriveWaiting returns an error only if another try may answer the job.
+func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err error) {
+	user := s.Catalog.View().User(uint32(waiting.Claim.Analyst))
+	request, p := s.prepareAgain(ctx, waiting)
+	if user == nil || p.Plan == nil {
+		return nil
+	}
+	t := &turn{ctx: ctx}
+	defer t.end()
+	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
+		return err
+	}
+	planned := p.request(user, waiting.ID, request)
+	planned.Text = waiting.Text
+	if planned.Derived, err = s.derive(ctx, p, p.sharedQuestion(user, request)); planned.Derived == nil || p.dataset.Revision != waiting.Revision() {
+		return err
+	}
+	if _, err = s.Ledger.Submit(ctx, user, planned); errors.Is(err, catalog.ErrRevokedToken) {
+		return nil
+	}
+	return err
+}
+
+// prepareAgain plans a stored job as if it were new. The plan is nil if that fails, or if it would be about other data.
+func (s *Service) prepareAgain(ctx context.Context, job *client.Job) (request apitypes.JobRequest, p prepared) {
+	if json.Unmarshal(job.Text, &request) != nil {
+		return request, prepared{}
+	}
+	p, err := s.prepareWith(ctx, s.Catalog.View(), request)
+	if err != nil || p.dataset.ID != job.Dataset || p.Days != job.Claim.Days {
+		return request, prepared{}
+	}
+	return request, p
+}

@@ -1,0 +1,127 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/admission"
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/ledger/client"
+	"ration/internal/sharedtable"
+)
+
+// Demand is read from the analysts' lists of jobs, once in each of the scheduler's days. The
+// ledger keeps those anyway, so a job costs nothing more for it, and no fault loses it.
+
+const (
+	// mostAnalystsRead bounds one reading to 16,000 jobs. Beyond it, analysts are drawn at random.
+	mostAnalystsRead = 1000
+	listsAtOnce      = 8
+	// mostDemandBytes leaves out a query too long to be routine, and mostDemandPlanBytes one too large to keep.
+	mostDemandBytes, mostDemandPlanBytes = 4 << 10, 64 << 10
+)
+
+// ChooseSharedTables lets demand choose every dataset's shared tables whenever this node leads, until ctx ends.
+func (s *Service) ChooseSharedTables(ctx context.Context, leads func() bool) {
+	ctx = admission.For(ctx, catalog.Buyer.ID)
+	chosenOn := map[uint32]int64{} // by dataset: the number of the scheduler's day
+	for admission.Sleep(ctx, buyerBeat) == nil {
+		for _, dataset := range s.Catalog.View().Datasets() {
+			if !dataset.Settings.FollowsDemand() || len(dataset.Loads) == 0 || !leads() {
+				continue
+			}
+			today := int64(time.Since(dataset.FirstLoadedAt(dataset.Oldest)) / dayOf(dataset))
+			if today == chosenOn[dataset.ID] { // so nothing is chosen on day 0
+				continue
+			}
+			chosenOn[dataset.ID] = today
+			if err := s.chooseFor(ctx, dataset); err != nil && ctx.Err() == nil {
+				s.Logger.Warn("shared tables stay as they were, since demand could not be read", "dataset", dataset.Schema.Name, "error", err)
+			}
+		}
+	}
+}
+
+func dayOf(dataset *catalog.Dataset) time.Duration {
+	return time.Duration(dataset.Settings.DayMillis()) * time.Millisecond
+}
+
+var errSettingsChanged = errors.New("the settings changed meanwhile")
+
+func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) error {
+	asks, err := s.readDemand(ctx, dataset)
+	if err != nil {
+		return err
+	}
+	chosen := sharedtable.Choose(dataset.Schema, dataset.Settings, asks)
+	if slices.EqualFunc(chosen, dataset.Settings.GetSharing().GetChosen(), func(a, b *budget.Order) bool { return proto.Equal(a, b) }) {
+		return nil
+	}
+	_, err = s.Catalog.Configure(ctx, catalog.Buyer.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
+		if !proto.Equal(settings, dataset.Settings) { // a steward may have forbidden one of them
+			return errSettingsChanged
+		}
+		settings.Sharing.Chosen, settings.Sharing.HasOrdered = chosen, true
+		return nil
+	})
+	return err
+}
+
+func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (asks []sharedtable.Request, err error) {
+	analysts := slices.DeleteFunc(slices.Clone(s.Catalog.View().Users()), func(user *catalog.User) bool {
+		return !user.Roles.Has(catalog.Analyst) || len(user.Tokens) == 0
+	})
+	if len(analysts) < sharedtable.LeastAnalysts {
+		return nil, nil
+	}
+	rand.Shuffle(len(analysts), func(i, j int) { analysts[i], analysts[j] = analysts[j], analysts[i] })
+	var mutex sync.Mutex
+	lists, ctx := errgroup.WithContext(ctx)
+	lists.SetLimit(listsAtOnce)
+	for _, analyst := range analysts[:min(len(analysts), mostAnalystsRead)] {
+		lists.Go(func() error {
+			listed, _, err := s.Ledger.List(ctx, analyst, nil, 0, sharedtable.JobsPerAnalyst)
+			if errors.Is(err, catalog.ErrRevokedToken) {
+				return nil
+			}
+			for _, entry := range listed {
+				if entry.Err != nil { // a choice without that shard's jobs would drop their shared tables
+					return entry.Err
+				}
+				if ask := s.demandOf(ctx, dataset, entry.Job); ask.Plan != nil {
+					mutex.Lock()
+					asks = append(asks, ask)
+					mutex.Unlock()
+				}
+			}
+			return err
+		})
+	}
+	err = lists.Wait()
+	return asks, err
+}
+
+// demandOf returns a request without a plan for a job that is no demand.
+func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, job *client.Job) sharedtable.Request {
+	submitted := time.UnixMilli(job.SubmittedMillis)
+	if !job.Reuse || job.Dataset != dataset.ID || time.Since(submitted) >= sharedtable.DemandDays*dayOf(dataset) || len(job.Text) > mostDemandBytes {
+		return sharedtable.Request{}
+	}
+	_, p := s.prepareAgain(ctx, job)
+	if p.Plan == nil || p.Work.PlanBytes > mostDemandPlanBytes {
+		return sharedtable.Request{}
+	}
+	newest := dataset.Newest
+	for newest > p.Days.Last && dataset.FirstLoadedAt(newest).After(submitted) {
+		newest--
+	}
+	return sharedtable.Request{Analyst: job.Claim.Analyst, Plan: p.Plan, Newest: max(newest, p.Days.Last)}
+}

@@ -1,0 +1,120 @@
+package pipeline
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/sharedtable"
+	"ration/internal/sharedtable/stock"
+)
+
+var errUnlisted = apitypes.Errorf(http.StatusServiceUnavailable, "no_majority", "A ledger shard did not list its shared tables in time. Try again.")
+
+// SharedTables describes a dataset's shared tables.
+func (s *Service) SharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error) {
+	sharing, days := dataset.Settings.GetSharing(), dataset.LoadedDays()
+	list := apitypes.SharedTables{Percent: sharing.GetPercent(), Forbidden: append([]string{}, sharing.GetForbidden()...), SharedTables: []apitypes.SharedTable{}}
+	if !sharing.GetHasOrdered() {
+		return list, nil
+	}
+	uses, err := s.Ledger.SharedUses(ctx, dataset.ID, days)
+	if _, whole := s.stock.Refresh(s.ctx, dataset.ID, days, listedPoll); err != nil || !whole {
+		return list, cmp.Or(err, error(errUnlisted))
+	}
+	spent, covered := map[string]float64{}, map[string][]day.Day{}
+	for i, has := range s.stock.Days(dataset, days) {
+		has.AddSpend(spent)
+		for _, purchase := range has.Usable {
+			covered[purchase.Shared.Name] = append(covered[purchase.Shared.Name], days.First+day.Day(i))
+		}
+	}
+	show := func(name, source string, cost int64) {
+		on := slices.Compact(covered[name])
+		shown := apitypes.SharedTable{Name: name, Source: source, Rho: privacy.Rho(cost), Days: len(on), Spent: spent[name], Jobs: uses[stock.Key(name)]}
+		if len(on) > 0 {
+			shown.From, shown.To = &on[0], &on[len(on)-1]
+		}
+		list.SharedTables = append(list.SharedTables, shown)
+		delete(spent, name)
+	}
+	for _, order := range dataset.Settings.Orders() {
+		if sharedtable.IsDeclared(dataset.Settings, order.Name) {
+			show(order.Name, "declared", order.Cost)
+		} else {
+			show(order.Name, "demand", order.Cost)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(spent)) {
+		show(name, "earlier", 0)
+	}
+	return list, nil
+}
+
+// quoteShared says in a quote what shared tables can do for its job, and returns their offer if they fall short.
+func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) *apitypes.FreeOffer {
+	question := p.sharedQuestion(user, request)
+	switch m := s.match(ctx, p, question); {
+	case !p.mayShare(user, request):
+	case question == nil:
+		quote.NotFree = "Shared tables answer only counts of rows, and sums, means and variances of one column, with no comparison between columns."
+	case m == nil:
+		quote.NotFree = s.whyNoMatch(p, question)
+	case !m.Suffices():
+		quote.NotFree = "The shared tables of these days are less accurate than it asks."
+		return s.freeOffer(ctx, m, request)
+	default:
+		quote.FromSharedTables, quote.Errors = true, columnErrors(m.Errors())
+	}
+	return nil
+}
+
+func (s *Service) whyNoMatch(p prepared, question *query.Question) string {
+	lacking, newest := 0, p.Days.First
+	for i, has := range s.stock.Days(p.dataset, p.Days) {
+		if !slices.ContainsFunc(has.Usable, func(purchase query.Purchase) bool { return question.Fits(purchase.Shared) }) {
+			lacking, newest = lacking+1, p.Days.First+day.Day(i)
+		}
+	}
+	if needed := question.SharedTable(); needed != nil && lacking > 0 {
+		return fmt.Sprintf("It needs a shared table such as %q, which is missing on %d of its days, most recently %s.", needed.Name, lacking, newest)
+	}
+	return "It tells too many combinations of values apart for a shared table."
+}
+
+// freeOffer returns the most accurate request, in the unit of the given one, that a match would answer. It returns nil if there is none.
+func (s *Service) freeOffer(ctx context.Context, m *stock.Match, request apitypes.JobRequest) *apitypes.FreeOffer {
+	field, direction, shortfall := &request.Error, largerIsCheaper, m.Shortfall()
+	if request.Epsilon != "" {
+		field, direction = &request.Epsilon, smallerIsCheaper
+	} else if request.Rho != "" {
+		field, direction, shortfall = &request.Rho, smallerIsCheaper, shortfall*shortfall
+	}
+	*field = nearestAffordable(*field, direction, shortfall, func(amount json.Number) bool {
+		*field = amount
+		plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+		return err == nil && !m.SufficesFor(plan)
+	})
+	if plan, _, err := s.plan(ctx, s.Catalog.View(), request); err != nil || !m.SufficesFor(plan) {
+		return nil
+	}
+	return &apitypes.FreeOffer{Error: request.Error, Epsilon: request.Epsilon, Rho: request.Rho, Errors: columnErrors(m.Errors())}
+}
+
+// withFree joins an offer and a free one, either of which may be nil.
+func withFree(offer *apitypes.Offer, free *apitypes.FreeOffer) *apitypes.Offer {
+	if free != nil {
+		offer = cmp.Or(offer, &apitypes.Offer{})
+		offer.Free = free
+	}
+	return offer
+}

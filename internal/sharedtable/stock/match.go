@@ -1,0 +1,129 @@
+package stock
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/audit/receipt"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/query"
+)
+
+const (
+	// cellsPatience bounds what a lost answer adds to a job. Its purchase is then passed over for unreadablePause.
+	cellsPatience, unreadablePause = 2 * time.Second, 10 * time.Second
+	// mostCellBytes holds 90 days of 30 shared tables of 3,000 cells. Past it, all cells are dropped. One job may read half.
+	mostCellBytes, cellBytes = 64 << 20, 8
+	readsAtOnce              = 16
+)
+
+// cells are a purchase's totals, as one revision of the schema lays them out.
+type cells struct {
+	shared *query.SharedTable
+	totals query.Totals
+}
+
+// Match is the best that the known purchases can do for a question.
+type Match struct {
+	*query.Blend
+	dataset *catalog.Dataset
+	// Each of these has one entry for each of Sources.
+	purchases []*purchase
+	shared    []*query.SharedTable
+}
+
+// Match returns nil if some of the days have no purchase that fits the question.
+func (s *Stock) Match(dataset *catalog.Dataset, days day.Range, question *query.Question) *Match {
+	known, usable := s.Days(dataset, days), make([][]query.Purchase, days.Len())
+	unreadableSince := time.Now().Add(-unreadablePause).UnixNano()
+	for i := range known {
+		if s.unreadableAt.Load() > unreadableSince {
+			known[i] = known[i].readableSince(unreadableSince)
+		}
+		usable[i] = known[i].Usable
+	}
+	m, size := &Match{Blend: question.Blend(usable), dataset: dataset}, 0
+	if m.Blend == nil {
+		return nil
+	}
+	for _, source := range m.Sources {
+		shared := usable[source.Day][source.Index].Shared
+		m.purchases, m.shared = append(m.purchases, known[source.Day].usable[source.Index]), append(m.shared, shared)
+		size += cellBytes * shared.Cells
+	}
+	if size > mostCellBytes/2 {
+		return nil
+	}
+	return m
+}
+
+func (d Day) readableSince(unixNanos int64) (kept Day) {
+	for i, p := range d.usable {
+		if p.unreadableAt.Load() <= unixNanos {
+			kept.Usable, kept.usable = append(kept.Usable, d.Usable[i]), append(kept.usable, p)
+		}
+	}
+	return kept
+}
+
+// Names returns the purchases that an answer reads, as its receipt names them, and the Key of each shared table among them.
+func (m *Match) Names() (purchases []byte, keys []uint64) {
+	named := make([]receipt.Purchase, len(m.purchases))
+	for i, p := range m.purchases {
+		if named[i] = p.named; !slices.Contains(keys, p.key) {
+			keys = append(keys, p.key)
+		}
+	}
+	return receipt.AppendPurchases(nil, named), keys
+}
+
+// Totals returns the cells of each of a match's sources. After an error, the next Match does without those that could not be read.
+func (s *Stock) Totals(ctx context.Context, m *Match) ([]query.Totals, error) {
+	totals := make([]query.Totals, len(m.purchases))
+	reads, unfailed := errgroup.WithContext(context.WithoutCancel(ctx))
+	reads.SetLimit(readsAtOnce)
+	for i, p := range m.purchases {
+		if known := p.cells.Load(); known != nil && known.shared == m.shared[i] {
+			totals[i] = known.totals
+		} else if unfailed.Err() == nil {
+			reads.Go(func() (err error) {
+				totals[i], err = s.readCells(ctx, m.dataset, p, m.shared[i])
+				return err
+			})
+		}
+	}
+	return totals, reads.Wait()
+}
+
+func (s *Stock) readCells(ctx context.Context, dataset *catalog.Dataset, p *purchase, shared *query.SharedTable) (totals query.Totals, err error) {
+	ctx, cancel := context.WithTimeout(ctx, cellsPatience)
+	defer cancel()
+	answer, err := s.Read(ctx, *p.answer)
+	if err == nil {
+		totals, err = shared.Read(answer, s.Parse(dataset.SchemaAt(p.revision), p.Name))
+	}
+	if err != nil {
+		now := time.Now().UnixNano()
+		p.unreadableAt.Store(now)
+		s.unreadableAt.Store(now)
+		return nil, err
+	}
+	if s.cellBytes.Add(int64(cellBytes*len(totals)*shared.Cells)) > mostCellBytes {
+		s.dropCells()
+	}
+	p.cells.Store(&cells{shared, totals})
+	return totals, nil
+}
+
+func (s *Stock) dropCells() {
+	s.cellBytes.Store(0)
+	for _, r := range s.runs.Range {
+		for _, p := range r.(*runStock).listed.Load().all {
+			p.cells.Store(nil)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+// Package stock is a node's copy of the shards' lists of purchases, with the cells of those that it has used.
+// Both can be read again, and a node that lacks a purchase only answers fewer jobs free.
+package stock
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/client"
+	"ration/internal/query"
+	"ration/internal/schema"
+	"ration/internal/sharedtable"
+)
+
+// listPatience bounds what a shard that is down adds to a job.
+const listPatience = time.Second
+
+// Stock is safe for concurrent use.
+type Stock struct {
+	Catalog *catalog.Catalog
+	Ledger  *client.Client
+	// Read fetches a stored answer.
+	Read func(context.Context, client.StoredAnswer) ([]byte, error)
+
+	runs      sync.Map // from a runName to a *runStock
+	parsed    sync.Map // from a revisedName to a *query.SharedTable, which is nil if the name cannot be read
+	cellBytes atomic.Int64
+	// unreadableAt is the latest of its purchases'.
+	unreadableAt atomic.Int64
+}
+
+type runName struct {
+	dataset uint32
+	run     day.Run
+	epoch   uint64 // of the run's shard, since a restore may shorten its lists
+}
+
+type revisedName struct {
+	schema *schema.Dataset
+	name   string
+}
+
+type runStock struct {
+	listing sync.Mutex // held while the list is read
+	listed  atomic.Pointer[runList]
+	sorted  atomic.Pointer[sortedRun]
+}
+
+type runList struct {
+	all    []*purchase
+	at     time.Time
+	failed bool // so there may be more
+}
+
+// sortedRun is a list as one version of the catalog sees it.
+type sortedRun struct {
+	dataset *catalog.Dataset
+	count   int
+	days    [day.RunDays]Day
+}
+
+// Day has one day's purchases.
+type Day struct {
+	// Usable has those that are of its present rows, and that the settings allow.
+	Usable []query.Purchase
+
+	usable, all []*purchase
+}
+
+// Earlier counts all of the day's purchases of a shared table.
+func (d Day) Earlier(name string) (count int) {
+	for _, p := range d.all {
+		if p.Name == name {
+			count++
+		}
+	}
+	return count
+}
+
+// HasEnded reports whether some of the day's purchases are of no more use.
+func (d Day) HasEnded() bool { return len(d.all) > len(d.usable) }
+
+// AddSpend adds the ρ that the day has spent on each shared table.
+func (d Day) AddSpend(byName map[string]float64) {
+	for _, p := range d.all {
+		byName[p.Name] += p.cost.Float64()
+	}
+}
+
+// Parse returns nil for a name that a schema cannot read.
+func (s *Stock) Parse(declared *schema.Dataset, name string) *query.SharedTable {
+	found, known := s.parsed.Load(revisedName{declared, name})
+	if !known {
+		shared, _ := query.ParseSharedTable(name, declared) // nil after an error
+		found, _ = s.parsed.LoadOrStore(revisedName{declared, name}, shared)
+	}
+	return found.(*query.SharedTable)
+}
+
+func (s *Stock) run(dataset uint32, run day.Run) *runStock {
+	name := runName{dataset, run, uint64(s.Catalog.View().Epoch(run.Shard(s.Ledger.Shards())))}
+	found, known := s.runs.Load(name)
+	if !known {
+		fresh := &runStock{}
+		fresh.listed.Store(&runList{})
+		found, _ = s.runs.LoadOrStore(name, fresh)
+	}
+	return found.(*runStock)
+}
+
+// Refresh asks for the purchases that are new on some days, unless it has within maxAge. It
+// reports whether it found any, and whether every shard answered when it was last asked.
+func (s *Stock) Refresh(ctx context.Context, dataset uint32, days day.Range, maxAge time.Duration) (found, whole bool) {
+	var asking sync.WaitGroup
+	var grown, failed atomic.Bool
+	oldest := time.Now().Add(-maxAge)
+	for run := range days.Runs() {
+		r := s.run(dataset, run)
+		before := r.listed.Load()
+		if before.at.After(oldest) {
+			failed.CompareAndSwap(false, before.failed)
+			continue
+		}
+		asking.Go(func() {
+			r.listing.Lock()
+			defer r.listing.Unlock()
+			if maxAge == 0 || !r.listed.Load().at.After(oldest) {
+				r.listed.Store(s.list(ctx, dataset, run, slices.Clip(r.listed.Load().all)))
+			}
+			failed.CompareAndSwap(false, r.listed.Load().failed)
+			grown.CompareAndSwap(false, len(r.listed.Load().all) > len(before.all))
+		})
+	}
+	asking.Wait()
+	return grown.Load(), !failed.Load()
+}
+
+func (s *Stock) list(ctx context.Context, dataset uint32, run day.Run, known []*purchase) *runList {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	jobs, failure := s.Ledger.Purchases(ctx, dataset, run, len(known))
+	for _, job := range jobs {
+		bought, err := purchaseOf(job)
+		if err != nil {
+			return &runList{known, time.Now(), true}
+		}
+		known = append(known, bought)
+	}
+	return &runList{known, time.Now(), failure != nil}
+}
+
+// Days returns what is known of each of some days.
+func (s *Stock) Days(dataset *catalog.Dataset, days day.Range) []Day {
+	known := make([]Day, 0, days.Len())
+	for run, part := range days.Runs() {
+		known = append(known, s.sorted(dataset, run).days[part.First-run.Days().First:][:part.Len()]...)
+	}
+	return known
+}
+
+func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
+	r := s.run(dataset.ID, run)
+	all := r.listed.Load().all
+	if known := r.sorted.Load(); known != nil && known.dataset == dataset && known.count == len(all) {
+		return known
+	}
+	sorted := &sortedRun{dataset: dataset, count: len(all)}
+	for _, p := range all {
+		of := &sorted.days[p.From-run.Days().First]
+		of.all = append(of.all, p)
+		if shared := s.Parse(dataset.Schema, p.Name); shared != nil && s.isUsable(dataset, shared, p) {
+			of.Usable, of.usable = append(of.Usable, query.Purchase{Shared: shared, Cost: p.cost, Variance: p.variance}), append(of.usable, p)
+		}
+	}
+	r.sorted.Store(sorted)
+	return sorted
+}
+
+func (s *Stock) isUsable(dataset *catalog.Dataset, shared *query.SharedTable, p *purchase) bool {
+	isAllowed := dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE || sharedtable.IsDeclared(dataset.Settings, p.Name)
+	if !isAllowed || p.answer == nil || p.revision > dataset.Revision || p.Load != lastLoad(dataset, shared, p.From) {
+		return false
+	}
+	bought := s.Parse(dataset.SchemaAt(p.revision), p.Name)
+	return bought == shared || bought != nil && shared.CanRead(bought)
+}

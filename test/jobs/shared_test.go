@@ -1,0 +1,219 @@
+package jobs
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/apitypes"
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
+)
+
+// awaitFree waits until a node would answer a request from tables.
+func awaitFree(t *testing.T, through *client.Client, request client.JobRequest) {
+	t.Helper()
+	clustertest.Await(t, func() error {
+		quote, err := through.Quote(t.Context(), request)
+		if err == nil && !quote.FromSharedTables {
+			return fmt.Errorf("the quote is %+v", quote)
+		}
+		return err
+	})
+}
+
+// verifiers returns what each verifier makes of some answers, and of those that the audit collects.
+func verifiers(t *testing.T, cluster *clustertest.Cluster, dataset string, export, answers []byte) (failures []string) {
+	t.Helper()
+	exportPath, answersPath := filepath.Join(t.TempDir(), "export"), filepath.Join(t.TempDir(), "answers")
+	if export == nil {
+		var fresh bytes.Buffer
+		clustertest.Must(t, cluster.Admin.ExportAudit(t.Context(), dataset, &fresh))
+		export = fresh.Bytes()
+	}
+	clustertest.Must(t, os.WriteFile(exportPath, export, 0o600))
+	clustertest.Must(t, os.WriteFile(answersPath, answers, 0o600))
+	commands := []*exec.Cmd{cluster.Command("audit", "verify", exportPath, "--answers", answersPath)}
+	if _, err := exec.LookPath("python3"); err == nil {
+		commands = append(commands, exec.Command("python3", "../../verifier/verify.py", exportPath, "--answers", answersPath))
+	}
+	for _, command := range commands {
+		output, err := command.CombinedOutput()
+		if err == nil {
+			output = nil
+		}
+		failures = append(failures, string(output))
+	}
+	return failures
+}
+
+func TestDeclaredSharedTablesAreBoughtOnceAndAnswerFreeThroughFaults(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 3, 70, schema.Paced)
+	var before bytes.Buffer
+	clustertest.Must(t, cluster.Admin.ExportAudit(t.Context(), "visits", &before))
+	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by facility, sex", "--declare", "sum(age) by region", "--rho", "0.1")
+	for id := 1; id <= 3; id++ { // one of them is buying
+		cluster.Kill(id)
+		cluster.Restart(id)
+		cluster.AwaitServing(id)
+	}
+	requests := []client.JobRequest{
+		{SQL: "SELECT COUNT(*) FROM visits WHERE facility = 'F007'", From: days.First, To: days.Last, Error: "100"},
+		{SQL: "SELECT visit_date, region, COUNT(*), AVG(age) FROM visits GROUP BY 1, 2", From: days.First, To: days.Last, Rho: "0.01"},
+	}
+	var answers []byte
+	var replies []client.Reply
+	for i, request := range requests {
+		awaitFree(t, cluster.Through(1), request)
+		reply := submit(t, cluster.Through(1), fmt.Sprint(i), request, http.StatusOK)
+		if !bytes.Contains(reply.Body, []byte(`"charged":0,"reused":true`)) {
+			t.Fatalf("got %s", reply.Body)
+		}
+		answers, replies = append(append(answers, reply.Body...), '\n'), append(replies, reply)
+	}
+	wantSpent(t, cluster, days, "0.2")
+
+	// More precision changes new answers, and no retry.
+	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by facility, sex", "--rho", "0.4")
+	cluster.Kill(1)
+	finer := requests[0]
+	finer.Error = "40"
+	awaitFree(t, cluster.Through(2), finer)
+	for i, request := range requests {
+		if retry := submit(t, cluster.Admin, fmt.Sprint(i), request, http.StatusOK); !bytes.Equal(retry.Body, replies[i].Body) {
+			t.Errorf("a retry got %s, not %s", retry.Body, replies[i].Body)
+		}
+	}
+	cluster.Restart(1)
+	cluster.AwaitServing(1)
+	days.Last = cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 100, Seed: 2}).Last
+	finer.From, finer.To = finer.From+1, days.Last
+	awaitFree(t, cluster.Through(2), finer)
+	var tables client.SharedTables
+	clustertest.Await(t, func() (err error) {
+		tables, err = cluster.Admin.SharedTables(t.Context(), "visits")
+		if err == nil && (len(tables.SharedTables) != 2 || tables.SharedTables[0].Days != days.Len() || tables.SharedTables[0].Jobs != 1 || tables.SharedTables[1].Spent < 0.399*71) {
+			return fmt.Errorf("the tables are %+v", tables)
+		}
+		return err
+	})
+	wantSpent(t, cluster, days, "0.5")
+
+	finer.Error = "10"
+	quote, err := cluster.Admin.Quote(t.Context(), finer)
+	if err != nil || quote.FromSharedTables || quote.Offer == nil || quote.Offer.Free == nil || quote.NotFree == "" {
+		t.Fatalf("got %+v, %v", quote, err)
+	}
+	finer.Error = quote.Offer.Free.Error
+	if offered, _ := finer.Error.Float64(); offered < 30 || offered > 40 || !quoteOf(t, cluster.Admin, finer).FromSharedTables {
+		t.Errorf("the free offer is %v", offered)
+	}
+	requests[0].Reuse = new(false)
+	if paid, err := cluster.Admin.Run(t.Context(), "paid", requests[0], nil); err != nil || paid.Charged == 0 {
+		t.Errorf("without reuse, got %+v, %v", paid, err)
+	}
+
+	// The auditor's receipts include those of the tables.
+	collected := cluster.Run("audit", "receipts", "visits")
+	if strings.Count(collected, `"analyst":"(shared tables)"`) != 3*70+2 {
+		t.Errorf("the auditor collected %d receipts", strings.Count(collected, "\n"))
+	}
+	for _, failure := range verifiers(t, cluster, "visits", nil, append(answers, collected...)) {
+		if failure != "" {
+			t.Error(failure)
+		}
+	}
+	for _, failure := range verifiers(t, cluster, "visits", before.Bytes(), answers) {
+		if !strings.Contains(failure, "is made from a shared table") {
+			t.Errorf("without the tables' charges, a verifier says %q", failure)
+		}
+	}
+}
+
+func TestSharedTablesFollowLateRowsReplacementsAndNewCodes(t *testing.T) {
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Shards: 2}), t}
+	week, rows := day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2024, 1, 7)}, "id,date,code\n"
+	for of := week.First; of <= week.Last; of++ {
+		rows += fmt.Sprintf("P01,%s,A\nP02,%[1]s,B\nP03,%[1]s,\n", of)
+	}
+	c.Run("dataset", "create", c.file(schemaOf("paced", firstColumns)))
+	c.Run(c.load(rows, week)...)
+	request := c.request("SELECT code, COUNT(*) FROM clinic GROUP BY code", week, "0.1")
+	want := func(rows string) {
+		t.Helper()
+		awaitFree(t, c.Through(1), request)
+		if job, err := c.Through(1).Query(t.Context(), request); err != nil || fmt.Sprint(job.Rows) != rows || job.Charged != 0 {
+			t.Fatalf("got %+v, %v; want %s free", job, err, rows)
+		}
+	}
+
+	// Nothing unlocks, so this job waits until the shared table answers it.
+	c.Run("dataset", "policy", "clinic", "--policy", "dpf-n", "--parameter", "1000000000", "--day-seconds", "10")
+	submit(t, c.Admin, "waits", request, http.StatusAccepted)
+	c.Run("dataset", "shared-tables", "clinic", "--declare", "count by code", "--rho", "100000")
+	if job, err := c.Admin.Run(t.Context(), "waits", request, nil); err != nil || job.Charged != 0 {
+		t.Fatalf("the job that waited got %+v, %v", job, err)
+	}
+	c.Run("dataset", "policy", "clinic", "--policy", "fair")
+	want("[[A 7] [B 7] [<nil> 7]]")
+
+	late := fmt.Sprintf("id,date,code\nP04,%s,A\n", week.Last)
+	c.Run(c.load(late, last(1, week), "--append")...)
+	want("[[A 8] [B 7] [<nil> 7]]")
+	c.Run(c.load(late, last(1, week), "--allow-fewer")...)
+	want("[[A 7] [B 6] [<nil> 6]]")
+	c.Run("dataset", "shared-tables", "clinic", "--percent", "0")
+	c.Run("dataset", "update", c.file(schemaOf("paced", "code: {type: category, values: [A, B, C], nullable: true}")))
+	want("[[A 7] [B 6] [C 0] [<nil> 6]]")
+
+	c.Run("dataset", "policy", "clinic", "--default-limit", "0")
+	if job, err := c.Admin.Query(t.Context(), request); err == nil {
+		t.Errorf("under a limit of 0, got %s", job.Raw)
+	}
+	c.Run("dataset", "policy", "clinic", "--default-limit", "none")
+	c.Run(c.load(strings.Replace(late, ",A", ",C", 1), last(1, week))...) // and nothing may be bought for it
+	if job, err := c.Through(2).Query(t.Context(), request); err != nil || job.Charged == 0 {
+		t.Errorf("got %+v, %v", job, err)
+	}
+}
+
+func TestDemandChoosesSharedTablesAndJobsWithoutReuseAreNoDemand(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 2, 40, schema.Paced)
+	ask := func(sql string, reuse bool) client.JobRequest {
+		return client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE " + sql, From: days.Last - 29, To: days.Last, Error: "100", Reuse: &reuse, Patience: new(0.0)}
+	}
+	for i := range 16 {
+		token := apitypes.NewTokenText()
+		_, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: fmt.Sprint("analyst", i), Roles: []string{"analyst"}, Token: token})
+		clustertest.Must(t, err)
+		for j, request := range []client.JobRequest{
+			ask(fmt.Sprintf("facility = 'F%03d'", i+1), true), ask(fmt.Sprintf("region = 'R%02d'", i%12+1), false), ask(fmt.Sprintf("diagnosis = 'A%02d'", i), true),
+		} {
+			_, err := cluster.Admin.WithToken(token).SubmitRaw(t.Context(), fmt.Sprint(j), request, 0)
+			clustertest.Must(t, err)
+		}
+	}
+	cluster.Run("dataset", "shared-tables", "visits", "--forbid", "diagnosis", "--percent", "50")
+	cluster.Run("dataset", "policy", "visits", "--day-seconds", "3")
+	another := ask("facility = 'F123'", true)
+	awaitFree(t, cluster.Through(2), another)
+	tables, err := cluster.Admin.SharedTables(t.Context(), "visits")
+	if err != nil || len(tables.SharedTables) != 1 || tables.SharedTables[0].Name != "count by facility" || tables.SharedTables[0].Source != "demand" {
+		t.Errorf("got %+v, %v", tables, err)
+	}
+	cluster.Run("dataset", "policy", "visits", "--reuse", "own")
+	if job, err := cluster.Through(2).Run(t.Context(), "own", another, nil); err != nil || job.Charged == 0 {
+		t.Errorf("under reuse of one's own, got %+v, %v", job, err)
+	}
+}
