@@ -41,6 +41,7 @@ type side struct {
 	conditions []*column.Filter
 	key        *column.Key
 	groups     int
+	groupFrom  []int // for each of the question's starts in the column: the group of the codes from there on, or −1
 	// stride is the distance between two places in the box, and groupStride that in the answer.
 	stride, groupStride int
 }
@@ -74,7 +75,22 @@ func (q *Question) findBox() *box {
 	if b.cells > mostBoxCells {
 		return nil
 	}
+	codes := make([]uint32, len(q.plan.table.Columns))
+	for i := range b.sides {
+		b.sides[i].findGroups(q.starts[b.sides[i].column], codes)
+	}
 	return b
+}
+
+func (s *side) findGroups(starts, codes []uint32) {
+	s.groupFrom = make([]int, len(starts))
+	for at, code := range starts {
+		if codes[s.column] = code; !passesAll(s.conditions, codes) {
+			s.groupFrom[at] = -1
+		} else if s.key != nil {
+			s.groupFrom[at] = groupOfCodes(s.key, codes)
+		}
+	}
 }
 
 func (b *box) placeKeys(scan *column.Scan) bool {
@@ -134,37 +150,55 @@ type projection struct {
 	shared *SharedTable
 	sides  int // the subset whose columns it tells apart
 
-	// These are set once it has some weight.
-	targets []int32     // the cell of the box that each of its own adds to
-	parts   [][]float64 // by side and group: the part of its classes that are in the group
+	parts   [][]float64 // by side and group: the part of its classes that are in the group; set once it has some weight
+	targets []int32     // the cell of the box that each of its own adds to; set for an answer
 }
 
-func (q *Question) project(p *projection) {
-	b, codes := q.box, make([]uint32, len(q.plan.table.Columns))
-	p.targets, p.parts = []int32{int32(b.cells - 1)}, make([][]float64, len(b.sides))
-	for i, s := range b.sides {
-		p.parts[i] = make([]float64, s.groups)
+// eachRange calls visit for each range of a shared table's classes that is in one group of a side. end is after the range.
+func (q *Question) eachRange(p *projection, i int, visit func(first, end, group int)) {
+	if p.sides&(1<<i) == 0 {
+		return
 	}
-	for _, a := range p.shared.axes {
-		moves := make([]int32, len(a.starts)) // from the side's last place
-		i := slices.IndexFunc(b.sides, func(s side) bool { return s.column == a.column })
-		for class := 0; i >= 0 && p.sides&(1<<i) != 0 && class < len(moves); class++ {
-			s, group := &b.sides[i], 0
-			if codes[s.column] = a.starts[class]; s.key != nil {
-				group = groupOfCodes(s.key, codes)
-			}
-			if group >= 0 && passesAll(s.conditions, codes) {
-				moves[class] = int32((group - s.groups) * s.stride)
-				p.parts[i][group] += 1 / float64(len(moves))
+	s := &q.box.sides[i]
+	a := &p.shared.axes[p.shared.axisOf(s.column)]
+	end := len(a.starts)
+	for at, code := range slices.Backward(q.starts[s.column]) {
+		first := a.classOf(code)
+		if group := s.groupFrom[at]; group >= 0 {
+			visit(first, end, group)
+		}
+		end = first
+	}
+}
+
+func (q *Question) findParts(p *projection) {
+	p.parts = make([][]float64, len(q.box.sides))
+	for i, s := range q.box.sides {
+		p.parts[i] = make([]float64, s.groups)
+		q.eachRange(p, i, func(first, end, group int) {
+			p.parts[i][group] += float64(end-first) / float64(len(p.shared.axes[p.shared.axisOf(s.column)].starts))
+		})
+	}
+}
+
+func (q *Question) findTargets(p *projection) {
+	p.targets = append(make([]int32, 0, p.shared.Cells), int32(q.box.cells-1))
+	for _, a := range slices.Backward(p.shared.axes) {
+		moves := make([]int32, len(a.starts)) // by class, from its side's last place
+		if i := slices.IndexFunc(q.box.sides, func(s side) bool { return s.column == a.column }); i >= 0 {
+			q.eachRange(p, i, func(first, end, group int) {
+				for class := first; class < end; class++ {
+					moves[class] = int32((group - q.box.sides[i].groups) * q.box.sides[i].stride)
+				}
+			})
+		}
+		inner := p.targets // of the axes after this one; the first class overwrites it last
+		p.targets = inner[:len(inner)*len(moves)]
+		for class, move := range slices.Backward(moves) {
+			for cell, target := range inner {
+				p.targets[class*len(inner)+cell] = target + move
 			}
 		}
-		targets := make([]int32, 0, len(p.targets)*len(moves))
-		for _, target := range p.targets {
-			for _, move := range moves {
-				targets = append(targets, target+move)
-			}
-		}
-		p.targets = targets
 	}
 }
 
@@ -256,8 +290,8 @@ func (s *squares) weigh(held []Purchase) (kept []weighted) {
 		if precision < leastWeight*best[subset] {
 			return
 		}
-		if p.targets == nil {
-			s.project(p)
+		if p.parts == nil {
+			s.findParts(p)
 			s.used = append(s.used, p)
 		}
 		if subset == all && precision == best[all] {
@@ -352,6 +386,9 @@ func (s *squares) addUp(totals []Totals, results [][]float64) {
 				subsets[cell], groups[cell] = subsets[cell]|1<<i, groups[cell]+place*sides[i].groupStride
 			}
 		}
+	}
+	for _, p := range s.used {
+		s.findTargets(p)
 	}
 	components, means := make([]float64, s.box.cells), make([]float64, s.box.cells)
 	for d, purchases := range s.days {

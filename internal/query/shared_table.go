@@ -52,6 +52,9 @@ type axis struct {
 }
 
 func (a *axis) classOf(code uint32) int {
+	if len(a.starts) > int(a.starts[len(a.starts)-1]) {
+		return int(code) // each code is a class
+	}
 	class, found := slices.BinarySearch(a.starts, code)
 	if !found {
 		class--

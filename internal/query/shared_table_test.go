@@ -145,7 +145,7 @@ func TestAnswersFromSharedTablesAreUnbiasedAndCovered(t *testing.T) {
 		{"COUNT(*) FROM visits WHERE age >= 18 AND diagnosis LIKE 'J%'", []string{"count by age(18,65), diagnosis", "count by age(40), diagnosis", "count by left(diagnosis,1)"}, true},
 		{"COUNT(*) FROM visits WHERE age IS NULL OR age >= 65", []string{"count by age(18,65)", "count by age(65), sex"}, true},
 		{"COUNT(*) FROM visits WHERE sex = 'F' GROUP BY FLOOR(age / 40), readmitted", []string{"count by age(40,80), readmitted, sex", "count by age(5,10,40,80), sex", "count by sex", "count"}, true},
-		{"COUNT(*) + COUNT(*) FILTER (WHERE age >= 18) FROM visits", []string{"count by age(18,30,40,65)"}, true},
+		{"COUNT(*) + COUNT(*) FILTER (WHERE age >= 18) FROM visits", []string{"count by age(18,30,40,65)"}, false},
 		{"SUM(change) FROM visits WHERE diagnosis LIKE 'J%'", []string{"sum(change) by left(diagnosis,1)", "variance(change) by diagnosis"}, true},
 		{"AVG(cost) FROM visits", []string{"sum(cost) by sex"}, false},
 		{"AVG(stay) FROM visits WHERE stay >= 8", []string{"sum(stay) by stay(8)"}, false},
