@@ -84,6 +84,8 @@ var access = map[string]string{
 	"GET /v1/datasets/{name}/sources":           everyone,
 	"POST /v1/datasets/{name}/sources":          "steward",
 	"PUT /v1/datasets/{name}/schema":            "steward",
+	"GET /v1/datasets/{name}/shared-tables":     "analyst steward auditor",
+	"PATCH /v1/datasets/{name}/shared-tables":   "steward",
 }
 
 // anyone, in access, marks an endpoint that needs no token.
