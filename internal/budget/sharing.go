@@ -19,6 +19,8 @@ const (
 	MaxSharedPercent = 80
 	// MaxOrders bounds the declared shared tables, and also the chosen ones.
 	MaxOrders = 64
+	// Demand chooses a shared table only if it answers jobs of LeastSharers analysts. One that fits a few one-off questions answers no later one.
+	LeastSharers = 5
 )
 
 func (s *Sharing) validate() error {

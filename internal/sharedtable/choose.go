@@ -19,8 +19,6 @@ const (
 	// Demand is each analyst's newest JobsPerAnalyst jobs of the last DemandDays. So a flood counts for no more than steady use.
 	DemandDays     = 7
 	JobsPerAnalyst = 16
-	// A shared table must answer jobs of LeastAnalysts. One that fits a few one-off questions answers no later one.
-	LeastAnalysts = 5
 	// Shared tables take capPerJobs times as much of the cap as they answer of the jobs.
 	capPerJobs = 1.25
 	// A request counts for a more popular shared table if that has at most mostFiner times the cells that it needs.
@@ -70,7 +68,7 @@ func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Reque
 	for range rounds {
 		divide(total, candidates)
 		findAnswered(candidates, declared)
-		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.answered) < LeastAnalysts })
+		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.answered) < budget.LeastSharers })
 		total = min(most, justified(candidates, len(requests), dayCap))
 	}
 	divide(total, candidates)
@@ -104,13 +102,13 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests 
 	for _, coarse := range slices.Backward(candidates) {
 		for _, fine := range candidates {
 			misfits := func(q question) bool { return fine.shared.Cells > mostFiner*q.cells || !q.Fits(fine.shared) }
-			if fine != coarse && !slices.ContainsFunc(coarse.requests, misfits) && analystsOf(fine.requests) >= LeastAnalysts {
+			if fine != coarse && !slices.ContainsFunc(coarse.requests, misfits) && analystsOf(fine.requests) >= budget.LeastSharers {
 				fine.requests, coarse.requests = append(fine.requests, coarse.requests...), nil
 				break
 			}
 		}
 	}
-	return mostWanted(slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.requests) < LeastAnalysts }), budget.MaxOrders)
+	return mostWanted(slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.requests) < budget.LeastSharers }), budget.MaxOrders)
 }
 
 // IsDeclared reports whether a steward has ordered a shared table.

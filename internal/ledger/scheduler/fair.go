@@ -43,6 +43,8 @@ const (
 	silentInsurance = 0.4
 	// A busy dataset also keeps this from its first jobs, and lets it go over recentDays.
 	startInsurance = 0.4
+	// For this long after its first job, it is not yet known whether shared tables will be wanted.
+	undecidedDays = 2
 
 	// This much more of the silent analysts' shares is expected in the classes up to 16 shares, so
 	// that a level stays high enough for their rare large jobs.
@@ -100,11 +102,10 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		}
 		return int64(max(1, min(level*limit, float64(budget.OpenLevel))))
 	}
-	step.Outlook.FreshLevel = units(o.at(0, 0).level(1 - float64(book.Settings().SharedDue(book.Cap(), 0))/limit))
+	step.Outlook.FreshLevel = units(o.at(0, 0).level(1 - o.keptForSharing(book, budget.Block{Day: book.Newest()})))
 	for block := range book.All(span) {
 		future := o.at(int(book.Newest()-block.Day), o.idleDays)
-		toBuy := max(0, book.Settings().SharedDue(block.Cap, int(book.Newest()-block.Day))-block.Shared)
-		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent-toBuy) / limit))
+		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent)/limit - o.keptForSharing(book, block)))
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*shortestLifeDays-float64(block.Steps), 1)
@@ -146,6 +147,17 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 	o.insured = max(o.share+leastInsurance, newcomerInsurance*(1-likeness)*(1-silent)) + silentInsurance*silent +
 		startInsurance*o.pressure*math.Exp(-f.days()/recentDays)
 	return o
+}
+
+// keptForSharing returns what a block keeps for the shared tables that it has yet to buy. Demand
+// first chooses them after a day, so until then a busy dataset keeps all that they may have.
+func (o *outlook) keptForSharing(book *budget.Book, block budget.Block) float64 {
+	settings := book.Settings()
+	due := float64(settings.SharedDue(book.Cap(), int(book.Newest()-block.Day)))
+	if o.usedDays < undecidedDays && settings.FollowsDemand() && settings.Analysts >= budget.LeastSharers {
+		due = max(due, o.pressure*float64(settings.SharedLimit(book.Cap())))
+	}
+	return max(0, due-float64(block.Shared)) / float64(book.Cap())
 }
 
 func accumulate(asked []float32, band int) (sums cumulative) {

@@ -79,7 +79,7 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 	analysts := slices.DeleteFunc(slices.Clone(s.Catalog.View().Users()), func(user *catalog.User) bool {
 		return !user.Roles.Has(catalog.Analyst) || len(user.Tokens) == 0
 	})
-	if len(analysts) < sharedtable.LeastAnalysts {
+	if len(analysts) < budget.LeastSharers {
 		return nil, nil
 	}
 	rand.Shuffle(len(analysts), func(i, j int) { analysts[i], analysts[j] = analysts[j], analysts[i] })
