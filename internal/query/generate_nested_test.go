@@ -32,6 +32,10 @@ func init() {
 			"SELECT patient_id, k, b.j FROM (<rows>) a <join> (<unique>) b USING (k)", "SELECT patient_id, b.* FROM (<rows>) a <join> (<unique>) b ON a.k = b.k AND <test>",
 			"SELECT a.* FROM (<unique>) b RIGHT JOIN (<rows>) a ON a.k = b.k AND a.j <compare> b.j WHERE b.k IS <not> NULL", "SELECT patient_id, k, (<test>)::int j FROM (<rows>) a",
 			"SELECT patient_id, k, c j FROM (<rows>) a, LATERAL (SELECT j / 2 c) b", "SELECT * FROM (<rows>) a WHERE (k, j) IN (<unique>)"},
+		"bands0": {
+			"SELECT patient_id, k, l j FROM visits <join> (VALUES (0, 1<d>, 'A'), (16, 6<d>, 'F'), (70, NULL, 'J10')) b(l, h, k) ON age >= l AND (age < h OR h IS NULL)",
+			"SELECT patient_id, diagnosis k, j FROM (VALUES ('J1%', 1), ('A%', <d>)) b(p, j) JOIN visits ON diagnosis LIKE p",
+		},
 		"figure0": {"COUNT(*)", "COUNT(*)", "COUNT(DISTINCT patient_id)", "COALESCE(SUM(j), 0)", "MAX(j)", "MIN(j)", "COUNT(*) FILTER (WHERE <test>)", "LENGTH(MAX(k))"},
 		"levels0": {"k, j", "k, j", "2, 1", "ROLLUP (k, j)", "CUBE (k, j)", "k, ROLLUP (j)", "GROUPING SETS ((k, j), (), j)"},
 		"noisy0": {"SELECT k, j, <figure> AS n FROM (<rows>) a GROUP BY <levels> HAVING COUNT(*) > 0", "SELECT k, GROUPING(k) j, <figure> n FROM (<rows>) a GROUP BY ROLLUP (k) HAVING COUNT(*) > 0",
@@ -39,6 +43,7 @@ func init() {
 			"WITH w AS (<rows>) SELECT 'A' k, j, COALESCE(SUM(j), 0) / 2 n FROM w WHERE k IN (SELECT k FROM w GROUP BY 1 ORDER BY COUNT(*) DESC, 1 LIMIT <d>) GROUP BY 2 HAVING COUNT(*) > 0",
 			"WITH w AS (<rows>) SELECT k, j, <figure> n FROM w a WHERE k IN (SELECT k FROM w GROUP BY 1 HAVING COUNT(*) > <n>) GROUP BY 1, 2 HAVING COUNT(*) > 0",
 			"SELECT LEFT(a.k, 2) k, a.j, COUNT(DISTINCT patient_id) + COALESCE(MAX(b.j), 0) n FROM (<unique>) a LEFT JOIN (<rows>) b USING (k) WHERE <test0> GROUP BY 1, 2",
+			"SELECT k, j, <figure> n FROM (<bands>) a GROUP BY <levels> HAVING COUNT(*) > 0",
 			"SELECT k, (<test>)::int j, <figure> n FROM (<rows>) a GROUP BY 1, 2 HAVING COUNT(*) > 0"},
 		"again0": {"SUM(n)", "MAX(n)", "MIN(n)", "COUNT(n)", "COUNT(DISTINCT n)", "ROUND(AVG(n), 3)", "SUM(n) FILTER (WHERE <test0>)", "ROUND(STDDEV(n), 1)", "PERCENTILE_DISC(0.<d>) WITHIN GROUP (ORDER BY n <direction>)"},
 		"frame0": {"", "ROWS <d> PRECEDING", "ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING", "ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING", "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"},

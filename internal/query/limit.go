@@ -44,6 +44,14 @@ func stepsFor(table *schema.Schema) int {
 	return maxSteps + min(stepsPerValue*longest, maxStepsForValues)
 }
 
+// stepsFactor gives more steps to a statement that can have joins, since a public table becomes a function of a whole column.
+func (s *boundStatement) stepsFactor() int {
+	if s.flat {
+		return 1
+	}
+	return 3
+}
+
 // spend accounts for work on n.
 func (p *planner) spend(n *expr.Node, steps int) {
 	if p.steps -= steps; p.steps < 0 {
@@ -63,7 +71,9 @@ func (p *planner) countBinding(steps int) {
 // checkLimits counts the Cells, and refuses a plan whose scan or answer would be too large.
 func (p *planner) checkLimits(keys []*expr.Node) {
 	groups := p.Scan.Groups()
-	p.checkResultCells(min(groups, p.limit))
+	if !p.statement.isPart {
+		p.checkResultCells(min(groups, p.limit))
+	}
 	terms := filterTerms(MaxFilterTerms)
 	terms.add(p.Scan.Where, 1)
 	for _, key := range p.Scan.Keys {

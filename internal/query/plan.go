@@ -127,7 +127,7 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 	table := a.Input.Table
 	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
 	return &planner{
-		Plan: plan, statement: s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps, steps: stepsFor(table) * (1 + min(len(s.Lookups), 2)),
+		Plan: plan, statement: s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps, steps: stepsFor(table) * s.stepsFactor(),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
 		named: make([]bool, len(table.Columns)), pauser: s.pauser,
 	}

@@ -300,6 +300,8 @@ func (p *parser) castTo(value *Expr) *Expr {
 	e := p.node(Cast, p.peek().offset, "", value)
 	if e.Text = p.name("a type, such as integer, numeric, text or date"); e.Text == "double" {
 		p.expect("precision")
+	} else if e.Text == "character" && p.accept("varying") {
+		e.Text, p.needs040 = "varchar", true
 	}
 	if name, ok := typeNames[e.Text]; ok {
 		e.Text = name

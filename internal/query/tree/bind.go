@@ -14,7 +14,7 @@ const (
 	maxRelations = 600
 	// maxTerms counts the columns, and the parts of all expressions as they are written out.
 	maxTerms = 100_000
-	// maxSteps counts walks over expressions, and work on public rows. Each row of a lookup that is read adds stepsPerLookupRow.
+	// maxSteps counts walks over expressions, and work on public rows. Each row of the longest lookup that is read adds stepsPerLookupRow.
 	maxSteps, stepsPerLookupRow = 1_000_000, 40
 )
 
@@ -26,6 +26,7 @@ type binder struct {
 
 	relations, columns int // made so far
 	terms, steps       int // left
+	longest            int // see allowFor
 
 	// defined has the scope in which each WITH query stands.
 	defined map[*syntax.Common]*scope
@@ -58,6 +59,12 @@ func (b *binder) spend(offset, steps int) {
 		syntax.Refuse(syntax.TooComplex, offset, "this would take too long to plan: use fewer subqueries, and join public tables only on equal columns")
 	}
 	b.spent(steps)
+}
+
+// allowFor adds the steps for a lookup or a list of codes of some length, if it is the longest so far.
+func (b *binder) allowFor(length int) {
+	b.steps += stepsPerLookupRow * max(0, length-b.longest)
+	b.longest = max(b.longest, length)
 }
 
 func (b *binder) addTerms(offset, terms int) {

@@ -81,6 +81,19 @@ func TestSpellingsOfOneQuestionHaveOneNormalForm(t *testing.T) {
 	}
 }
 
+func TestAJoinToBandsIsPlainOnlyIfTheyDoNotOverlap(t *testing.T) {
+	const months = "generate_series(DATE '2024-01-01', DATE '2026-12-01', INTERVAL '1 month') b ON visit_date >= b AND visit_date "
+	for join, plain := range map[string]bool{
+		months + "< b + INTERVAL '1 month'": true, months + "<= b + INTERVAL '1 month'": false,
+		"(VALUES (0), (10)) t(b) ON cost BETWEEN b AND b + 9.99": true, "(VALUES (0), (10)) t(b) ON cost BETWEEN b AND b + 10": false,
+		"(VALUES ('R0%'), ('R1%')) t(b) ON region LIKE b": true, "(VALUES ('R0%'), ('%1')) t(b) ON region LIKE b": false,
+	} {
+		if q, _, err := bind("SELECT b, COUNT(*) FROM visits JOIN " + join + " GROUP BY b"); err != nil || q.Aggregates[0].IsPlain() != plain {
+			t.Errorf("%s: got %v, %v", join, q, err)
+		}
+	}
+}
+
 func TestRefusalsPointAtThePlaceAndSayWhatToWrite(t *testing.T) {
 	const counts = "(SELECT sex, COUNT(*) n FROM visits GROUP BY 1)"
 	for _, c := range []struct{ sql, code, advice string }{ // ▸ marks the place

@@ -66,10 +66,7 @@ func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok b
 	var values []*Expr // of the right row that can match
 	matches := boolean(true, join.Offset)
 	if right.isOneRow() && (!padded || right.Columns == nil) {
-		for i, column := range right.Columns {
-			values = append(values, b.constantLike(column.At(join.Offset), right.Rows[0][i]))
-		}
-		equal, rest, ok = nil, join.Conditions, true
+		values, equal, rest, ok = b.constantsOf(right, right.Rows[0]), nil, join.Conditions, true
 	}
 	for _, e := range equal {
 		both := b.unified(e.own, e.other)
@@ -89,7 +86,10 @@ func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok b
 		}
 	}
 	if !ok {
-		return nil, false
+		if matches, values = b.bands(join); matches == nil {
+			return nil, false
+		}
+		rest = nil
 	}
 	rest = slices.Clone(rest)
 	for i := range rest {

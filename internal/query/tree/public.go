@@ -57,8 +57,8 @@ var parsed = memo.Of(func(lookup *schema.Lookup) *parsedLookup {
 func (b *binder) lookup(lookup *schema.Lookup, offset int) *Relation {
 	if !slices.Contains(b.query.Lookups, lookup) {
 		b.query.Lookups = append(b.query.Lookups, lookup)
-		b.steps += stepsPerLookupRow * lookup.Len()
 	}
+	b.allowFor(lookup.Len())
 	r := b.relation(Public, offset)
 	r.lookup = parsed(lookup)
 	r.Rows = r.lookup.rows

@@ -25,7 +25,7 @@ func (k *block) resolve(e *Expr, wanted interest) *Expr {
 	case e.Kind == syntax.Column:
 		return k.column(k.scope, e)
 	case e.Kind == syntax.Star:
-		syntax.Refuse(syntax.BadSyntax, e.Offset, "* can stand only on its own after SELECT, or in COUNT(*): name a column here")
+		syntax.Refuse(syntax.BadSyntax, e.Offset, "* can stand only on its own after SELECT, or in COUNT(*): name a column here, as in COUNT(t.patient_id)")
 	case e.Kind == syntax.Nested:
 		return k.nested(e.Map(func(operand *Expr) *Expr { return k.resolve(operand, anyValue) }), wanted)
 	case isOperator(e, "not"):
