@@ -1,5 +1,7 @@
 package cohort
 
+import "slices"
+
 // The engine works on a batch at a time: all the rows of a few patients, as vectors that fit the core's cache.
 
 // vector has one value for each row. Once it has been filled it never changes, so relations may share it.
@@ -42,6 +44,10 @@ func (a *arena[Item]) take(count int) []Item {
 	}
 	a.used += count
 	return a.slabs[a.slab][a.used-count : a.used : a.used]
+}
+
+func (a *arena[Item]) usedSlabs() [][]Item {
+	return slices.Clone(a.slabs[:min(a.slab+1, len(a.slabs))])
 }
 
 func (a *arena[Item]) filled(count int, item Item) []Item {

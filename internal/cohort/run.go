@@ -81,21 +81,13 @@ func wholeShelves(patients int) int {
 	return (patients + shelfPatients - 1) / shelfPatients * shelfPatients
 }
 
-// retire keeps only so much of a worker's memory as every job reserves.
+// retire keeps the slabs that the run used, and drops any more that an earlier run left.
 func (w *worker) retire() {
 	keep := func(m memory) memory {
-		return memory{values: arena[int64]{slabs: firstSlabs(m.values.slabs)}, positions: arena[uint32]{slabs: firstSlabs(m.positions.slabs)}}
+		return memory{values: arena[int64]{slabs: m.values.usedSlabs()}, positions: arena[uint32]{slabs: m.positions.usedSlabs()}}
 	}
 	*w = worker{memory: keep(w.memory), state: keep(w.state)}
 	spareWorkers.Put(w)
-}
-
-const keptSlabs = 2
-
-func firstSlabs[Item any](slabs [][]Item) [][]Item {
-	kept := min(len(slabs), keptSlabs)
-	clear(slabs[kept:])
-	return slabs[:kept]
 }
 
 // pause lets the caller give way to other work, and reports whether to go on.

@@ -29,7 +29,7 @@ type distinctState interface {
 
 const (
 	// mostMarkedGroups is the most groups for which every patient gets a bit in every group.
-	mostMarkedGroups = 128
+	mostMarkedGroups = 512
 	// With up to mostWarmGroups, those bits are few enough to be kept in the cache.
 	mostWarmGroups = 2
 )

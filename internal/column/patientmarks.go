@@ -37,25 +37,26 @@ func (m *patientMarks) keepWarm() {
 	}
 }
 
-// finish counts the set bits at each of 128 positions. It adds every eighth bit of a word
+// finish counts the set bits at each of a cache line's 512 positions. It adds every eighth bit of a word
 // at once, in bytes, which it empties before they can overflow.
 func (m *patientMarks) finish(cells []Cell, proceed func() bool) bool {
-	const everyEighth, wordsPerRound, roundsPerPause = 0x0101010101010101, 2 * math.MaxUint8, 128
+	const lineWords = mostMarkedGroups / 64
+	const everyEighth, wordsPerRound, roundsPerPause = 0x0101010101010101, lineWords * math.MaxUint8, 32
 	var counts [mostMarkedGroups]uint64
 	for round := 0; round*wordsPerRound < len(m.seen); round++ {
 		if round%roundsPerPause == 0 && !proceed() {
 			return false
 		}
 		words := m.seen[round*wordsPerRound : min(len(m.seen), (round+1)*wordsPerRound)]
-		for half := range 2 {
+		for word := range lineWords {
 			var s0, s1, s2, s3, s4, s5, s6, s7 uint64
-			for at := half; at < len(words); at += 2 {
+			for at := word; at < len(words); at += lineWords {
 				w := words[at]
 				s0, s1, s2, s3 = s0+w&everyEighth, s1+w>>1&everyEighth, s2+w>>2&everyEighth, s3+w>>3&everyEighth
 				s4, s5, s6, s7 = s4+w>>4&everyEighth, s5+w>>5&everyEighth, s6+w>>6&everyEighth, s7+w>>7&everyEighth
 			}
 			for bit, sum := range [...]uint64{s0, s1, s2, s3, s4, s5, s6, s7} {
-				for position := 64*half + bit; position < 64*(half+1); position, sum = position+8, sum>>8 {
+				for position := 64*word + bit; position < 64*(word+1); position, sum = position+8, sum>>8 {
 					counts[position] += sum & math.MaxUint8
 				}
 			}
