@@ -255,6 +255,31 @@ class Cluster:
         os.sync()
         return seconds, usage.ru_maxrss * 1024 / 1e6
 
+    def load_health(self, cap):
+        """Creates and loads the cohort mix's dataset, and returns the seconds of the loads."""
+        run(
+            self.server,
+            "synth",
+            "health",
+            "--from",
+            FIRST_DAY,
+            "--days",
+            1,
+            "--patients",
+            1,
+            "--out",
+            self.folder / "health",
+        )
+        path = self.folder / "health/health.yaml"
+        path.write_text(re.sub(r"(?m)^cap:.*", f"cap: {cap}", path.read_text()))
+        self.command("dataset", "create", path)
+        self.datasets.add("health")
+        days = HEALTH_LAST_DAY, HEALTH_FIRST_DAY
+        return sum(
+            self.load(health() / f"{table}.parquet", "health", *days, ["--table", table])[0]
+            for table in ["visits", "prescriptions", "labs"]
+        )
+
     def processor_seconds(self):
         """Returns the user and system time of all nodes so far."""
         stats = (Path(f"/proc/{node['pid']}/stat").read_text().split() for node in self.nodes)

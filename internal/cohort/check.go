@@ -116,7 +116,9 @@ func (c *Checked) MostRows() int64 { return c.output.rows.rows.total }
 
 // Shift bounds what a patient can add to the time of Add, for each day on which they have rows that it reads. It follows
 // from the program and the schema, and is the same on every processor.
-func (c *Checked) Shift() time.Duration { return time.Duration(c.nanoseconds.perDay) }
+func (c *Checked) Shift() time.Duration {
+	return time.Duration(c.nanoseconds.perDay * marginPercent / 100)
+}
 
 // Bytes bounds the memory of one Add, with its partial. The bucket has so many patients, and rows gives its rows in
 // a reading's table and days, whether or not they pass the filter.

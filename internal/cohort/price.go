@@ -16,6 +16,9 @@ const (
 	digitTime = 3
 )
 
+// marginPercent is what jobs pay for each 100 ns of those, since a busy machine is slower.
+const marginPercent = 150
+
 // accessTime returns the time to reach any one place in a table that the job has just written. Up to some size the
 // table is still in the core's own cache, and then in the cache that the cores share.
 func accessTime(tableBytes int64) int64 {

@@ -106,7 +106,7 @@ func TestOnlyPairsCostMoreThanTheirRows(t *testing.T) {
 	const rowsPerDay = 2
 	for name, p := range methodPrograms() {
 		pairs := map[string]time.Duration{"near pairs": 30 * rowsPerDay, "all pairs": 1000 * rowsPerDay}[name]
-		if perRow := mustCheck(t, eventTables(rowsPerDay), p).Shift() / rowsPerDay; perRow < 10+5*pairs || perRow > 400+20*pairs {
+		if perRow := mustCheck(t, eventTables(rowsPerDay), p).Shift() / rowsPerDay; perRow < 10+5*pairs || perRow > 500+30*pairs {
 			t.Errorf("%s costs %v for each row", name, perRow)
 		}
 	}
