@@ -24,7 +24,7 @@ func (l *loader) newRequest() apitypes.LoadRequest {
 	o := l.options
 	return apitypes.LoadRequest{
 		From: &l.days.First, To: &l.days.Last, Table: o.Table, Source: o.Source, Append: o.Append, KeepRepeats: o.Repeats == KeepRepeats,
-		Correct: o.Correct, Delete: o.Delete, IDRules: schema.OneFormIDRules, SendsAllRows: true, Resumes: l.resumes,
+		Correct: o.Correct, Delete: o.Delete, IDRules: schema.OneFormIDRules, SendsAllRows: true, DryRun: o.DryRun, Resumes: l.resumes,
 	}
 }
 

@@ -58,6 +58,7 @@ type LoadRequest struct {
 	Revision     *uint64        `json:"revision,omitempty" doc:"Of the schema under which the rows are coded, from an earlier ticket. Default: the newest."`
 	Correct      bool           `json:"correct,omitempty" doc:"Each row replaces the stored rows that have its patient and key, or else is added."`
 	Delete       bool           `json:"delete,omitempty" doc:"Each row removes the stored rows that have its patient and key."`
+	DryRun       bool           `json:"dry_run,omitempty" doc:"The load will only be tried, so it gives up no lost day."`
 	SendsAllRows bool           `json:"sends_all_rows,omitempty" doc:"Must be true: the loader leaves the limits on a patient to the cluster."`
 	Append       bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
 	KeepRepeats  bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`

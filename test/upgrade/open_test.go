@@ -1,12 +1,11 @@
 package upgrade
 
 import (
-	"archive/zip"
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -15,34 +14,31 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
-	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
 
-func TestEveryReleasesFolderOpens(t *testing.T) {
+func TestEveryReleasesFolderOpens(t *testing.T) { forEachRelease(t, checkArchive) }
+
+func forEachRelease(t *testing.T, check func(t *testing.T, path string)) {
+	t.Parallel()
 	paths, _ := filepath.Glob("testdata/*.zip")
 	if len(paths) == 0 {
 		t.Fatal("testdata has no archive")
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { checkArchive(t, path) })
+		t.Run(filepath.Base(path), func(t *testing.T) { check(t, path) })
 	}
 }
 
-// checkArchive starts today's binary on a copy of an archive's cluster. Its
-// tokens and certificates never expire.
-func checkArchive(t *testing.T, path string) {
-	archive, err := zip.OpenReader(path)
-	clustertest.Must(t, err)
-	defer archive.Close()
-	text, err := fs.ReadFile(archive, recordFile)
+func checkArchive(t *testing.T, path string) { checkCluster(t, startArchive(t, path)) }
+
+// checkCluster compares a cluster that has just started with the record in its folder.
+func checkCluster(t *testing.T, cluster *clustertest.Cluster) {
+	text, err := os.ReadFile(filepath.Join(cluster.Dir, recordFile))
 	clustertest.Must(t, err)
 	var old record
 	clustertest.Must(t, json.Unmarshal(text, &old))
 
-	cluster := clustertest.Start(t, clustertest.Options{CopyOf: archive, Configure: func(config *node.Config) {
-		config.Disks = node.LastingDisks // so that no folder is taken for a new one
-	}})
 	cluster.AwaitHealthy()
 	// The other two nodes could hide one that fails to read its disk.
 	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {
@@ -52,6 +48,7 @@ func checkArchive(t *testing.T, path string) {
 	checkCatalog(t, cluster.Admin, old)
 	checkJobs(t, analyst, old)
 	cluster.Run("cluster", "rotate-key")
+	awaitNoFiles(t, cluster.Dir, ".block")
 	checkJobs(t, analyst, old)
 	checkBalances(t, analyst, old)
 	checkNewJobs(t, analyst, old)
@@ -65,6 +62,7 @@ func checkArchive(t *testing.T, path string) {
 		cluster.Run("audit", "export", dataset, "--out", in(dataset))
 		cluster.Run(append([]string{"audit", "verify", in(dataset), "--answers", in(answersFile)}, flags...)...)
 	}
+	awaitNoFiles(t, cluster.Dir, ".parcel")
 }
 
 func checkCatalog(t *testing.T, admin *client.Client, old record) {

@@ -63,7 +63,7 @@ func (s *Server) addLoadRoutes() {
 		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: loaders,
 		summary: "Begin a load. Nothing changes until it is committed.",
 	}, func(c *call, request apitypes.LoadRequest) (apitypes.LoadTicket, error) {
-		dataset, err := s.dataset(c)
+		dataset, err := s.datasetToLoad(c, request)
 		if err != nil {
 			return apitypes.LoadTicket{}, err
 		}

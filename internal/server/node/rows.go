@@ -20,14 +20,17 @@ func (n *node) openSegments(memory *scanning.Memory) (*segmentstore.Store, error
 	return segmentstore.Open(segmentstore.Config{
 		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: n.vault,
 		Spared: n.ledger.Spared, Admission: n.admission, Memory: memory, Logger: n.logger,
-		Leads: func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() },
-		OldestPin: func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error) {
-			if n.catalog.View().Vault != nil {
-				return n.ledger.ShippedPin(ctx, dataset, days)
-			}
-			return n.ledger.OldestPin(ctx, dataset, days)
-		},
+		Leads:     func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() },
+		OldestPin: n.lastingPin,
 	})
+}
+
+// lastingPin is the ledger's oldest pin. With a vault, it holds after a restore too.
+func (n *node) lastingPin(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error) {
+	if n.catalog.View().Vault != nil {
+		return n.ledger.ShippedPin(ctx, dataset, days)
+	}
+	return n.ledger.OldestPin(ctx, dataset, days)
 }
 
 // rows is the pipeline's view of both stores. A dataset of an earlier release is read from its day blocks until it has migrated.

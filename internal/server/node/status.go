@@ -191,7 +191,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports[node.ID-1]))
 	}
-	found = slices.Concat(found, checkLostDays(reports), checkFenced(reports), checkAnswers(view, reports))
+	found = slices.Concat(found, checkLostDays(reports), checkMigrations(view, reports), checkFenced(reports), checkAnswers(view, reports))
 	for i, group := range groups {
 		id, fault := replica.GroupID(i), groupFault(group)
 		switch {

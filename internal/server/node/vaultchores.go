@@ -143,7 +143,11 @@ func (n *node) blockTidier(ctx context.Context) chore {
 	var load uint64
 	var loadedAt, dueAt time.Time
 	return func(view *catalog.View) error {
-		if newest := newestLoad(view); newest != load || loadedAt.IsZero() {
+		newest := newestLoad(view)
+		for _, dataset := range view.Datasets() {
+			newest = max(newest, dataset.Revision) // a migration ends with one
+		}
+		if newest != load || loadedAt.IsZero() {
 			load, loadedAt = newest, time.Now()
 		} else if time.Now().Before(dueAt) {
 			return nil

@@ -174,7 +174,7 @@ func (s *Store) collect(view *catalog.View, retired map[key]retirement) map[key]
 	// out was last renewed, and so after the commit that may have followed.
 	fresh := s.catalog.Age() < s.limits.lease/4 && s.catalog.View() == view
 	committed := map[key][]day.Range{}
-	for _, dataset := range view.Datasets() {
+	for _, dataset := range datasetsOf(view) {
 		for _, load := range dataset.Loads {
 			k := key{dataset: dataset.ID, load: load.ID}
 			committed[k] = append(committed[k], load.Days)
@@ -186,6 +186,8 @@ func (s *Store) collect(view *catalog.View, retired map[key]retirement) map[key]
 		_, isRetired := retired[c.key]
 		covers := func(days day.Range) bool { return c.key.isIn(c.key.dataset, days) }
 		switch {
+		case hasMigrated(view, c.key):
+			garbage = append(garbage, c)
 		case !slices.ContainsFunc(committed[key{dataset: c.key.dataset, load: c.key.load}], covers):
 			if s.shelf.overtaken(view, c.key) || fresh && s.shelf.idle(c.key.load) > s.limits.lease {
 				garbage = append(garbage, c)

@@ -234,3 +234,9 @@ func (s *Store) placementOf(view *catalog.View) *placement {
 func datasetsOf(view *catalog.View) []*catalog.Dataset {
 	return slices.DeleteFunc(slices.Clone(view.Datasets()), func(dataset *catalog.Dataset) bool { return !dataset.KeepsBlocks() })
 }
+
+// hasMigrated reports whether a block's dataset is wholly on segments, so that no job will read the block again.
+func hasMigrated(view *catalog.View, k key) bool {
+	dataset := view.DatasetByID(k.dataset)
+	return dataset != nil && !dataset.KeepsBlocks()
+}

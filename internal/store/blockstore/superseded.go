@@ -65,6 +65,7 @@ func (x *superseded) follow(view *catalog.View) map[key]retirement {
 			}
 		}
 	}
+	maps.DeleteFunc(x.blocks, func(k key, _ retirement) bool { return hasMigrated(view, k) })
 	return maps.Clone(x.blocks)
 }
 

@@ -41,6 +41,8 @@ func (c *VaultCleaner) Clean(ctx context.Context) (pinned bool, err error) {
 	for f := range files {
 		committed, r := vaultFiles(view, []key{f.key}), retired[f.key]
 		switch {
+		case hasMigrated(view, f.key):
+			garbage = append(garbage, f)
 		case len(committed) == 0:
 			drafts = append(drafts, f)
 		case committed[0] != f, r.by != 0 && r.by <= c.pinOf(ctx, view, f.key, pins):

@@ -1,0 +1,27 @@
+package httpapi
+
+import (
+	"context"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+)
+
+// Migrator is what loads need of a *migration.Migrator.
+type Migrator interface {
+	BeforeLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, replaces bool) error
+}
+
+// datasetToLoad returns the dataset that a load names. If lost days hold up its migration, the load may end that wait.
+func (s *Server) datasetToLoad(c *call, request apitypes.LoadRequest) (*catalog.Dataset, error) {
+	dataset, err := s.dataset(c)
+	if err != nil || dataset.OnSegments() || s.Migrator == nil || request.From == nil || request.To == nil {
+		return dataset, err
+	}
+	replaces := c.user.Roles.Has(catalog.Steward) && request.Source == "" && !request.Append && !request.Correct && !request.Delete && !request.DryRun
+	if err := s.Migrator.BeforeLoad(c.context(), dataset, day.Range{First: *request.From, Last: *request.To}, replaces); err != nil {
+		return nil, err
+	}
+	return s.Catalog.View().DatasetByID(dataset.ID), nil
+}

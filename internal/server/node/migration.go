@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ration/internal/catalog"
+	"ration/internal/store/migration"
+)
+
+func (n *node) newMigrator() *migration.Migrator {
+	return migration.New(migration.Config{Catalog: n.catalog, Blocks: n.store, Parcels: n.segments, OldestPin: n.lastingPin})
+}
+
+// migrateDatasets moves the datasets of earlier releases to segments, while this node leads the catalog.
+func (n *node) migrateDatasets(ctx context.Context) {
+	warning, asking := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: 2 * time.Second}
+	migrate := n.ifCatalogLeader(func(view *catalog.View) error {
+		if !view.Allows(catalog.Release040) { // loads wait for this, so it asks more often than replaceSilentNodes
+			asking.Do(func() { n.recordRelease(ctx, view, n.gather(ctx, view)) })
+		}
+		return n.migrator.MigrateAll(ctx)
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(choreInterval):
+		}
+		if err := migrate(n.catalog.View()); err != nil && ctx.Err() == nil {
+			warning.Do(func() { n.logger.Warn("cannot yet move a dataset to this release's format", "error", err) })
+		}
+	}
+}
+
+// checkMigrations lets "ration status --wait" end only once an upgraded cluster takes loads.
+func checkMigrations(view *catalog.View, reports []report) (found problems) {
+	isUpgraded := max(view.Release, oldestRelease(view, reports)) >= catalog.Release040
+	for _, dataset := range view.Datasets() {
+		if isUpgraded && dataset.KeepsBlocks() {
+			found.add(nothing, "%s is moving to this release's format, and takes no load until it has", dataset.Schema.Name)
+		}
+	}
+	return found
+}

@@ -1,0 +1,37 @@
+# Moving stored datasets to segments
+
+## The problem
+
+Releases up to 0.3.0 kept one block for each day. Those datasets must move to segments by themselves, or there would be two ways to load for good. Meanwhile jobs run, nodes die, and some charged jobs still need blocks that a later load has replaced.
+A charge pins a load's version and history, so neither may change.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Load the current blocks again, as one new load | Every day gets a new version. That ends the free reuse of answers, and strands the pinned jobs. The limits would also drop rows a second time. |
+| Build a first checkpoint straight from the current blocks | Jobs that pin replaced blocks need the old store until the last of them ends, which may be never. Each keeper must also fetch every block, to use a fifth of it. |
+| **Give each old load its parcels** | Chosen. After one entry in the catalog, the dataset is like any other whose loads are not merged yet. Pins, repair and the vault need no new case. |
+
+## The steps
+
+1. Once every node runs 0.4.0, the catalog's leader reads each block that a job may need, and stores its rows as parcels of the load that made it. A parcel also has the block's former and doubted patients.
+2. It counts the parcels' copies, and commits one entry that lists them.
+3. The keepers apply those loads, whose kind drops no row, and make a checkpoint as they would after any load. Jobs still read the blocks, so none waits for this. Loads do wait.
+4. The checkpoint ends the migration. Jobs read segments, and the nodes and the vault's cleaner delete the blocks.
+
+## Why it is safe
+
+| Danger | Why it can't happen |
+|---|---|
+| A node dies half-way. | Before the entry, the parcels are like those of an uncommitted load, and the next leader makes the same ones. After it, they are as durable as any load's. |
+| A load of blocks commits meanwhile. | The entry names the last load's history, and is refused if there is another. A load of blocks is refused after the entry. |
+| A job needs a replaced block that was not copied. | A block is passed over only if the ledger says that no job needs it, also after a restore. If that were wrong, the job would fail and not count zero: a bucket marks a day without a parcel as lost. |
+| A patient is given days again. | A block lists all who were ever kept on its day, so the current blocks are the whole record. |
+| Blocks are deleted too soon. | A node deletes them once its catalog has the checkpoint, whose files were counted on the nodes and put in the vault first. The vault's cleaner also waits until that entry is shipped. |
+| A job pays for time at the lower price of segments, and reads blocks. | The lower price belongs to a new revision of the schema, which the checkpoint makes. A node that knows the revision no longer reads blocks. |
+
+## Lost days
+
+If every copy of a current block is lost, the block may only be on a disk that nobody has mounted. Migrating without it would make the loss final, and would then delete the file when it came back. So the dataset stays on blocks until
+the file returns, or a steward starts to replace a lost day. That load has always meant giving the block up.
