@@ -13,24 +13,30 @@ import (
 	"ration/internal/schema"
 )
 
-var benchmarkRuns = flag.Int("runs", 13, "runs of 28 days in the benchmark's bucket; 130 are ten years and 125 million rows")
+var benchmarkRuns = flag.Int("runs", 13, "runs of 28 days in the benchmark's bucket; 130 are ten years")
 
 // An exchange invents one bucket of a large exchange. Its patients' rates of visits are log-normal.
 type exchange struct {
+	population
 	table   *schema.Schema
 	random  *rand.Rand
 	weights []float64 // cumulative
 }
 
-const exchangePatients, exchangeDayRows, exchangeSources = 500_000, 34_000, 200
+type population struct {
+	patients, dayRows int
+	unit              schema.Unit
+}
 
-func newExchange() *exchange {
-	x := &exchange{random: rand.New(rand.NewPCG(1, 1)), table: &schema.Schema{Unit: schema.Unit{RowsPerDay: 16, DaysPerYear: 100, Burst: 8}}}
+const exchangeSources = 200
+
+func newExchange(p population) *exchange {
+	x := &exchange{population: p, random: rand.New(rand.NewPCG(1, 1)), table: &schema.Schema{Unit: p.unit}}
 	for _, size := range []int64{74_000, 500, 110, 2, 8, 5_000_000} {
 		x.table.Columns = append(x.table.Columns, schema.Column{Type: schema.Integer, Max: size - 1})
 	}
 	sum := 0.0
-	for range exchangePatients {
+	for range x.patients {
 		sum += math.Exp(1.1 * x.random.NormFloat64())
 		x.weights = append(x.weights, sum)
 	}
@@ -41,8 +47,8 @@ func (x *exchange) rows(days day.Range, dayRows int) (all []DayRows) {
 	for of := days.First; of <= days.Last; of++ {
 		one := DayRows{Day: of}
 		for len(one.Patients) < dayRows {
-			patient, _ := slices.BinarySearch(x.weights, x.random.Float64()*x.weights[exchangePatients-1])
-			one.Patients = append(one.Patients, slices.Repeat([]uint64{hashOf(patient)}, 1+x.random.IntN(5))...)
+			patient, _ := slices.BinarySearch(x.weights, x.random.Float64()*x.weights[x.patients-1])
+			one.Patients = append(one.Patients, slices.Repeat([]uint64{hashOf(patient)}, 1+x.random.IntN(min(5, x.unit.RowsPerDay)))...)
 		}
 		for _, declared := range x.table.Columns {
 			codes := make([]uint32, len(one.Patients))
@@ -73,7 +79,7 @@ func (f *inventedFiles) Read(name Name) ([]byte, error) {
 	defer func(start time.Time) { f.inventing += time.Since(start) }(time.Now())
 	f.mostHeapMiB = max(f.mostHeapMiB, heapMiB())
 	days := day.Run(name[0]).Days()
-	return EncodeParcel(f.table, ParcelHeader{Hashes: allHashes, Days: days}, f.rows(days, exchangeDayRows))
+	return EncodeParcel(f.table, ParcelHeader{Hashes: allHashes, Days: days}, f.rows(days, f.dayRows))
 }
 
 func (f *inventedFiles) Write(data []byte) (Name, error) {
@@ -95,21 +101,30 @@ func heapMiB() float64 {
 
 // BenchmarkFirstLoadAndNight loads all runs at once, restarts, and then lets each source append to the last three days.
 func BenchmarkFirstLoadAndNight(b *testing.B) {
+	b.Run("labs", func(b *testing.B) {
+		benchmarkLoads(b, population{500_000, 34_000, schema.Unit{RowsPerDay: 16, DaysPerYear: 100, Burst: 8}})
+	})
+	b.Run("visits", func(b *testing.B) {
+		benchmarkLoads(b, population{2_000_000, 11_000, schema.Unit{RowsPerDay: 1, DaysPerYear: 24, Burst: 3}})
+	})
+}
+
+func benchmarkLoads(b *testing.B, p population) {
 	for b.Loop() {
-		files := &inventedFiles{memoryFiles: newFiles(), exchange: newExchange()}
+		files := &inventedFiles{memoryFiles: newFiles(), exchange: newExchange(p)}
 		load := Load{Table: files.table, Kind: ReplaceAll, Days: day.Range{Last: day.Day(*benchmarkRuns*day.RunDays - 1)}}
 		for run, days := range load.Days.Runs() {
 			load.Parcels = append(load.Parcels, Parcel{Name{byte(run)}, days})
 		}
 		start := time.Now()
 		state := restarted(must(Empty(allHashes).Apply(load, files)), files)
-		b.ReportMetric(float64(load.Days.Len()*exchangeDayRows)/(time.Since(start)-files.inventing).Seconds(), "rows/s")
+		b.ReportMetric(float64(load.Days.Len()*p.dayRows)/(time.Since(start)-files.inventing).Seconds(), "rows/s")
 		b.ReportMetric(files.mostHeapMiB, "first-MiB")
 		b.ReportMetric(float64(state.Numbers())/float64(state.Patients()), "numbers/patient")
 
 		night := make([]Load, exchangeSources)
 		for i := range night {
-			rows := files.rows(day.Range{First: load.Days.Last - 2, Last: load.Days.Last}, exchangeDayRows/exchangeSources)
+			rows := files.rows(day.Range{First: load.Days.Last - 2, Last: load.Days.Last}, p.dayRows/exchangeSources)
 			night[i] = loadOf(files.table, Append, files.memoryFiles, rows...)
 			night[i].Source = uint32(i + 1)
 		}

@@ -16,8 +16,12 @@ type record struct {
 
 	first day.Run
 	runs  []*keptDays // from first on; nil until read
-	days  []patientDay
-	err   error // the first failure to read, after which no verdict counts
+	err   error       // the first failure to read, after which no verdict counts
+
+	// Room that is used again:
+	sorted []visitor
+	marks  []marks // one patient's, from first on
+	days   []patientDay
 }
 
 func newRecord(s *State, unit schema.Unit, loaded day.Range, files Files) *record {
@@ -25,18 +29,26 @@ func newRecord(s *State, unit schema.Unit, loaded day.Range, files Files) *recor
 	for run := range s.kept {
 		first, last = min(first, run), max(last, run)
 	}
-	return &record{state: s, files: files, unit: unit, limit: newDayLimit(unit), first: first, runs: make([]*keptDays, last-first+1)}
+	return &record{
+		state: s, files: files, unit: unit, limit: newDayLimit(unit),
+		first: first, runs: make([]*keptDays, last-first+1), marks: make([]marks, last-first+1),
+	}
 }
 
 func (r *record) run(run day.Run) *keptDays {
-	days := &r.runs[run-r.first]
-	if *days == nil {
-		var err error
-		if *days, err = r.state.kept[run].read(r.files); err != nil {
-			*days, r.err = &keptDays{}, err
-		}
+	if days := r.runs[run-r.first]; days != nil {
+		return days
 	}
-	return *days
+	return r.read(run)
+}
+
+func (r *record) read(run day.Run) *keptDays {
+	days, err := r.state.kept[run].read(r.files)
+	if err != nil {
+		days, r.err = &keptDays{}, err
+	}
+	r.runs[run-r.first] = days
+	return days
 }
 
 // admit adds to each visitor's kept days those of their wanted days that pass, and records the marks.
@@ -54,10 +66,24 @@ func (r *record) admit(run day.Run, visitors []visitor, everybody dayMask, allPa
 	for i, v := range visitors {
 		order[i] = placed{v.number, int32(i)}
 	}
+	// A loop that only copies lets the processor wait for many cache misses at once.
+	order, r.sorted = sortByNumber(order), slices.Grow(r.sorted[:0], len(order))[:len(order)]
+	for i, one := range order {
+		r.sorted[i] = visitors[one.position]
+	}
+	r.admitSorted(run, everybody)
+	for i, one := range order {
+		visitors[one.position].kept = r.sorted[i].kept
+	}
+	return r.err
+}
+
+func (r *record) admitSorted(run day.Run, everybody dayMask) {
 	before := r.run(run)
-	var kept, doubted []numberedMask
-	for _, one := range sortByNumber(order) {
-		v, known := &visitors[one.position], before.of(one.number)
+	kept, doubted := make([]numberedMask, 0, len(r.sorted)), []numberedMask(nil)
+	for i := range r.sorted {
+		v := &r.sorted[i]
+		known := before.of(v.number)
 		if v.kept |= v.wanted & known.kept; v.wanted&^v.kept != 0 {
 			v.kept |= r.passing(run, v, known)
 		}
@@ -72,44 +98,46 @@ func (r *record) admit(run day.Run, visitors []visitor, everybody dayMask, allPa
 		after := &keptDays{before.kept.with(kept), before.doubted.with(doubted), before.everybody | everybody}
 		r.runs[run-r.first], r.state.kept[run] = after, newKeptRun(after, stored{})
 	}
-	return r.err
 }
 
 // passing returns those of a visitor's wanted days that the limit has room for.
 func (r *record) passing(run day.Run, v *visitor, known marks) (passes dayMask) {
 	limit := r.limit.staggered(v.patient, r.state.begins)
-	r.days = r.days[:0]
-	r.gather(limit, v.number, run, -1)
-	slices.Reverse(r.days)
-	start := len(r.days)
-	r.days = appendDays(r.days, run, known, v.wanted)
-	end := len(r.days)
-	r.gather(limit, v.number, run, 1)
-	if len(r.days) <= r.unit.Burst {
+	first, earlier := r.gather(&limit, v.number, run, -1)
+	last, later := r.gather(&limit, v.number, run, 1)
+	if earlier+(known.kept|known.doubted|v.wanted).len()+later <= r.unit.Burst {
 		return v.wanted
 	}
+	r.days = r.days[:0]
+	for other := first; other <= last; other++ {
+		if other == run {
+			r.days = appendDays(r.days, run, known, v.wanted)
+		} else {
+			r.days = appendDays(r.days, other, r.marks[other-r.first], 0)
+		}
+	}
 	limit.admit(r.days)
-	first := run.Days().First
-	for _, one := range r.days[start:end] {
+	for _, one := range r.days[earlier : len(r.days)-later] {
 		if one.passes {
-			passes |= 1 << (one.day - first)
+			passes |= 1 << (one.day - run.Days().First)
 		}
 	}
 	return passes & v.wanted
 }
 
-// gather appends a patient's days on one side of a run, nearest first. It stops after a stretch of runs that
-// repays a full debt more than it costs. Any debt reaches 0 somewhere in such a stretch, so days beyond it change nothing.
-// Only a patient who has been at the limit for years therefore needs years of the record.
-func (r *record) gather(limit dayLimit, number uint32, from, step day.Run) {
-	var net int64
-	for run := from + step; run >= r.first && int(run-r.first) < len(r.runs) && net > -limit.size; run += step {
-		days, start := run.Days(), len(r.days)
-		if r.days = appendDays(r.days, run, r.run(run).of(number), 0); step < 0 {
-			slices.Reverse(r.days[start:])
-		}
-		net = min(net, 0) + limit.cost*int64(len(r.days)-start) - limit.refill*int64(limit.earning(days.First, days.Last+1))
+// gather reads a patient's marks on one side of a run. It returns the furthest run that it read, and how many days were marked.
+//
+// It stops after a stretch of runs that repays a full debt more than it costs. Any debt reaches 0 somewhere in such a
+// stretch, so days beyond it change nothing. Only a patient who has been at the limit for years needs years of the record.
+func (r *record) gather(limit *dayLimit, number uint32, run, step day.Run) (furthest day.Run, marked int) {
+	for net := int64(0); net > -limit.size && uint(run+step-r.first) < uint(len(r.runs)); {
+		run += step
+		days, known := run.Days(), r.run(run).of(number)
+		count := (known.kept | known.doubted).len()
+		r.marks[run-r.first], marked = known, marked+count
+		net = min(net, 0) + limit.cost*int64(count) - limit.refill*int64(limit.earning(days.First, days.Last+1))
 	}
+	return run, marked
 }
 
 // appendDays appends, in order, the days of a run that are marked or wanted.

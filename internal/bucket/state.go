@@ -199,3 +199,5 @@ func maskOfDay(of day.Day) dayMask { return maskOf(day.Range{First: of, Last: of
 func (m dayMask) first(run day.Run) day.Day {
 	return run.Days().First + day.Day(bits.TrailingZeros32(uint32(m)))
 }
+
+func (m dayMask) len() int { return bits.OnesCount32(uint32(m)) }
