@@ -61,6 +61,7 @@ type Config struct {
 	Store     Store
 	Segments  upload.Store
 	LoadQueue *upload.Queue
+	Migrator  Migrator
 	Jobs      Jobs
 	Accounts  Accounts
 	Cluster   Cluster

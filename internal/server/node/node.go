@@ -33,6 +33,7 @@ import (
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/blockstore"
+	"ration/internal/store/migration"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore"
 )
@@ -53,6 +54,7 @@ type node struct {
 	catalog   *catalog.Catalog
 	store     *blockstore.Store
 	segments  *segmentstore.Store
+	migrator  *migration.Migrator
 	answers   *answerstore.Store
 	ledger    *client.Client
 	accounts  *account.Service
@@ -205,6 +207,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.segments.Close()
+	n.migrator = n.newMigrator()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
 		Linger: answerstore.DefaultLinger, Logger: n.logger,
@@ -238,6 +241,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
 	loops.Go(func() { n.retireExposedKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
+	loops.Go(func() { n.migrateDatasets(ctx) })
 	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, leadsCatalog) })
 	loops.Go(func() { n.jobs.BuySharedTables(ctx, leadsCatalog) })
@@ -253,7 +257,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
 	api := httpapi.New(httpapi.Config{
-		Admission: n.admission, Segments: n.segments, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
+		Admission: n.admission, Segments: n.segments, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
 		Catalog: n.catalog, Store: n.store, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
