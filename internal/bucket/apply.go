@@ -17,8 +17,8 @@ func (s *State) Apply(load Load, files Files) (*State, error) {
 	return a.state, nil
 }
 
-// Try returns a Tally for each of a load's days, and writes nothing. The tallies don't depend on the seed.
-// It also returns the State that Apply would, or nil if that would have taken writing.
+// Try returns a Tally for each of a load's days. The tallies don't depend on the seed.
+// It also returns the State that Apply would, or nil if it could not read rows that the load replaces. Like Apply, it may write files.
 func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
 	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, tallies: make([]Tally, load.Days.Len())}
 	if err := a.apply(s); err != nil {
@@ -41,7 +41,7 @@ type applier struct {
 	record  *record
 	chooser *chooser
 	tallies []Tally // by day, in a trial
-	forgot  bool    // the trial let rows go that Apply would have written
+	forgot  bool    // the trial could not read some rows that Apply would not try to
 	steps   uint64  // calls of admit so far, each of which draws afresh
 
 	entries, spare []entry // room that each run uses again
@@ -183,14 +183,5 @@ func (a *applier) makeRoom(run day.Run) error {
 	if rows <= a.mostIdleRows {
 		return nil
 	}
-	if a.tallies == nil {
-		return a.state.mergeParts(idle, a.files)
-	}
-	for _, key := range idle {
-		if key.run < run {
-			delete(a.state.parts, key)
-		}
-	}
-	a.forgot = true
-	return nil
+	return a.state.mergeParts(idle, a.files)
 }

@@ -1,6 +1,10 @@
 package cohort
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"ration/internal/schema"
+)
 
 // What one row can take, in nanoseconds. BenchmarkWorstPatient compares the sums of these with real times.
 const (
@@ -34,6 +38,18 @@ func accessTime(tableBytes int64) int64 {
 }
 
 const sharedCacheTime = 15
+
+// MostNumbers returns how many patients' numbers a bucket may have before it is cut in two. Small buckets keep a patient's state
+// in the cache, and make plain scans slower. So they are for datasets of several tables, whose questions mostly follow patients.
+func MostNumbers(tables []*schema.Schema) uint32 {
+	if len(tables) == 1 {
+		return 4_500_000
+	}
+	return 750_000
+}
+
+// stateTime returns the time to reach one patient's place in an array of a bucket's patients.
+func stateTime(tables []*schema.Schema) int64 { return accessTime(4 * int64(MostNumbers(tables))) }
 
 // halvings returns the steps of a binary search among so many items.
 func halvings(items int64) int64 { return int64(bits.Len64(uint64(items))) }

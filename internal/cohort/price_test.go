@@ -106,8 +106,12 @@ func TestOnlyPairsCostMoreThanTheirRows(t *testing.T) {
 	const rowsPerDay = 2
 	for name, p := range methodPrograms() {
 		pairs := map[string]time.Duration{"near pairs": 30 * rowsPerDay, "all pairs": 1000 * rowsPerDay}[name]
-		if perRow := mustCheck(t, eventTables(rowsPerDay), p).Shift() / rowsPerDay; perRow < 10+5*pairs || perRow > 500+30*pairs {
+		perRow := mustCheck(t, append(eventTables(rowsPerDay), eventTables(1)...), p).Shift() / rowsPerDay
+		if perRow < 10+5*pairs || perRow > 500+30*pairs {
 			t.Errorf("%s costs %v for each row", name, perRow)
+		}
+		if alone := mustCheck(t, eventTables(rowsPerDay), p).Shift() / rowsPerDay; alone <= perRow {
+			t.Errorf("%s costs only %v for each row in the large buckets of a dataset of one table", name, alone)
 		}
 	}
 }

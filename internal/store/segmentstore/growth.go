@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 
 	"ration/internal/catalog"
+	"ration/internal/cohort"
 )
 
 const (
@@ -33,7 +34,7 @@ func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 		if m == nil {
 			return newest.SizeClass, false
 		}
-		rows, cut = rows+float64(m.state.Rows()), cut || m.state.Numbers() > s.limits.bucketNumbers
+		rows, cut = rows+float64(m.state.Rows()), cut || m.state.Numbers() > cohort.MostNumbers(dataset.Schema.Tables)
 	}
 	for class = newest.SizeClass; newest.Number > 0; class++ {
 		noise := secretNoise(dataset, class, 0) + secretNoise(dataset, class, newest.Version)

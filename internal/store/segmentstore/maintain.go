@@ -23,6 +23,8 @@ const (
 	routineDays = 62
 )
 
+func isLarge(load catalog.Load) bool { return load.Days.Len() > routineDays }
+
 // steering is what the latest round of maintenance to begin wants on this node.
 type steering struct {
 	version uint64 // of the catalog
@@ -137,7 +139,6 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp
 		}
 	}
 	for _, dataset := range datasetsOf(view) {
-		isLarge := func(load catalog.Load) bool { return load.Days.Len() > routineDays }
 		if s.isGrowing(dataset) || slices.ContainsFunc(headOf(dataset).loads(dataset), isLarge) && !s.hasLostFiles(dataset) {
 			missing += len(bucketsOf(dataset))
 		}

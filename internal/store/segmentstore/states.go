@@ -22,6 +22,8 @@ const (
 	mostUnmergedRows = 1 << 20
 	// A derived state or a built segment is forgotten when nothing has used it for this long.
 	derivedLife = 10 * time.Second
+	// The state of a trial is kept while the other buckets may still be at theirs.
+	trialLife = 10 * time.Minute
 )
 
 var errOtherHistory = errors.New("the node's catalog does not have the loads that were named")
@@ -92,9 +94,14 @@ type line struct {
 	turn, building chan struct{}
 	states         map[uint64]*recent[*bucket.State]
 	built          map[*bucket.Part]*recent[*segment.Segment]
-	// tried is the outcome of the last trial, which is most likely the next load.
-	tried      *bucket.State
-	triedInput input
+	tried          *attempt // the last trial, which is most likely the next load
+}
+
+// An attempt is a trial whose state can stand in for applying its load.
+type attempt struct {
+	input input
+	ended chan struct{} // is closed once after is set
+	after recent[*bucket.State]
 }
 
 // An input is all that the state after a load follows from.
@@ -196,10 +203,16 @@ func (s *Store) stateAt(ctx context.Context, dataset *catalog.Dataset, b bucketI
 func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load catalog.Load) (after *bucket.State, err error) {
 	applied := bucketLoad(files.dataset.SchemaAsOf(load.Version), files.bucket, load)
 	s.states.mutex.Lock()
-	if reflect.DeepEqual(l.triedInput, input{files.dataset.History(load.Version - 1), applied}) {
-		after, l.tried = l.tried, nil
-	}
+	tried := l.tried
 	s.states.mutex.Unlock()
+	if tried != nil && reflect.DeepEqual(tried.input, input{files.dataset.History(load.Version - 1), applied}) {
+		select {
+		case <-tried.ended:
+			after = tried.after.value
+		case <-files.ctx.Done():
+			return nil, files.ctx.Err()
+		}
+	}
 	err = s.work(files.ctx, func() (err error) {
 		if after == nil {
 			after, err = before.Apply(applied, files)
@@ -287,6 +300,11 @@ func (s *Store) pruneStates(view *catalog.View) (used []key) {
 				delete(l.states, version)
 			} else {
 				remaining[state.value] = k.dataset
+			}
+		}
+		if l.tried != nil && l.tried.after.value != nil {
+			if remaining[l.tried.after.value] = k.dataset; time.Since(l.tried.after.usedAt) > trialLife {
+				l.tried = nil
 			}
 		}
 		for part, built := range l.built {

@@ -93,13 +93,12 @@ type limits struct {
 	stuck    time.Duration // before a node whose scans make no progress is given up
 	stalled  time.Duration // before a read that makes no progress is given up
 
-	bucketNumbers  uint32  // a bucket with more patients' numbers is cut in two
 	firstClassRows float64 // about where the first size class ends
 }
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
-	bucketNumbers: 750_000, firstClassRows: 128e6,
+	firstClassRows: 128e6,
 }
 
 // Store is one node's part of the store. It is safe for concurrent use.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,8 +42,7 @@ func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.
 				if request.Data, err = json.Marshal(own); err != nil {
 					return err
 				}
-				// Any node can fetch what a trial needs, so this one tries if no keeper can.
-				reply, err := s.askInTurn(ctx, slices.Concat(p.keepers(b), []transport.NodeID{s.self}), request)
+				reply, err := s.tryBucket(ctx, p.keepers(b), request, isLarge(load))
 				if err != nil {
 					return err
 				}
@@ -53,6 +53,18 @@ func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.
 		return calls.Wait()
 	})
 	return trials, err
+}
+
+// tryBucket has one keeper try a load. All of them try a large one, so that none has to apply it after the commit while jobs wait.
+func (s *Store) tryBucket(ctx context.Context, keepers []transport.NodeID, request *fileRequest, isLarge bool) (*fileReply, error) {
+	if isLarge {
+		up := those(keepers, s.config.Network.Up)
+		for _, other := range up[min(1, len(up)):] {
+			go func() { _, _ = s.ask(s.ctx, other, request) }() // after a failure it applies the load later
+		}
+	}
+	// Any node can fetch what a trial needs, so this one tries if no keeper can.
+	return s.askInTurn(ctx, slices.Concat(keepers, []transport.NodeID{s.self}), request)
 }
 
 func (s *Store) serveTry(ctx context.Context, request *fileRequest) ([]byte, error) {
@@ -78,6 +90,11 @@ func (s *Store) serveTry(ctx context.Context, request *fileRequest) ([]byte, err
 		return nil, err
 	}
 	applied := bucketLoad(dataset.Schema, b, load)
+	l, tried := s.states.line(dataset.ID, b, at.base), &attempt{input: input{dataset.History(at.version), applied}, ended: make(chan struct{})}
+	defer close(tried.ended)
+	s.states.mutex.Lock()
+	l.tried = tried
+	s.states.mutex.Unlock()
 	var after *bucket.State
 	var tallies []bucket.Tally
 	err = s.work(ctx, func() (err error) {
@@ -87,9 +104,8 @@ func (s *Store) serveTry(ctx context.Context, request *fileRequest) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	l := s.states.line(dataset.ID, b, at.base)
 	s.states.mutex.Lock()
-	l.tried, l.triedInput = after, input{dataset.History(at.version), applied}
+	tried.after = recent[*bucket.State]{after, time.Now()}
 	s.states.mutex.Unlock()
 	return json.Marshal(tallies)
 }
