@@ -88,3 +88,11 @@ func TestJoinsOnDays(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatAreAlwaysNullAreAllTheSame(t *testing.T) {
+	t.Parallel()
+	m := newMaker(1)
+	rows := &Node{Op: Project, Inputs: []*Node{{Days: testDays}}, Values: []*Expr{Number(Null)}}
+	join := &Node{Op: Join, Inputs: []*Node{rows, rows}, Where: Apply(Same, At(0), At(1))}
+	checkShape(t, (&compiler{tables: m.tables}).shapeOf(join), naive{tables: m.tables, rows: m.fullPatient(3)}.run(join), 3)
+}

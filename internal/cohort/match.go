@@ -84,7 +84,9 @@ func (x *matcher) bound(narrowings []narrowing, left shape) {
 				values = min(values, max(1, high.offset-low.offset+1))
 			}
 		}
-		x.longest, x.covering = min(x.longest, times(values, key.alike)), min(x.covering, times(values, low.bound.alike))
+		if values < countless {
+			x.longest, x.covering = min(x.longest, times(values, key.alike)), min(x.covering, times(values, low.bound.alike))
+		}
 	}
 }
 
