@@ -122,8 +122,6 @@ type request struct {
 	hedgeAfter time.Duration
 	// arrival, if set, learns when each part of the reply's body came.
 	arrival *arrival
-	// isForeign, if set, tells a reply from a node of another release, which counts only once every node has been asked.
-	isForeign func(Reply) bool
 	// isJob marks a request for /v1/jobs/{id}, the hot path.
 	isJob bool
 	// delivery, if set, learns whether the request may have reached a node.
@@ -207,11 +205,6 @@ func (c *Client) send(ctx context.Context, r request) (_ Reply, err error) {
 		node := c.nodes.pickUntried(tried)
 		reply, err := attempt(ctx, node, r)
 		switch {
-		case err == nil && r.isForeign != nil && attempts < c.nodes.count() && r.isForeign(reply):
-			tried = append(tried, node)
-			continue
-		case err == nil && r.isForeign != nil && last.Status != 0 && reply.Status != http.StatusOK && r.isForeign(reply):
-			// The last reply may be from a node that knows the load, and says more.
 		case err == nil && r.isDefinite(reply):
 			return reply, nil
 		case ctx.Err() != nil:

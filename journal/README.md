@@ -66,6 +66,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Timestamps that stand for dates](midnights.md)
 - [Applying loads inside a bucket](applying-loads.md)
 - [When a load may take stored rows away](replacing-rows.md)
+- [Loads that do not collide](loads-that-do-not-collide.md)
 - [A public bound on what loading loses](bound-on-losses.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)
 

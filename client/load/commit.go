@@ -12,7 +12,6 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
-	"ration/internal/ingest"
 )
 
 // UnknownOutcome means that a load's commit was sent, and the cluster has not said yes or no to it.
@@ -42,26 +41,6 @@ func (l *loader) commit(ctx context.Context, id string, request apitypes.CommitR
 	return committed, &UnknownOutcome{ID: l.mark(id) + id, Cause: err}
 }
 
-// resume commits the earlier try that Options.Resume names. If the catalog has not decided that try yet, it needs
-// the file's losses, so they are counted again first. A refusal means that the try is not loaded and never will be.
-func (l *loader) resume(ctx context.Context, ticket apitypes.LoadTicket, commit apitypes.CommitRequest) (*Report, error) {
-	ticket.ID = l.resumes
-	err := l.limitDays(ctx, ticket)
-	if err == nil {
-		_, err = l.uploadAll(ctx, ticket, true)
-	}
-	switch {
-	case err == nil:
-		commit.Losses = l.losses(ticket)
-	case !isRefusal(err) && !apitypes.HasCode(err, apitypes.CodeLoadPublished): // after those, the commit only fetches the outcome
-		return nil, l.failed(ctx, err)
-	}
-	report := l.report(ticket)
-	report.Report, report.Resumed = ingest.Report{Findings: []Finding{}}, true
-	report.LoadCommit, err = l.commit(ctx, l.resumes, commit)
-	return report, err
-}
-
 // isRefusal reports whether a commit's error is the catalog's no. Any other may come from a
 // node or a gateway that knows nothing of an earlier try.
 func isRefusal(err error) bool {
@@ -85,7 +64,7 @@ const markBytes = 6
 // Of a pipe, or a file that can't be read again, it knows only how many rows each day has.
 func (l *loader) mark(id string) string {
 	hash, o := sha256.New(), l.options
-	fmt.Fprintln(hash, id, string(l.hashKey), l.days, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
+	fmt.Fprintln(hash, id, string(l.hashKey), l.days, o.Table, o.Source, o.Correct, o.Delete, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
 		o.DateFormat, o.DecimalMark, o.Encoding, o.PatientsDateFormat, o.PatientsDecimalMark, o.PatientsEncoding)
 	for of := l.days.First; of <= l.days.Last; of++ {
 		fmt.Fprintln(hash, l.rows.Bytes(of))

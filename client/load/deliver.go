@@ -20,7 +20,7 @@ const (
 	abandonTime = 2 * time.Second
 )
 
-func (l *loader) newRequest() apitypes.LoadRequest {
+func (l *loader) request() apitypes.LoadRequest {
 	o := l.options
 	return apitypes.LoadRequest{
 		From: &l.days.First, To: &l.days.Last, Table: o.Table, Source: o.Source, Append: o.Append, KeepRepeats: o.Repeats == KeepRepeats,
@@ -38,7 +38,7 @@ func (l *loader) deliver(ctx context.Context, coded apitypes.LoadTicket) (report
 		}
 		l.abandon(ctx, l.resumes)
 	}
-	request := l.newRequest()
+	request := l.request()
 	request.Revision = &coded.Revision
 	for range mostAttempts {
 		var ticket apitypes.LoadTicket

@@ -3,31 +3,34 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"strings"
-	"time"
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/day"
 	"ration/internal/ingest"
 	"ration/internal/ingest/table"
-	"ration/internal/schema"
 )
 
 // The parts of a Report.
 type (
-	Finding  = ingest.Finding
-	Trial    = ingest.Trial
-	Group    = ingest.Group
-	Appended = apitypes.Upload
+	Finding = ingest.Finding
+	Trial   = ingest.Trial
+	Group   = ingest.Group
 )
+
+// Appended counts what became of appended rows.
+type Appended struct {
+	Added     int `json:"added"`
+	OverLimit int `json:"over_limit"` // dropped by rows_per_day
+	Repeats   int `json:"repeats"`    // left out because they equal a stored row, though rows_per_day had room
+}
 
 // Options say which days to load, and how to read the file.
 type Options struct {
@@ -47,7 +50,8 @@ type Options struct {
 	// declared column that takes more than the day from this file. Unless it is set, a file with both such rows and new ones is refused.
 	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
-	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load that doesn't append may only
+	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load of a Source must leave each day
+	// with half of that source's rows, and any other that doesn't append may only
 	// add rows, and correct the values of days that the same steward loaded from one file.
 	AllowFewer bool
 	// MaxLossPercent, from 2 to 100, becomes the dataset's public bound on the share of a year's rows that
@@ -119,12 +123,12 @@ const (
 )
 
 // Restore says which of the rows that lost days were ever given are in the file.
-type Restore = ingest.Restore
+type Restore = bucket.Restore
 
 // The answers.
 const (
-	RestoreAll  = ingest.RestoreAll  // so a lost day counts only against the file's patients on it
-	RestoreSome = ingest.RestoreSome // so it counts against every patient, for good
+	RestoreAll  = bucket.RestoreAll  // so a lost day counts only against the file's patients on it
+	RestoreSome = bucket.RestoreSome // so it counts against every patient, for good
 )
 
 // Repeats is a way to take appended rows that equal stored ones.
@@ -139,10 +143,9 @@ const (
 // Stage names a part of a load.
 type Stage string
 
-// The stages, in order. The total is 0 while waiting, or reading from a pipe.
+// The stages, in order. The total is 0 while reading from a pipe.
 const (
 	Reading   Stage = "Reading"
-	Waiting   Stage = "Waiting" // for an overdue load, if there is one
 	Uploading Stage = "Uploading"
 )
 
@@ -170,12 +173,6 @@ type Report struct {
 	apitypes.LoadCommit
 }
 
-const (
-	// Of loads that collide, one always wins, so this many at once all get through.
-	mostRivals         = 100
-	incompleteAttempts = 20
-)
-
 // File loads days of a dataset from a CSV or Parquet file, or a folder of them.
 // All of the days change at once, or none does. Loading a file again adds nothing, unless
 // it is appended with KeepRepeats. After an *UnknownOutcome, use Options.Resume.
@@ -186,10 +183,7 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	}
 	days := day.Range{First: options.From, Last: options.To}
 	l := &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: days}
-	ticket, err := cluster.BeginLoad(ctx, dataset, l.newRequest())
-	if apitypes.HasCode(err, "bad_json") { // a node of release 0.3
-		ticket, err = cluster.BeginLoad(ctx, dataset, l.request())
-	}
+	ticket, err := cluster.BeginLoad(ctx, dataset, l.request())
 	if err != nil {
 		return nil, err
 	}
@@ -208,15 +202,7 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 			return nil, err
 		}
 	}
-	var report *Report
-	if ticket.OnSegments {
-		report, err = l.deliver(ctx, ticket)
-	} else {
-		err = l.retryConflicts(ctx, func() (err error) {
-			report, err = l.publish(ctx)
-			return err
-		})
-	}
+	report, err := l.deliver(ctx, ticket)
 	if errors.Is(err, ingest.ErrFormChanged) && canReadAgain(path) {
 		return File(ctx, cluster, dataset, path, options) // the form is settled now, so this happens once
 	}
@@ -247,27 +233,6 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 	return reading, err
 }
 
-// retryConflicts repeats an attempt at a load for as long as others get in its way.
-func (l *loader) retryConflicts(ctx context.Context, try func() error) error {
-	began, stopAsking := time.Now(), func() {}
-	defer func() { stopAsking() }()
-	for attempt, pauses := 1, 1; ; attempt, pauses = attempt+1, pauses+1 {
-		err := try()
-		passing := apitypes.HasCode(err, apitypes.CodeLoadConflict) || apitypes.HasCode(err, apitypes.CodeLoadPublished) && l.resumes != "" ||
-			apitypes.HasCode(err, apitypes.CodeLoadIncomplete) && attempt < incompleteAttempts
-		if attempt > mostRivals || !passing {
-			return err
-		}
-		if !l.isOverdue && attempt >= overdueAttempts && time.Since(began) >= overdueTime && apitypes.HasCode(err, apitypes.CodeLoadConflict) {
-			stopAsking, pauses = l.askForTurn(ctx), 0 // the others are waiting
-		}
-		// A pause as long as an attempt lets rival loads finish one after another.
-		if !pause(ctx, rand.N(time.Duration(pauses)*time.Since(l.started)+1)) {
-			return l.failed(ctx, err)
-		}
-	}
-}
-
 // failed words an error after which this try can't be committed.
 func (l *loader) failed(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
@@ -289,99 +254,6 @@ type loader struct {
 	rows    *ingest.Days
 	hashKey []byte // which no other dataset has
 	resumes string // the ID of the ticket in Options.Resume
-	// loadsBefore is the first ticket's count of loads. It is nil until then.
-	loadsBefore *int
-	isOverdue   bool      // it has asked for a turn
-	started     time.Time // this attempt, after any wait for its turn
-}
-
-func (l *loader) request() apitypes.LoadRequest {
-	return apitypes.LoadRequest{
-		From: &l.days.First, To: &l.days.Last, Append: l.options.Append, KeepRepeats: l.options.Repeats == KeepRepeats,
-		AllowFewer: l.options.AllowFewer, IDRules: schema.OneFormIDRules, Resumes: l.resumes,
-	}
-}
-
-// publish makes one attempt, under a ticket of its own.
-func (l *loader) publish(ctx context.Context) (*Report, error) {
-	ticket, err := l.beginInTurn(ctx)
-	if err != nil {
-		return nil, l.failed(ctx, err)
-	}
-	commit, err := l.checkIDs(ticket)
-	if err != nil {
-		return nil, l.failed(ctx, err)
-	}
-	if l.resumes != "" {
-		if report, err := l.resume(ctx, ticket, commit); !isRefusal(err) {
-			return report, err
-		}
-	}
-	if err := l.checkEmptyDays(ticket); err != nil {
-		return nil, l.failed(ctx, err)
-	}
-	if err := l.rows.CheckReplacing(); err != nil && !l.options.Append && ticket.LoadedDays > 0 {
-		return nil, l.failed(ctx, err)
-	}
-	if rivals := l.countRivals(ticket); rivals >= mostRivals {
-		return nil, l.failed(ctx, fmt.Errorf("%d other loads of %s finished first, and each made this one start again; "+
-			"pause them until it is done", rivals, l.dataset))
-	}
-	if err := l.limitDays(ctx, ticket); err != nil {
-		return nil, l.failed(ctx, err)
-	}
-	counts, err := l.uploadAll(ctx, ticket, l.options.DryRun)
-	if err == nil {
-		err = l.rows.CheckCrowding()
-	}
-	if err != nil {
-		return nil, l.failed(ctx, err)
-	}
-	if counts.Repeats > 0 && counts.Added > 0 && l.options.Repeats == "" {
-		return nil, l.failed(ctx, fmt.Errorf("beside %d new rows, the file has %d that equal stored ones "+
-			"in patient, day and every declared column of this file; give --repeats skip if it overlaps an earlier file, "+
-			"or --repeats keep if they are further visits", counts.Added, counts.Repeats))
-	}
-	return l.conclude(ctx, ticket, commit, counts)
-}
-
-// conclude reports on the uploaded days and, unless this is a dry run, commits them.
-func (l *loader) conclude(ctx context.Context, ticket apitypes.LoadTicket, commit apitypes.CommitRequest, counts apitypes.Upload) (_ *Report, err error) {
-	report := l.report(ticket)
-	report.Changed, report.Removed = counts.Changed, counts.Removed
-	if l.options.Append {
-		report.Appended = &counts
-		report.Repeated = report.Kept - int64(counts.Added+counts.OverLimit)
-		report.Kept, report.Dropped = int64(counts.Added), report.Dropped+int64(counts.OverLimit)
-	}
-	if report.Groups, err = l.worstGroups(ctx); err != nil {
-		return nil, l.failed(ctx, err)
-	}
-	if l.options.DryRun {
-		if err := l.checkLosses(ctx, ticket); err != nil {
-			return report, fmt.Errorf("the load would stop: %w", err)
-		}
-		return report, nil
-	}
-	if !ticket.CountsLosses {
-		if err := l.checkLosses(ctx, ticket); err != nil {
-			return nil, l.failed(ctx, err)
-		}
-	}
-	commit.Losses = l.losses(ticket)
-	report.LoadCommit, err = l.commit(ctx, ticket.ID, commit)
-	if apitypes.HasCode(err, apitypes.CodeTooMuchLoss) { // the catalog's refusal has no numbers
-		if excess := l.checkLosses(ctx, ticket); excess != nil {
-			err = l.failed(ctx, excess)
-		}
-	}
-	return report, err
-}
-
-// countRivals returns how many loads have overtaken this one.
-func (l *loader) countRivals(ticket apitypes.LoadTicket) int {
-	l.loadsBefore = cmp.Or(l.loadsBefore, &ticket.Loads)
-	return ticket.Loads - *l.loadsBefore
 }
 
 func (l *loader) report(ticket apitypes.LoadTicket) *Report {

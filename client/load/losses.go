@@ -1,13 +1,9 @@
 package load
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"strings"
 
-	"ration/internal/apitypes"
-	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/trim"
 )
@@ -53,57 +49,6 @@ func (e *ExcessLoss) enough() trim.Bound {
 		}
 	}
 	return trim.Everything
-}
-
-// losses returns what a commit says of the rows that were trimmed. Every day must have been uploaded.
-func (l *loader) losses(ticket apitypes.LoadTicket) apitypes.Losses {
-	if !ticket.CountsLosses {
-		return apitypes.Losses{}
-	}
-	return apitypes.Losses{Tallies: l.rows.Tallies(), MaxLoss: trim.Bound(l.options.MaxLossPercent)}
-}
-
-// findExcess returns the worst loss beyond the bound, or nil. A cluster that is still being upgraded
-// keeps no counts, so there the file is judged by itself.
-func (l *loader) findExcess(ctx context.Context, ticket apitypes.LoadTicket) (*trim.Excess, error) {
-	if ticket.CountsLosses {
-		check, err := l.cluster.CheckLosses(ctx, l.dataset, ticket.ID, l.losses(ticket))
-		return check.Excess, err
-	}
-	var days []trim.LoadedDay
-	for i, tally := range l.rows.Tallies() {
-		days = append(days, trim.LoadedDay{Day: l.days.First + day.Day(i), Total: new(trim.Total{}.Add(tally))})
-	}
-	return cmp.Or(trim.Bound(l.options.MaxLossPercent), trim.Default).Check(days, l.days), nil
-}
-
-// checkLosses returns an *ExcessLoss if the load loses too much.
-func (l *loader) checkLosses(ctx context.Context, ticket apitypes.LoadTicket) error {
-	found, err := l.findExcess(ctx, ticket)
-	if err != nil || found == nil {
-		return err
-	}
-	excess := &ExcessLoss{Excess: *found}
-	if excess.Kind == trim.ClampedSum {
-		excess.ColumnName = ticket.Schema.Columns[ticket.Schema.NumericColumns()[excess.Column]].Name
-	}
-	if excess.Groups, err = l.rows.WorstGroups(ctx); err != nil {
-		return err
-	}
-	return excess
-}
-
-// worstGroups spares a second pass over a file that loses next to nothing.
-func (l *loader) worstGroups(ctx context.Context) (groups []Group, err error) {
-	var lost, rows int64
-	for _, tally := range l.rows.Tallies() {
-		lost, rows = lost+tally.Dropped+tally.Clamped, rows+tally.Stored+tally.Dropped
-	}
-	const quickRows = 1 << 20 // the pass over these takes a small part of a second
-	if lost > 0 && (l.options.DryRun || rows <= quickRows || 100*lost > rows) {
-		groups, err = l.rows.WorstGroups(ctx)
-	}
-	return groups, err
 }
 
 func newExcessLoss(table *schema.Schema, found *trim.Excess, groups []Group) *ExcessLoss {

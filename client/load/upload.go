@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ration/internal/apitypes"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
 )
@@ -33,7 +32,7 @@ func (l *loader) uploadParts(ctx context.Context, id string) (parts [][]byte, _ 
 	err := l.inParts(ctx, func(ctx context.Context, days day.Range, size int) error {
 		body := make([]byte, 0, size+days.Len()*64)
 		for of := days.First; of <= days.Last; of++ {
-			rows, err := l.rows.AllRows(of)
+			rows, err := l.rows.Rows(of)
 			if err == nil {
 				body, err = ingest.AppendDay(body, rows)
 			}
@@ -104,53 +103,4 @@ func (l *loader) inParts(ctx context.Context, send func(ctx context.Context, day
 		})
 	}
 	return cmp.Or(uploads.Wait(), ctx.Err())
-}
-
-// uploadAll sends every day of a dataset on day blocks. With onlyCompare the cluster stores nothing.
-func (l *loader) uploadAll(ctx context.Context, ticket apitypes.LoadTicket, onlyCompare bool) (counts apitypes.Upload, err error) {
-	var mutex sync.Mutex
-	err = l.inParts(ctx, func(ctx context.Context, days day.Range, size int) error {
-		reply, err := l.upload(ctx, ticket, days, size, onlyCompare)
-		mutex.Lock()
-		defer mutex.Unlock()
-		counts.Add(reply)
-		return err
-	})
-	return counts, err
-}
-
-func (l *loader) upload(ctx context.Context, ticket apitypes.LoadTicket, days day.Range, size int, onlyCompare bool) (apitypes.Upload, error) {
-	body := make([]byte, 0, size+days.Len()*64)
-	var ifAllNew apitypes.Upload
-	for of := days.First; of <= days.Last; of++ {
-		rows, err := l.rowsOf(of, ticket)
-		if err == nil {
-			body, err = ingest.AppendDay(body, rows)
-		}
-		if err != nil {
-			return apitypes.Upload{}, err
-		}
-		ifAllNew.Added += len(rows.Patients)
-	}
-	send := l.cluster.UploadDays
-	if onlyCompare {
-		if !anyLoaded(ticket, days) {
-			return ifAllNew, nil
-		}
-		send = l.cluster.CompareDays
-	}
-	reply, err := send(ctx, l.dataset, ticket.ID, days.First, body)
-	for _, merged := range reply.Merged {
-		l.rows.NoteMerge(merged.Day, merged.Repeated, merged.Dropped)
-	}
-	return reply.Upload, err
-}
-
-// rowsOf leaves rows_per_day to the node where that must first take out the rows that repeat stored ones.
-func (l *loader) rowsOf(of day.Day, ticket apitypes.LoadTicket) (column.Rows, error) {
-	mayRepeat := l.options.Append && l.options.Repeats == SkipRepeats && ticket.Schema.Unit.RowsPerDay > 1
-	if mayRepeat && anyLoaded(ticket, day.Range{First: of, Last: of}) {
-		return l.rows.RowsToMerge(of)
-	}
-	return l.rows.Rows(of)
 }

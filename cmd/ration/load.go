@@ -152,9 +152,6 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 		if appended.Repeats > 0 {
 			fmt.Fprintf(w, "Skipped as equal to stored rows: %d. If they are further visits, load them with --repeats keep.\n", appended.Repeats)
 		}
-		if appended.OverLimit > 0 {
-			fmt.Fprintf(w, "With the stored rows, %s went beyond rows_per_day: dropped.\n", counted(int64(appended.OverLimit), "row"))
-		}
 	case report.Deletes:
 	case report.Corrects:
 		fmt.Fprintf(w, "Of the stored rows, %d are changed, and %d are gone from their day. Spend is unchanged.\n", report.Changed, report.Removed)

@@ -14,21 +14,16 @@ const (
 	MaxLoadDays    = 100_000
 	MaxUploadDays  = 64
 	MaxUploadBytes = 200 << 20
-
-	MaxFilterPatients     = 4 << 20 // three days of a dataset of a billion visits
-	MaxKeptDays           = 256
-	MaxUnfilteredKeptDays = 8
 )
 
 // The refusals after which beginning a load again may succeed.
 const (
-	CodeLoadConflict   = "concurrent_change" // another load changed what this one was built on
+	CodeLoadConflict   = "concurrent_change" // this load would undo one that finished after it began
 	CodeLoadIncomplete = "load_incomplete"   // a day was never uploaded, or its copies are gone
 )
 
 // Further refusals of a load.
 const (
-	CodeTooManyDays   = "too_many_patient_days"
 	CodeDayLost       = "day_lost"
 	CodeBadIDForm     = "bad_id_form"
 	CodeFutureDay     = "future_day"
@@ -44,7 +39,7 @@ const (
 // load was not published and never will be. After any other failure, commit it again to find out.
 var LoadRefusals = map[string]int{
 	CodeLoadConflict: http.StatusConflict, CodeLoadIncomplete: http.StatusConflict, CodeDayLost: http.StatusConflict,
-	CodeTooManyDays: http.StatusBadRequest, CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
+	CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
 	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict, CodeFewerRows: http.StatusConflict,
 	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden, CodeTooManyStops: http.StatusForbidden,
 }
@@ -62,10 +57,8 @@ type LoadRequest struct {
 	SendsAllRows bool           `json:"sends_all_rows,omitempty" doc:"Must be true: the loader leaves the limits on a patient to the cluster."`
 	Append       bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
 	KeepRepeats  bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
-	AllowFewer   bool           `json:"allow_fewer,omitempty" doc:"Let the load remove or change any stored rows of its days."`
 	IDRules      schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
 	Resumes      string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
-	Overdue      bool           `json:"overdue,omitempty" doc:"Other loads keep finishing first. The dataset's tickets say wait for the next 5 seconds."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.
@@ -75,64 +68,21 @@ type LoadTicket struct {
 	HashKey    []byte          `json:"hash_key" doc:"Secret key of the hashes of patient IDs."`
 	IDForm     json.RawMessage `json:"id_form,omitempty" doc:"What the dataset's IDs look like, once some are loaded."`
 	Loaded     []Span          `json:"loaded" doc:"All of the dataset's days."`
-	Loads      int             `json:"loads" doc:"How many of the dataset's loads would have collided with this one: those of its days, or all under days_per_year."`
 	LoadedDays int             `json:"loaded_days" doc:"How many of the days are already loaded."`
-	Wait       bool            `json:"wait,omitempty" doc:"Some load is overdue, and a commit of this one may make it start again. Ask again later."`
 
-	Source       string `json:"source,omitempty"`
-	Revision     uint64 `json:"revision"`
-	SeesCounts   bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
-	OnSegments   bool   `json:"on_segments,omitempty"`
-	CountsLosses bool   `json:"counts_losses,omitempty" doc:"The commit takes tallies. False until every node has release 0.4."`
-}
-
-// Upload counts what became of appended rows, or of the stored rows that an upload replaces.
-type Upload struct {
-	Added     int `json:"added" doc:"Rows that the days did not have, and now do."`
-	OverLimit int `json:"over_limit" doc:"New rows dropped because, with the stored ones, they passed rows_per_day."`
-	Repeats   int `json:"repeats" doc:"Rows left out because they equal a stored one in every column, though rows_per_day had room."`
-
-	Changed int `json:"changed,omitempty" doc:"Stored rows that give way to another row of the same patient and day."`
-	Removed int `json:"removed,omitempty" doc:"Stored rows that give way to nothing."`
+	Source     string `json:"source,omitempty"`
+	Revision   uint64 `json:"revision"`
+	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
 }
 
 // UploadReply answers an upload.
 type UploadReply struct {
-	Upload
-	Part   []byte      `json:"part" doc:"Stands for these days in the commit."`
-	Merged []MergedDay `json:"merged,omitempty" doc:"One for each loaded day that rows were appended to."`
-}
-
-// MergedDay says which of a day's appended rows are not stored.
-type MergedDay struct {
-	Day      day.Day `json:"day"`
-	Repeated int     `json:"repeated" doc:"How many equal stored rows."`
-	Dropped  []byte  `json:"dropped,omitempty" doc:"A bit for each uploaded row, lowest first, which is set if the row passed rows_per_day."`
-}
-
-// Add includes another upload's counts.
-func (u *Upload) Add(other Upload) {
-	u.Added, u.OverLimit, u.Repeats = u.Added+other.Added, u.OverLimit+other.OverLimit, u.Repeats+other.Repeats
-	u.Changed, u.Removed = u.Changed+other.Changed, u.Removed+other.Removed
+	Part []byte `json:"part" doc:"Stands for these days in the commit."`
 }
 
 // LoadActivity says what one node is doing for a load.
 type LoadActivity struct {
 	Steps int `json:"steps" doc:"How many of the load's requests the node is serving."`
-}
-
-// KeptRequest asks who was ever kept on some days.
-type KeptRequest struct {
-	From   day.Day `json:"from"`
-	To     day.Day `json:"to"`
-	Filter []byte  `json:"filter,omitempty" doc:"A Bloom filter of the patients of interest. Without one, all are listed."`
-}
-
-// Kept answers a KeptRequest.
-type Kept struct {
-	Days    [][]byte  `json:"days" doc:"For each day, the patients' hashes as little-endian 64-bit words."`
-	Doubted [][]byte  `json:"doubted" doc:"Likewise for those who may have been kept before the day was lost and restored. The hash 0 stands for everybody."`
-	Lost    []day.Day `json:"lost,omitempty" doc:"The days that have no record left, which this load restores."`
 }
 
 // CommitRequest publishes a load.
@@ -143,7 +93,7 @@ type CommitRequest struct {
 	AllowFewer  bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
 	SkipRepeats bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again."`
 	Restore     string          `json:"restore,omitempty" enum:"all,some" doc:"Which of the rows that lost days were ever given are in this load."`
-	Losses
+	MaxLoss     trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 }
 
 // LoadCounts say what a load does. The counts that say "sent" add up to the rows that were uploaded, unless the load deletes.
@@ -182,17 +132,6 @@ type LoadTrial struct {
 	Outcome *LoadOutcome `json:"outcome"`
 	Stop    *Reason      `json:"stop,omitempty" doc:"Why the commit would be refused."`
 	Excess  *trim.Excess `json:"excess,omitempty" doc:"The worst loss beyond the bound, if there is one."`
-}
-
-// Losses says what the limits and the bounds took from a load's file.
-type Losses struct {
-	Tallies []trim.Tally `json:"tallies,omitempty" doc:"One for each of the load's days. Without them, answers about those days promise no bound."`
-	MaxLoss trim.Bound   `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
-}
-
-// LossCheck says whether a load loses too much.
-type LossCheck struct {
-	Excess *trim.Excess `json:"excess,omitempty" doc:"The worst loss beyond the bound, if there is one."`
 }
 
 // LoadCommit describes a published load.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
@@ -33,8 +32,6 @@ type LoadBase struct {
 	// Counted, if not 0, is the catalog's version when the load's copies were counted.
 	// A node that was removed since may have had them.
 	Counted uint64
-	// Losses are what the limits and the bounds took from the file, given the rows of the base.
-	Losses apitypes.Losses
 }
 
 // Overtaken reports whether another load has changed the base of a load of some days.
@@ -75,13 +72,12 @@ func (d *Dataset) LoadOf(id uint64, of day.Day) *Load {
 	return nil
 }
 
-// CommitLoad makes a load's blocks the current ones for its days, all at once, and returns the
+// CommitLoad is how release 0.3.0 commits, and is for tests of datasets on blocks. It makes a load's blocks the current ones for its days, all at once, and returns the
 // load's version. If the load was decided before, through any node, it returns that outcome.
 func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Load, base LoadBase) (version uint64, err error) {
 	return c.decideLoad(ctx, actor, dataset, load, &catalogpb.CommitLoad{
 		Appends: load.Appends, Resumes: load.Resumes, Digests: []byte(load.Digests),
 		Begun: base.Begun, History: base.History, Alone: base.Alone, IdForm: base.IDForm, Counted: base.Counted,
-		Tallies: encodeTallies(base.Losses.Tallies), MaxLoss: uint32(base.Losses.MaxLoss),
 	})
 }
 
@@ -115,9 +111,6 @@ func (v *View) commitLoad(entry *catalogpb.Entry) error {
 		}
 		if err := v.checkLoad(d, load.Days, change); err != nil {
 			return err
-		}
-		if change.Delivery == nil && len(change.Tallies) > 0 && d.ExcessLoss(load, decodeTallies(change.Tallies), trim.Bound(change.MaxLoss)) != nil {
-			return refuse(apitypes.CodeTooMuchLoss, "the limits or the bounds of %s would take more from a year than max_loss allows", d.Schema.Name)
 		}
 		if _, err := d.addSource(change.Delivery.GetSourceName()); err != nil {
 			return err

@@ -238,28 +238,6 @@ func TestVisitsMayAllLackANullableValueOfThePatientFile(t *testing.T) {
 	}
 }
 
-func TestAVisitsOwnDateTellsItApartBesideAPatientsDate(t *testing.T) {
-	for _, header := range []string{"left", "date"} { // the second is the day's name in SQL
-		s := testSchema(t, "patients: {key: id}\ncolumns: {wait: {type: integer, min: 0, max: 99, days_between: [patients.seen, "+header+"]}}")
-		s.Day.Source = "start"
-		read := func(date string) column.Rows {
-			options := Options{Days: december, PatientFile: write(t, "id,seen\n1,20261130\n")}
-			days, _, err := readDays(s, write(t, "id,start,"+header+"\n1,20261201,"+date+"\n"), options)
-			if err != nil {
-				t.Fatal(err)
-			}
-			return days[0]
-		}
-		if _, got := Merge(s, read("20261202"), read("20261220"), december.First, false); got != (Merged{Added: 1, Unsure: 1}) {
-			t.Errorf("%s: got %+v", header, got)
-		}
-		both, _ := Merge(s, read("20261202"), read("20261220"), december.First, true)
-		if _, got := Merge(s, read("20261202"), both, december.First, false); got != (Merged{Added: 1, Repeats: 1}) {
-			t.Errorf("%s, beside the stored visit: got %+v", header, got)
-		}
-	}
-}
-
 func TestAPatientsBadValuesCountForEachVisit(t *testing.T) {
 	s := testSchema(t, `patients: {key: id}
 columns:
@@ -277,26 +255,6 @@ columns:
 		expectError(t, err, want)
 		if _, _, err := readDays(s, write(t, "id,date\n"+repeated("1%d,2026-12-01")), options); err != nil {
 			t.Errorf("the visits of other patients: %v", err)
-		}
-	}
-}
-
-func TestAVisitIsTheSameWhateverThePatientFileSays(t *testing.T) {
-	s := testSchema(t, joinedColumns)
-	read := func(patient string) Options {
-		return Options{Days: december, PatientFile: write(t, "person,gender,born\n1,"+patient+"\n")}
-	}
-	stored, _, err := readDays(s, write(t, "id,date,left\n1,20261201,20261202\n"), read("F,1970"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for left, want := range map[string]Merged{"20261202": {Repeats: 1}, "20261203": {Added: 1}} {
-		late, _, err := readDays(s, write(t, "id,date,left\n1,20261201,"+left+"\n"), read("M,1971"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if rows, got := Merge(s, stored[0], late[0], december.First, false); got != want || len(rows.Patients) != 1+want.Added {
-			t.Errorf("%s: got %+v, want %+v", left, got, want)
 		}
 	}
 }

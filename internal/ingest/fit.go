@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"ration/internal/bucket"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -48,9 +49,9 @@ func (s sample) fitRowsPerDay() int {
 	histories := s.histories()
 	return climb([]int{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, schema.MaxRowsPerDay}, func(rows int) bool {
 		var total strain
-		for _, days := range histories {
-			all := rowsWithin(days, math.MaxInt)
-			total.addPatient(float64(all-rowsWithin(days, rows)), float64(all))
+		for _, history := range histories {
+			all := history.allRows()
+			total.addPatient(float64(all-history.rowsWithin(rows, nil)), float64(all))
 		}
 		return total.isBearable()
 	})
@@ -71,8 +72,9 @@ func pooled(drafts []*draft) sample {
 				continue
 			}
 			all[hash] = cmp.Or(all[hash], new(sampledPatient))
-			for _, one := range patient.history() {
-				all[hash].days = append(all[hash].days, slices.Repeat([]day.Day{one.day}, min(int(one.rows), d.rowsPerDay))...)
+			history := patient.history()
+			for i, of := range history.Days {
+				all[hash].days = append(all[hash].days, slices.Repeat([]day.Day{of}, min(history.Rows[i], d.rowsPerDay))...)
 			}
 		}
 	}
@@ -84,13 +86,13 @@ func (s sample) fitDays() (unit schema.Unit) {
 	histories := s.histories()
 	begins := s.firstDay()
 	keepsDays := func(daysPerYear, burst int) bool {
-		// Each patient is given the longest delay that their hash could draw.
-		limit := newBucket(schema.Unit{DaysPerYear: daysPerYear, Burst: burst}).staggered(math.MaxUint64, begins)
 		var total strain
-		for _, days := range histories {
-			limit.admit(days)
-			lost := slices.DeleteFunc(slices.Clone(days), func(one patientDay) bool { return one.passes })
-			total.addPatient(float64(rowsWithin(lost, math.MaxInt)), float64(rowsWithin(days, math.MaxInt)))
+		var passes []bool
+		for _, history := range histories {
+			// Each patient is given the longest delay that their hash could draw.
+			passes = bucket.AdmitDays(passes, schema.Unit{DaysPerYear: daysPerYear, Burst: burst}, math.MaxUint64, begins, history.Days)
+			all := history.allRows()
+			total.addPatient(float64(all-history.rowsWithin(math.MaxInt, passes)), float64(all))
 		}
 		return total.isBearable()
 	}
@@ -106,13 +108,6 @@ func (s sample) fitDays() (unit schema.Unit) {
 	return unit
 }
 
-func rowsWithin(days []patientDay, rowsPerDay int) (rows int) {
-	for _, one := range days {
-		rows += min(int(one.rows), rowsPerDay)
-	}
-	return rows
-}
-
 func (s sample) firstDay() day.Day {
 	first := day.Date(9999, 12, 31)
 	for _, patient := range s {
@@ -121,22 +116,18 @@ func (s sample) firstDay() day.Day {
 	return first
 }
 
-func (s sample) histories() (all [][]patientDay) {
+func (s sample) histories() (all []History) {
 	for _, patient := range s {
 		all = append(all, patient.history())
 	}
 	return all
 }
 
-// history returns the patient's days in order, each with its number of rows.
-func (p *sampledPatient) history() (days []patientDay) {
+func (p *sampledPatient) history() (history History) {
 	for _, of := range slices.Sorted(slices.Values(p.days)) {
-		if len(days) == 0 || days[len(days)-1].day != of {
-			days = append(days, patientDay{day: of})
-		}
-		days[len(days)-1].rows++
+		history.add(of)
 	}
-	return days
+	return history
 }
 
 // holdsNumbers reports whether a load would accept a column as one of numbers.

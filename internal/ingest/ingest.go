@@ -6,7 +6,6 @@ package ingest
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,7 +13,6 @@ import (
 	"ration/internal/day"
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
-	"ration/internal/trim"
 )
 
 // Options say how to read a file.
@@ -65,30 +63,15 @@ const (
 
 // Days holds a file's coded rows, in a temporary file that has no name.
 type Days struct {
-	spill      *spill
-	rowsPerDay int
-	plan       *plan
-	// beyondDays holds the sorted patients whom days_per_year keeps out of each day. It is nil until History.Limit.
-	beyondDays  map[day.Day][]uint64
-	doubted     map[day.Day][]uint64 // column.Rows.Doubted, of the days whose record was lost
-	hasIDs      bool                 // some row that was read names a patient
+	spill       *spill
+	plan        *plan
+	hasIDs      bool // some row that was read names a patient
 	clamps      clampsByDay
 	crowded     []atomic.Int64 // by day: see countCrowded
 	ifReplacing error          // see CheckReplacing
+	report      Report
 
-	mutex   sync.Mutex
-	report  Report
-	limited map[day.Day]losses
-}
-
-// losses are the rows of a day that Rows dropped.
-type losses struct {
-	over [2]Finding // for each of the two limits
-
-	limitsRows     bool       // rows_per_day was applied here, and not left to Merge
-	ifAllStored    trim.Tally // see newTally
-	repeated       int64      // rows that Merge found to be stored already
-	droppedByMerge RowSet     // among the rows that were sent
+	progress sync.Mutex // held while Options.Progress runs
 }
 
 // Read codes a file against a schema. The caller closes the result.
@@ -97,7 +80,7 @@ func Read(ctx context.Context, s *schema.Schema, hashKey []byte, path string, op
 	if err != nil {
 		return nil, err
 	}
-	days := &Days{plan: plan, rowsPerDay: s.Unit.RowsPerDay, limited: map[day.Day]losses{}, crowded: make([]atomic.Int64, options.Days.Len())}
+	days := &Days{plan: plan, crowded: make([]atomic.Int64, options.Days.Len())}
 	var patients *patientTable
 	if options.PatientFile != "" {
 		if patients, err = readPatients(ctx, plan, days); err != nil {
@@ -126,9 +109,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 		worker := newVisitCoder(plan, patients, d.spill.newWriter())
 		workers, coders = append(workers, worker), append(coders, worker.coder)
 		return func(batch *table.Batch) error {
-			if plan.options.Progress != nil && d.mutex.TryLock() {
+			if plan.options.Progress != nil && d.progress.TryLock() {
 				plan.options.Progress(file.Progress())
-				d.mutex.Unlock()
+				d.progress.Unlock()
 			}
 			return worker.code(batch)
 		}
@@ -175,82 +158,17 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 // Bytes returns the most that a day's rows take when encoded.
 func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
 
-// Rows returns a day's rows within the limits per patient. It may be called
-// concurrently, and again for the same day.
-func (d *Days) Rows(of day.Day) (column.Rows, error) { return d.rows(of, true) }
-
-// AllRows returns all of a day's rows as they are uploaded. It may be called concurrently, and gives the same order each time.
-func (d *Days) AllRows(of day.Day) (column.Rows, error) {
+// Rows returns all of a day's rows as they are uploaded. It may be called concurrently, and gives the same order each time.
+func (d *Days) Rows(of day.Day) (column.Rows, error) {
 	rows, _, err := d.spill.read(of)
 	d.crowded[of-d.spill.days.First].Store(countCrowded(rows.Patients, d.plan.schema.Unit.RowsPerDay))
 	return rows, err
 }
 
-// RowsToMerge is Rows for a file that may repeat stored rows. It leaves rows_per_day to Merge,
-// which can draw fairly among the new rows only once it has told them from the stored ones.
-func (d *Days) RowsToMerge(of day.Day) (column.Rows, error) { return d.rows(of, false) }
-
-func (d *Days) rows(of day.Day, limitsRows bool) (column.Rows, error) {
-	if d.plan.schema.Unit.ProtectsPatient() && d.beyondDays == nil {
-		panic("ingest: rows were asked for before the limit on a patient's days was applied")
-	}
-	rows, lines, err := d.spill.read(of)
-	if err != nil {
-		return column.Rows{}, err
-	}
-	kept, lost := d.withinLimits(rows, lines, of, limitsRows)
-	lost.ifAllStored = d.newTally(rows, of)
-	d.mutex.Lock()
-	d.limited[of] = lost
-	d.mutex.Unlock()
-	rows = pick(rows, kept)
-	rows.Codes, rows.Doubted = rows.Codes[:len(d.plan.schema.Columns)], d.doubted[of]
-	return rows, nil
-}
-
-// withinLimits returns the positions of the rows of a day that are to be sent, and describes the others.
-func (d *Days) withinLimits(rows column.Rows, lines []int64, of day.Day, limitsRows bool) ([]int32, losses) {
-	kept, dropped, _ := choose(rows, 0, d.rowsPerDay, of, false)
-	d.crowded[of-d.spill.days.First].Store(countCrowded(rows.Patients, d.rowsPerDay))
-	if !limitsRows {
-		kept, dropped, _ = choose(rows, 0, len(rows.Patients), of, false)
-	}
-	overRows, overDays := Finding{Problem: OverLimit}, Finding{Problem: OverDays}
-	for _, row := range dropped {
-		overRows.note(lines[row], nil)
-	}
-	beyond := d.beyondDays[of] // in order of patient, as kept is
-	kept = slices.DeleteFunc(kept, func(row int32) bool {
-		for len(beyond) > 0 && beyond[0] < rows.Patients[row] {
-			beyond = beyond[1:]
-		}
-		isBeyond := len(beyond) > 0 && beyond[0] == rows.Patients[row]
-		if isBeyond {
-			overDays.note(lines[row], nil)
-		}
-		return isBeyond
-	})
-	return kept, losses{over: [2]Finding{overRows, overDays}, limitsRows: limitsRows}
-}
-
-// Report says what became of the file's rows before any were merged with stored ones. It is
-// complete once Rows has been called for every day.
+// Report says what became of the file's rows as they were read. Explain adds what the cluster does with them.
 func (d *Days) Report() Report {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	report := d.report
 	report.Findings = append([]Finding{}, report.Findings...)
-	for limit, problem := range [...]Problem{OverLimit, OverDays} {
-		over := Finding{Problem: problem}
-		for _, losses := range d.limited {
-			over.merge(losses.over[limit])
-		}
-		if over.Count > 0 {
-			over.locate(d.plan.visits.file)
-			report.Findings = append(report.Findings, over)
-			report.Kept -= over.Count
-		}
-	}
 	report.Dropped = report.Rows - report.OtherDays - report.Kept
 	return report
 }

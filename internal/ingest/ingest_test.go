@@ -45,12 +45,7 @@ func readDays(s *schema.Schema, path string, options Options) ([]column.Rows, Re
 	}
 	defer days.Close()
 	if s.Unit.ProtectsPatient() {
-		history, err := days.NewHistory(context.Background())
-		if err != nil {
-			return nil, Report{}, err
-		}
-		defer history.Close()
-		if err := history.Limit(context.Background(), options.Days.First, true); err != nil {
+		if err := days.TryLimits(context.Background()); err != nil {
 			return nil, Report{}, err
 		}
 	}
@@ -60,7 +55,14 @@ func readDays(s *schema.Schema, path string, options Options) ([]column.Rows, Re
 		if err != nil {
 			return nil, Report{}, err
 		}
-		all = append(all, rows)
+		sorted := column.Rows{Codes: make([][]uint32, len(rows.Codes))} // the workers' order varies
+		for _, row := range sortRows(rows, compareRows(rows)) {
+			sorted.Patients = append(sorted.Patients, row.patient)
+			for c, codes := range rows.Codes {
+				sorted.Codes[c] = append(sorted.Codes[c], codes[row.number])
+			}
+		}
+		all = append(all, sorted)
 	}
 	return all, days.Report(), days.CheckCrowding()
 }
@@ -206,7 +208,7 @@ func FuzzRead(f *testing.F) {
 			return
 		}
 		for _, rows := range days {
-			if _, err := column.Build(s, rows); err != nil {
+			if _, _, err := CheckUploaded(s, rows); err != nil {
 				t.Fatal(err)
 			}
 			report.Kept -= int64(len(rows.Patients))

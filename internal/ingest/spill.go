@@ -154,7 +154,10 @@ func (s *spill) reserve(counts []int) (offsetBytes int64, err error) {
 // read returns all of a day's rows with their lines, once every writer has flushed.
 func (s *spill) read(of day.Day) (rows column.Rows, lines []int64, err error) {
 	count := s.rows[of-s.days.First]
-	rows, lines = newRows(count, len(s.widths)), make([]int64, count)
+	rows, lines = column.Rows{Patients: make([]uint64, count)}, make([]int64, count)
+	for range s.widths {
+		rows.Codes = append(rows.Codes, make([]uint32, count))
+	}
 	row := 0
 	err = s.eachExtent(of, func(records []byte) {
 		for at := 0; at < len(records)-slackBytes; row++ {

@@ -137,7 +137,7 @@ func TestTrialsCountWhatOtherLimitsWouldDrop(t *testing.T) {
 	for _, trial := range report.Trials {
 		dropped[[2]int{trial.DaysPerYear, trial.RowsPerDay}] = trial.Dropped
 	}
-	if err != nil || report.Kept != 4 || dropped[[2]int{24, 2}] != 8 || dropped[[2]int{365, 1}] != 8 || dropped[[2]int{365, 4}] != 0 {
+	if err != nil || dropped[[2]int{24, 2}] != 8 || dropped[[2]int{365, 1}] != 8 || dropped[[2]int{365, 4}] != 0 {
 		t.Errorf("got %+v, %v", report, err)
 	}
 }

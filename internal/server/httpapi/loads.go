@@ -9,21 +9,15 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/upload"
-	"ration/internal/server/upload/dayblocks"
 )
 
 const (
 	// bulkWait is how long an upload or an export may queue.
 	bulkWait      = time.Minute
 	uploadTimeout = 30 * time.Minute
-	// maxKeptRequestBytes has room for a filter, at two bytes a patient and in base 64.
-	maxKeptRequestBytes = 3 * apitypes.MaxFilterPatients
 	// maxCommitBytes has room for the clamps of 20 years of days with 256 columns of numbers, or for 350,000 parcels.
 	maxCommitBytes = 32 << 20
 )
-
-// Store is what loading needs of the block store.
-type Store = dayblocks.Store
 
 // loadSteps counts the requests that are being served, by their load's ID.
 type loadSteps struct {
@@ -50,7 +44,7 @@ func (l *loadSteps) begin(c *call) (end func()) {
 func (s *Server) addLoadRoutes() {
 	const loaders = catalog.Steward | catalog.Source
 	loads := upload.NewService(s.Catalog, s.Segments, s.Accounts, s.LoadQueue, s.Admission)
-	blocks, steps := dayblocks.NewService(s.Catalog, s.Store, s.Accounts, s.Admission), &loadSteps{counts: map[string]int{}}
+	steps := &loadSteps{counts: map[string]int{}}
 
 	s.handle(route{
 		name: "getLoadActivity", method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: loaders, witness: nobody,
@@ -67,38 +61,13 @@ func (s *Server) addLoadRoutes() {
 		if err != nil {
 			return apitypes.LoadTicket{}, err
 		}
-		if dataset.OnSegments() || c.user.Roles == catalog.Source || request.Source != "" || request.Correct || request.Delete || len(dataset.Schema.Tables) > 1 {
-			return loads.Begin(c.user, dataset, request)
-		}
-		return blocks.Begin(c.context(), dataset, request)
-	})
-
-	s.handle(route{
-		name: "keptPatients", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/kept", roles: catalog.Steward,
-		summary: "List who was ever kept on some days, so that a load can apply days_per_year.",
-		request: apitypes.KeptRequest{}, response: apitypes.Kept{}, wait: bulkWait, timeout: uploadTimeout,
-	}, func(c *call) error {
-		defer steps.begin(c)()
-		dataset, err := s.dataset(c)
-		if err != nil {
-			return err
-		}
-		var request apitypes.KeptRequest
-		if err := c.decode(&request, maxKeptRequestBytes); err != nil {
-			return err
-		}
-		kept, err := blocks.Kept(c.context(), dataset, c.request.PathValue("id"), request)
-		if err != nil {
-			return err
-		}
-		return c.reply(apitypes.NewReply(http.StatusOK, kept))
+		return loads.Begin(c.user, dataset, request)
 	})
 
 	s.handle(route{
 		name: "uploadDays", method: http.MethodPut, path: "/v1/datasets/{name}/loads/{id}/days/{first}", roles: loaders,
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
 		request: mediaType("application/octet-stream"), response: apitypes.UploadReply{}, wait: bulkWait, timeout: uploadTimeout,
-		query: []parameter{{"dry_run", "If true, compare the rows with the stored ones, and store nothing.", false}},
 	}, func(c *call) error {
 		defer steps.begin(c)()
 		dataset, err := s.dataset(c)
@@ -109,29 +78,8 @@ func (s *Server) addLoadRoutes() {
 		if err != nil {
 			return badRequest("bad_date", "the path must end in a date like 2026-12-01")
 		}
-		if dataset.OnSegments() || c.user.Roles == catalog.Source {
-			part := upload.Part{LoadID: c.request.PathValue("id"), First: first, Body: &steadyBody{call: c}, SizeBytes: c.request.ContentLength}
-			return c.replyWith(loads.Upload(c.context(), c.user, dataset, part))
-		}
-		counts, err := blocks.Upload(c.context(), dataset, dayblocks.Part{
-			LoadID: c.request.PathValue("id"), Steward: c.user.Name, First: first,
-			Body: &steadyBody{call: c}, SizeBytes: c.request.ContentLength, DryRun: c.request.URL.Query().Get("dry_run") == "true",
-		})
-		if err != nil {
-			return err
-		}
-		return c.reply(apitypes.NewReply(http.StatusOK, counts))
-	})
-
-	handleJSON(s, route{
-		name: "checkLosses", method: http.MethodPost, path: "/v1/datasets/{name}/loads/{id}/losses", roles: catalog.Steward,
-		summary: "Say whether a commit with these losses would be refused for them. Nothing changes.", wait: bulkWait, largestBody: maxCommitBytes,
-	}, func(c *call, losses apitypes.Losses) (apitypes.LossCheck, error) {
-		dataset, err := s.dataset(c)
-		if err != nil {
-			return apitypes.LossCheck{}, err
-		}
-		return blocks.CheckLosses(c.context(), dataset, c.request.PathValue("id"), losses)
+		part := upload.Part{LoadID: c.request.PathValue("id"), First: first, Body: &steadyBody{call: c}, SizeBytes: c.request.ContentLength}
+		return c.replyWith(loads.Upload(c.context(), c.user, dataset, part))
 	})
 
 	// These steps may wait for long, so they take none of admission's places for reads.
@@ -167,9 +115,6 @@ func (s *Server) addLoadRoutes() {
 		name: "commitLoad", path: "/v1/datasets/{name}/loads/{id}/commit", roles: loaders, response: apitypes.LoadCommit{},
 		summary: "Publish all of a load's days at once, unless a guard stops it. Safe to repeat.",
 	}, func(c *call, dataset *catalog.Dataset, request apitypes.CommitRequest) (any, error) {
-		if !dataset.OnSegments() && c.user.Roles != catalog.Source {
-			return blocks.Commit(c.context(), c.user.Name, dataset, c.request.PathValue("id"), request)
-		}
 		return loads.Commit(c.context(), c.user, dataset, c.request.PathValue("id"), request)
 	})
 

@@ -76,8 +76,6 @@ var access = map[string]string{
 	"PUT /v1/datasets/{name}/loads/{id}/days/{first}": "steward",
 	"POST /v1/datasets/{name}/loads/{id}/commit":      "steward",
 	"GET /v1/datasets/{name}/loads/{id}":              "steward",
-	"POST /v1/datasets/{name}/loads/{id}/kept":        "steward",
-	"POST /v1/datasets/{name}/loads/{id}/losses":      "steward",
 
 	"POST /v1/datasets/{name}/loads/{id}/trial": "steward",
 	"DELETE /v1/datasets/{name}/loads/{id}":     "steward",

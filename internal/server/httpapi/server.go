@@ -58,7 +58,6 @@ type Accounts interface {
 type Config struct {
 	Admission *admission.Controller
 	Catalog   *catalog.Catalog
-	Store     Store
 	Segments  upload.Store
 	LoadQueue *upload.Queue
 	Migrator  Migrator

@@ -258,7 +258,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
 	api := httpapi.New(httpapi.Config{
 		Admission: n.admission, Segments: n.segments, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
-		Catalog: n.catalog, Store: n.store, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
+		Catalog: n.catalog, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {

@@ -187,7 +187,7 @@ func TestALateRowThatEqualsAStoredOneIsNotGuessedAt(t *testing.T) {
 	c := newCluster(t)
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.check(err)
-	if report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil || *report.Appended != (apitypes.Upload{Repeats: 1}) {
+	if report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil || *report.Appended != (load.Appended{Repeats: 1}) {
 		t.Errorf("the same file again gave %+v, %v", report, err)
 	}
 	late := []string{"a,2020-12-01,1", "b,2020-12-01,2"}

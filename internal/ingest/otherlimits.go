@@ -1,0 +1,165 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/bucket"
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// A History is the days on which one patient has rows in a file.
+type History struct {
+	Days []day.Day // in order
+	Rows []int     // on each of them
+}
+
+// add notes one more row, which is on the last of Days or after it.
+func (h *History) add(of day.Day) {
+	if len(h.Days) == 0 || h.Days[len(h.Days)-1] != of {
+		h.Days, h.Rows = append(h.Days, of), append(h.Rows, 0)
+	}
+	h.Rows[len(h.Rows)-1]++
+}
+
+// rowsWithin counts up to rowsPerDay rows on each day that passes. If passes is nil, every day does.
+func (h History) rowsWithin(rowsPerDay int, passes []bool) (rows int) {
+	for i, count := range h.Rows {
+		if passes == nil || passes[i] {
+			rows += min(count, rowsPerDay)
+		}
+	}
+	return rows
+}
+
+func (h History) allRows() int { return h.rowsWithin(math.MaxInt, nil) }
+
+// historyParts keeps a part of 600 million rows within 100 MB.
+const historyParts = 512
+
+// EachHistory deals the file's patients out to parts, and calls visit for several parts at once. A History is valid until the next.
+//
+// It sorts through a temporary file, so that memory doesn't grow with the rows. In that spill a "day" is a part, and a "line" is a day.
+func (d *Days) EachHistory(ctx context.Context, visit func(patients iter.Seq2[uint64, History])) error {
+	byPart, err := newSpill(nil, day.Range{First: 0, Last: historyParts - 1})
+	if err != nil {
+		return err
+	}
+	defer byPart.file.Close()
+	if err := d.dealPatients(ctx, byPart); err != nil {
+		return err
+	}
+	return inParallel(ctx, byPart.days, func(part day.Day) error {
+		rows, lines, err := byPart.read(part)
+		entries := make([]entry, len(lines))
+		for i, line := range lines {
+			entries[i] = entry{rows.Patients[i], line}
+		}
+		visit(func(yield func(uint64, History) bool) {
+			var history History
+			for own := range byPatient(sortByPatient(entries)) {
+				history = History{history.Days[:0], history.Rows[:0]}
+				for _, one := range own {
+					history.add(d.spill.days.First + day.Day(one.number))
+				}
+				if !yield(own[0].patient, history) {
+					return
+				}
+			}
+		})
+		return err
+	})
+}
+
+func (d *Days) dealPatients(ctx context.Context, byPart *spill) error {
+	writers := make(chan *spillWriter, runtime.GOMAXPROCS(0))
+	for range cap(writers) {
+		writers <- byPart.newWriter()
+	}
+	err := inParallel(ctx, d.spill.days, func(of day.Day) error {
+		patients, err := d.spill.readPatients(of)
+		if err != nil {
+			return err
+		}
+		parts := make([]uint32, len(patients))
+		for i, patient := range patients {
+			parts[i] = uint32(patient % historyParts) // sortByPatient needs the top bits to differ within a part
+		}
+		writer := <-writers
+		defer func() { writers <- writer }()
+		return writer.add(parts, slices.Repeat([]int64{int64(of - d.spill.days.First)}, len(patients)), patients, nil)
+	})
+	for range cap(writers) {
+		err = cmp.Or(err, (<-writers).flush())
+	}
+	return err
+}
+
+// A Trial says how many of a file's rows some limits would drop.
+type Trial struct {
+	RowsPerDay  int   `json:"rows_per_day"`
+	DaysPerYear int   `json:"days_per_year"`
+	Dropped     int64 `json:"dropped"`
+}
+
+// TryLimits adds to the report what the schema's limits and some usual ones would drop, if this file were a dataset's first.
+func (d *Days) TryLimits(ctx context.Context) error {
+	unit := d.plan.schema.Unit
+	d.report.Trials = newTrials(unit)
+	var mutex sync.Mutex
+	return d.EachHistory(ctx, func(patients iter.Seq2[uint64, History]) {
+		trials := newTrials(unit)
+		var passes []bool
+		for patient, history := range patients {
+			all := history.allRows()
+			for i, trial := range trials {
+				if i == 0 || trial.DaysPerYear != trials[i-1].DaysPerYear {
+					passes = bucket.AdmitDays(passes, withDaysPerYear(unit, trial.DaysPerYear), patient, d.spill.days.First, history.Days)
+				}
+				trials[i].Dropped += int64(all - history.rowsWithin(trial.RowsPerDay, passes))
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for i, trial := range trials {
+			d.report.Trials[i].Dropped += trial.Dropped
+		}
+	})
+}
+
+func withDaysPerYear(unit schema.Unit, days int) schema.Unit {
+	if days != unit.DaysPerYear {
+		unit.DaysPerYear, unit.Burst = days, schema.DefaultBurst(days)
+	}
+	return unit
+}
+
+// newTrials lists the schema's limits and some usual ones, by days and then by rows.
+func newTrials(unit schema.Unit) (trials []Trial) {
+	with := func(own int, usual ...int) []int {
+		return slices.Compact(slices.Sorted(slices.Values(append(usual, own))))
+	}
+	for _, days := range with(cmp.Or(unit.DaysPerYear, schema.YearDays), 6, 12, 24, 52, 104, schema.YearDays) {
+		for _, rows := range with(unit.RowsPerDay, 1, 2, 4) {
+			trials = append(trials, Trial{RowsPerDay: rows, DaysPerYear: days})
+		}
+	}
+	return trials
+}
+
+func inParallel(ctx context.Context, days day.Range, work func(day.Day) error) error {
+	workers, running := errgroup.WithContext(ctx)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for of := days.First; of <= days.Last && running.Err() == nil; of++ {
+		workers.Go(func() error { return work(of) })
+	}
+	return cmp.Or(workers.Wait(), ctx.Err())
+}
