@@ -28,13 +28,15 @@ type Dataset struct {
 	// IDFormVersion is the catalog version that set IDForm.
 	IDFormVersion uint64
 
-	earlier      []revision // in order of version
-	days         pages[dayPage]
-	daysAfter    []pages[dayPage] // for each of Loads, what days was just after it
-	hasForgotten bool             // there were loads before Loads
-	feeds        []*feed
-	expected     *expectations // nil if nothing ever was
-	resumptions  []resumption
+	earlier       []revision // in order of version
+	days          pages[dayPage]
+	daysAfter     []pages[dayPage] // for each of Loads, what days was just after it
+	hasForgotten  bool             // there were loads before Loads
+	feeds         []*feed
+	expected      *expectations // nil if nothing ever was
+	feedNumbers   map[feedName]int
+	sourceNumbers map[string]uint32 // by name, in lower case
+	resumptions   []resumption
 
 	lastBlockLoad uint64 // its version, once the dataset has begun to migrate
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 	"slices"
 
 	"ration/internal/bucket"
@@ -12,11 +13,15 @@ import (
 
 // A feed is the rows that one source sends to one table. Feeds are numbered by their place in Dataset.feeds.
 type feed struct {
-	table  int
-	source uint32
+	feedName
 	// days has a FeedDay for each day that the feed has loaded. There are very many, so a page is their
 	// encodings in order, each after its length. A day that is not loaded has the length 0.
 	days pages[[]byte]
+}
+
+type feedName struct {
+	table  int
+	source uint32
 }
 
 // A FeedDay is what one source's loads have left in one table on one day.
@@ -57,8 +62,8 @@ func joinFeedPage(encodings *[pageDays][]byte) *[]byte {
 // FeedDays visits, in order, the days of a range on which a source has loaded a table. AsOf does not take these back.
 func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[day.Day, FeedDay] {
 	return func(yield func(day.Day, FeedDay) bool) {
-		index := d.findFeed(table, source)
-		if index < 0 {
+		index, found := d.feedNumbers[feedName{table, source}]
+		if !found {
 			return
 		}
 		stored := d.feeds[index].days
@@ -111,7 +116,7 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 		} else if index != own {
 			days = days.Intersect(f.days.extent())
 		}
-		d.feeds[index] = &feed{f.table, f.source, f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
+		d.feeds[index] = &feed{f.feedName, f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
 			encodings := splitFeedPage(old)
 			for of := within.First; of <= within.Last; of++ {
 				if encoding := &encodings[placeInPage(of)]; index == own {
@@ -125,17 +130,21 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 	}
 }
 
-func (d *Dataset) findFeed(table int, source uint32) int {
-	return slices.IndexFunc(d.feeds, func(f *feed) bool { return f.source == source && f.table == table })
-}
-
 // addFeed returns a feed's number, and gives it one if it has none.
 func (d *Dataset) addFeed(table int, source uint32) int {
-	if index := d.findFeed(table, source); index >= 0 {
-		return index
+	name := feedName{table, source}
+	if _, found := d.feedNumbers[name]; !found {
+		d.feedNumbers = withKey(d.feedNumbers, name, len(d.feeds))
+		d.feeds = append(slices.Clip(d.feeds), &feed{feedName: name})
 	}
-	d.feeds = append(slices.Clip(d.feeds), &feed{table: table, source: source})
-	return len(d.feeds) - 1
+	return d.feedNumbers[name]
+}
+
+// withKey returns a copy of a map with one more key, since older Views share the original.
+func withKey[K comparable, V any](original map[K]V, key K, value V) map[K]V {
+	larger := map[K]V{key: value}
+	maps.Copy(larger, original)
+	return larger
 }
 
 // A feedSet has a bit for each feed's number. It is immutable.

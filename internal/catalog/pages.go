@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"ration/internal/day"
 )
 
@@ -50,7 +48,8 @@ func (p pages[Page]) rewritten(days day.Range, rewrite func(old *Page, within da
 		p.first = first
 	}
 	before, after := max(0, p.first-first), max(0, last+1-p.first-len(p.list))
-	next := pages[Page]{first: p.first - before, list: slices.Concat(make([]*Page, before), p.list, make([]*Page, after))}
+	next := pages[Page]{first: p.first - before, list: make([]*Page, before+len(p.list)+after)}
+	copy(next.list[before:], p.list)
 	for number := first; number <= last; number++ {
 		next.list[number-next.first] = rewrite(p.page(number), daysOfPage(number).Intersect(days))
 	}

@@ -35,10 +35,7 @@ func (d *Dataset) SourceNumber(name string) uint32 {
 	if name == "" {
 		return 0
 	}
-	if index := slices.IndexFunc(d.Sources, func(known string) bool { return len(known) == len(name) && strings.EqualFold(known, name) }); index >= 0 {
-		return uint32(index + 1)
-	}
-	return uint32(len(d.Sources) + 1)
+	return cmp.Or(d.sourceNumbers[strings.ToLower(name)], uint32(len(d.Sources)+1))
 }
 
 func (d *Dataset) addSource(name string) (uint32, error) {
@@ -49,7 +46,7 @@ func (d *Dataset) addSource(name string) (uint32, error) {
 	if number > mostSources {
 		return 0, refuse(CodeInvalid, "%s already has %d sources, which is the most", d.Schema.Name, mostSources)
 	}
-	d.Sources = append(slices.Clip(d.Sources), name)
+	d.Sources, d.sourceNumbers = append(slices.Clip(d.Sources), name), withKey(d.sourceNumbers, strings.ToLower(name), number)
 	return number, CheckSourceName(name)
 }
 
