@@ -11,6 +11,7 @@ import (
 	"sort"
 	"time"
 
+	"ration/internal/bucket"
 	"ration/internal/day"
 	"ration/internal/trim"
 )
@@ -77,7 +78,10 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 }
 
 func (l *loadedDay) add(load *Load, feed int, isMeasured bool) {
-	l.first, l.last, l.arrived = cmp.Or(l.first, load), load, l.arrived.with(feed)
+	l.first, l.last = cmp.Or(l.first, load), load
+	if load.Kind != bucket.Delete {
+		l.arrived = l.arrived.with(feed)
+	}
 	l.lasts = withLoad(l.lasts, load)
 	if !load.Appends {
 		l.folds = withLoad(l.folds, load)

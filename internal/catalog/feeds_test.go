@@ -111,6 +111,7 @@ func TestAPinFixesWhichSourcesItsDaysLack(t *testing.T) {
 	l.load(0, "NORTH", bucket.Replace, nights(0, 3))
 	l.load(1, "south", bucket.Replace, nights(1, 3))
 	l.load(0, "south", bucket.Append, nights(2, 2))
+	l.load(0, "south", bucket.Delete, nights(0, 3))
 	pin, want := l.view.Version, "[south has not loaded visits for 2 days between 2020-01-02 and 2020-01-04]"
 	l.equal(l.dataset().Gaps(nights(0, 3)), want)
 	l.equal([]bool{l.dataset().HasExpectedSources(0, firstNight+2), l.dataset().HasExpectedSources(0, firstNight+3), l.dataset().HasExpectedSources(1, firstNight)}, "[true false false]")

@@ -145,7 +145,10 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			d.report.EmptyDays++
 		}
 	}
-	if d.plan.options.KeepRepeats {
+	if d.plan.options.NeedsKeys && !d.plan.options.OnlyKeys {
+		return d.checkKeysAreDistinct(ctx)
+	}
+	if d.plan.options.KeepRepeats || d.plan.options.OnlyKeys {
 		return nil
 	}
 	// With one row a day, a mere twin is dropped. But where two exports differ, the older row may win.

@@ -42,65 +42,27 @@ func (h History) rowsWithin(rowsPerDay int, passes []bool) (rows int) {
 
 func (h History) allRows() int { return h.rowsWithin(math.MaxInt, nil) }
 
-// historyParts keeps a part of 600 million rows within 100 MB.
-const historyParts = 512
-
 // EachHistory deals the file's patients out to parts, and calls visit for several parts at once. A History is valid until the next.
-//
-// It sorts through a temporary file, so that memory doesn't grow with the rows. In that spill a "day" is a part, and a "line" is a day.
 func (d *Days) EachHistory(ctx context.Context, visit func(patients iter.Seq2[uint64, History])) error {
-	byPart, err := newSpill(nil, day.Range{First: 0, Last: historyParts - 1})
-	if err != nil {
-		return err
-	}
-	defer byPart.file.Close()
-	if err := d.dealPatients(ctx, byPart); err != nil {
-		return err
-	}
-	return inParallel(ctx, byPart.days, func(part day.Day) error {
-		rows, lines, err := byPart.read(part)
-		entries := make([]entry, len(lines))
-		for i, line := range lines {
-			entries[i] = entry{rows.Patients[i], line}
-		}
+	first := d.spill.days.First
+	return sortAcrossDays(ctx, d.spill.days, func(of day.Day) ([]uint64, []int64, error) {
+		patients, err := d.spill.readPatients(of)
+		return patients, slices.Repeat([]int64{int64(of - first)}, len(patients)), err
+	}, func(sorted []entry) error {
 		visit(func(yield func(uint64, History) bool) {
 			var history History
-			for own := range byPatient(sortByPatient(entries)) {
+			for own := range byPatient(sorted) {
 				history = History{history.Days[:0], history.Rows[:0]}
 				for _, one := range own {
-					history.add(d.spill.days.First + day.Day(one.number))
+					history.add(first + day.Day(one.number))
 				}
 				if !yield(own[0].patient, history) {
 					return
 				}
 			}
 		})
-		return err
+		return nil
 	})
-}
-
-func (d *Days) dealPatients(ctx context.Context, byPart *spill) error {
-	writers := make(chan *spillWriter, runtime.GOMAXPROCS(0))
-	for range cap(writers) {
-		writers <- byPart.newWriter()
-	}
-	err := inParallel(ctx, d.spill.days, func(of day.Day) error {
-		patients, err := d.spill.readPatients(of)
-		if err != nil {
-			return err
-		}
-		parts := make([]uint32, len(patients))
-		for i, patient := range patients {
-			parts[i] = uint32(patient % historyParts) // sortByPatient needs the top bits to differ within a part
-		}
-		writer := <-writers
-		defer func() { writers <- writer }()
-		return writer.add(parts, slices.Repeat([]int64{int64(of - d.spill.days.First)}, len(patients)), patients, nil)
-	})
-	for range cap(writers) {
-		err = cmp.Or(err, (<-writers).flush())
-	}
-	return err
 }
 
 // A Trial says how many of a file's rows some limits would drop.

@@ -2,9 +2,11 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strconv"
 
+	"ration/internal/day"
 	"ration/internal/ingest/table"
 	"ration/internal/schema"
 )
@@ -82,4 +84,26 @@ func (v *visitCoder) hashKeys() error {
 		halves[0], halves[1] = append(halves[0], uint32(key>>32)), append(halves[1], uint32(key))
 	}
 	return nil
+}
+
+// checkKeysAreDistinct refuses two corrections of one row, since both would be stored.
+func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
+	return sortAcrossDays(ctx, d.spill.days, func(of day.Day) ([]uint64, []int64, error) {
+		rows, lines, err := d.spill.read(of)
+		if err != nil {
+			return nil, nil, err
+		}
+		_, keys, err := CheckUploaded(d.plan.schema, rows)
+		for row := range keys {
+			keys[row] += 3 * rows.Patients[row] // so patient 1's visit 2 differs from patient 2's visit 1
+		}
+		return keys, lines, err
+	}, func(sorted []entry) error {
+		for same := range byPatient(sorted) {
+			if file := d.plan.visits.file; len(same) > 1 {
+				return fmt.Errorf("%s and %s have the same patient and %s; keep only the newer row", file.Where(same[0].number), file.Where(same[1].number), d.plan.schema.Key)
+			}
+		}
+		return nil
+	})
 }

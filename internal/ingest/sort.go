@@ -2,9 +2,13 @@ package ingest
 
 import (
 	"cmp"
+	"context"
 	"iter"
 	"math/bits"
+	"runtime"
 	"slices"
+
+	"ration/internal/day"
 )
 
 // An entry is a patient, and a number that the caller keeps with them.
@@ -78,4 +82,53 @@ func byPatient(sorted []entry) iter.Seq[[]entry] {
 			}
 		}
 	}
+}
+
+// sortedParts keeps a part of 600 million entries within 100 MB.
+const sortedParts = 512
+
+// sortAcrossDays brings together the entries of all days that have the same hash. read gives a day's hashes and their numbers,
+// which must fit a line's place in a spill. visit is called for several sorted parts at once.
+//
+// It sorts through a temporary file, so that memory doesn't grow with the rows. In that spill a "day" is a part.
+func sortAcrossDays(ctx context.Context, days day.Range, read func(day.Day) ([]uint64, []int64, error), visit func(sorted []entry) error) error {
+	byPart, err := newSpill(nil, day.Range{First: 0, Last: sortedParts - 1})
+	if err != nil {
+		return err
+	}
+	defer byPart.file.Close()
+	writers := make(chan *spillWriter, runtime.GOMAXPROCS(0))
+	for range cap(writers) {
+		writers <- byPart.newWriter()
+	}
+	err = inParallel(ctx, days, func(of day.Day) error {
+		hashes, numbers, err := read(of)
+		if err != nil {
+			return err
+		}
+		parts := make([]uint32, len(hashes))
+		for i, hash := range hashes {
+			parts[i] = uint32(hash % sortedParts) // sortByPatient needs the top bits to differ within a part
+		}
+		writer := <-writers
+		defer func() { writers <- writer }()
+		return writer.add(parts, numbers, hashes, nil)
+	})
+	for range cap(writers) {
+		err = cmp.Or(err, (<-writers).flush())
+	}
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, byPart.days, func(part day.Day) error {
+		rows, numbers, err := byPart.read(part)
+		if err != nil {
+			return err
+		}
+		entries := make([]entry, len(numbers))
+		for i, number := range numbers {
+			entries[i] = entry{rows.Patients[i], number}
+		}
+		return visit(sortByPatient(entries))
+	})
 }

@@ -137,7 +137,13 @@ func TestAKeyCorrectsOrDeletesOneOfASourcesRows(t *testing.T) {
 	if _, err := c.load(t.Context(), 2, false, "1,2020-12-02,4,"); err == nil || !strings.Contains(err.Error(), "line 2 has no readable visit") {
 		t.Errorf("a correction without a key gave %v", err)
 	}
+	if _, err := c.load(t.Context(), 2, false, "1,2020-12-02,6,A", "2,2020-12-02,6,A", "1,2020-12-01,7,A"); err == nil || !strings.Contains(err.Error(), "line 2 and line 4") {
+		t.Errorf("two corrections of one row gave %v", err)
+	}
 	c.header, c.options.Correct, c.options.Delete = "id,date,visit", false, true
+	if _, err := c.load(t.Context(), 3, false, "1,2020-12-01,17"); !apitypes.HasCode(err, "bad_range") {
+		t.Errorf("deleting from a new day gave %v", err)
+	}
 	c.equal(c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,0017.0", "2,2020-12-01,none")).Removed, 1)
 	c.expect("[[3 9] [4 5]]")
 }

@@ -133,6 +133,8 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 		return errUnknownLoad
 	case t.needsKeys() && t.table(dataset).Key == "":
 		return apitypes.Errorf(http.StatusBadRequest, "no_key", "--correct and --delete find rows by their key, and the schema of %s declares none", t.table(dataset).Name)
+	case t.Kind == bucket.Delete && dataset.MissingDay(int(t.Table), t.Days) != nil:
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is not loaded, and --delete creates no day; check --from and --to", dataset.MissingDay(int(t.Table), t.Days))
 	case t.Source != "":
 		if err := catalog.CheckSourceName(t.Source); err != nil {
 			return err
