@@ -67,6 +67,8 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Applying loads inside a bucket](applying-loads.md)
 - [When a load may take stored rows away](replacing-rows.md)
 - [Loads that do not collide](loads-that-do-not-collide.md)
+- [A catalog of 730,000 loads](many-loads.md)
+- [Moving stored datasets to segments](migration.md)
 - [A public bound on what loading loses](bound-on-losses.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)
 

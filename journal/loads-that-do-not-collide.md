@@ -38,6 +38,13 @@ The cost is that a backfill's trial holds up the feeds' commits. Their rows woul
 One refusal still depends on another load. A load that may remove rows is refused if those very rows, of the same source, table and day, were loaded after it began. Otherwise a commit that had waited in a frozen node
 could undo a confirmed load. The command then starts again by itself. Appends are never refused in this way.
 
+## Figures
+
+`bench/feeds` ran on three nodes of four threads each, beside other work. It loaded 60 million rows over ten years, and then nights of 200 sources at once. A table's night of 15,000 to 97,000 rows
+took 3.9 to 5.4 s, and none of the 1,200 loads failed. In another run 30 sources appended 1,230 times with `--repeats keep`, while nodes were killed or paused eight times. Every source's count was exact on each node.
+
+A backfill pays for the trial. At first, 60 million visits took 38.5 s where day blocks took 31.9 s on the same busy machine. The first job then waited 41 s, as a large trial kept nothing and each holder did its work again.
+
 ## What a loader can still misstate
 
 The cluster gets no value that is out of bounds, so only the loader can count clamped values. A commit without those counts is refused, and so is a loader of an earlier release, which drops rows before it sends them.

@@ -61,7 +61,10 @@ func (c *Catalog) salvageFile(path string) error {
 		return err
 	}
 	var entries [][]byte
-	for entry := range records(bytes.NewReader(data), 0, int64(len(data))) { // memory can always be read
+	for entry, err := range records(bytes.NewReader(data), 0, int64(len(data))) {
+		if err != nil {
+			return err
+		}
 		if decodeEntry(entry).Version == uint64(firstStoredVersion+len(entries)) {
 			entries = append(entries, entry)
 		}
