@@ -27,6 +27,7 @@ type jobFlags struct {
 	rho, epsilon, error numberFlag
 	reuse               bool
 	minGroupSize        int64
+	rows, days, groups  int
 }
 
 func (f *jobFlags) addTo(command *cobra.Command) {
@@ -37,6 +38,9 @@ func (f *jobFlags) addTo(command *cobra.Command) {
 	command.Flags().Var(&f.epsilon, "epsilon", "cost as ε, for Laplace noise")
 	command.Flags().Var(&f.error, "error", "largest 95% half-width of any count or sum; buys the cheapest noise that meets it")
 	command.Flags().Int64Var(&f.minGroupSize, "min-group-size", 0, "make --error that of the means and rates, in groups of at least so many `rows`")
+	command.Flags().IntVar(&f.rows, "max-rows-per-day", 0, "count at most so many matching `rows` of a patient's day, for a lower price")
+	command.Flags().IntVar(&f.days, "max-days", 0, "count a patient's matching rows on at most so many `days`, the earliest")
+	command.Flags().IntVar(&f.groups, "max-groups", 0, "count a patient in at most so many `groups`, the first that they reach")
 	command.Flags().BoolVar(&f.reuse, "reuse", true, "accept an earlier release of the same question, free")
 	command.Flags().SortFlags = false
 }
@@ -55,6 +59,7 @@ func (f *jobFlags) request(command *cobra.Command, sql string) (client.JobReques
 		return request, errors.New("say what the answer may cost with --rho or --epsilon, or how exact it must be with --error")
 	}
 	request.From, request.To, request.MinGroupSize, request.Reuse = f.from.day, f.to.day, f.minGroupSize, &f.reuse
+	request.MaxRowsPerDay, request.MaxDays, request.MaxGroups = f.rows, f.days, f.groups
 	return request, nil
 }
 

@@ -59,16 +59,19 @@ const FromWhere day.Day = math.MinInt32
 // JobRequest asks for one noisy answer. The API hands the job service only
 // requests whose range is present and in order and whose patience is in bounds.
 type JobRequest struct {
-	SQL          string      `json:"sql" doc:"One aggregate SELECT over one dataset."`
-	From         day.Day     `json:"from" required:"false" doc:"First day, included. Default: the first that the query's WHERE allows."`
-	To           day.Day     `json:"to" required:"false" doc:"Last day, included. Default: the last that the query's WHERE allows."`
-	Rho          json.Number `json:"rho,omitempty" doc:"Cost as ρ, for Gaussian noise. Give exactly one of rho, epsilon and error."`
-	Epsilon      json.Number `json:"epsilon,omitempty" doc:"Cost as ε, for Laplace noise."`
-	Error        json.Number `json:"error,omitempty" doc:"Largest 95% half-width of any cell. For counts and sums, or with min_group_size for means and rates."`
-	MinGroupSize int64       `json:"min_group_size,omitempty" doc:"With error: the fewest rows of a group whose means and rates must meet it."`
-	Patience     *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
-	Reuse        *bool       `json:"reuse,omitempty" doc:"Accept an earlier release of the same question, free. Default: true."`
-	ReuseOnly    bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless an earlier release answers it, free."`
+	SQL           string      `json:"sql" doc:"One aggregate SELECT over one dataset."`
+	From          day.Day     `json:"from" required:"false" doc:"First day, included. Default: the first that the query's WHERE allows."`
+	To            day.Day     `json:"to" required:"false" doc:"Last day, included. Default: the last that the query's WHERE allows."`
+	Rho           json.Number `json:"rho,omitempty" doc:"Cost as ρ, for Gaussian noise. Give exactly one of rho, epsilon and error."`
+	Epsilon       json.Number `json:"epsilon,omitempty" doc:"Cost as ε, for Laplace noise."`
+	Error         json.Number `json:"error,omitempty" doc:"Largest 95% half-width of any cell. For counts and sums, or with min_group_size for means and rates."`
+	MinGroupSize  int64       `json:"min_group_size,omitempty" doc:"With error: the fewest rows of a group whose means and rates must meet it."`
+	MaxRowsPerDay int         `json:"max_rows_per_day,omitempty" doc:"Count at most so many matching rows of a patient's day, for a lower price. Default: all."`
+	MaxDays       int         `json:"max_days,omitempty" doc:"Count a patient's matching rows on at most so many days, the earliest. Default: all."`
+	MaxGroups     int         `json:"max_groups,omitempty" doc:"Count a patient in at most so many groups, the first that they reach. Default: all."`
+	Patience      *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
+	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier release of the same question, free. Default: true."`
+	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless an earlier release answers it, free."`
 }
 
 // Days returns the range that r asks about.
@@ -162,6 +165,7 @@ type Quote struct {
 	To               day.Day       `json:"to" doc:"Last day that would pay."`
 	Price            Price         `json:"price"`
 	Available        privacy.Rho   `json:"available" doc:"The largest cost that is open to the caller now on these days, on the job's slice if it has one."`
+	Saving           float64       `json:"saving,omitempty" doc:"For a job that lowers its limits: how many times as much the same accuracy would cost without them."`
 	Hint             string        `json:"hint,omitempty" doc:"How to get more for the same cost."`
 	Errors           []ColumnError `json:"errors"`
 	Notes            []string      `json:"notes,omitempty"`

@@ -5,6 +5,7 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/query/expr"
+	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
 )
@@ -30,23 +31,35 @@ func (s *Statement) days(dataset *schema.Dataset, sampler uint32) (first, last *
 	defer syntax.Catch(s.tree.SQL, &err)
 	// An end in the outermost year comes from a test that recurs, such as one of the month.
 	searched, plausible := day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}, day.Range{First: day.Date(1900, 1, 1), Last: day.Date(2199, 12, 31)}
-	p := s.bind(dataset).planner(searched)
-	p.rules.Sampler, p.unchecked, p.seeksDays = sampler, true, true
-	p.narrowDays(p.rowBinder("WHERE").Condition(p.tree.Where))
-	if plausible.Contains(p.Days.First) {
-		first = &p.Days.First
+	allowed := s.bind(dataset).allowedDays(searched, sampler)
+	if plausible.Contains(allowed.First) {
+		first = &allowed.First
 	}
-	if plausible.Contains(p.Days.Last) {
-		last = &p.Days.Last
+	if plausible.Contains(allowed.Last) {
+		last = &allowed.Last
 	}
 	return first, last, nil
 }
 
+func (s *boundStatement) allowedDays(searched day.Range, sampler uint32) day.Range {
+	if a := s.Aggregates[0]; s.needsProgram(a) {
+		return someDays(lower.Days(s.requestToLower(a, searched)), nil)
+	}
+	p := s.planner(searched)
+	p.rules.Sampler, p.unchecked, p.seeksDays = sampler, true, true
+	p.narrowDays(p.rowBinder("WHERE").Condition(p.tree.Where))
+	return p.Days
+}
+
+func checkRange(days day.Range) {
+	if days.Len() == 0 || days.First < expr.FirstDay || days.Last > expr.LastDay {
+		syntax.Refuse(syntax.NoDays, syntax.Nowhere, "%v is no range of days: give a first day that is not after the last", days)
+	}
+}
+
 // narrowDays drops the days at either end on which no row can pass where.
 func (p *planner) narrowDays(where *expr.Node) {
-	if p.Days.Len() == 0 || p.Days.First < expr.FirstDay || p.Days.Last > expr.LastDay {
-		syntax.Refuse(syntax.NoDays, syntax.Nowhere, "%v is no range of days: give a first day that is not after the last", p.Days)
-	}
+	checkRange(p.Days)
 	if where == nil {
 		return
 	}

@@ -5,15 +5,24 @@ import (
 	"slices"
 
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/query/expr"
 	"ration/internal/schema"
 )
+
+// tableDays returns the range of the scanned table's day. That of a derived table can be narrower than the days that pay.
+func (p *Plan) tableDays() day.Range {
+	if p.Program != nil {
+		return p.Scan.Days
+	}
+	return p.Days
+}
 
 // size returns the number of a variable's declared codes. It is also the code
 // of NULL, which only the day never has.
 func (p *Plan) size(variable int) uint32 {
 	if variable == dayVariable {
-		return uint32(p.Days.Len())
+		return uint32(p.tableDays().Len())
 	}
 	return p.table.Columns[variable-1].Size()
 }
@@ -37,7 +46,7 @@ func (p *Plan) isNullable(variable int) bool {
 // decode returns the value that a code stands for.
 func (p *Plan) decode(variable int, code uint32) expr.Value {
 	if variable == dayVariable {
-		return expr.Whole(int64(p.Days.First) + int64(code))
+		return expr.Whole(int64(p.tableDays().First) + int64(code))
 	}
 	switch c := &p.table.Columns[variable-1]; {
 	case code == c.Size():

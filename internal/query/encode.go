@@ -98,6 +98,9 @@ func (p *Plan) unit() string {
 	if !p.rules.Has(expr.Sampler030) {
 		return "patient-day: the rows of one " + p.table.Unit.Column + " on one day"
 	}
+	if p.unitText != "" {
+		return p.unitText
+	}
 	return p.table.Unit.String()
 }
 

@@ -40,6 +40,9 @@ func stepsFor(table *schema.Schema) int {
 	longest := 0
 	for c := range table.Columns {
 		longest = max(longest, len(table.Columns[c].Values))
+		if table.Columns[c].Type == schema.Date { // whose day of the month, say, is also worked out for each value
+			longest = max(longest, 2*int(table.Columns[c].Size()))
+		}
 	}
 	return maxSteps + min(stepsPerValue*longest, maxStepsForValues)
 }

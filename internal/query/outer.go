@@ -130,7 +130,7 @@ func (c Charge) forPart(part *Plan) Charge {
 // combine returns the plan that runs an outer query over its parts.
 func combine(statement *Statement, parts []*Plan) *Plan {
 	s, first := statement.bound, parts[0]
-	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, digest: s.digest, normalForm: s.normalForm, parts: parts, query: s.Query}
+	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, unitText: first.unitText, digest: s.digest, normalForm: s.normalForm, parts: parts, query: s.Query}
 	p.rules.Sampler = first.rules.Sampler
 	p.outer = s.Compile(func(a *tree.Aggregate) int { return p.partFor(a).Scan.Groups() }, s.pauser.count)
 	for _, part := range parts {

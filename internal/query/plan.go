@@ -17,6 +17,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -40,8 +41,10 @@ type Plan struct {
 	TimeCost privacy.Rho
 	Noises   []privacy.Noise
 	Scan     *column.Scan
-	Cells    int // in the result of Scan
-	Work     Work
+	// Program is set for a cohort plan. It runs in place of Scan, which is then the scan of its derived table.
+	Program *cohort.Program
+	Cells   int // in the result of Scan
+	Work    Work
 	// Slice, if set, has every row that can add to the answer. See Sliced.
 	Slice slicing.Slice
 	// Searches describe the stored answers that can stand in for this plan's. Its own is filed under the first's only fingerprint.
@@ -52,6 +55,7 @@ type Plan struct {
 	Notes []string
 
 	table         *schema.Schema
+	unitText      string            // as the answer describes it, if that is not the table's
 	digest        [sha256.Size]byte // see boundStatement
 	normalForm    [sha256.Size]byte
 	rules         expr.Rules
@@ -99,6 +103,7 @@ type planner struct {
 	omitsGroups bool // that WHERE rules out
 
 	tree   *syntax.Select
+	source source
 	where  *column.Filter
 	merged int // see mergedDays
 
@@ -126,11 +131,13 @@ type planner struct {
 func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner {
 	table := a.Input.Table
 	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
-	return &planner{
+	p := &planner{
 		Plan: plan, statement: s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps, steps: stepsFor(table) * s.stepsFactor(),
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
 		named: make([]bool, len(table.Columns)), pauser: s.pauser,
 	}
+	p.source = storedRows{p}
+	return p
 }
 
 // Prepare plans and prices a statement over the days asked for.
@@ -144,7 +151,7 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 	return planThen(Sampler, statement, dataset, asked, func(p *planner) {
 		p.price(ask, p.timePrice())
 		if slice := p.worthwhileSlice(); slice != "" && !statement.bound.unsliced {
-			p.restrictTo(slice)
+			syntax.Abandon(p.source.restrictTo(slice))
 			p.price(ask, p.timePrice())
 		}
 	})
@@ -238,10 +245,9 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 		charge = charge.forPart(p.Plan)
 	}
 	if charge.Slice != "" {
-		if err := checkSlice(p.table, charge.Slice); err != nil {
+		if err := p.source.restrictTo(charge.Slice); err != nil {
 			return nil, err
 		}
-		p.restrictTo(charge.Slice)
 	}
 	covers := func(noise privacy.Noise, s statistic) bool {
 		bound := s.sensitivity.Bound(noise.Mechanism) // which a later sampler may have narrowed
@@ -279,7 +285,7 @@ func (p *planner) plan() {
 	p.widenPickedIntervals()
 	p.checkLimits(keys)
 	p.joinPasses()
-	p.weigh()
+	p.source.complete()
 }
 
 // IsOutdated reports whether a later sampler than the plan's mends its answer. No new job may run under such a plan.

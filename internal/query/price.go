@@ -5,21 +5,41 @@ import (
 
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/slicing"
 )
 
-// exposure returns how far a patient can move the time of the plan's scan.
-func (p *planner) exposure() privacy.Exposure {
+// source is where the rows of a plan's scan come from: a stored table, or a program that derives them. The two are priced differently.
+type source interface {
+	// complete finishes a plan that has its scan and its statistics.
+	complete()
+	// exposure returns how far a patient can move the plan's running time.
+	exposure() privacy.Exposure
+	// bestSlice returns the slice on which the plan would take the least of a cap, if any. breadth is as for breadthOf.
+	bestSlice() slicing.Slice
+	breadth(slicing.Slice) float64
+	// restrictTo makes the plan fit to be charged on a slice.
+	restrictTo(slicing.Slice) error
+}
+
+// storedRows is the source of a plain scan.
+type storedRows struct{ *planner }
+
+func (p storedRows) complete() { p.weigh() }
+
+func (p storedRows) breadth(slice slicing.Slice) float64 { return breadthOf(p.table, slice) }
+
+func (p storedRows) exposure() privacy.Exposure {
 	return privacy.Exposure{Shift: p.Scan.Shift(p.table), Days: mergedDays(p.table.Unit, p.Days, nil)}
 }
 
 // timePrice returns the rule that gives the part of a charge that pays for the scan's time.
 func (p *planner) timePrice() privacy.TimePrice {
-	return p.exposure().Price(p.table.Cap, p.table.DayCap(), breadthOf(p.table, p.Slice))
+	return p.source.exposure().Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice))
 }
 
 // timePrice030 returns the rule of release 0.3.0, which had only day blocks.
 func (p *planner) timePrice030() privacy.TimePrice {
-	onBlocks, exposure := *p.table, p.exposure()
+	onBlocks, exposure := *p.table, p.source.exposure()
 	onBlocks.OnSegments = false
 	exposure.Shift = p.Scan.Shift(&onBlocks)
 	return exposure.BriefPrice()

@@ -18,6 +18,9 @@ const sameWithin = 1.02
 // ColumnOfOneValue returns the column of which the plan counts just one value, or nil.
 // Of several such columns it returns the one with the most values.
 func (p *Plan) ColumnOfOneValue() *schema.Column {
+	if p.Program != nil {
+		return nil
+	}
 	slice := p.Slice
 	if slice == "" && p.outer == nil {
 		slice = sliceOf(p.table, p.Scan) // a very cheap job is charged without its slice

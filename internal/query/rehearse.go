@@ -62,7 +62,7 @@ func (p *Plan) scanDummies() (*column.Partial, error) {
 	if err != nil {
 		return nil, err
 	}
-	blocks := make([]*column.Block, min(dummyBlocks, p.Days.Len()))
+	blocks := make([]*column.Block, min(dummyBlocks, p.Scan.Days.Len()))
 	for i := range blocks {
 		encoded, err := column.Build(p.table, p.dummyRows(uint64(i)))
 		if err != nil {
@@ -74,9 +74,9 @@ func (p *Plan) scanDummies() (*column.Partial, error) {
 	}
 	partial := program.NewPartial()
 	days := p.dummyDays(program)
-	step := (p.Days.Len() + days - 1) / days
-	for i := 0; i*step < p.Days.Len(); i++ {
-		program.Add(partial, p.Days.First+day.Day(i*step), blocks[i%len(blocks)])
+	step := (p.Scan.Days.Len() + days - 1) / days
+	for i := 0; i*step < p.Scan.Days.Len(); i++ {
+		program.Add(partial, p.Scan.Days.First+day.Day(i*step), blocks[i%len(blocks)])
 	}
 	return partial, nil
 }

@@ -164,10 +164,14 @@ func (p *Plan) countsPatients(s statistic) bool {
 }
 
 // worthwhileSlice returns the slice that a plan which has been priced without one should have, if any.
-func (p *Plan) worthwhileSlice() slicing.Slice {
+func (p *planner) worthwhileSlice() slicing.Slice {
 	if p.Cost <= p.table.DayCap()/plentyOfJobs {
 		return ""
 	}
+	return p.source.bestSlice()
+}
+
+func (p storedRows) bestSlice() slicing.Slice {
 	slice := sliceOf(p.table, p.Scan)
 	for _, s := range p.statistics {
 		dearer := slicedPatients(p.table.Unit, s.sensitivity).L1 / s.sensitivity.L1
@@ -179,9 +183,12 @@ func (p *Plan) worthwhileSlice() slicing.Slice {
 	return slice
 }
 
-// restrictTo makes a plan fit to be charged on a slice. The scan tests the slice by itself, whatever
+// restrictTo has the scan test the slice by itself, whatever
 // its other filters are, so a mistake in finding a slice can give a wrong answer but never a leak.
-func (p *planner) restrictTo(slice slicing.Slice) {
+func (p storedRows) restrictTo(slice slicing.Slice) error {
+	if err := checkSlice(p.table, slice); err != nil {
+		return err
+	}
 	filter := filterOf(p.table, slice)
 	if p.Scan.Where != nil {
 		filter = &column.Filter{Op: column.OpAnd, Children: []*column.Filter{p.Scan.Where, filter}}
@@ -193,6 +200,7 @@ func (p *planner) restrictTo(slice slicing.Slice) {
 		}
 	}
 	p.weigh()
+	return nil
 }
 
 // Sliced returns the part of the cost that is charged on the slice. Every row can move a scan's time, so time is not.

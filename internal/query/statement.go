@@ -17,6 +17,7 @@ import (
 // Statement is a parsed query. It is immutable.
 type Statement struct {
 	tree   *syntax.Select
+	limits Limits
 	sharer Sharer          // may be nil
 	bound  *boundStatement // see boundTo
 }
@@ -58,6 +59,7 @@ func (s *Statement) Tables() (names []string) {
 type boundStatement struct {
 	*tree.Query
 	dataset *schema.Dataset
+	limits  Limits
 	pauser  pauser
 	flat    bool // see syntax.Select
 	// digest covers the statement's words, and the lookups that it reads.
@@ -76,7 +78,7 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 	if s.bound != nil {
 		return s.bound
 	}
-	bound := &boundStatement{flat: s.tree.Flat, dataset: dataset, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
+	bound := &boundStatement{flat: s.tree.Flat, dataset: dataset, limits: s.limits, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
 	if table := s.onlyTable(dataset); table != nil {
 		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
 		return bound
@@ -92,7 +94,7 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 
 // onlyTable returns the table of a statement that a plain scan can answer as it is written, or else nil. Most are such, and they need no tree.
 func (s *Statement) onlyTable(dataset *schema.Dataset) *schema.Schema {
-	if !s.tree.Flat || cmp.Or(s.tree.From.Dataset, dataset.Name) != dataset.Name {
+	if !s.tree.Flat || s.limits != (Limits{}) || cmp.Or(s.tree.From.Dataset, dataset.Name) != dataset.Name {
 		return nil
 	}
 	table := dataset.Table(s.tree.From.Table)
@@ -128,8 +130,8 @@ func (s *boundStatement) planner(days day.Range) *planner { return s.plannerOf(s
 
 // plannerOf returns a planner for one of the statement's aggregates.
 func (s *boundStatement) plannerOf(a *tree.Aggregate, days day.Range) *planner {
-	if !a.IsPlain() {
-		syntax.Refuse(syntax.Join, a.Input.Offset, "this needs more than a scan of one table, which is not supported: query one table")
+	if s.needsProgram(a) {
+		return s.cohortPlanner(a, days)
 	}
 	return s.newPlanner(a, days)
 }

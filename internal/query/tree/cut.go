@@ -150,7 +150,7 @@ func (a *Aggregate) Expressions() []*Expr {
 }
 
 // IsPlain reports whether a scan of one stored table can answer the aggregate, with no operator that works patient by patient.
-// Such a scan cannot read an ID, count distinct values other than patients, or compute with both a row's day and another of its dates.
+// Such a scan cannot read an ID, count distinct values other than patients, or compute with two of a row's dates.
 func (a *Aggregate) IsPlain() bool {
 	if a.Input.Op != Table || a.Select.Flat {
 		return a.Select.Flat
@@ -158,8 +158,7 @@ func (a *Aggregate) IsPlain() bool {
 	has := func(e *Expr, matches func(*Column) bool) bool {
 		return e.Find(func(part *Expr) bool { return part.Kind == syntax.Column && matches(ColumnOf(part)) }) != nil
 	}
-	isDay := func(c *Column) bool { return c.Position == DayPosition }
-	isOtherDate := func(c *Column) bool { return !isDay(c) && c.Variable.Type == expr.Date }
+	isDate := func(c *Column) bool { return c.Variable.Type == expr.Date }
 	all := operator("and", a.Expressions()...)
 	if has(all, func(c *Column) bool { return c.Role == ID }) ||
 		all.Find(func(e *Expr) bool { return e.Clauses != nil && e.Distinct && RoleOf(e.Args[0]) != Patient }) != nil {
@@ -170,7 +169,9 @@ func (a *Aggregate) IsPlain() bool {
 		if isOperator(e, "and", "or", "not") {
 			return nil
 		}
-		mixesDates = mixesDates || has(e, isDay) && has(e, isOtherDate)
+		mixesDates = mixesDates || has(e, func(first *Column) bool {
+			return isDate(first) && has(e, func(other *Column) bool { return isDate(other) && other != first })
+		})
 		return e
 	})
 	return !mixesDates

@@ -7,6 +7,7 @@ type pruner struct {
 	*binder
 	read    map[*Column]bool
 	changed bool
+	paired  bool // a join above makes pairs of the rows, so it pays to have fewer
 }
 
 func (p *pruner) note(expressions ...*Expr) {
@@ -42,7 +43,9 @@ func (p *pruner) prune(r *Relation, asSet bool) *Relation {
 	case Window, Top:
 		asSet = false
 	}
+	paired := p.paired || r.Op == Join && r.Kind < Semi && r.Inputs[1].has(Table)
 	for i, input := range slices.Backward(r.Inputs) { // a right input may read the left one
+		p.paired = paired
 		r.Inputs[i] = p.prune(input, asSet || r.Op == Join && r.Kind >= Semi && i == 1)
 	}
 	return r
@@ -60,7 +63,7 @@ func (p *pruner) simpler(r *Relation, asSet bool) *Relation {
 		return r.Inputs[0]
 	}
 	mustStay := func(c *Column) bool { return c.Position >= r.Keys || c.paddings > 0 && !isNullWhenPadded(c.Value, r) }
-	if r.Op == Group && r.Keys > 0 && !slices.ContainsFunc(r.Columns, mustStay) && (asSet || p.isDistinct(r)) {
+	if r.Op == Group && r.Keys > 0 && !slices.ContainsFunc(r.Columns, mustStay) && (asSet && !p.paired || p.isDistinct(r)) {
 		for _, column := range r.Columns {
 			if p.read[column] {
 				p.note(column.Value)

@@ -34,7 +34,7 @@ const (
 
 var (
 	statesByCode = map[string]string{
-		syntax.BadSyntax: stateSyntax, syntax.Unsupported: stateUnsupported, syntax.Join: stateUnsupported, syntax.Subquery: stateUnsupported,
+		syntax.BadSyntax: stateSyntax, syntax.Unsupported: stateUnsupported, syntax.CrossesPatients: stateUnsupported, syntax.Subquery: stateUnsupported,
 		syntax.RawRows: "42501", syntax.ProtectedColumn: "42501", syntax.UnknownDataset: "42P01", syntax.UnknownColumn: "42703",
 		syntax.UnknownFunction: "42883", syntax.WrongType: "42804", syntax.Ungrouped: "42803", syntax.Misplaced: "42803", syntax.AmbiguousName: "42702",
 	}

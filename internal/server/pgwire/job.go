@@ -57,6 +57,9 @@ func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 	if request.Error != "" {
 		request.MinGroupSize, _ = strconv.ParseInt(get("ration.min_group_size"), 10, 64) // SET has checked it
 	}
+	request.MaxRowsPerDay, _ = strconv.Atoi(get("ration.max_rows_per_day"))
+	request.MaxDays, _ = strconv.Atoi(get("ration.max_days"))
+	request.MaxGroups, _ = strconv.Atoi(get("ration.max_groups"))
 	if patience, err := strconv.ParseFloat(get("ration.patience"), 64); err == nil {
 		request.Patience = &patience
 	}

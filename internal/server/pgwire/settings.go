@@ -37,6 +37,11 @@ func isAmount(value string) bool {
 	return err == nil && amount >= 0 && json.Valid([]byte(value))
 }
 
+func isCount(value string) bool {
+	_, err := strconv.ParseUint(value, 10, 63)
+	return err == nil
+}
+
 // timeoutOf reads such as 500, which is in milliseconds, 30s and 2min.
 func timeoutOf(value string) (time.Duration, error) {
 	if isAmount(value) {
@@ -52,9 +57,9 @@ var (
 	costSettings  = []string{"ration.rho", "ration.epsilon", "ration.error"}
 	knownSettings = map[string]setting{
 		"ration.rho": {"", isAmount}, "ration.epsilon": {"", isAmount}, "ration.error": {"", isAmount}, "ration.patience": {"", isAmount},
-		"ration.min_group_size": {"0", func(value string) bool { _, err := strconv.ParseUint(value, 10, 63); return err == nil }},
-		"ration.intervals":      {"off", func(value string) bool { return isOn(value) || isOff(value) }},
-		"statement_timeout":     {"0", func(value string) bool { timeout, err := timeoutOf(value); return err == nil && timeout >= 0 }},
+		"ration.min_group_size": {"0", isCount}, "ration.max_rows_per_day": {"0", isCount}, "ration.max_days": {"0", isCount}, "ration.max_groups": {"0", isCount},
+		"ration.intervals":  {"off", func(value string) bool { return isOn(value) || isOff(value) }},
+		"statement_timeout": {"0", func(value string) bool { timeout, err := timeoutOf(value); return err == nil && timeout >= 0 }},
 
 		"client_encoding":             {"UTF8", oneOf("utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii")},
 		"datestyle":                   {"ISO, MDY", oneOf("iso", "iso, mdy", "iso,mdy", "iso, ymd")},

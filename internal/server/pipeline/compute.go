@@ -115,7 +115,12 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 	}
 	exact := make([]*column.Partial, len(plan.Parts()))
 	for i, part := range plan.Parts() {
-		if exact[i], err = s.Blocks.Scan(t.ctx, dataset, 0, part.Scan); err != nil {
+		if part.Program != nil {
+			exact[i], err = s.Blocks.Run(t.ctx, dataset, part.Program)
+		} else {
+			exact[i], err = s.Blocks.Scan(t.ctx, dataset, part.Reads()[0].Table, part.Scan)
+		}
+		if err != nil {
 			return answer, err
 		}
 	}

@@ -46,7 +46,8 @@ func (s *Service) planWithin(ctx context.Context, request apitypes.JobRequest, f
 // offerLessAccuracy puts an offer's Rho in the unit of the request too. It withdraws a Rho that the query cannot run for.
 func (s *Service) offerLessAccuracy(ctx context.Context, offer *apitypes.Offer, claim budget.Claim, request apitypes.JobRequest) {
 	fits := claim.Cheaper(offer.Rho)
-	inRho := apitypes.JobRequest{SQL: request.SQL, From: request.From, To: request.To, Rho: json.Number(offer.Rho.String())}
+	inRho := request
+	inRho.Rho, inRho.Epsilon, inRho.Error, inRho.MinGroupSize = json.Number(offer.Rho.String()), "", "", 0
 	if s.planWithin(ctx, inRho, fits) == nil {
 		offer.Rho = 0
 		return

@@ -17,9 +17,10 @@ const (
 
 // planKey is all that a plan follows from, beside a schema.
 type planKey struct {
-	sql  string
-	days day.Range
-	ask  privacy.Ask
+	sql    string
+	days   day.Range
+	ask    privacy.Ask
+	limits query.Limits
 	// upgraded is set once no node of release 0.3.0 is left.
 	upgraded bool
 }

@@ -17,7 +17,6 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
-	"ration/internal/ledger/scheduler"
 	"ration/internal/privacy"
 	"ration/internal/query"
 )
@@ -79,7 +78,7 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 
 // plan returns a request's plan under a view of the catalog, with its dataset.
 func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
-	key := planKey{request.SQL, request.Days(), askOf(request), view.Allows(catalog.Release040)}
+	key := planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Allows(catalog.Release040)}
 	if kept := s.plans.find(key); kept != nil {
 		if dataset := view.Dataset(kept.schema.Name); dataset != nil && dataset.Schema == kept.schema && sharesPlans(dataset) {
 			return kept.plan, dataset, nil
@@ -100,7 +99,7 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 		if key.upgraded {
 			prepare = query.Prepare
 		}
-		plan, err = prepare(statement, dataset.Schema, key.days, key.ask)
+		plan, err = prepare(statement.Within(key.limits), dataset.Schema, key.days, key.ask)
 		return err
 	})
 	if err != nil {
@@ -123,13 +122,11 @@ func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request a
 		return prepared{}, err
 	}
 	version, missing := dataset.Version(plan.Days)
-	if missing != nil {
-		loaded := "No day of " + dataset.Schema.Name + " is loaded yet."
-		if spans := dataset.Spans(); len(spans) > 0 {
-			loaded = "The first loaded day is " + spans[0].Days.First.String() + " and the last is " + dataset.Newest.String() + "."
-		}
-		return prepared{}, notInCatalog{apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
-			"No data is loaded for %s. %s Ask for loaded days only.", missing, loaded), plan, view.Version}
+	if refusal := checkLoaded(dataset, plan, missing); refusal != nil {
+		return prepared{}, notInCatalog{refusal, plan, view.Version}
+	}
+	if dataset.KeepsBlocks() && runsProgram(plan) {
+		return prepared{}, errMigrating
 	}
 	if plan.IsOutdated() {
 		return prepared{}, errUpgrading
@@ -203,7 +200,7 @@ func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query
 	if err != nil {
 		return nil, err
 	}
-	plan, err := query.PrepareCharged(statement, dataset.Schema, charge)
+	plan, err := query.PrepareCharged(statement.Within(limitsOf(request)), dataset.Schema, charge)
 	if err != nil {
 		return nil, err
 	}
@@ -220,6 +217,10 @@ func askOf(request apitypes.JobRequest) privacy.Ask {
 	return privacy.Ask{Rho: request.Rho, Epsilon: request.Epsilon, Error: request.Error, MinGroupSize: request.MinGroupSize}
 }
 
+func limitsOf(request apitypes.JobRequest) query.Limits {
+	return query.Limits{RowsPerDay: request.MaxRowsPerDay, Days: request.MaxDays, Groups: request.MaxGroups}
+}
+
 // identityOf returns, as canonical JSON, all that makes two requests the same.
 // So a retry may spell its cost another way.
 func identityOf(request apitypes.JobRequest) []byte {
@@ -229,12 +230,18 @@ func identityOf(request apitypes.JobRequest) []byte {
 			text = append(canonical.AppendFloat(append(text, name...), value), ',')
 		}
 	}
+	count := func(name string, number int64) {
+		if number != 0 {
+			text = append(canonical.AppendFloat(append(text, name...), float64(number)), ',')
+		}
+	}
 	cost(`"epsilon":`, request.Epsilon)
 	cost(`"error":`, request.Error)
 	text = append(request.From.Append(append(text, `"from":"`...)), `",`...)
-	if request.MinGroupSize != 0 {
-		text = append(canonical.AppendFloat(append(text, `"min_group_size":`...), float64(request.MinGroupSize)), ',')
-	}
+	count(`"max_days":`, int64(request.MaxDays))
+	count(`"max_groups":`, int64(request.MaxGroups))
+	count(`"max_rows_per_day":`, int64(request.MaxRowsPerDay))
+	count(`"min_group_size":`, request.MinGroupSize)
 	cost(`"rho":`, request.Rho)
 	text = canonical.AppendString(append(text, `"sql":`...), request.SQL)
 	return append(request.To.Append(append(text, `,"to":"`...)), `"}`...)

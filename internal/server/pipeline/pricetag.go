@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
@@ -37,6 +38,10 @@ func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p pr
 	if quote.Price.Slice != nil && !client.ShowsCounters(p.dataset) {
 		quote.Notes = append([]string{hiddenCountersNote}, quote.Notes...)
 	}
+	if limitsOf(request) != (query.Limits{}) {
+		s.describeSaving(ctx, quote, p, request)
+		return
+	}
 	column := p.ColumnOfOneValue()
 	if column == nil {
 		return
@@ -49,4 +54,17 @@ func (s *Service) describePrice(ctx context.Context, quote *apitypes.Quote, p pr
 		}
 		return err
 	})
+}
+
+// describeSaving compares a job that lowers its limits with the same job without them.
+func (s *Service) describeSaving(ctx context.Context, quote *apitypes.Quote, limited prepared, request apitypes.JobRequest) {
+	request.MaxRowsPerDay, request.MaxDays, request.MaxGroups = 0, 0, 0
+	if whole, err := s.Plan(ctx, request); err == nil {
+		// The same accuracy costs in inverse proportion to the noise's variance.
+		saving := float64(whole.Cost) * whole.Noises[0].Variance() / (float64(limited.Cost) * limited.Noises[0].Variance())
+		if saving < math.Inf(1) { // noise can be so narrow that its variance is 0
+			quote.Saving = math.Round(10*saving) / 10
+			quote.Hint = fmt.Sprintf("Without this job's own limits on a patient, the same accuracy would cost %g times as much.", quote.Saving)
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"ration/internal/admission"
 	"ration/internal/catalog"
+	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
@@ -27,6 +28,7 @@ import (
 // Blocks computes exact results, which must never leave the cluster.
 type Blocks interface {
 	Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error)
+	Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error)
 	ScanBytes(cost column.Cost) int64
 	// Reachable is false if some day is known to have no copy that this node can use.
 	Reachable(dataset *catalog.Dataset, days day.Range) bool

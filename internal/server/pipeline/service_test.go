@@ -16,6 +16,7 @@ import (
 	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
+	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger/client/clienttest"
@@ -88,6 +89,10 @@ func (f *fixture) must(err error) {
 func (f *fixture) load(id uint64) {
 	_, err := f.catalog.CommitLoad(f.t.Context(), "admin", "visits", catalog.Load{ID: id, Days: loaded}, catalog.LoadBase{})
 	f.must(err)
+}
+
+func (*fixture) Run(_ context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
+	return cohort.Run(dataset.Schema.Tables, program, make(cohort.Memory, len(dataset.Schema.Tables)))
 }
 
 func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, _ int, scan *column.Scan) (*column.Partial, error) {

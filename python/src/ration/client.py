@@ -45,6 +45,12 @@ class Terms(TypedDict, total=False):
     """The largest 95% half-width of any count or sum."""
     min_group_size: int
     """Makes error that of the means and rates, in groups of at least so many rows."""
+    max_rows_per_day: int
+    """Counts at most so many matching rows of a patient's day, for a lower price."""
+    max_days: int
+    """Counts a patient's matching rows on at most so many days, the earliest."""
+    max_groups: int
+    """Counts a patient in at most so many groups, the first that they reach."""
     patience: float | timedelta
     """How long the job may wait for budget, in seconds. Default: a day."""
     reuse: bool
@@ -273,7 +279,7 @@ def _encode(sql: str, terms: Terms) -> bytes:
                 fields["from" if name == "start" else "to"] = json.dumps(_day(value))
             case "rho" | "epsilon" | "error":
                 fields[name] = _number(name, value)
-            case "min_group_size":
+            case "min_group_size" | "max_rows_per_day" | "max_days" | "max_groups":
                 fields[name] = str(operator.index(value))
             case "patience":
                 fields[name] = json.dumps(value.total_seconds() if isinstance(value, timedelta) else value)

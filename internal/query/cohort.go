@@ -1,0 +1,226 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"ration/internal/cohort"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query/bounding"
+	"ration/internal/query/lower"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+	"ration/internal/schema"
+)
+
+// A cohort plan first runs a program on each patient's rows, and then aggregates the table that the program derives. Package lower makes
+// the program. The aggregate is planned as if the derived table were stored, and had one row of each patient-day. Package bounding then says
+// how many rows a patient can really have there, and cohortprice.go scales the sensitivities by that.
+
+// Limits are the limits on one patient that a job sets for itself, for a lower price. Zero means no limit.
+type Limits struct {
+	RowsPerDay, Days, Groups int
+}
+
+// Within returns the statement with a job's own limits.
+func (s *Statement) Within(limits Limits) *Statement {
+	limited := *s
+	limited.limits = limits
+	return &limited
+}
+
+// derivedRows is the source of a cohort plan.
+type derivedRows struct {
+	plan    *planner // of the derived table
+	dataset *schema.Dataset
+	derived *lower.Derived
+	limits  Limits
+	reach   bounding.Reach
+	checked *cohort.Checked
+	ofRow   []privacy.Sensitivity // of each statistic, to a single derived row
+}
+
+func (s *boundStatement) needsProgram(a *tree.Aggregate) bool {
+	return !a.IsPlain() || s.limits != Limits{}
+}
+
+func (s *boundStatement) requestToLower(a *tree.Aggregate, days day.Range) lower.Request {
+	return lower.Request{Dataset: s.dataset, Aggregate: a, Days: days, CountsByDay: s.limits.RowsPerDay > 0 || s.limits.Days > 0, Spend: s.pauser.count}
+}
+
+// cohortPlanner lowers an aggregate, and returns the planner of its derived table. The zero range of days is for Describe, which needs only types.
+func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *planner {
+	const mostLimit, mostRounds = 1_000_000, 4
+	if l := s.limits; min(l.RowsPerDay, l.Days, l.Groups) < 0 || max(l.RowsPerDay, l.Days, l.Groups) > mostLimit {
+		syntax.Refuse(syntax.BadLimit, syntax.Nowhere, "max_rows_per_day, max_days and max_groups are from 1 to %d: leave one out for no limit", mostLimit)
+	}
+	checkRange(days)
+	derived := lower.Lower(s.requestToLower(a, days))
+	// A charged job is planned again from the days that it paid for, so its plan may not depend on a wider range that was asked for.
+	for round := 1; derived.Days != days && days != (day.Range{}); round++ {
+		if round > mostRounds { // as when each of two events must follow the other
+			refuseNoRows(derived.Notes)
+		}
+		days = someDays(derived.Days, derived.Notes)
+		derived = lower.Lower(s.requestToLower(a, days))
+	}
+	p := s.newPlanner(derived.Aggregate, derived.TableDays)
+	p.source = &derivedRows{plan: p, dataset: s.dataset, derived: derived, limits: s.limits}
+	return p
+}
+
+func someDays(days day.Range, notes []string) day.Range {
+	if days.Len() == 0 {
+		refuseNoRows(notes)
+	}
+	return days
+}
+
+func refuseNoRows(notes []string) {
+	const message = "no row can pass the conditions on these days, so the answer would be only noise: check the dates, and look for a value outside the schema"
+	syntax.Refuse(syntax.NoRows, syntax.Nowhere, "%s", strings.Join(append([]string{message}, notes...), ". "))
+}
+
+// complete turns the plan of the derived table into that of the cohort.
+func (d *derivedRows) complete() {
+	p, dataset, derived, program, limits := d.plan, d.dataset, d.derived, d.derived.Program, d.limits
+	p.weigh()
+	if !derived.CountsByDay { // as when each row is a patient
+		limits.RowsPerDay, limits.Days = 0, 0
+	}
+	program.Scan, program.Limits = p.Scan, cohort.Limits{RowsPerDay: limits.RowsPerDay, Days: limits.Days, Groups: limits.Groups}
+	if limits != (Limits{}) { // which are spent only on rows that some measure takes
+		p.Scan.Where = measuredRows(p.Scan)
+	}
+	p.Program, p.Days, p.unitText = program, someDays(derived.Days, derived.Notes), describeUnit(dataset, program)
+	p.Notes = append(derived.Notes, p.Notes...)
+	d.check()
+
+	steps, daysInGroup := 0, cmp.Or(mergedDays(dataset.Unit, p.Scan.Days, p.Scan.Keys), p.Scan.Days.Len())
+	d.reach = bounding.New(dataset, func(more int) {
+		if steps += more; steps > mostBoundingSteps {
+			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the joins are too intricate to price: use EXISTS where no column of a table is needed")
+		}
+		p.pauser.count(more)
+	}).Reach(program, daysInGroup)
+	if d.reach.Rows.Total == 0 {
+		refuseNoRows(derived.Notes)
+	}
+	d.note()
+	for _, s := range p.statistics {
+		d.ofRow = append(d.ofRow, s.sensitivity)
+	}
+	d.scaleSensitivities(1)
+}
+
+const mostBoundingSteps = 5_000_000
+
+// measuredRows returns a filter that passes the rows which any of a scan's measures takes.
+func measuredRows(scan *column.Scan) *column.Filter {
+	measured := &column.Filter{Op: column.OpOr}
+	for _, measure := range scan.Measures {
+		measured.Children = append(measured.Children, cmp.Or(measure.Where, everyRow))
+	}
+	return measured
+}
+
+// check has the executor check the program, and adds it to the plan's Work.
+func (d *derivedRows) check() {
+	p := d.plan
+	var err error
+	p.pauser.compute(time.Duration(p.pauser.total)*stepTime, func() { d.checked, err = cohort.Check(d.dataset.Tables, p.Program) })
+	if errors.Is(err, cohort.ErrTooLarge) {
+		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "%v", err)
+	}
+	syntax.Abandon(err)
+	p.Work.Scan.Distinct = false // since no set of patients leaves a bucket
+}
+
+func (d *derivedRows) exposure() privacy.Exposure {
+	shift, days := d.checked.Shift(), d.plan.Days
+	if !d.dataset.Unit.ProtectsPatient() && !staysWithinDay(d.plan.Program) {
+		shift *= time.Duration(days.Len())
+	}
+	return privacy.Exposure{Shift: shift, Days: mergedDays(d.dataset.Unit, days, nil)}
+}
+
+// staysWithinDay reports whether each derived row follows from the stored rows of one day.
+func staysWithinDay(program *cohort.Program) bool {
+	return program.Limits.Days == 0 && program.Limits.Groups == 0 && !combinesRows(program)
+}
+
+func combinesRows(program *cohort.Program) bool {
+	ofOneRow := []cohort.Operator{cohort.Read, cohort.Filter, cohort.Project, cohort.Union, cohort.Expand, cohort.LeftExpand}
+	return slices.ContainsFunc(bounding.Nodes(program.Root), func(node *cohort.Node) bool { return !slices.Contains(ofOneRow, node.Op) })
+}
+
+func (d *derivedRows) note() {
+	p := d.plan
+	if combinesRows(p.Program) {
+		p.note("Only rows from %v to %v are read. To this query, a patient has no earlier or later history.", p.Days.First, p.Days.Last)
+	}
+	makesPairs := func(node *cohort.Node) bool {
+		return node.Op == cohort.Join || node.Op == cohort.LeftJoin || node.Op == cohort.FullJoin
+	}
+	countsRows := func(s statistic) bool { return !p.countsPatients(s) }
+	if d.reach.Rows.PerDay > float64(d.dataset.Unit.RowsPerDay) && slices.ContainsFunc(bounding.Nodes(p.Program.Root), makesPairs) && slices.ContainsFunc(p.statistics, countsRows) {
+		p.note("A join repeats a row for each match, so one patient can have %.0f rows here, and the noise is in proportion. "+
+			"To count each row once, with far less noise, write WHERE EXISTS (...) in place of the join.", d.reach.Rows.Total)
+	}
+	var limits []string
+	add := func(limit int, what string) {
+		if limit > 0 {
+			limits = append(limits, fmt.Sprintf("%s, %d", what, limit))
+		}
+	}
+	add(p.Program.Limits.RowsPerDay, "matching rows of a day")
+	add(p.Program.Limits.Days, "days with such rows, earliest first")
+	add(p.Program.Limits.Groups, "groups, in the order reached")
+	if limits != nil {
+		p.note("By this job's own limits, the most that is counted of one patient is: %s.", strings.Join(limits, "; "))
+	}
+}
+
+// describeUnit says what the cap protects, and what loading keeps of each table that a program reads.
+func describeUnit(dataset *schema.Dataset, program *cohort.Program) string {
+	var limits []string
+	for _, table := range dataset.Tables {
+		if slices.ContainsFunc(bounding.Reads(program.Root), func(read *cohort.Node) bool { return read.Table == table.Position }) {
+			limits = append(limits, fmt.Sprintf("%d in %s", table.Unit.RowsPerDay, table.Name))
+		}
+	}
+	if len(dataset.Tables) == 1 {
+		return dataset.Unit.String()
+	}
+	return dataset.Unit.String() + ". Of a day's rows, at most " + strings.Join(limits, ", ")
+}
+
+// TableDays are some days of the table at a position.
+type TableDays struct {
+	Table int
+	Days  day.Range
+}
+
+// Reads lists what the plan reads. All of it must be loaded.
+func (p *Plan) Reads() (reads []TableDays) {
+	for _, part := range p.parts {
+		reads = append(reads, part.Reads()...)
+	}
+	if p.parts != nil {
+		return reads
+	} else if p.Program == nil {
+		return []TableDays{{p.table.Position, p.Days}}
+	}
+	for _, read := range bounding.Reads(p.Program.Root) {
+		if read.Stored == nil || read.Stored.Op != column.OpFalse {
+			reads = append(reads, TableDays{read.Table, read.Days})
+		}
+	}
+	return reads
+}

@@ -1,0 +1,120 @@
+package lower
+
+import (
+	"ration/internal/cohort"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// arithmetic has the functions that a program computes on integers. All are exact but a division by a column.
+// As in a plain sum, floats are taken to be exact too.
+var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
+	expr.Plus:      inCommonUnits(plus),
+	expr.AddDays:   inCommonUnits(plus),
+	expr.Minus:     inCommonUnits(minus),
+	expr.Remainder: inCommonUnits(applying(cohort.Remainder)),
+	expr.Smaller:   inCommonUnits(unlessNull(cohort.Least)),
+	expr.Larger:    inCommonUnits(unlessNull(cohort.Greatest)),
+	expr.Quotient:  inCommonUnits(applying(cohort.Divide)),
+	expr.Times:     func(_ compiler, args []value) value { return multiply(args[0], args[1]) },
+	expr.Over:      func(c compiler, args []value) value { return c.divide(args[0], args[1]) },
+	expr.ToFloat:   func(_ compiler, args []value) value { return args[0] },
+	expr.ToNumeric: func(_ compiler, args []value) value { return args[0] },
+	expr.RoundDown: func(_ compiler, args []value) value { return floorAfterAdding(args[0], 0) },
+	expr.RoundUp:   func(_ compiler, args []value) value { return floorAfterAdding(args[0], args[0].scale-1) },
+	expr.ToWhole:   func(_ compiler, args []value) value { return rounded(args[0], 1) },
+	expr.RoundAt:   func(_ compiler, args []value) value { return roundedAt(args[0], args[1].number) },
+}
+
+// isArithmetic reports whether an expression of one column is better computed than looked up.
+// A step of a float is looked up, since that follows each of the float's roundings.
+func isArithmetic(n *expr.Node) bool {
+	if n.Op == expr.Case {
+		return n.Type != expr.Text && n.Type != expr.Boolean
+	}
+	isStep := n.Function == expr.RoundDown || n.Function == expr.RoundUp || n.Function == expr.ToWhole || n.Function == expr.RoundAt
+	return arithmetic[n.Function] != nil && (!isStep || n.Find(func(part *expr.Node) bool { return part.Type == expr.Float }) == nil)
+}
+
+type operation func(a, b *cohort.Expr) *cohort.Expr
+
+func applying(kind cohort.Kind) operation {
+	return func(a, b *cohort.Expr) *cohort.Expr { return cohort.Apply(kind, a, b) }
+}
+
+func unlessNull(kind cohort.Kind) operation {
+	return func(a, b *cohort.Expr) *cohort.Expr {
+		return choose(either(isNull(a), isNull(b)), null, cohort.Apply(kind, a, b))
+	}
+}
+
+func inCommonUnits(apply operation) func(compiler, []value) value {
+	return func(c compiler, args []value) value {
+		common := c.alike(args, false, syntax.Nowhere)
+		return value{apply(args[0].number, args[1].number), common}
+	}
+}
+
+func multiply(a, b value) value {
+	if isNumber(a.number) {
+		a, b = b, a
+	}
+	result := encoding{scale: product(a.scale, b.scale), cut: a.cut || b.cut, grows: a.grows || b.grows}
+	if !isNumber(b.number) {
+		return value{cohort.Apply(cohort.Multiply, a.number, b.number), result}
+	}
+	common := expr.GCD(b.number.Value, result.scale)
+	result.scale /= common
+	return value{times(a.number, b.number.Value/common), result}
+}
+
+// divide keeps nine decimal places of a quotient, or as many as cannot overflow. So a quotient that ends within them, as 4 / 5.0 does, is exact.
+func (c compiler) divide(a, b value) value {
+	if divisor := b.number.Value; isNumber(b.number) && divisor > 0 {
+		return multiply(a, value{cohort.Number(b.scale), encoding{scale: divisor, cut: b.cut}})
+	}
+	const coarsestScale = 100_000
+	low, high := c.domainOf(a).Ends()
+	for scale := int64(finestScale); scale >= coarsestScale; scale /= 10 {
+		factor := product(b.scale, scale)
+		common := expr.GCD(factor, a.scale)
+		if float64(max(-low, high))*float64(factor/common) < cohort.MaxValue/4 {
+			number := cohort.Apply(cohort.Divide, times(a.number, factor/common), times(b.number, a.scale/common))
+			return value{number, encoding{scale: scale, cut: true, grows: a.grows}}
+		}
+	}
+	refuseDigits(syntax.Nowhere)
+	return value{}
+}
+
+func floorAfterAdding(v value, units int64) value {
+	if v.scale > 1 {
+		v.number = cohort.Apply(cohort.FloorDivide, plus(v.number, cohort.Number(units)), cohort.Number(v.scale))
+	}
+	v.scale, v.cut = 1, false
+	return v
+}
+
+// rounded returns a number in units of which there are scale in 1. Halves go away from zero.
+func rounded(v value, scale int64) value {
+	units := multiply(v, value{cohort.Number(scale), whole})
+	if number := units.number; units.scale > 1 {
+		half := choose(cohort.Apply(cohort.Less, number, never), cohort.Number(-units.scale), cohort.Number(units.scale))
+		units.number = cohort.Apply(cohort.Divide, plus(times(number, 2), half), cohort.Number(product(units.scale, 2)))
+	}
+	units.scale, units.cut = scale, false
+	return units
+}
+
+func roundedAt(v value, places *cohort.Expr) value {
+	const most = 9
+	if !isNumber(places) || max(places.Value, -places.Value) > most {
+		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery, ROUND takes a constant number of places from -%d to %[1]d", most)
+	}
+	if places.Value >= 0 {
+		return rounded(v, expr.PowerOfTen(int(places.Value)))
+	}
+	step := expr.PowerOfTen(int(-places.Value))
+	v.scale = product(v.scale, step)
+	return multiply(rounded(v, 1), value{cohort.Number(step), whole})
+}

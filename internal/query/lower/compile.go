@@ -1,0 +1,247 @@
+package lower
+
+import (
+	"slices"
+
+	"ration/internal/cohort"
+	"ration/internal/query/bounding"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+)
+
+// compiler turns SQL expressions into a program's, for one kind of row.
+type compiler struct {
+	*lowering
+	values map[*tree.Column]value
+	row    []bounding.Domain
+}
+
+func (l *lowering) on(r rows) compiler { return compiler{l, r.values, l.analysis.Columns(r.node)} }
+
+func (c compiler) domainOf(v value) bounding.Domain { return c.analysis.Of(v.number, c.row) }
+
+// bind gives an expression its types. Its variables are the numbers of its columns.
+func (l *lowering) bind(e *tree.Expr) *expr.Node {
+	n, known := l.bound[e]
+	if !known {
+		if n = l.binder.Bind(e); n.Folded.Wrong {
+			refuseDigits(e.Offset)
+		}
+		l.bound[e] = n
+	}
+	return n
+}
+
+func (l *lowering) resolve(e *tree.Expr) *expr.Node {
+	column := tree.ColumnOf(e)
+	if column == nil {
+		return nil
+	}
+	l.columns[column.Number] = column
+	variable := *column.Variable
+	variable.Offset = e.Offset
+	return &variable
+}
+
+func (c compiler) compile(e *tree.Expr) value { return c.node(c.bind(e)) }
+
+// test compiles the conjunction of some conditions, of which any may be nil.
+func (c compiler) test(conditions ...*tree.Expr) *cohort.Expr {
+	var tests []*cohort.Expr
+	for _, condition := range conditions {
+		if condition != nil {
+			c.noteUndeclared(condition)
+			tests = append(tests, c.node(expr.Coerce(c.bind(condition), expr.Boolean)).number)
+		}
+	}
+	return all(tests...)
+}
+
+// ordered compiles an expression so that its integers are in the order of its values.
+func (c compiler) ordered(e *tree.Expr) value {
+	values := []value{c.compile(e)}
+	if c.alike(values, true, e.Offset).role == tree.ID {
+		refuseIdentifier(e.Offset)
+	}
+	return values[0]
+}
+
+func (c compiler) alike(values []value, sorted bool, offset int) encoding {
+	return c.unify(values, sorted, func(i int) bounding.Domain { return c.domainOf(values[i]) }, offset)
+}
+
+// column returns a column's value. Rows need not hold the patient's ID where it cannot be NULL.
+func (c compiler) column(column *tree.Column) value {
+	v, held := c.values[column]
+	if !held && column.Role == tree.Patient {
+		return thePatient
+	}
+	if !held {
+		panic("an operator reads a column that it did not ask its input for")
+	}
+	return v
+}
+
+func (c compiler) nodes(nodes ...*expr.Node) []value {
+	values := make([]value, len(nodes))
+	for i, n := range nodes {
+		values[i] = c.node(n)
+	}
+	return values
+}
+
+func numbersOf(values []value) []*cohort.Expr {
+	numbers := make([]*cohort.Expr, len(values))
+	for i, v := range values {
+		numbers[i] = v.number
+	}
+	return numbers
+}
+
+// node compiles an expression. A part that reads one column becomes a table of its values, which is exactly what a plain
+// scan would make of it. Arithmetic stays arithmetic, so that the executor can see the range in b.day <= a.day + 30.
+func (c compiler) node(n *expr.Node) value {
+	c.spend(4)
+	switch {
+	case n.Op == expr.Constant:
+		e := encodingFor(n.Type, []expr.Value{n.Value})
+		number, exact := e.encode(n.Value)
+		if !exact && n.Type != expr.Float {
+			refuseDigits(n.Offset)
+		}
+		return value{cohort.Number(number), e}
+	case n.Op == expr.Variable:
+		return c.column(c.columns[n.Reads])
+	case n.Reads >= 0 && n.Op != expr.IsNull && !isArithmetic(n):
+		variable := c.column(c.columns[n.Reads])
+		if splits := variable.texts != nil && (n.Op == expr.And || n.Op == expr.Or); variable.role == tree.Plain && !splits {
+			if v, fits := c.tabulated(n, variable); fits {
+				return v
+			}
+		}
+	}
+	return c.byOperation(n)
+}
+
+func (c compiler) byOperation(n *expr.Node) value {
+	switch {
+	case isEquality(n):
+		sides := c.nodes(n.Args[0].Args...)
+		c.alike(sides, false, n.Offset)
+		return value{equal(sides[0].number, sides[1].number), whole}
+	case n.Op == expr.And:
+		return value{all(numbersOf(c.nodes(n.Args...))...), whole}
+	case n.Op == expr.Or:
+		return value{either(numbersOf(c.nodes(n.Args...))...), whole}
+	case n.Op == expr.IsNull:
+		return value{isNull(c.node(n.Args[0]).number), whole}
+	case n.Function == expr.Not:
+		return value{not(c.node(n.Args[0]).number), whole}
+	case n.Function == expr.Less:
+		return value{c.ofOrdered(cohort.Less, n.Args).number, whole}
+	case n.Function == expr.AtMost:
+		return value{c.ofOrdered(cohort.AtMost, n.Args).number, whole}
+	case n.Op == expr.Case:
+		return c.choice(n)
+	}
+	if operation := arithmetic[n.Function]; operation != nil {
+		return operation(c, c.nodes(n.Args...))
+	}
+	return c.ofOneArgument(n)
+}
+
+// isEquality recognises a = b, which the binder writes as a <= b AND b <= a.
+func isEquality(n *expr.Node) bool {
+	return n.Op == expr.And && len(n.Args) == 2 && n.Args[0].Function == expr.AtMost && n.Args[1].Function == expr.AtMost &&
+		expr.Equal(n.Args[0].Args[0], n.Args[1].Args[1]) && expr.Equal(n.Args[0].Args[1], n.Args[1].Args[0])
+}
+
+// ofOrdered applies an operation that depends on the order of its arguments.
+func (c compiler) ofOrdered(kind cohort.Kind, args []*expr.Node) value {
+	values := c.nodes(args...)
+	common := c.alike(values, true, args[0].Offset)
+	if common.role != tree.Plain {
+		refuseIdentifier(args[0].Offset)
+	}
+	return value{cohort.Apply(kind, numbersOf(values)...), common}
+}
+
+// choice compiles a CASE. The binder also writes LEAST(a, b) as one: the smaller unless that is NULL, or else a, or else b.
+func (c compiler) choice(n *expr.Node) value {
+	arms := n.Args
+	isFallback := func(i int) bool {
+		return arms[i].Function == expr.Not && arms[i].Args[0].Op == expr.IsNull && expr.Equal(arms[i].Args[0].Args[0], arms[i+1])
+	}
+	if kind, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(0) {
+		a, b := arms[1].Args[0], arms[1].Args[1]
+		if len(arms) == 3 && a.Op == expr.Constant && expr.Equal(arms[2], a) || len(arms) == 5 && isFallback(2) && expr.Equal(arms[3], a) && expr.Equal(arms[4], b) {
+			return c.ofOrdered(kind, arms[1].Args)
+		}
+	}
+	var results []value
+	for i := 1; i < len(arms); i += 2 {
+		results = append(results, c.node(arms[i]))
+	}
+	results = append(results, c.node(arms[len(arms)-1]))
+	common := c.alike(results, false, n.Offset)
+	number := results[len(results)-1].number
+	for i, result := range slices.Backward(results[:len(results)-1]) {
+		number = choose(c.node(arms[2*i]).number, result.number, number)
+	}
+	return value{number, common}
+}
+
+var extremes = map[*expr.Function]cohort.Kind{expr.Smaller: cohort.Least, expr.Larger: cohort.Greatest}
+
+// ofOneArgument makes a table of a function over the values of its only argument that is not a constant.
+func (c compiler) ofOneArgument(n *expr.Node) value {
+	varying := slices.DeleteFunc(slices.Clone(n.Args), func(arg *expr.Node) bool { return arg.Op == expr.Constant })
+	arguments := c.nodes(varying...)
+	if slices.ContainsFunc(arguments, func(v value) bool { return v.role != tree.Plain }) {
+		refuseIdentifier(n.Offset)
+	}
+	if len(varying) > 1 {
+		syntax.Refuse(syntax.Unsupported, n.Offset, "in a join or a subquery, two columns can be compared, chosen between and used in arithmetic, but not put through this: apply it to one column at a time")
+	}
+	function := n.Rewrite(func(part *expr.Node) *expr.Node {
+		if part == varying[0] {
+			return part.StandIn(0)
+		}
+		return nil
+	})
+	if n.Function == expr.AddMonths && varying[0] == n.Args[0] {
+		return c.monthsLater(function, arguments[0])
+	}
+	v, fits := c.tabulated(function, arguments[0])
+	if !fits {
+		syntax.Refuse(syntax.TooComplex, n.Offset, "this function's argument has too many values: cap it with LEAST, or band it with FLOOR")
+	}
+	return v
+}
+
+// monthsLater adds months to a date as a number of days, which varies little, so that the result stays near the date for all to see.
+func (c compiler) monthsLater(function *expr.Node, date value) value {
+	if function.Args[1].Value == expr.Whole(0) {
+		return date
+	}
+	var steps []cohort.Span
+	first, last := c.domainOf(date).Ends()
+	c.spend(int(min(last-first, mostSteps)))
+	for day := first; day <= last; day++ {
+		days := cohort.Null
+		if later := function.Eval([]expr.Value{expr.Whole(day)}); !later.IsNull() {
+			days = later.Int() - day
+		}
+		steps = appendStep(steps, cohort.Span{First: day, Last: day, Value: days})
+	}
+	return value{plus(date.number, mapped(date.number, steps)), whole}
+}
+
+func appendStep(steps []cohort.Span, next cohort.Span) []cohort.Span {
+	if last := len(steps) - 1; last >= 0 && steps[last].Value == next.Value && steps[last].Last+1 == next.First {
+		steps[last].Last = next.Last
+		return steps
+	}
+	return append(steps, next)
+}

@@ -1,0 +1,119 @@
+package lower
+
+import (
+	"slices"
+
+	"ration/internal/cohort"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+)
+
+func (l *lowering) group(relation *tree.Relation, above need) rows {
+	if relation.Keys == 0 {
+		return l.attachOneRow(l.outer.lists, relation, above)
+	}
+	keys, calls := relation.Columns[:relation.Keys], above.among(relation.Columns[relation.Keys:])
+	input := l.input(relation.Inputs[0], need{distinct: ignoreRepeats(calls)}, definitions(slices.Concat(keys, calls))...)
+	l.checkPartition(relation, input, definitions(keys))
+	grouped := l.reshaped(cohort.Group, l.computed(input, keys), keys, nil)
+	return l.aggregated(grouped, len(grouped.node.Values), l.on(input), calls, cohort.Frame{})
+}
+
+// isOneRow recognises a subquery of aggregates with no GROUP BY, which has a row even if its input has none.
+func isOneRow(relation *tree.Relation) bool {
+	return relation.Op == tree.Group && relation.Keys == 0 || relation.Op == tree.Compute && isOneRow(relation.Inputs[0])
+}
+
+// attachOneRow gives each row the columns of such a subquery.
+func (l *lowering) attachOneRow(r rows, relation *tree.Relation, above need) rows {
+	columns := above.among(relation.Columns)
+	if relation.Op == tree.Compute {
+		return l.computed(l.attachOneRow(r, relation.Inputs[0], above.reading(definitions(columns)...)), columns)
+	}
+	if len(columns) == 0 {
+		return r
+	}
+	m := l.match(r, relation.Inputs[0], nil, need{distinct: ignoreRepeats(columns)}.reading(definitions(columns)...))
+	return l.aggregated(r.under(m.node(cohort.Attach)), l.width(r), m.both, columns, cohort.Frame{})
+}
+
+var functions = map[string]cohort.Function{
+	"count": cohort.Count, "sum": cohort.Sum, "avg": cohort.Sum, "min": cohort.Min, "max": cohort.Max,
+	"bool_or": cohort.Max, "bool_and": cohort.Min, "every": cohort.Min,
+	"first_value": cohort.First, "last_value": cohort.Last, "lag": cohort.First, "lead": cohort.First,
+	"row_number": cohort.RowNumber, "rank": cohort.Rank, "dense_rank": cohort.DenseRank,
+}
+
+func clausesOf(call *tree.Expr) syntax.Clauses {
+	if call.Clauses == nil {
+		return syntax.Clauses{}
+	}
+	return *call.Clauses
+}
+
+// ignoreRepeats reports whether none of some aggregates changes if a row is repeated.
+func ignoreRepeats(calls []*tree.Column) bool {
+	return !slices.ContainsFunc(definitions(calls), func(call *tree.Expr) bool {
+		return !clausesOf(call).Distinct && functions[call.Text] != cohort.Min && functions[call.Text] != cohort.Max
+	})
+}
+
+// aggregated completes a new Group, Attach or Window with the aggregates of some columns. Its own fields start at position first, and
+// inside compiles expressions of the rows that it aggregates.
+func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.Column, frame cohort.Frame) rows {
+	add := func(function cohort.Function, argument *cohort.Expr) *cohort.Expr {
+		r.node.Aggregates = append(r.node.Aggregates, cohort.Aggregate{Function: function, Value: argument, Frame: frame})
+		return cohort.At(first + len(r.node.Aggregates) - 1)
+	}
+	// A mean needs the domain of its sum, which is known only once the node is complete.
+	var means []func()
+	for _, column := range calls {
+		function, argument := inside.argumentOf(column.Value)
+		v := value{add(function, argument.number), argument.encoding}
+		switch function {
+		case cohort.Count, cohort.CountDistinct, cohort.RowNumber, cohort.Rank, cohort.DenseRank:
+			v.encoding = encoding{scale: 1, grows: true}
+		case cohort.Sum:
+			v.grows = true
+		}
+		if r.values[column] = v; column.Value.Text == "avg" {
+			count := value{add(cohort.Count, argument.number), whole}
+			means = append(means, func() { r.values[column] = inside.amongValuesOf(argument, l.on(r).divide(v, count)) })
+		}
+	}
+	for _, finish := range means {
+		finish()
+	}
+	return r
+}
+
+// amongValuesOf writes out that a mean lies between the ends of its argument. Its domain would otherwise be that of the sum.
+func (c compiler) amongValuesOf(argument, mean value) value {
+	low, high := c.domainOf(argument).Ends()
+	low, _ = mean.encode(argument.decode(low))
+	high, _ = mean.encode(argument.decode(high))
+	mean.number, mean.grows = choose(isNull(mean.number), null, clamped(mean.number, low, high)), argument.grows
+	return mean
+}
+
+// argumentOf returns a call's function, and its argument, which is NULL on the rows that FILTER leaves out.
+func (c compiler) argumentOf(call *tree.Expr) (cohort.Function, value) {
+	function, known := functions[call.Text]
+	clauses, argument := clausesOf(call), value{always, whole}
+	switch {
+	case !known || clauses.Distinct && function == cohort.Sum:
+		syntax.Refuse(syntax.Unsupported, call.Offset, "this cannot be taken of one patient's rows: use COUNT, COUNT(DISTINCT ...), SUM, AVG, MIN, MAX, BOOL_OR or BOOL_AND, "+
+			"or over a window also ROW_NUMBER, RANK, DENSE_RANK, LAG, LEAD, FIRST_VALUE or LAST_VALUE")
+	case len(call.Args) == 0:
+	case function == cohort.Min || function == cohort.Max:
+		argument = c.ordered(call.Args[0])
+	default:
+		argument = c.compile(call.Args[0])
+	}
+	if clauses.Distinct && function == cohort.Count {
+		function = cohort.CountDistinct
+	}
+	c.noteUndeclared(call)
+	argument.number = choose(c.test(clauses.Filter), argument.number, null)
+	return function, argument
+}

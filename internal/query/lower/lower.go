@@ -1,0 +1,181 @@
+// Package lower translates the operators under an aggregate into a cohort.Program, which runs on one patient at a time.
+//
+// The program yields a derived table, whose columns have finite public domains like those of a stored table. The aggregate is rewritten
+// to read that table, so that it can be planned like any other. The package answers for the result being PostgreSQL's. It has no
+// part in the price, which package bounding takes from the finished program. It reports faults through syntax.Refuse.
+package lower
+
+import (
+	"fmt"
+	"slices"
+
+	"ration/internal/cohort"
+	"ration/internal/day"
+	"ration/internal/query/bounding"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+	"ration/internal/schema"
+)
+
+const (
+	// Planning is free, so its work is limited. A step takes about 40 ns.
+	mostSteps, mostBindSteps = 5_000_000, 200_000
+	mostNotes                = 8
+)
+
+// Request is an aggregate to be lowered.
+type Request struct {
+	Dataset   *schema.Dataset
+	Aggregate *tree.Aggregate
+	// Days are all that any table may be read on.
+	Days day.Range
+	// CountsByDay asks that the derived rows keep the day of the rows that are counted, for limits on rows and days to go by.
+	CountsByDay bool
+	// Spend is told of each step of work.
+	Spend func(steps int)
+}
+
+// Derived is a lowered aggregate.
+type Derived struct {
+	// Program lacks only its Scan, Limits and Anchors.
+	Program *cohort.Program
+	// Days is the shortest range that has all days which the program reads. It is empty if it can read no row.
+	Days day.Range
+	// Aggregate is the same aggregate, of the program's derived table. That table's day lies in TableDays.
+	Aggregate *tree.Aggregate
+	TableDays day.Range
+	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
+	CountsByDay bool
+	Notes       []string
+}
+
+// lowering is the state of one translation.
+type lowering struct {
+	dataset  *schema.Dataset
+	days     day.Range
+	analysis *bounding.Analysis
+	spend    func(steps int)
+	outer    outerQuery // around the relation that is being lowered
+	notes    []string
+
+	binder       expr.Binder
+	bound        map[*tree.Expr]*expr.Node
+	columns      map[int]*tree.Column // by number, once they have been bound
+	casts        []expr.TextCast      // to or from text, which are checked on each value that they meet
+	links        map[*tree.Relation]link
+	dictionaries []*dictionary // of stored columns
+}
+
+func newLowering(request Request) *lowering {
+	steps := 0
+	l := &lowering{
+		dataset: request.Dataset, days: request.Days,
+		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{},
+	}
+	l.spend = func(more int) {
+		if steps += more; steps > mostSteps {
+			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the joins and subqueries have too many cases to plan: list codes with IN, or split the query in two")
+		}
+		request.Spend(more)
+	}
+	l.analysis = bounding.New(request.Dataset, l.spend)
+	l.binder = expr.Binder{Resolve: l.resolve, Steps: new(mostBindSteps), Spent: l.spend, Rules: &expr.Rules{Sampler: expr.Sampler040}}
+	l.binder.CheckCast = func(cast expr.TextCast) { l.casts = append(l.casts, cast) }
+	return l
+}
+
+// Lower translates an aggregate.
+func Lower(request Request) *Derived {
+	l, input := newLowering(request), request.Aggregate.Input
+	wanted := needOf(request.Aggregate)
+	var counted *tree.Column
+	if request.CountsByDay {
+		if counted = countedDay(input); counted != nil {
+			wanted = wanted.with(counted)
+		}
+	}
+	root := l.root(request.Aggregate, wanted)
+	days := daysRead(root.node)
+	derived := l.derive(root, request.Aggregate.Select, counted)
+	derived.Days, derived.Notes = days, l.notes
+	return derived
+}
+
+// Days returns what Lower would give as Days, with less work.
+func Days(request Request) day.Range {
+	return daysRead(newLowering(request).root(request.Aggregate, needOf(request.Aggregate)).node)
+}
+
+// root lowers the rows that an aggregate sees.
+func (l *lowering) root(aggregate *tree.Aggregate, wanted need) rows {
+	passing := &tree.Relation{Op: tree.Filter, Inputs: []*tree.Relation{aggregate.Input}, Conditions: termsOf(aggregate.Select.Where)}
+	l.checkPatients(passing)
+	r := l.lower(passing, wanted)
+	r.node = l.narrowed(r.node, l.analysis.Columns(r.node))
+	return r
+}
+
+func termsOf(condition *tree.Expr) (terms []*tree.Expr) {
+	if condition == nil {
+		return nil
+	}
+	if !isOperator(condition, "and") {
+		return []*tree.Expr{condition}
+	}
+	for _, arg := range condition.Args {
+		terms = append(terms, termsOf(arg)...)
+	}
+	return terms
+}
+
+// countedDay returns the day of the first table whose rows a relation passes on, or groups by that day. It is nil if there is none.
+func countedDay(relation *tree.Relation) *tree.Column {
+	var isOwnDay func(*tree.Column) bool
+	isOwnDay = func(column *tree.Column) bool {
+		switch {
+		case column == nil:
+			return false
+		case column.Of.Op == tree.Union:
+			return !slices.ContainsFunc(column.Of.Arms, func(arm []*tree.Expr) bool { return !isOwnDay(tree.ColumnOf(arm[column.Position])) })
+		case column.Value != nil:
+			return isOwnDay(tree.ColumnOf(column.Value))
+		}
+		return column.Of.Op == tree.Table && column.Position == tree.DayPosition
+	}
+	for _, column := range relation.Visible() {
+		if isOwnDay(column) && hasValue(relation, column.At(0)) {
+			return column
+		}
+	}
+	return dayOfUnion(relation)
+}
+
+// dayOfUnion gives a Union, or the first one that a relation passes on, a column for the day that each arm counts. Nothing else may have read it.
+func dayOfUnion(relation *tree.Relation) *tree.Column {
+	for ; relation.Op != tree.Union; relation = relation.Inputs[0] {
+		if relation.Op == tree.Group || relation.Inputs == nil {
+			return nil
+		}
+	}
+	var days []*tree.Column
+	for _, arm := range relation.Inputs {
+		days = append(days, countedDay(arm))
+	}
+	if slices.Contains(days, nil) {
+		return nil
+	}
+	column := *days[0] // whose number is free above the Union
+	column.Of, column.Position, column.Value = relation, len(relation.Columns), nil
+	relation.Columns = append(relation.Columns, &column)
+	for i, own := range days {
+		relation.Arms[i] = append(relation.Arms[i], own.At(0))
+	}
+	return &column
+}
+
+func (l *lowering) note(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); len(l.notes) < mostNotes && !slices.Contains(l.notes, text) {
+		l.notes = append(l.notes, text)
+	}
+}

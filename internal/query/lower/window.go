@@ -1,0 +1,143 @@
+package lower
+
+import (
+	"slices"
+
+	"ration/internal/cohort"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+)
+
+func sortKeys(order []syntax.Order) (keys []*tree.Expr) {
+	for _, term := range order {
+		keys = append(keys, term.Expr)
+	}
+	return keys
+}
+
+// sorted returns a Window or a Top over r. Constants, such as the patient, divide and sort nothing.
+func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, order []syntax.Order) rows {
+	c, node := l.on(r), &cohort.Node{Op: op}
+	if r.correlated {
+		for _, column := range l.outer.columns {
+			partition = append(slices.Clip(partition), column.At(0))
+		}
+	}
+	for _, key := range partition {
+		if number := c.compile(key).number; number.Kind != cohort.Constant {
+			node.Values = append(node.Values, number)
+		}
+	}
+	for _, term := range order {
+		// DISTINCT ON (visit_id) must start its ORDER BY with that ID, which then sorts nothing either.
+		if slices.ContainsFunc(partition, func(key *tree.Expr) bool { return expr.Equal(l.bind(key), l.bind(term.Expr)) }) {
+			continue
+		}
+		if number := c.ordered(term.Expr).number; number.Kind != cohort.Constant {
+			node.Order = append(node.Order, cohort.Sort{Value: number, Descending: term.Descending, NullsLast: !term.NullsFirst})
+		}
+	}
+	return r.under(node)
+}
+
+func (l *lowering) top(relation *tree.Relation, above need) rows {
+	above.distinct = relation.Limit == 1 && relation.Skip == 0
+	r := l.input(relation.Inputs[0], above, slices.Concat(relation.Partition, sortKeys(relation.Order))...)
+	l.checkPartition(relation, r, relation.Partition)
+	skip, limit := min(relation.Skip, cohort.Unbounded), min(relation.Limit, cohort.Unbounded)
+	if skip == 0 && limit > 0 {
+		r = l.sorted(cohort.Top, r, relation.Partition, relation.Order)
+		r.node.Count = limit
+		return r
+	}
+	numbered := l.sorted(cohort.Window, r, relation.Partition, relation.Order)
+	numbered.node.Aggregates = []cohort.Aggregate{{Function: cohort.RowNumber}}
+	place := minus(cohort.At(l.width(r)), cohort.Number(int64(skip)))
+	return filtered(numbered, all(cohort.Apply(cohort.Less, never, place), cohort.Apply(cohort.AtMost, place, cohort.Number(int64(limit)))))
+}
+
+func (l *lowering) window(relation *tree.Relation, above need) rows {
+	calls := above.among(relation.Columns)
+	above.distinct = false
+	r := l.input(relation.Inputs[0], above, definitions(calls)...)
+	for _, column := range calls {
+		call, over := column.Value, column.Value.Over
+		l.checkPartition(relation, r, over.Partition)
+		place := func(n int) int { return min(max(n, -cohort.Unbounded), cohort.Unbounded) }
+		frame := cohort.Frame{From: place(over.From), To: place(over.To), Peers: !over.Rows}
+		switch {
+		case call.Text == "lag" || call.Text == "lead":
+			r = l.neighbour(r, column)
+		case frame.Peers && (frame.From%cohort.Unbounded != 0 || frame.To%cohort.Unbounded != 0) && functions[call.Text] < cohort.RowNumber:
+			r = l.withinDistance(r, column, frame)
+		default:
+			r = l.aggregated(l.sorted(cohort.Window, r, over.Partition, over.Order), l.width(r), l.on(r), []*tree.Column{column}, frame)
+		}
+	}
+	return r
+}
+
+// neighbour lowers LAG or LEAD, as the value in a frame of one row.
+func (l *lowering) neighbour(r rows, column *tree.Column) rows {
+	call, distance := column.Value, 1
+	if len(call.Args) > 1 {
+		const farthest = 1_000_000
+		n := expr.Coerce(l.bind(call.Args[1]), expr.Integer)
+		if n.Op != expr.Constant || n.Value.IsNull() {
+			syntax.Refuse(syntax.Unsupported, n.Offset, "%s takes a constant number of rows, as in %[1]s(day, 2)", call.Text)
+		}
+		distance = int(min(max(n.Value.Int(), -farthest), farthest))
+	}
+	if call.Text == "lag" {
+		distance = -distance
+	}
+	frame, first := cohort.Frame{From: distance, To: distance}, l.width(r)
+	window := l.sorted(cohort.Window, r, call.Over.Partition, call.Over.Order)
+	if len(call.Args) < 3 {
+		return l.aggregated(window, first, l.on(r), []*tree.Column{column}, frame)
+	}
+	// The default is for a row with no neighbour, and not for a neighbour whose value is NULL.
+	window.node.Aggregates = []cohort.Aggregate{{Function: cohort.Exists, Frame: frame}}
+	window = l.aggregated(window, first, l.on(r), []*tree.Column{column}, frame)
+	results := []value{window.values[column], l.on(window).compile(call.Args[2])}
+	common := l.on(window).alike(results, false, call.Offset)
+	window.values[column] = value{choose(cohort.At(first), results[0].number, results[1].number), common}
+	return window
+}
+
+// withinDistance lowers a frame such as RANGE BETWEEN 30 PRECEDING AND CURRENT ROW, by matching the rows with themselves.
+func (l *lowering) withinDistance(r rows, column *tree.Column, frame cohort.Frame) rows {
+	call, over := column.Value, column.Value.Over
+	if len(over.Order) != 1 || functions[call.Text] >= cohort.First || l.on(r).ordered(over.Order[0].Expr).texts != nil {
+		syntax.Refuse(syntax.Unsupported, call.Offset, "a RANGE with a distance needs one date or number in ORDER BY, and COUNT, SUM, AVG, MIN or MAX")
+	}
+	width, row := l.width(r), l.analysis.Columns(r.node)
+	other := compiler{l, l.beside(rows{node: r.node}, r), slices.Concat(row, row)}
+	var tests []*cohort.Expr
+	for _, number := range l.sorted(cohort.Window, r, over.Partition, nil).node.Values {
+		tests = append(tests, cohort.Apply(cohort.Same, number, shifted(number, width)))
+	}
+	key := l.on(r).ordered(over.Order[0].Expr)
+	if over.Order[0].Descending {
+		key.number = times(key.number, -1)
+	}
+	if l.on(r).domainOf(key).Null != 0 { // rows with NULL tie, farther from any value than a frame can reach
+		far := int64(cohort.MaxValue / 2)
+		if over.Order[0].NullsFirst {
+			far = -far
+		}
+		key.number = cohort.Apply(cohort.Coalesce, key.number, cohort.Number(far))
+	}
+	at := func(distance int) *cohort.Expr {
+		return plus(key.number, cohort.Number(product(int64(distance), key.scale)))
+	}
+	if frame.From > -cohort.Unbounded {
+		tests = append(tests, cohort.Apply(cohort.AtMost, at(frame.From), shifted(key.number, width)))
+	}
+	if frame.To < cohort.Unbounded {
+		tests = append(tests, cohort.Apply(cohort.AtMost, shifted(key.number, width), at(frame.To)))
+	}
+	attached := r.under(matching{right: r, test: all(tests...)}.node(cohort.Attach))
+	return l.aggregated(attached, width, other, []*tree.Column{column}, cohort.Frame{})
+}

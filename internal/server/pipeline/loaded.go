@@ -1,0 +1,46 @@
+package pipeline
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger/scheduler"
+	"ration/internal/query"
+	"ration/internal/query/expr"
+)
+
+var errMigrating = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
+	"This query works patient by patient, so it runs only once the dataset's day blocks have been converted to segments. Retry with the same ID.")
+
+func runsProgram(plan *query.Plan) bool {
+	return slices.ContainsFunc(plan.Parts(), func(part *query.Plan) bool { return part.Program != nil })
+}
+
+// checkLoaded refuses a plan that reads a table on a day that is not loaded, where it would take missing rows for absent ones.
+// unloaded is the first of the plan's days on which no table is loaded, or nil. Such a day could not pay.
+func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) *apitypes.Error {
+	reads := plan.Reads()
+	table := reads[0].Table
+	for _, read := range reads {
+		if missing := dataset.MissingDay(read.Table, read.Days); missing != nil {
+			table, unloaded = read.Table, missing
+			break
+		}
+	}
+	if unloaded == nil {
+		return nil
+	}
+	name, place := dataset.Schema.Tables[table].Name, ""
+	if len(dataset.Schema.Tables) > 1 {
+		place = " in " + name
+	}
+	loaded := "No day of " + name + " is loaded yet."
+	if runs := dataset.TableDays(table, day.Range{First: expr.FirstDay, Last: dataset.Newest}); len(runs) > 0 {
+		loaded = fmt.Sprintf("The first loaded day is %s and the last is %s.", runs[0].First, runs[len(runs)-1].Last)
+	}
+	return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded, "No data is loaded for %s%s. %s Ask for loaded days only.", unloaded, place, loaded)
+}

@@ -1,0 +1,69 @@
+package jobs
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/apitypes"
+	"ration/internal/day"
+	"ration/internal/testing/clustertest"
+)
+
+func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
+	t.Parallel()
+	cluster, folder := clustertest.Start(t, clustertest.Options{Nodes: 3}), t.TempDir()
+	cluster.Run("synth", "health", "--from", "2025-01-01", "--days", "730", "--patients", "500", "--out", folder)
+	cluster.Run("dataset", "create", filepath.Join(folder, "health.yaml"))
+	cluster.Run("dataset", "policy", "health", "--unlock", "immediate")
+	load := func(table string) {
+		cluster.Run("load", "health", filepath.Join(folder, table+".parquet"), "--table", table, "--from", "2025-01-01", "--to", "2026-12-31", "--max-loss", "20")
+	}
+	manual, err := os.ReadFile("../../docs/cohorts.md")
+	clustertest.Must(t, err)
+	var requests []client.JobRequest
+	for _, example := range regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllSubmatch(manual, -1) {
+		requests = append(requests, client.JobRequest{SQL: string(example[1]), From: day.Date(2025, 1, 1), To: day.Date(2026, 12, 31), Rho: "0.0005"})
+	}
+
+	load("visits")
+	load("prescriptions")
+	if _, err := cluster.Admin.Quote(t.Context(), requests[0]); !apitypes.HasCode(err, "day_not_loaded") || !strings.Contains(err.Error(), "in labs") {
+		t.Errorf("before labs is loaded, got %v", err)
+	}
+	load("labs")
+
+	newUse, stays := &requests[4], requests[3]
+	newUse.From, newUse.To = client.FromWhere, client.FromWhere
+	if quote, err := cluster.Admin.Quote(t.Context(), *newUse); err != nil || quote.From != day.Date(2025, 7, 5) || quote.Price.Slice == nil {
+		t.Errorf("a look-back of 180 days got %+v, %v", quote, err)
+	}
+	for i, request := range requests {
+		first, retry := submit(t, cluster.Through(1), fmt.Sprint(i), request, http.StatusOK), submit(t, cluster.Through(2), fmt.Sprint(i), request, http.StatusOK)
+		var job client.Job
+		if clustertest.Must(t, json.Unmarshal(first.Body, &job)); len(job.Rows) == 0 || job.Charged.String() != "0.0005" || string(first.Body) != string(retry.Body) {
+			t.Errorf("analysis %d got %s, and then %s", i+1, first.Body, retry.Body)
+		}
+	}
+
+	// Other limits make another request and another question.
+	stays.MaxDays = 10
+	submit(t, cluster.Admin, "3", stays, http.StatusConflict)
+	if quote, err := cluster.Admin.Quote(t.Context(), stays); err != nil || quote.Reused || quote.Saving < 18 || quote.Saving > 19 { // a patient has up to 186 days
+		t.Errorf("with a limit, got %+v, %v", quote, err)
+	}
+	limited := cluster.Run("query", "--json", "--from", "2025-01-01", "--to", "2026-12-31", "--rho", "0.0005", "--max-days", "10", stays.SQL)
+	if !strings.Contains(limited, "own limits") {
+		t.Errorf("the command got %s", limited)
+	}
+	export, answer := filepath.Join(folder, "export"), filepath.Join(folder, "answer")
+	clustertest.Must(t, os.WriteFile(answer, []byte(limited), 0o600))
+	cluster.Run("audit", "export", "health", "--out", export)
+	cluster.Run("audit", "verify", export, "--answers", answer)
+}
