@@ -15,13 +15,15 @@ const (
 	// A price of one part in negligibleParts of a day's cap is not worth a longer jitter:
 	// half a million such jobs take 1% of the cap.
 	negligibleParts = 50_000_000
+	// At one part in smallParts, 5,000 jobs on narrow slices take 2% of the cap for their time.
+	smallParts = 250_000
 
 	// leastJitter is too short to be worth shortening.
 	leastJitter = 2 * time.Microsecond
 	// briefJitter wastes so little that a job may buy it under any cap.
 	briefJitter = 64 * time.Microsecond
-	// longJitter is the most that a job may buy to lower its price.
-	longJitter = 25 * time.Millisecond
+	// A job may buy up to longJitter to make its price negligible, and up to longestJitter to make it small.
+	longJitter, longestJitter = 25 * time.Millisecond, 100 * time.Millisecond
 	// mostJitter is the most that a job is given where the proof needs more than it would buy.
 	mostJitter = time.Second
 
@@ -71,7 +73,7 @@ func (e Exposure) Price(limit Cap, dayCap Rho, breadth float64) TimePrice {
 		price.shortest = max(leastJitter, limit.provenJitter(time.Duration(max(1, e.Days))*e.Shift))
 		price.most = e.costAt(price.shortest)
 	}
-	price.least = min(price.least, price.most, max(dayCap/negligibleParts, e.costAt(longJitter)))
+	price.least = min(price.least, price.most, max(dayCap/negligibleParts, e.costAt(longJitter)), max(dayCap/smallParts, e.costAt(longestJitter)))
 	return price
 }
 

@@ -43,7 +43,7 @@ func TestTimeIsPaidForAndCostsNoMoreThanItDid(t *testing.T) {
 		if exposure.costAt(jitter+1) > part || part > exposure.BriefPrice().Part(cost) {
 			t.Fatalf("%v pays for a jitter of %v, which costs %v", part, jitter, exposure.costAt(jitter))
 		}
-		if jitter > max(longJitter, price.Jitter(MaxRho)) {
+		if jitter > max(longestJitter, price.Jitter(MaxRho)) {
 			t.Fatalf("an offer of %v buys a jitter of %v", cost, jitter)
 		}
 	})
@@ -57,6 +57,17 @@ func TestNarrowJobsThatFillEveryValueSpendLittleOnTime(t *testing.T) {
 		price := Exposure{200 * time.Nanosecond, 24}.Price(limit, dayCap, 1/float64(values))
 		if spent := jobs * price.Part(dayCap*values/jobs); spent > dayCap/50 {
 			t.Errorf("%d jobs on %d values spend %v of %v on time", jobs, values, spent, dayCap)
+		}
+	}
+}
+
+func TestFiveThousandNarrowCohortsSpendTwoPercentOnTime(t *testing.T) {
+	limit := mustCap(t, 10, 1e-7)
+	dayCap := limit.Rho / 100
+	for _, days := range []int{100, 272, 876} {
+		price := Exposure{1500 * time.Nanosecond, days}.Price(limit, dayCap, 1.0/2000)
+		if spent := 5000 * price.Part(dayCap/800); spent > dayCap/50 || price.TooSlow() {
+			t.Errorf("with %d days of a patient, they spend %v of %v on time", days, spent, dayCap)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,11 @@ import (
 // Limits are the limits on one patient that a job sets for itself, for a lower price. Zero means no limit.
 type Limits struct {
 	RowsPerDay, Days, Groups int
+}
+
+// mixedInto returns another hash for each set of limits, since each makes another question.
+func (l Limits) mixedInto(hash [sha256.Size]byte) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(hash[:], "%d %d %d", l.RowsPerDay, l.Days, l.Groups))
 }
 
 // Within returns the statement with a job's own limits.
@@ -100,7 +106,16 @@ func (d *derivedRows) complete() {
 	}
 	p.Program, p.Days, p.unitText = program, someDays(derived.Days, derived.Notes), describeUnit(dataset, program)
 	p.Notes = append(derived.Notes, p.Notes...)
+	for _, table := range tablesRead(dataset, program) {
+		meaning := meaningOf(table)
+		p.digest = sha256.Sum256(append(p.digest[:], meaning[:]...))
+	}
 	d.check()
+	// A program takes many times the memory of its encoding. No set of patients leaves a bucket.
+	const bytesPerEncoded = 16
+	encoded, err := program.MarshalBinary()
+	syntax.Abandon(err)
+	p.Work.PlanBytes, p.Work.Scan.Distinct = p.Work.PlanBytes+bytesPerEncoded*int64(len(encoded)), false
 
 	steps, daysInGroup := 0, cmp.Or(mergedDays(dataset.Unit, p.Scan.Days, p.Scan.Keys), p.Scan.Days.Len())
 	d.reach = bounding.New(dataset, func(more int) {
@@ -130,7 +145,7 @@ func measuredRows(scan *column.Scan) *column.Filter {
 	return measured
 }
 
-// check has the executor check the program, and adds it to the plan's Work.
+// check has the executor check the program, so that one which is too large is refused before it is paid for.
 func (d *derivedRows) check() {
 	p := d.plan
 	var err error
@@ -139,7 +154,6 @@ func (d *derivedRows) check() {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "%v", err)
 	}
 	syntax.Abandon(err)
-	p.Work.Scan.Distinct = false // since no set of patients leaves a bucket
 }
 
 func (d *derivedRows) exposure() privacy.Exposure {
@@ -187,16 +201,22 @@ func (d *derivedRows) note() {
 	}
 }
 
+func tablesRead(dataset *schema.Dataset, program *cohort.Program) []*schema.Schema {
+	reads := bounding.Reads(program.Root)
+	return slices.DeleteFunc(slices.Clone(dataset.Tables), func(table *schema.Schema) bool {
+		return !slices.ContainsFunc(reads, func(read *cohort.Node) bool { return read.Table == table.Position })
+	})
+}
+
 // describeUnit says what the cap protects, and what loading keeps of each table that a program reads.
 func describeUnit(dataset *schema.Dataset, program *cohort.Program) string {
-	var limits []string
-	for _, table := range dataset.Tables {
-		if slices.ContainsFunc(bounding.Reads(program.Root), func(read *cohort.Node) bool { return read.Table == table.Position }) {
-			limits = append(limits, fmt.Sprintf("%d in %s", table.Unit.RowsPerDay, table.Name))
-		}
+	tables := tablesRead(dataset, program)
+	if len(tables) == 1 {
+		return tables[0].Unit.String()
 	}
-	if len(dataset.Tables) == 1 {
-		return dataset.Unit.String()
+	var limits []string
+	for _, table := range tables {
+		limits = append(limits, fmt.Sprintf("%d in %s", table.Unit.RowsPerDay, table.Name))
 	}
 	return dataset.Unit.String() + ". Of a day's rows, at most " + strings.Join(limits, ", ")
 }

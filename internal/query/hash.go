@@ -19,7 +19,10 @@ const hashFormat = 1
 // declarations that give the words their meaning. It covers nothing that the
 // planner or the compiler chose, and not the cost.
 func (p *Plan) Hash() [16]byte {
-	meaning := meaningOf(p.table)
+	var meaning [sha256.Size]byte
+	if p.Program == nil { // a derived table is the planner's choice, so the digest covers the stored tables in its place
+		meaning = meaningOf(p.table)
+	}
 	text := append(make([]byte, 0, 80), hashFormat)
 	text = append(append(text, p.digest[:]...), meaning[:]...)
 	text = binary.BigEndian.AppendUint32(text, uint32(p.Days.First))

@@ -48,8 +48,11 @@ func (p *planner) timePrice030() privacy.TimePrice {
 // price sets the plan's cost, and the noise and the jitter that the cost pays for.
 func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
 	if forTime.TooSlow() {
-		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "one patient could move this query's running time so far that hiding it would take too long: "+
-			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most")
+		instead := "ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most"
+		if p.Program != nil {
+			instead = "ask for fewer days, write EXISTS in place of a join, or allow fewer days between the joined rows"
+		}
+		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "one patient could move this query's running time so far that hiding it would take too long: %s", instead)
 	}
 	sensitivities := p.calibrate(ask, forTime)
 	if ask.Error != "" && p.hasPickedIntervals() {

@@ -89,6 +89,9 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 		rows := lookup.Digest()
 		bound.digest = sha256.Sum256(append(bound.digest[:], rows[:]...))
 	}
+	if s.limits != (Limits{}) {
+		bound.digest, bound.normalForm = s.limits.mixedInto(bound.digest), s.limits.mixedInto(bound.normalForm)
+	}
 	return bound
 }
 

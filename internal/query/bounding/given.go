@@ -132,6 +132,12 @@ func (a *Analysis) require(e *cohort.Expr, values Domain, row []Domain) {
 	case cohort.Subtract:
 		a.require(e.Args[0], values.plus(valuesOf(e.Args[1])), row)
 		a.require(e.Args[1], valuesOf(e.Args[0]).plus(values.negated()), row)
+	case cohort.Greatest:
+		for _, arg := range e.Args {
+			if _, high := values.Ends(); a.Of(arg, row).Null == NeverNull {
+				a.require(arg, Between(-beyond, high), row)
+			}
+		}
 	case cohort.Map:
 		misses := func(step cohort.Span) bool { return !values.Has(step.Value) }
 		a.require(e.Args[0], Listing(slices.DeleteFunc(slices.Clone(e.Spans), misses)), row)

@@ -102,7 +102,26 @@ func numbersOf(values []value) []*cohort.Expr {
 // node compiles an expression. A part that reads one column becomes a table of its values, which is exactly what a plain
 // scan would make of it. Arithmetic stays arithmetic, so that the executor can see the range in b.day <= a.day + 30.
 func (c compiler) node(n *expr.Node) value {
-	c.spend(4)
+	const mostTerms = 10_000
+	v := c.unmeasured(n)
+	if c.spend(4 + c.sizeOf(v.number)); c.sizeOf(v.number) > mostTerms {
+		syntax.Refuse(syntax.TooComplex, n.Offset, "this expression has too many terms: simplify it")
+	}
+	return v
+}
+
+// sizeOf counts a shared part each time that it is used, as any walk over the expression would.
+func (l *lowering) sizeOf(e *cohort.Expr) int {
+	if l.sizes[e] == 0 {
+		l.sizes[e] = 1
+		for _, arg := range e.Args {
+			l.sizes[e] += l.sizeOf(arg)
+		}
+	}
+	return l.sizes[e]
+}
+
+func (c compiler) unmeasured(n *expr.Node) value {
 	switch {
 	case n.Op == expr.Constant:
 		e := encodingFor(n.Type, []expr.Value{n.Value})
@@ -144,6 +163,8 @@ func (c compiler) byOperation(n *expr.Node) value {
 		return value{c.ofOrdered(cohort.AtMost, n.Args).number, whole}
 	case n.Op == expr.Case:
 		return c.choice(n)
+	case n.Function == expr.Larger && n.Args[1].Function == expr.Minus && n.Args[1].Args[0].Op == expr.Constant && expr.Equal(n.Args[0], n.Args[1].Args[1]):
+		return c.ofOrdered(cohort.Greatest, n.Args) // ABS, whose two sides are NULL together
 	}
 	if operation := arithmetic[n.Function]; operation != nil {
 		return operation(c, c.nodes(n.Args...))

@@ -2,6 +2,7 @@ package lower
 
 import (
 	"slices"
+	"strings"
 
 	"ration/internal/cohort"
 	"ration/internal/day"
@@ -158,7 +159,7 @@ func (d *deriver) noteWideBound(amount *tree.Expr) {
 	for _, column := range columnsOf(amount) {
 		if v := c.column(column); v.grows && d.bind(amount).Find(isCapped) == nil {
 			_, high := c.domainOf(v).Ends()
-			d.note("One patient can make %s as large as %s, and the noise is in proportion. Cap it with LEAST for less noise.", column.Name, expr.AppendNumber(nil, v.decode(high)))
+			d.note("One patient's %s can reach %s, and the noise is in proportion. Cap it with LEAST for less noise.", strings.ToUpper(column.Name), expr.AppendNumber(nil, v.decode(high)))
 		}
 	}
 }
@@ -196,7 +197,7 @@ func (d *deriver) ofRow(e *tree.Expr, purpose use) *tree.Expr {
 		by = d.newColumn(c.node(n), n, purpose)
 	}
 	if by == nil && e.Kind == syntax.Column {
-		syntax.Refuse(syntax.NeedsBound, e.Offset, "one patient can make %s so large that hiding them would drown the answer in noise: cap it, as in LEAST(%[1]s, 10000)", e.Text)
+		syntax.Refuse(syntax.NeedsBound, e.Offset, "one patient can make this so large that hiding them would drown the answer in noise: cap it, as in LEAST(total, 10000)")
 	}
 	if by == nil {
 		by = e.Map(func(part *tree.Expr) *tree.Expr { return d.ofRow(part, purpose) })

@@ -62,7 +62,8 @@ type lowering struct {
 	binder       expr.Binder
 	bound        map[*tree.Expr]*expr.Node
 	columns      map[int]*tree.Column // by number, once they have been bound
-	casts        []expr.TextCast      // to or from text, which are checked on each value that they meet
+	sizes        map[*cohort.Expr]int
+	casts        []expr.TextCast // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
 	dictionaries []*dictionary // of stored columns
 }
@@ -71,7 +72,7 @@ func newLowering(request Request) *lowering {
 	steps := 0
 	l := &lowering{
 		dataset: request.Dataset, days: request.Days,
-		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{},
+		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
 	}
 	l.spend = func(more int) {
 		if steps += more; steps > mostSteps {
