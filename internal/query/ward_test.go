@@ -192,6 +192,7 @@ var phrases = map[string][]string{
 		"SELECT code AS key, {key} AS key, {measure} AS m FROM ({events}) $a GROUP BY 1, 2",
 		"SELECT COUNT(*) AS m FROM (SELECT patient_id FROM ({events}) $a {set} SELECT patient_id FROM ({events}) $b) $c",
 		"SELECT COUNT(DISTINCT $a.patient_id) AS m, COUNT(DISTINCT $b.patient_id) AS n FROM ({events}) $a {join} ({events}) $b ON {on}",
+		"SELECT $b.day IS NULL AS key, COUNT(DISTINCT $a.patient_id) AS m FROM ({events}) $a LEFT JOIN ({events}) $b ON {on} GROUP BY 1",
 		"SELECT {key} AS key, COUNT(DISTINCT $a.visit_id) AS m FROM {table} $a JOIN ({events}) $b ON {on} GROUP BY 1",
 	},
 }

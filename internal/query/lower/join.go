@@ -14,10 +14,10 @@ func isOperator(e *tree.Expr, name string) bool { return e.Kind == syntax.Operat
 // join picks the cheapest operator that gives the same result. Pairs of rows cost time, memory and budget, so it makes them only where they are needed.
 func (l *lowering) join(relation *tree.Relation, above need) rows {
 	kind, left, right := relation.Kind, relation.Inputs[0], relation.Inputs[1]
-	// A side is only tested if its rows may be repeated at will, and all that is read of them is that they are the patient's.
+	// A side is only tested if its rows may be repeated at will, and all that is read of them is that they are there.
 	isOnlyTested := func(side *tree.Relation) bool {
 		return above.distinct && side.Op != tree.Public && !slices.ContainsFunc(above.among(side.Visible()), func(column *tree.Column) bool {
-			return column.Role != tree.Patient || !hasValue(side, column.At(0))
+			return !hasValue(side, column.At(0)) || column.Role != tree.Patient && (kind != tree.Left || l.isValueRead(column, relation))
 		})
 	}
 	if kind == tree.Inner && !relation.Lateral && right.Op != tree.Public && isOnlyTested(left) {
@@ -44,8 +44,8 @@ func (l *lowering) join(relation *tree.Relation, above need) rows {
 		return marked
 	case kind == tree.Left && isOnlyTested(right): // as for COUNT(DISTINCT b.patient_id)
 		marked, exists := l.mark(r, right, conditions)
-		for _, patient := range above.among(right.Visible()) {
-			marked.values[patient] = value{choose(exists, always, null), thePatient.encoding}
+		for _, column := range above.among(right.Visible()) {
+			marked.values[column] = value{choose(exists, always, null), encoding{role: column.Role, scale: 1}}
 		}
 		return marked
 	}
@@ -58,6 +58,16 @@ func (l *lowering) join(relation *tree.Relation, above need) rows {
 		r = l.withoutRepeats(r, above.with(read...).among(left.Visible()))
 	}
 	return l.pairs(kind, r, left, right, conditions, above)
+}
+
+// isValueRead reports whether anything outside a join does more with a column than test it for NULL.
+func (l *lowering) isValueRead(column *tree.Column, join *tree.Relation) (isRead bool) {
+	outside := &tree.Expr{Args: append(exprsOf(l.aggregate.Input, join), l.aggregate.Expressions()...)}
+	forEachPart([]*tree.Expr{outside}, func(part *tree.Expr) {
+		l.spend(2)
+		isRead = isRead || !isOperator(part, "is null") && slices.ContainsFunc(part.Parts(), func(arg *tree.Expr) bool { return arg != nil && tree.ColumnOf(arg) == column })
+	})
+	return isRead
 }
 
 var joinOperators = map[tree.JoinKind]cohort.Operator{tree.Inner: cohort.Join, tree.Left: cohort.LeftJoin, tree.Full: cohort.FullJoin}

@@ -52,12 +52,13 @@ type Derived struct {
 
 // lowering is the state of one translation.
 type lowering struct {
-	dataset  *schema.Dataset
-	days     day.Range
-	analysis *bounding.Analysis
-	spend    func(steps int)
-	outer    outerQuery // around the relation that is being lowered
-	notes    []string
+	dataset   *schema.Dataset
+	aggregate *tree.Aggregate
+	days      day.Range
+	analysis  *bounding.Analysis
+	spend     func(steps int)
+	outer     outerQuery // around the relation that is being lowered
+	notes     []string
 
 	binder       expr.Binder
 	bound        map[*tree.Expr]*expr.Node
@@ -71,7 +72,7 @@ type lowering struct {
 func newLowering(request Request) *lowering {
 	steps := 0
 	l := &lowering{
-		dataset: request.Dataset, days: request.Days,
+		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
 	}
 	l.spend = func(more int) {

@@ -151,10 +151,18 @@ func (l *lowering) input(relation *tree.Relation, above need, exprs ...*tree.Exp
 
 // outerColumns returns the columns that a relation reads, and that no operator in it adds.
 func outerColumns(relation *tree.Relation) []*tree.Column {
-	var exprs []*tree.Expr
 	inside := slices.Collect(relation.Walk)
-	for _, r := range inside {
-		exprs = slices.Concat(exprs, r.Conditions, r.Partition, sortKeys(r.Order), definitions(r.Columns), slices.Concat(r.Arms...))
+	return slices.DeleteFunc(columnsOf(exprsOf(relation, nil)...), func(column *tree.Column) bool { return slices.Contains(inside, column.Of) })
+}
+
+// exprsOf returns the expressions of a relation and all those under it, leaving out one branch.
+func exprsOf(r, except *tree.Relation) []*tree.Expr {
+	if r == except {
+		return nil
 	}
-	return slices.DeleteFunc(columnsOf(exprs...), func(column *tree.Column) bool { return slices.Contains(inside, column.Of) })
+	exprs := slices.Concat(r.Conditions, r.Partition, sortKeys(r.Order), definitions(r.Columns), slices.Concat(r.Arms...))
+	for _, input := range r.Inputs {
+		exprs = append(exprsOf(input, except), exprs...)
+	}
+	return exprs
 }
