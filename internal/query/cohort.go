@@ -70,8 +70,8 @@ func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *plann
 	derived := lower.Lower(s.requestToLower(a, days))
 	// A charged job is planned again from the days that it paid for, so its plan may not depend on a wider range that was asked for.
 	for round := 1; derived.Days != days && days != (day.Range{}); round++ {
-		if round > mostRounds { // as when each of two events must follow the other
-			refuseNoRows(derived.Notes)
+		if round > mostRounds {
+			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "the conditions on dates rule out more days each time that they are applied: look for two events that must each follow the other")
 		}
 		days = someDays(derived.Days, derived.Notes)
 		derived = lower.Lower(s.requestToLower(a, days))

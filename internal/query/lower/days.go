@@ -9,6 +9,23 @@ import (
 	"ration/internal/query/bounding"
 )
 
+// narrowest narrows a program until that takes away no more days, since what one Read loses can narrow another.
+func (l *lowering) narrowest(root *cohort.Node) *cohort.Node {
+	const mostPasses = 12
+	for pass, before := 0, -1; pass < mostPasses; pass++ {
+		root = l.narrowed(root, l.analysis.Columns(root))
+		days := 0
+		for _, read := range bounding.Reads(root) {
+			days += read.Days.Len()
+		}
+		if days == before {
+			break
+		}
+		before = days
+	}
+	return root
+}
+
 // narrowed returns a copy of a node in which each Read has only the days that can matter. Only the node's rows whose
 // values lie in wanted matter, and the copy yields all of those. So if a visit must be in 2026, and a prescription
 // within the 90 days before it, prescriptions are read from 3 October 2025.

@@ -114,7 +114,7 @@ func (l *lowering) root(aggregate *tree.Aggregate, wanted need) rows {
 	passing := &tree.Relation{Op: tree.Filter, Inputs: []*tree.Relation{aggregate.Input}, Conditions: termsOf(aggregate.Select.Where)}
 	l.checkPatients(passing)
 	r := l.lower(passing, wanted)
-	r.node = l.narrowed(r.node, l.analysis.Columns(r.node))
+	r.node = l.narrowest(r.node)
 	return r
 }
 
