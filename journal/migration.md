@@ -18,7 +18,7 @@ A charge pins a load's version and history, so neither may change.
 1. Once every node runs 0.4.0, the catalog's leader reads each block that a job may need, and stores its rows as parcels of the load that made it. A parcel also has the block's former and doubted patients.
 2. It counts the parcels' copies, and commits one entry that lists them.
 3. The keepers apply those loads, whose kind drops no row, and make a checkpoint as they would after any load. Jobs still read the blocks, so none waits for this. Loads do wait.
-4. The checkpoint ends the migration. Jobs read segments, and the nodes and the vault's cleaner delete the blocks.
+4. The checkpoint ends the migration. Jobs read segments, and the nodes delete the blocks. No block ever reaches a vault: one that is attached meanwhile counts as filled only once it has the parcels.
 
 ## Why it is safe
 
@@ -28,7 +28,7 @@ A charge pins a load's version and history, so neither may change.
 | A load of blocks commits meanwhile. | The entry names the last load's history, and is refused if there is another. A load of blocks is refused after the entry. |
 | A job needs a replaced block that was not copied. | A block is passed over only if the ledger says that no job needs it, also after a restore. If that were wrong, the job would fail and not count zero: a bucket marks a day without a parcel as lost. |
 | A patient is given days again. | A block lists all who were ever kept on its day, so the current blocks are the whole record. |
-| Blocks are deleted too soon. | A node deletes them once its catalog has the checkpoint, whose files were counted on the nodes and put in the vault first. The vault's cleaner also waits until that entry is shipped. |
+| Blocks are deleted too soon. | A node deletes them once its catalog has the checkpoint, whose files were counted on the nodes and put in the vault first. |
 | A job pays for time at the lower price of segments, and reads blocks. | The lower price belongs to a new revision of the schema, which the checkpoint makes. A node that knows the revision no longer reads blocks. |
 
 ## Lost days

@@ -29,7 +29,7 @@ answer there. It needs no running node, and fails if anything is missing or dama
 		}
 		return printResult(command, drill, func(w io.Writer) {
 			printPlans(w, drill.Groups)
-			fmt.Fprintf(w, "The cluster can be restored, with %d blocks and %d answers. Nothing was changed.\n", drill.Blocks, drill.Answers)
+			fmt.Fprintf(w, "The cluster can be restored, with %d files of rows and %d answers. Nothing was changed.\n", drill.Blocks, drill.Answers)
 		})
 	}
 	return command

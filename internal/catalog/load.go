@@ -128,7 +128,7 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 		return refuse(CodeInvalid, "a load needs at least one day")
 	case change.Delivery != nil:
 		return v.checkTrial(d, change)
-	case d.OnSegments():
+	case d.OnSegments() || v.Vault != nil && len(change.Digests) > 0: // a vault takes no day blocks
 		return refuse(CodeConflict, "%s moved to a newer format during this load, so the load changed nothing: run it again", d.Schema.Name)
 	case change.Counted != 0 && !v.StillHasCopiesOf(change.Counted):
 		return refuse(CodeConflict, "a node was removed, or a vault was attached, just as this load ended, so it changed nothing: run it again")

@@ -69,7 +69,7 @@ func TestAMigrationSurvivesTheDeathOfAllNodesAtEachStep(t *testing.T) {
 }
 
 // The script beside the archive says what release 0.3.0 loaded into it.
-func TestKeptDaysAndLostDaysMigrateAndTheVaultDropsItsBlocks(t *testing.T) {
+func TestKeptDaysAndLostDaysMigrateAndReachTheVault(t *testing.T) {
 	t.Parallel()
 	cluster, vault := startArchive(t, "testdata/kept-days/0.3.0-with-public-test-keys.zip"), t.TempDir()
 	load := func(dataset string, first, last int, rows string, flags ...string) (string, error) {
@@ -110,12 +110,9 @@ func TestKeptDaysAndLostDaysMigrateAndTheVaultDropsItsBlocks(t *testing.T) {
 	mustLoad("restored", 1, 6, "1:2 1:6 2:6 3:4 3:6 4:6 5:6", "--append")
 	wantCounts("restored", 1, 1, 0, 1, 0, 3)
 
-	clustertest.Await(t, func() error {
-		if blocks := filesUnder(filepath.Join(vault, "blocks", "2"), ""); len(blocks) < 2 {
-			return fmt.Errorf("the vault has %d blocks of the dataset that can't migrate yet", len(blocks))
-		}
-		return nil
-	})
+	if status, err := cluster.Admin.Status(t.Context()); err != nil || !status.Vault.Backfilling {
+		t.Fatalf("the vault counts as filled without the dataset that can't migrate yet: %v", err)
+	}
 	wantCounts("holed", 1)
 	for _, flag := range []string{"--append", "--dry-run"} {
 		if output, err := load("holed", 2, 2, "1:2", flag); err == nil || !strings.Contains(output, "is lost") || filesUnder(cluster.Dir, ".block") == nil {
@@ -126,5 +123,6 @@ func TestKeptDaysAndLostDaysMigrateAndTheVaultDropsItsBlocks(t *testing.T) {
 	mustLoad("holed", 4, 4, "1:4 2:4")
 	wantCounts("holed", 1, 1, 1, 1)
 	awaitNoFiles(t, cluster.Dir, ".block")
-	awaitNoFiles(t, filepath.Join(vault, "blocks"), "")
+	cluster.AwaitHealthy()
+	cluster.Run("vault", "drill", "--config", cluster.ConfigDir(1))
 }

@@ -194,7 +194,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.accounts = account.New(n.catalog, n.ledger)
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.store, err = blockstore.Open(blockstore.Config{
-		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
+		Dir: blocksFolder, Transport: n.transport, Catalog: n.catalog,
 		Spared:    n.ledger.Spared,
 		OldestPin: n.ledger.OldestPin,
 		Memory:    memory, Admission: n.admission, Logger: n.logger,

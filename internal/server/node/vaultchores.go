@@ -15,11 +15,9 @@ import (
 
 const (
 	choreInterval = 500 * time.Millisecond
-	// The vault's blocks are compared with the catalog after each load, and otherwise this often.
-	blockCheckInterval = time.Hour
-	tidyRetryInterval  = 5 * time.Second
-	// While superseded blocks are pinned, the pause is this part of the time since the last load.
-	pinnedPauseDivisor = 4
+	// The vault's segments are compared with the catalog after each checkpoint, and otherwise this often.
+	tidyInterval      = time.Hour
+	tidyRetryInterval = 5 * time.Second
 )
 
 // tendVault keeps the vault's rows and answers in step with the cluster's. Each chore has its own loop,
@@ -32,7 +30,6 @@ func (n *node) tendVault(ctx context.Context) {
 		"copy older rows and answers to the vault": n.ifCatalogLeader(n.backfiller(ctx)),
 		"fetch answers from the vault":             n.ifCatalogLeader(n.refiller(ctx)),
 		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
-		"tidy the vault's blocks":                  n.ifCatalogLeader(n.blockTidier(ctx)),
 	} {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
 	}
@@ -78,8 +75,11 @@ func (n *node) backfiller(ctx context.Context) chore {
 		if started != view.Vault.BackfillStarted {
 			answers, started = n.answers.NewBackfill(), view.Vault.BackfillStarted
 		}
-		if err := errors.Join(n.store.FillVault(ctx), n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers)); err != nil {
+		if err := errors.Join(n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers)); err != nil {
 			return err
+		}
+		if slices.ContainsFunc(view.Datasets(), func(dataset *catalog.Dataset) bool { return !dataset.OnSegments() }) {
+			return errors.New("a dataset's rows reach the vault only once they have moved to this release's format")
 		}
 		return n.catalog.EndBackfill(ctx, started)
 	}
@@ -130,39 +130,8 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 		if !view.Vault.Backfilling {
 			err = errors.Join(err, n.segments.FillVault(ctx))
 		}
-		if tidied, dueAt = view.Version, time.Now().Add(blockCheckInterval); err != nil {
+		if tidied, dueAt = view.Version, time.Now().Add(tidyInterval); err != nil {
 			dueAt = time.Now().Add(tidyRetryInterval)
-		}
-		return err
-	}
-}
-
-// blockTidier deletes the blocks that are no longer needed, and replaces any that have gone missing.
-func (n *node) blockTidier(ctx context.Context) chore {
-	cleaner := n.store.NewVaultCleaner(n.ledger.ShippedPin)
-	var load uint64
-	var loadedAt, dueAt time.Time
-	return func(view *catalog.View) error {
-		newest := newestLoad(view)
-		for _, dataset := range view.Datasets() {
-			newest = max(newest, dataset.Revision) // a migration ends with one
-		}
-		if newest != load || loadedAt.IsZero() {
-			load, loadedAt = newest, time.Now()
-		} else if time.Now().Before(dueAt) {
-			return nil
-		}
-		dueAt = time.Now().Add(min(blockCheckInterval, time.Since(loadedAt)/pinnedPauseDivisor))
-		// A cluster that is fenced off would otherwise put back what the restored one has deleted.
-		if _, err := n.catalog.ConfirmShipped(ctx); err != nil {
-			return err
-		}
-		pinned, err := cleaner.Clean(ctx)
-		if !view.Vault.Backfilling {
-			err = errors.Join(err, n.store.FillVault(ctx))
-		}
-		if err == nil && !pinned {
-			dueAt = time.Now().Add(blockCheckInterval)
 		}
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"ration/internal/store/answerstore"
-	"ration/internal/store/blockstore"
 	"ration/internal/store/segmentstore"
 )
 
@@ -27,13 +26,9 @@ func (s Source) Drill(ctx context.Context) (drill Drill, err error) {
 	if err != nil {
 		return drill, err
 	}
-	blocks, lost, blocksErr := blockstore.CheckVault(ctx, s.Store, view)
+	blocks, lost, blocksErr := segmentstore.CheckVault(ctx, s.Store, view)
 	answers, damaged, answersErr := answerstore.CheckVault(ctx, s.Store)
-	files, lostDays, filesErr := segmentstore.CheckVault(ctx, s.Store, view)
-	for _, days := range lostDays {
-		lost = append(lost, blockstore.LostDays(days))
-	}
-	faults := []error{blocksErr, filesErr, answersErr}
+	faults := []error{blocksErr, answersErr}
 	for _, days := range lost {
 		faults = append(faults, fmt.Errorf("the vault lacks the rows of %s for %s", days.Dataset, days.Days))
 	}
@@ -43,5 +38,5 @@ func (s Source) Drill(ctx context.Context) (drill Drill, err error) {
 	if view.Vault.Backfilling {
 		faults = append(faults, ErrBackfilling)
 	}
-	return Drill{plans, blocks + files, answers}, errors.Join(faults...)
+	return Drill{plans, blocks, answers}, errors.Join(faults...)
 }

@@ -273,7 +273,7 @@ func (s *Store) scrub(kept map[key]*blockCopy, all bool) (damaged int) {
 	return damaged
 }
 
-// fetch copies a stripe's blocks from other nodes, or else from the vault, and returns how many it got.
+// fetch copies a stripe's blocks from other nodes, and returns how many it got.
 // Nodes start at different holders, to spread the work.
 func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 	p := s.placementOf(view)
@@ -298,7 +298,7 @@ func (s *Store) fetch(view *catalog.View, keys []key) (fetched int) {
 			s.nudge() // to bring them into memory
 		}
 	}
-	return fetched + s.fetchFromVault(view, keys)
+	return fetched
 }
 
 // handOver drops those of a stripe's copies that all its keepers vouch for, and

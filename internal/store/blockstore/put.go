@@ -55,7 +55,6 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, draft Draft, 
 	base := &blockstorepb.Base{FirstDay: int32(draft.Days.First), LastDay: int32(draft.Days.Last), Begun: draft.Base.Begun, Alone: draft.Base.Alone}
 	batches, ctx := errgroup.WithContext(ctx)
 	batches.SetLimit(parallelBatches)
-	batches.Go(func() error { return s.putInVault(ctx, draft, keys, blocks) })
 	for _, group := range byStripe(keys) {
 		for len(group) > 0 {
 			count, size := 0, 0
@@ -150,10 +149,7 @@ func (s *Store) Confirm(ctx context.Context, dataset *catalog.Dataset, draft Dra
 		digests, err = s.countCopies(ctx, appendKeys(nil, dataset.ID, draft.ID, draft.Days))
 		return err
 	})
-	if err != nil {
-		return "", err
-	}
-	return digests, s.confirmInVault(ctx, dataset.ID, &catalog.Load{ID: draft.ID, Days: draft.Days, Digests: digests})
+	return digests, err
 }
 
 // countCopies takes the keys of consecutive days.

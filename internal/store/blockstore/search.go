@@ -91,12 +91,7 @@ func (s *Store) search(view *catalog.View, keys []key) (calls int) {
 	everyone := slices.Collect(maps.Keys(view.Peers()))
 	keys, allReplied := s.seek(s.ctx, view, everyone, blockstorepb.BlockRequest_SEEK_STRAYS, keys, s.sightings.noteSeen)
 	isNews := false
-	var inVault []key // which their keepers are fetching
-	if allReplied {
-		inVault = s.mayBeInVault(view, keys)
-	}
-	s.sightings.update(inVault, func(last *sighting) { last.standing = unfound })
-	s.sightings.update(without(keys, inVault), func(last *sighting) {
+	s.sightings.update(keys, func(last *sighting) {
 		isNews = isNews || allReplied && last.standing != lost
 		switch {
 		case !allReplied:

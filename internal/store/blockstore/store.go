@@ -1,4 +1,5 @@
-// Package blockstore keeps copies of blocks on the cluster's nodes and scans them.
+// Package blockstore keeps and scans the day blocks of release 0.3.0 and earlier. It serves a dataset only during
+// an upgrade: until every node has this release, and package migration has moved the rows to segments.
 //
 // A block is immutable and named by its dataset, day and load. The catalog says
 // which load is current for a day, and where copies belong follows from the
@@ -24,7 +25,6 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/store/scanning"
-	"ration/internal/vault"
 )
 
 // MaxBlockBytes bounds one day's block, so that it fits one call.
@@ -64,8 +64,6 @@ type Config struct {
 	// Spared, unless it is nil, names the nodes that should scan only what no other holder
 	// can. This node may be one. It is called for every scan, so it must be quick.
 	Spared func(transport.NodeID) bool
-	// Vault is used only once the catalog has one.
-	Vault vault.Link
 }
 
 // limits are the same on every node. Only tests shorten them.
@@ -104,9 +102,6 @@ type Store struct {
 	sightings  sightings
 	turnsAsked sync.Map // when, by the dataset's ID
 
-	vault          vault.Link
-	damagedInVault sync.Map // has each vaultFile that this node could not read
-
 	// Only maintenance uses these.
 	soughtAt    time.Time // when it last looked for doubtful blocks
 	cannotStore bool      // its last write failed, which is logged once
@@ -132,7 +127,6 @@ func open(config Config, limits limits) (*Store, error) {
 		isSpared:  config.Spared,
 		wake:      make(chan struct{}, 1),
 
-		vault:      config.Vault,
 		oldestPin:  config.OldestPin,
 		superseded: superseded{blocks: map[key]retirement{}, histories: map[uint32]*history{}, wake: make(chan struct{}, 1)},
 		sightings:  sightings{blocks: map[key]sighting{}, wake: make(chan struct{}, 1)},

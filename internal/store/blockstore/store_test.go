@@ -23,7 +23,6 @@ import (
 	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/store/scanning"
-	"ration/internal/vault"
 )
 
 var (
@@ -36,7 +35,6 @@ var (
 // Node 1 decides the catalog, so tests leave it running.
 type cluster struct {
 	*catalogtest.Cluster
-	vault       *vault.Memory
 	t           testing.TB
 	limits      limits
 	memoryBytes int64
@@ -63,7 +61,7 @@ func newCluster(t *testing.T, nodes, replicas int, options ...func(*cluster)) *c
 }
 
 func startCluster(t testing.TB, nodes, replicas int, options ...func(*cluster)) *cluster {
-	c := &cluster{Cluster: catalogtest.New(t, nodes, 1, replicas), vault: vault.NewMemory(), t: t, limits: testLimits, stores: map[transport.NodeID]*Store{}}
+	c := &cluster{Cluster: catalogtest.New(t, nodes, 1, replicas), t: t, limits: testLimits, stores: map[transport.NodeID]*Store{}}
 	for _, option := range options {
 		option(c)
 	}
@@ -82,8 +80,7 @@ func (c *cluster) open(node transport.NodeID) {
 		old.Close()
 	}
 	store, err := open(Config{
-		Vault: c.vault,
-		Dir:   filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
+		Dir: filepath.Join(c.Dir(node), "blocks"), Transport: c.Transport(node), Catalog: c.Catalog(node),
 		Logger: slog.New(slog.DiscardHandler), Memory: scanning.NewMemory(cmp.Or(c.memoryBytes, 8<<30)), OldestPin: c.oldestPin, Spared: c.spared,
 		Admission: admissiontest.New(cmp.Or(c.cores, runtime.GOMAXPROCS(0))),
 	}, c.limits)

@@ -36,11 +36,7 @@ func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*
 	if err != nil {
 		return nil, err
 	}
-	wanted := fileOfLoad(keys[0], dataset.LoadOf(keys[0].load, d))
-	file := s.fetchFromNodes(ctx, wanted.key, wanted.digest)
-	if file == nil && s.catalog.View().Vault != nil && s.vault.Outage() == nil {
-		file, _ = readFromVault(ctx, s.vault, wanted) // a failure leaves it unavailable
-	}
+	file := s.fetchFromNodes(ctx, keys[0], dataset.LoadOf(keys[0].load, d).Digest(d))
 	if file != nil {
 		return column.Open(dataset.Schema.Tables[0], file[:len(file)-trailerBytes])
 	}

@@ -26,7 +26,7 @@ type Catalog interface {
 // Blocks is the store that a migration reads. A Dataset value that it is given may be an earlier one.
 type Blocks interface {
 	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.Block, error)
-	// Lost reports whether every node, and the vault, lack the block of one of some days.
+	// Lost reports whether every node lacks the block of one of some days.
 	Lost(dataset *catalog.Dataset, days day.Range) bool
 }
 
