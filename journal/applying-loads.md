@@ -74,7 +74,7 @@ Equal rows of two named sources are two visits. A row without a source is compar
 
 One bucket of 500,000 patients, 124 million rows and six columns, on one core of a busy Zen 5 machine, in a single run:
 
-    go test ./internal/bucket -run - -bench . -benchtime 1x -cpu 1 -runs 130
+    go test ./internal/bucket -run - -bench /labs -benchtime 1x -cpu 1 -runs 130
 
 | | One year | Ten years |
 |---|---|---|
@@ -83,3 +83,10 @@ One bucket of 500,000 patients, 124 million rows and six columns, on one core of
 | After a restart, 200 sources append to three days, and one merge follows | 0.39 s | 0.53 s |
 | Bytes that this writes | 13 MB | 13 MB |
 | Memory for all 200 states, with the masks that were read | 63 MB | 165 MB |
+
+Patients who come rarely cost more for each row, since each row is then a patient to look up. With 2 million patients and 12 million visits (`-bench /visits -runs 40`), a first load ran at 1.7 million rows/s.
+A quarter of that time was one cache miss for each patient, which nothing else could overlap. Copying the patients into order first, and counting bits before listing any days, together gave 2.3 million.
+
+## What the formats leave room for
+
+`Erase`, `Retire` and a table of patients with no day (`Undated`) work on a `State`, and have tests. No command reaches them yet.

@@ -57,13 +57,13 @@ func (a *applier) start(before *State) (err error) {
 		return err
 	}
 	a.state.noteLoad(load)
-	a.record, a.chooser = newRecord(a.state, load.Table.Unit, load.Days, a.files), newChooser(load, a.state.firstNulls[table])
+	a.record, a.chooser = newRecord(a.state, load.unit(), load.Days, a.files), newChooser(load, a.state.firstNulls[table])
 	return nil
 }
 
 func (s *State) noteLoad(load Load) {
-	if isFirst := len(s.firstNulls) == 0; isFirst || load.Days.First < s.begins {
-		s.begins = load.Days.First
+	if load.Days.First != Undated {
+		s.begins = min(s.begins, load.Days.First)
 	}
 	if _, found := s.firstNulls[load.Table.Position]; !found {
 		s.firstNulls[load.Table.Position] = nullCodes(load.Table)

@@ -109,6 +109,9 @@ func (s *State) Retire(dataset *schema.Dataset, before day.Day, files Files) (*S
 	}
 	for _, key := range s.partKeys() {
 		days := key.run.Days()
+		if days.Contains(Undated) {
+			continue
+		}
 		if days.Last < before {
 			delete(next.parts, key)
 		} else if days.First < before {

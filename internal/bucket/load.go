@@ -58,6 +58,18 @@ type Load struct {
 	Restore Restore
 }
 
+// Undated is the one day of each load of a table of patients, whose rows have no day. It is far
+// before any real day. It uses none of a patient's days, and is never retired.
+const Undated day.Day = -1 << 30
+
+// unit returns the limits on the load's patients.
+func (l *Load) unit() schema.Unit {
+	if l.Days.First == Undated {
+		return schema.Unit{RowsPerDay: l.Table.Unit.RowsPerDay}
+	}
+	return l.Table.Unit
+}
+
 // A Parcel names a file that EncodeParcel made, and the days of its header.
 type Parcel struct {
 	Name Name

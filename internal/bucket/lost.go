@@ -131,7 +131,7 @@ func (s *State) loseLoad(load Load, files Files) error {
 		}
 		e.setLost(e.part.lost | maskOf(days))
 		e.finish()
-		if load.Table.Unit.ProtectsPatient() {
+		if load.unit().ProtectsPatient() {
 			s.setUnrecorded(run, s.unrecorded[run]|maskOf(days))
 		}
 	}

@@ -25,6 +25,9 @@ type record struct {
 }
 
 func newRecord(s *State, unit schema.Unit, loaded day.Range, files Files) *record {
+	if !unit.ProtectsPatient() {
+		return &record{unit: unit}
+	}
 	first, last := loaded.First.Run(), max(loaded.First, loaded.Last).Run()
 	for run := range s.kept {
 		first, last = min(first, run), max(last, run)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -47,7 +48,7 @@ type partKey struct {
 // Empty returns a bucket before its first load.
 func Empty(hashes Range) *State {
 	return &State{
-		hashes: hashes, kept: map[day.Run]*keptRun{}, parts: map[partKey]*Part{},
+		hashes: hashes, begins: math.MaxInt32, kept: map[day.Run]*keptRun{}, parts: map[partKey]*Part{},
 		unrecorded: map[day.Run]dayMask{}, firstNulls: map[int][]uint32{},
 	}
 }
