@@ -36,11 +36,18 @@ func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err err
 	return columns, nil
 }
 
-// ColumnsOf returns the columns that a query can name: the unit, the day, and then the declared ones.
-func ColumnsOf(table *schema.Schema) []Column {
-	columns := []Column{{Name: table.Unit.Column, Type: expr.Text}, {Name: table.Day.Column, Type: expr.Date}}
+// ColumnsOf returns the columns of one of a dataset's lookups or tables. A table's are the unit, the day, and then the declared ones.
+func ColumnsOf(dataset *schema.Dataset, name string) (columns []Column) {
+	table := dataset.Table(name)
+	if table == nil {
+		for _, c := range dataset.Lookup(name).Columns {
+			columns = append(columns, Column{Name: c.Name, Type: tree.TypeOf(c.Type)})
+		}
+		return columns
+	}
+	columns = []Column{{Name: table.Unit.Column, Type: expr.Text}, {Name: table.Day.Column, Type: expr.Date}}
 	for i := range table.Columns {
-		columns = append(columns, Column{Name: table.Columns[i].Name, Type: tree.VariableOf(&table.Columns[i], 0, 0).Type})
+		columns = append(columns, Column{Name: table.Columns[i].Name, Type: tree.TypeOf(table.Columns[i].Type)})
 	}
 	return columns
 }

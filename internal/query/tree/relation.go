@@ -34,6 +34,9 @@ var types = map[schema.Type]expr.Type{
 	schema.Category: expr.Text, schema.Text: expr.Text, schema.ID: expr.Text,
 }
 
+// TypeOf returns the type that SQL gives to a declared one.
+func TypeOf(declared schema.Type) expr.Type { return types[declared] }
+
 // VariableOf returns a variable that can hold a declared column's values.
 func VariableOf(c *schema.Column, number, offset int) *expr.Node {
 	if t := types[c.Type]; t != expr.Text {

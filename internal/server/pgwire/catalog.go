@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/catalog"
-	"ration/internal/query"
 	"ration/internal/query/syntax"
 )
 
@@ -137,9 +136,6 @@ func (s *session) confirmedView() (*catalog.View, error) {
 	return view, cmp.Or(s.request.Revoked(view), doubt)
 }
 
-// firstTableOID is where PostgreSQL starts to number what users create.
-const firstTableOID = 16384
-
 func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 	switch subject {
 	case "none":
@@ -155,22 +151,37 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 		}
 		return all, nil
 	case "server":
-		return []facts{{"nspname": "public", "user": s.user.Name, "version": "PostgreSQL " + serverVersion + " (Ration)"}}, nil
+		return []facts{{"nspname": publicNamespace, "user": s.user.Name, "version": "PostgreSQL " + serverVersion + " (Ration)"}}, nil
 	}
 	view, err := s.confirmedView()
 	if err != nil {
 		return nil, err
 	}
-	byName := func(a, b *catalog.Dataset) int { return strings.Compare(a.Schema.Name, b.Schema.Name) }
-	for _, dataset := range slices.SortedFunc(slices.Values(view.Datasets()), byName) {
-		oid := strconv.Itoa(firstTableOID + int(dataset.ID))
-		table := facts{"nspname": "public", "relname": dataset.Schema.Name, "relkind": "r", "relpersistence": "p", "oid": oid, "attrelid": oid}
+	relations := relationsOf(view)
+	if subject == "namespaces" {
+		names := []string{publicNamespace}
+		for _, r := range relations {
+			names = append(names, r.namespace)
+		}
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			all = append(all, facts{"nspname": name})
+		}
+		return all, nil
+	}
+	onlyPublic := slices.ContainsFunc(sql, func(token syntax.Token) bool { return token.Is("pg_table_is_visible") || token.Is("current_schemas") })
+	for _, r := range relations {
+		if onlyPublic && r.namespace != publicNamespace {
+			continue
+		}
+		oid := strconv.Itoa(r.oid)
+		table := facts{"nspname": r.namespace, "relname": r.name, "relkind": "r", "relpersistence": "p", "oid": oid, "attrelid": oid}
 		table["schemaname"], table["tablename"], table["table_name"] = table["nspname"], table["relname"], table["relname"]
 		if subject == "tables" {
 			all = append(all, table)
 			continue
 		}
-		for i, c := range query.ColumnsOf(dataset.Schema.Tables[0]) {
+		for i, c := range r.columns {
 			kind := typeFacts(oids[c.Type])
 			table["attname"], table["attnum"], table["type"] = c.Name, strconv.Itoa(i+1), c.Type.String()
 			table["atttypid"], table["typname"] = kind["oid"], kind["typname"]

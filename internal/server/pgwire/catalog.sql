@@ -4,10 +4,11 @@
 -- The line before each says what it gets a row for, and then each column's name, type and cell. A cell
 -- that starts with $ is one of the facts in catalog.go. A query gets a row for
 --   server   once
---   tables   each dataset that it matches
---   columns  each column of those datasets
+--   namespaces  each schema that it matches
+--   tables   each table or lookup that it matches
+--   columns  each column of those
 --   types    each type of column that it matches
---   exists   once, to say whether it matches a dataset
+--   exists   once, to say whether it matches one
 --   none     nothing, since it asks for what no dataset has: keys, indexes, policies, domains and the like
 --   hstore   nothing, if it asks whether that extension's type exists
 
@@ -53,7 +54,7 @@ SELECT c.oid::regclass FROM pg_class c, pg_inherits i WHERE c.oid = i.inhparent 
 -- rows: none | oid:text:NULL | relkind:text:NULL | inhdetachpending:bool:NULL | pg_get_expr:text:NULL
 SELECT c.oid::regclass, c.relkind, inhdetachpending, pg_get_expr(c.relpartbound, c.oid) FROM pg_class c, pg_inherits i WHERE c.oid = i.inhrelid AND i.inhparent = '16384' ORDER BY pg_get_expr(c.relpartbound, c.oid) = 'DEFAULT', c.oid::regclass::text;
 
--- rows: server | Name:text:$nspname | Owner:text:ration
+-- rows: namespaces | Name:text:$nspname | Owner:text:ration
 SELECT n.nspname AS "Name", pg_get_userbyid(n.nspowner) AS "Owner" FROM pg_namespace n WHERE n.nspname !~ '^pg_' AND n.nspname <> 'information_schema' ORDER BY 1;
 
 -- rows: tables | oid:oid:$oid | nspname:text:$nspname | relname:text:$relname
@@ -83,7 +84,7 @@ SELECT pg_class.relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = pg
 -- rows: tables | relname:text:$relname
 SELECT pg_class.relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = pg_class.relnamespace WHERE pg_class.relkind = ANY (ARRAY['r', 'p']) AND pg_class.relpersistence != 't' AND pg_table_is_visible(pg_class.oid) AND pg_namespace.nspname != 'pg_catalog';
 
--- rows: server | nspname:text:$nspname
+-- rows: namespaces | nspname:text:$nspname
 SELECT pg_namespace.nspname FROM pg_namespace WHERE (pg_namespace.nspname NOT LIKE 'pg/_' || '%' ESCAPE '/') ORDER BY pg_namespace.nspname;
 
 -- rows: columns | name:text:$attname | format_type:text:$type | default:text:NULL | not_null:bool:f | table_name:text:$relname | comment:text:NULL | generated:text: | identity_options:text:NULL | collation:text:NULL
@@ -227,5 +228,5 @@ select relname, nspname, relkind from pg_class c, pg_namespace n where relkind i
 -- rows: columns | nspname:text:$nspname | relname:text:$relname | attname:text:$attname | atttypid:oid:$atttypid | typname:text:$typname | attnum:int2:$attnum | attlen:int2:-1 | atttypmod:int4:-1 | attnotnull:bool:f | relhasrules:bool:f | relkind:text:$relkind | oid:oid:$oid | pg_get_expr:text:NULL | case:oid:0 | typtypmod:int4:-1 | ?column?:int4:0 | attidentity:text: | relhassubclass:bool:f
 select n.nspname, c.relname, a.attname, a.atttypid, t.typname, a.attnum, a.attlen, a.atttypmod, a.attnotnull, c.relhasrules, c.relkind, c.oid, pg_get_expr(d.adbin, d.adrelid), case t.typtype when 'd' then t.typbasetype else 0 end, t.typtypmod, 0, attidentity, c.relhassubclass from (((pg_class c inner join pg_namespace n on n.oid = c.relnamespace and c.relname like 'visits' and n.nspname like 'public') inner join pg_attribute a on (not a.attisdropped) and a.attnum > 0 and a.attrelid = c.oid) inner join pg_type t on t.oid = a.atttypid) left outer join pg_attrdef d on a.atthasdef and d.adrelid = a.attrelid and d.adnum = a.attnum order by n.nspname, c.relname, attnum;
 
--- rows: server | nspname:text:$nspname
+-- rows: namespaces | nspname:text:$nspname
 SELECT pg_namespace.nspname FROM pg_namespace WHERE pg_namespace.nspname NOT LIKE 'pg_%' ORDER BY pg_namespace.nspname;

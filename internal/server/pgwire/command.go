@@ -57,7 +57,7 @@ func (s *session) commandOf(sql tokens) (command, error) {
 	}
 	sql = forPlanner(sql)
 	if match := columnsProbe.FindStringSubmatch(sql.String()); match != nil {
-		return s.probeCommand(match[1])
+		return s.probeCommand(match[1], match[2])
 	}
 	job, err := s.jobCommand(questionOf(sql))
 	if fault, ok := errors.AsType[*query.Error](err); ok && fault.Code == syntax.WrongType {
@@ -77,18 +77,22 @@ func (s *session) endTransaction(tag string, rest tokens) command {
 }
 
 // columnsProbe matches a query for no rows, by which tools such as dbplyr learn a table's columns.
-var columnsProbe = regexp.MustCompile(`^select (?:"?\w+"?\.)?\* from "?(\w+)"?(?: (?:as )?"?\w+"?)? (?:where ?\(?(?:0 ?= ?1|1 ?= ?0|false)\)?|limit 0)$`)
+var columnsProbe = regexp.MustCompile(`^select (?:"?\w+"?\.)?\* from (?:"?(\w+)"? ?\. ?)?"?(\w+)"?(?: (?:as )?"?\w+"?)? (?:where ?\(?(?:0 ?= ?1|1 ?= ?0|false)\)?|limit 0)$`)
 
-func (s *session) probeCommand(table string) (command, error) {
+func (s *session) probeCommand(namespace, name string) (command, error) {
 	if _, err := s.confirmedView(); err != nil {
 		return command{}, err
 	}
-	dataset, err := s.Dataset(s.request.ctx, table)
+	qualified := name
+	if namespace != "" && namespace != publicNamespace {
+		qualified = namespace + "." + name
+	}
+	dataset, err := s.DatasetWith(s.request.ctx, strings.ToLower(qualified))
 	if err != nil {
 		return command{}, err
 	}
 	probe := action(selectTag, func() {})
-	for _, c := range query.ColumnsOf(dataset.Schema.Tables[0]) {
+	for _, c := range query.ColumnsOf(dataset.Schema, name) {
 		probe.columns = append(probe.columns, column{c.Name, oids[c.Type]})
 	}
 	return probe, nil

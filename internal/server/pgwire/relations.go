@@ -1,0 +1,49 @@
+package pgwire
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"ration/internal/catalog"
+	"ration/internal/query"
+	"ration/internal/schema"
+)
+
+// A relation is a table or a lookup, as PostgreSQL's catalog would list it.
+type relation struct {
+	// namespace is publicNamespace if the name alone finds the relation, and otherwise its dataset's name.
+	namespace string
+	name      string
+	oid       int
+	columns   []query.Column
+}
+
+const (
+	publicNamespace = "public"
+	// firstTableOID is where PostgreSQL starts to number what users create.
+	firstTableOID = 16384
+)
+
+// relationsOf lists every dataset's tables and lookups, by namespace and name.
+func relationsOf(view *catalog.View) (all []relation) {
+	for _, dataset := range view.Datasets() {
+		add := func(name string, number int) {
+			namespace := dataset.Schema.Name
+			if found := view.DatasetsWith(name); len(found) == 1 && found[0] == dataset {
+				namespace = publicNamespace
+			}
+			all = append(all, relation{namespace, name, firstTableOID + int(dataset.ID)*2*schema.MaxTables + number, query.ColumnsOf(dataset.Schema, name)})
+		}
+		for i, table := range dataset.Schema.Tables {
+			add(table.Name, i)
+		}
+		for i, lookup := range dataset.Schema.Lookups {
+			add(lookup.Name, schema.MaxTables+i)
+		}
+	}
+	slices.SortFunc(all, func(a, b relation) int {
+		return cmp.Or(strings.Compare(a.namespace, b.namespace), strings.Compare(a.name, b.name))
+	})
+	return all
+}
