@@ -34,6 +34,17 @@ func (d *Dataset) SchemaAt(version uint64) *schema.Dataset {
 	return nil
 }
 
+// SchemaAsOf returns the revision that was the newest at a version of the catalog.
+func (d *Dataset) SchemaAsOf(version uint64) *schema.Dataset {
+	newest := revision{0, d.SchemaAt(0)}
+	for _, r := range append(slices.Clip(d.earlier), revision{d.Revision, d.Schema}) {
+		if newest.version < r.version && r.version <= version {
+			newest = r
+		}
+	}
+	return newest.schema
+}
+
 // Under returns the dataset with the same loads, and another revision as its Schema. It is nil if SchemaAt is.
 func (d *Dataset) Under(version uint64) *Dataset {
 	if version == d.Revision {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/schema"
 )
 
 // FirstBuckets is the number of buckets in a new dataset. It grows only by doubling.
@@ -97,13 +96,4 @@ func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
 		d.forgetLoads(next.Oldest.Version)
 		return nil
 	})
-}
-
-// SchemaAsOf returns the revision that was in force at a version of the catalog.
-func (d *Dataset) SchemaAsOf(version uint64) *schema.Dataset {
-	inForce := d.Schema
-	for i := 0; i < len(d.earlier) && d.Revision > version && d.earlier[i].version <= version; i++ {
-		inForce = d.earlier[i].schema
-	}
-	return inForce
 }

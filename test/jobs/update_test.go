@@ -31,9 +31,9 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 		clustertest.Must(t, os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600))
 		return filepath.Join(folder, name)
 	}
-	first := day.Date(2026, 3, 1)
+	first, cost := day.Date(2026, 3, 1), json.Number("1000")
 	load := func(table, text string, flags ...string) {
-		cluster.Run(append([]string{"load", "health", write("rows.csv", text), "--table", table, "--from", "2026-03-01", "--to", "2026-03-01"}, flags...)...)
+		cluster.Run(append([]string{"load", "health", write("rows.csv", text), "--table", table, "--from", first.String(), "--to", first.String()}, flags...)...)
 	}
 	type answer struct {
 		Rows    json.RawMessage
@@ -44,7 +44,7 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 	ask := func(id, sql string) (got answer) {
 		t.Helper()
 		clustertest.Await(t, func() error {
-			reply, err := cluster.Admin.SubmitRaw(t.Context(), id, client.JobRequest{SQL: sql, From: first, To: first, Rho: "1000"}, 0)
+			reply, err := cluster.Admin.SubmitRaw(t.Context(), id, client.JobRequest{SQL: sql, From: first, To: first, Rho: cost}, 0)
 			if got.body = reply.Body; err == nil && reply.Status != http.StatusOK {
 				err = fmt.Errorf("%s", reply.Body)
 			}
@@ -98,6 +98,21 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 	if retried := ask("by-code", byCode); !bytes.Equal(retried.body, before.body) {
 		t.Errorf("a retry got %s, and not %s", retried.body, before.body)
 	}
+
+	// A job waits for a locked day, which gains a code and a row meanwhile.
+	cluster.Run("dataset", "policy", "health", "--unlock", "paced")
+	first, cost = first+1, "30000"
+	load("visits", "patient_id,day,code\n1,2026-03-02,D\n")
+	submit(t, cluster.Admin, "waiting", client.JobRequest{SQL: notB, From: first, To: first, Rho: cost}, http.StatusAccepted)
+	cluster.Run("dataset", "update", write("health.yaml", strings.Replace(grown, "C, D]", "C, D, E]", 1)))
+	load("visits", "patient_id,day,code\n2,2026-03-02,E\n", "--append")
+	clustertest.Must(t, cluster.Admin.UnlockEarly(t.Context(), "health", day.Range{First: first, Last: first}, 1))
+	if got := want("waiting", notB, "[[1]]", true); !strings.Contains(strings.Join(got.Notes, " "), "Values were added to visits.code") {
+		t.Errorf("the notes are %q", got.Notes)
+	}
+	cost = "1000"
+	want("after-waiting", notB, "[[2]]", true)
+
 	cluster.Run("audit", "export", "health", "--out", filepath.Join(folder, "export"))
 	cluster.Run("audit", "verify", filepath.Join(folder, "export"))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ration/client"
+	"ration/internal/lab/synth"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -38,6 +39,17 @@ func TestClients(t *testing.T) {
 			"-c", `\d+`, "-c", `\d+ visits`, "-c", `\dv`,
 			"-c", "SET ration.error = 10; SET ration.intervals = on", "-c", count)
 		for _, want := range []string{"public | visits | table", "age | integer", "NOTICE: Charged rho", "count | count_low | count_high"} {
+			if !strings.Contains(output, want) {
+				t.Errorf("no %q in %s", want, output)
+			}
+		}
+	})
+	t.Run("psql with several tables", func(t *testing.T) {
+		_, err := f.Admin.CreateDataset(t.Context(), synth.HealthSchema())
+		clustertest.Must(t, err)
+		output := run(t, exec.Command("psql", "--version"), "-X", "-v", "ON_ERROR_STOP=1", "-c", `\dt`, "-c", `\dn`, "-c", `\d health.visits`, "-c", `\d codes`,
+			"-c", `SELECT * FROM "health"."visits" WHERE 0 = 1`)
+		for _, want := range []string{"public | labs | table", "(4 rows)", "health | ration", `Table "health.visits"`, "is_chronic | boolean", "visit_date | facility"} {
 			if !strings.Contains(output, want) {
 				t.Errorf("no %q in %s", want, output)
 			}

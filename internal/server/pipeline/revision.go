@@ -63,3 +63,23 @@ func updatesNamedIn(sql string, dataset *catalog.Dataset) (updates []byte) {
 	}
 	return updates
 }
+
+// laterValuesNotes warns of each column in the SQL that gained values between a job's submission and the loads that it pins.
+func laterValuesNotes(pinned *catalog.Dataset, release *client.Release) (notes []string) {
+	loaded := pinned.SchemaAsOf(release.Data.Version)
+	if loaded == pinned.Schema {
+		return nil
+	}
+	request, _, _ := chargeOf(&release.Request) // it has been planned
+	sql := strings.ToLower(request.SQL)
+	for _, table := range pinned.Schema.Tables {
+		for position, planned := range table.Columns {
+			_, later := loaded.ColumnByNumber(table.ColumnNumber(position))
+			if later != nil && later.Size() > planned.Size() && strings.Contains(sql, planned.Name) {
+				notes = append(notes, "Values were added to "+pinned.Schema.NameOf(table, &planned)+" after this job was submitted. "+
+					"Rows with those values passed no test of that column, and are in no group of it. A new job would count them.")
+			}
+		}
+	}
+	return notes
+}
