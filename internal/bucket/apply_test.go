@@ -269,3 +269,32 @@ func TestATableOfPatientsUsesNoDayAndOutlivesRetiring(t *testing.T) {
 		t.Errorf("%d visits were stored, and %d rows are left, of which %v are undated", tallies[0].Stored, s.Rows(), rows)
 	}
 }
+
+func TestAVisitThatIsSentAgainAfterAnUpdateIsNotTakenForANewOne(t *testing.T) {
+	t.Parallel()
+	files, table := newFiles(), newDataset(0, 0).Tables[0]
+	table.Columns[0].Other = new("a")
+	first := visitsOf(1, 7, 8)
+	first.Codes[0][1] = 1
+	s := must(Empty(allHashes).Apply(loadOf(table, Append, files, first), files))
+	updated := *table
+	updated.Columns = append(slices.Clone(table.Columns), table.Columns[1])
+	updated.Columns[0].Values = []string{"a", "b", "c"}
+	for _, c := range []struct {
+		what    string
+		patient uint64
+		codes   [][]uint32
+		unsure  int
+	}{
+		{"a value in the new column", 7, [][]uint32{{0}, {0}, {1}}, 1},
+		{"a new code in place of other", 7, [][]uint32{{2}, {0}, {2}}, 1},
+		{"a new code in place of a declared one", 8, [][]uint32{{2}, {0}, {2}}, 0},
+		{"another cost too", 7, [][]uint32{{2}, {1}, {1}}, 0},
+	} {
+		again := visitsOf(1, c.patient)
+		again.Codes = c.codes
+		if _, tallies := try(t, s, loadOf(&updated, Append, files, again), files); tallies[0].Unsure != c.unsure {
+			t.Errorf("with %s, the tally is %+v", c.what, tallies[0])
+		}
+	}
+}

@@ -199,8 +199,11 @@ func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
 	switch {
 	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):
 		tally.Unsure += pairOff(c.staying, c.rivals, nil)
-	case c.load.Kind == Append && len(c.ownColumns) < len(c.visitColumns) && c.load.Table.Unit.RowsPerDay > 1:
-		tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
+	case c.load.Kind == Append && c.load.Table.Unit.RowsPerDay > 1:
+		if len(c.ownColumns) < len(c.visitColumns) {
+			tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
+		}
+		tally.Unsure += c.countRecoded()
 	}
 }
 

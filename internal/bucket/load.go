@@ -93,7 +93,7 @@ type Tally struct {
 	// A repeat that has a key is not counted, since the key does tell.
 	Repeats int `json:"repeats,omitempty"`
 	// Unsure counts rows that may be a correction of a stored row which stays. Such a row has that row's key, or
-	// is appended and differs from it only in columns that come from the patient file.
+	// is appended and differs from it only in columns that come from the patient file, or in values that an update has added.
 	Unsure int `json:"unsure,omitempty"`
 	// Changed and Removed count the stored rows that go, and that the load doesn't bring again.
 	// A row is changed if another row of its patient takes its place.

@@ -103,13 +103,16 @@ func (t *trial) checkRepeats() error {
 	}
 	for i, tally := range t.days {
 		switch of := t.Days.First + day.Day(i); {
+		case tally.unsure > 0 && t.Kind.Folds():
+			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have the keys of stored rows that this load can't change, as only one of the two "+
+				"loads named a source; give --source only if the earlier load did", t.quote(int64(tally.unsure)), of)
 		case tally.unsure > 0 && t.table(t.dataset).Key != "":
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have other values than the stored rows with their keys; "+
 				"give --correct in place of --append, or --repeats keep if they are further rows", t.quote(int64(tally.unsure)), of)
 		case tally.unsure > 0:
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s differ from stored ones only in a column that counts from a date "+
-				"in the patient file, so they may be the same visits after that date was corrected; load the whole day without --append, "+
-				"or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
+				"in the patient file, or in codes or columns that were added to the schema, so they may be the same visits; "+
+				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
 		}
 	}
 	if counts := t.load.Counts; counts.MaybeFurther > 0 && counts.Stored > 0 && !t.request.SkipRepeats {

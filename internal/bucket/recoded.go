@@ -1,0 +1,33 @@
+package bucket
+
+import "slices"
+
+// An update of the schema changes how the same visit is coded. A column that was added gives it a value
+// where it had NULL, and a code that was added takes the place of NULL or of the column's other. So a feed
+// that sends its last days again after an update has rows that are repeats, but equal no stored row.
+
+// countRecoded counts the rivals that a stored row, which stays, may have turned into through an update.
+func (c *chooser) countRecoded() (count int) {
+	for _, rival := range c.rivals {
+		if !rival.paired && slices.ContainsFunc(c.staying, func(stored row) bool { return c.mayBeRecoded(stored, rival) }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *chooser) mayBeRecoded(a, b row) bool {
+	for _, column := range c.visitColumns {
+		older, newer := min(a.value(column), b.value(column)), max(a.value(column), b.value(column))
+		wasAdded := newer > at(c.firstNulls, column)
+		if older != newer && (!wasAdded || older != 0 && !c.isOther(column, older)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *chooser) isOther(column int, value uint32) bool {
+	declared := &c.load.Table.Columns[column]
+	return declared.Other != nil && string(declared.AppendText(nil, value-1)) == *declared.Other
+}
