@@ -207,7 +207,7 @@ func (s *Store) serveSeal(ctx context.Context, request *fileRequest, lost []key)
 	if err != nil {
 		return nil, err
 	}
-	err = s.work(ctx, func() (err error) {
+	err = s.work(ctx, true, func() (err error) {
 		if request.Cut {
 			sealed = sealed[:2]
 			sealed[0], sealed[1], err = sealed[0].Split(dataset.SchemaAsOf(at.version), (2*b + 1).hashes().First, files)

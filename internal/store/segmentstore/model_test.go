@@ -65,7 +65,7 @@ func (c *cluster) put(through transport.NodeID, days day.Range, kind bucket.Kind
 	s := c.node(through).store
 	dataset := s.view().DatasetByID(1)
 	load = catalog.Load{ID: c.model.lastID.Add(1), Days: days}
-	load.Kind, load.Seed[0] = bucket.Kind(kind), byte(load.ID)
+	load.Kind, load.Seed[0] = kind, byte(load.ID)
 	rows := make([]row, rowsPerLoad)
 	for i := range rows {
 		rows[i] = row{uint64(c.draw(patients)) * spreader, days.First + day.Day(c.draw(days.Len())), uint32(c.draw(7))}
@@ -119,7 +119,7 @@ func (c *cluster) finish(through transport.NodeID, load catalog.Load) error {
 	}
 	return c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: &catalogpb.CommitLoad{
 		Dataset: "visits", LoadId: load.ID, FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last), Delivery: delivery,
-		Appends: !bucket.Kind(load.Kind).Folds(), Begun: view.Version, History: dataset.History(view.Version), Counted: view.Version,
+		Appends: !load.Kind.Folds(), Begun: view.Version, History: dataset.History(view.Version), Counted: view.Version,
 	}}})
 }
 

@@ -71,8 +71,9 @@ func pointFor(dataset *catalog.Dataset, days day.Range, version uint64) (point, 
 
 // states has what this node has derived from checkpoints. All of it can be derived again.
 type states struct {
-	// working has an item for each bucket that is being worked on, which bounds their memory.
-	working chan struct{}
+	// These have an item for each bucket that is being worked on, which bounds their memory.
+	// Jobs may wait for a night's load to be applied, so that never waits for long work.
+	quickWork, longWork chan struct{}
 
 	mutex sync.Mutex // also guards the maps of each line
 	lines map[lineKey]*line
@@ -158,8 +159,12 @@ func hold(ctx context.Context, places chan struct{}) (release func(), err error)
 }
 
 // work runs something that reads or writes many of a bucket's rows.
-func (s *Store) work(ctx context.Context, do func() error) error {
-	release, err := hold(ctx, s.states.working)
+func (s *Store) work(ctx context.Context, isLong bool, do func() error) error {
+	places := s.states.quickWork
+	if isLong {
+		places = s.states.longWork
+	}
+	release, err := hold(ctx, places)
 	if err != nil {
 		return err
 	}
@@ -213,7 +218,7 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 			return nil, files.ctx.Err()
 		}
 	}
-	err = s.work(files.ctx, func() (err error) {
+	err = s.work(files.ctx, isLarge(load), func() (err error) {
 		if after == nil {
 			after, err = before.Apply(applied, files)
 		}

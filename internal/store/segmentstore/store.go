@@ -133,9 +133,10 @@ type Store struct {
 func Open(config Config) (*Store, error) { return open(config, standardLimits) }
 
 func open(config Config, limits limits) (*Store, error) {
+	cores := config.Admission.Cores.Count()
 	s := &Store{
 		config: config, self: config.Network.Self(), limits: limits, cannotStore: rate.Sometimes{Interval: time.Minute},
-		states:      states{lines: map[lineKey]*line{}, working: make(chan struct{}, config.Admission.Cores.Count())},
+		states:      states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
 		doubts:      doubts{buckets: map[bucketKey]doubt{}},
 		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(),
 	}

@@ -277,3 +277,22 @@ func TestTheVaultKeepsJustTheLiveFiles(t *testing.T) {
 		}
 	}, func(c *cluster) { c.limits.lease = time.Minute })
 }
+
+func TestACheckpointIsRefusedIfWhatItRestsOnHasChanged(t *testing.T) {
+	simulate(t, 4, 3, func(c *cluster) {
+		for name, change := range map[string]func(){
+			"a vault":   c.attachVault,
+			"a removal": func() { c.arrange(5, catalog.Removed, 0) },
+			"a load":    func() { c.must(c.load(1, oldDays, bucket.Replace)) },
+			"a rival":   c.fill,
+		} {
+			c.fill()
+			view, dataset := c.view(), c.dataset()
+			next := *dataset.Storage.Newest
+			next.Number, next.GivesUpFiles = next.Number+1, name == "a load"
+			if change(); c.commit(catalog.StorageEntry(dataset, catalog.Storage{Oldest: &next, Newest: &next}, view.Version)) == nil {
+				c.t.Fatalf("a checkpoint was committed after %s", name)
+			}
+		}
+	})
+}

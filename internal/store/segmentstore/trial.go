@@ -97,7 +97,7 @@ func (s *Store) serveTry(ctx context.Context, request *fileRequest) ([]byte, err
 	s.states.mutex.Unlock()
 	var after *bucket.State
 	var tallies []bucket.Tally
-	err = s.work(ctx, func() (err error) {
+	err = s.work(ctx, isLarge(load), func() (err error) {
 		after, tallies, err = before.Try(applied, s.filesOf(ctx, dataset, b, base, load))
 		return err
 	})
