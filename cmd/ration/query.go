@@ -253,6 +253,9 @@ func printQuote(w io.Writer, quote client.Quote) {
 	if quote.Reason != nil {
 		rows = append(rows, []string{"Why", quote.Reason.Message})
 	}
+	if quote.NotFree != "" {
+		rows = append(rows, []string{"Not free", quote.NotFree})
+	}
 	if quote.Hint != "" {
 		rows = append(rows, []string{"Hint", quote.Hint})
 	}
@@ -260,13 +263,12 @@ func printQuote(w io.Writer, quote client.Quote) {
 		rows = append(rows, []string{"Note", note})
 	}
 	cost := describeCharge(quote.Cost, quote.From, quote.To)
-	if quote.Reused {
+	if quote.FromSharedTables {
+		cost = "free, as shared tables answer it. With --reuse=false: " + cost
+	} else if quote.Reused {
 		cost = "free, as an earlier release answers it. With --reuse=false: " + cost
 	}
 	printTable(w, []string{"Cost", cost}, rows)
-	if quote.NotFree != "" {
-		fmt.Fprintln(w, "It is not free.", printable(quote.NotFree))
-	}
 	fmt.Fprint(w, describeOffer(quote.Offer))
 }
 

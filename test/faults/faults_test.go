@@ -23,7 +23,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	defer showLogs(t, filepath.Join(options.Dir, "cluster"))
 	clustertest.Must(t, Local(t.Context(), options, Load{Duration: 30 * time.Second, JobsPerSecond: 200}))
 	report := requireKept(t, options.Dir)
-	if check.Total(report.Faults) == 0 || report.Counts["identical retries"] == 0 {
+	if check.Total(report.Faults) == 0 || report.Counts["identical retries"] == 0 || report.Counts["answered from shared tables"] == 0 {
 		t.Error("the run tested nothing")
 	}
 

@@ -69,7 +69,7 @@ func (w *world) foundCatalog() {
 	settings := &budget.Settings{
 		Policy:    pick(w, budget.PolicyFair, budget.PolicyFair, budget.PolicyFair, budget.PolicyDPFT),
 		Parameter: 3, Immediate: w.chance(0.4), HorizonDays: pick[uint32](w, 3, 30, 200),
-		DaySeconds: stepSeconds * budget.StepsPerDay,
+		DaySeconds: stepSeconds * budget.StepsPerDay, Sharing: w.sharing,
 	}
 	schemaJSON, err := json.Marshal(schema.Schema{Name: datasetName, Cap: privacy.Cap{Rho: blockCap}})
 	if err != nil {

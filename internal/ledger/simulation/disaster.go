@@ -169,6 +169,9 @@ func (p *process) restartShard(shard int) {
 	p.note("recovery: shard restarted without a vault", p.node)
 	state, next := kv.Memory{}, must(p.latest().Epoch(shard).Next(p.drawID()))
 	p.recordRestore(groupOf(shard), next)
+	for _, j := range p.jobs {
+		j.forgotten = j.forgotten || j.home == shard && j.final != nil
+	}
 	client.Forfeit(shard, p.latest(), next, state)
 	p.foundEpoch(groupOf(shard).In(next), state, 1, 1)
 	p.loadNewDays()

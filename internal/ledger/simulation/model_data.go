@@ -74,7 +74,7 @@ func (m *model) drop(days day.Range, version uint64) {
 		}
 	}
 	for _, j := range m.jobs {
-		if release := j.final.GetRelease(); release != nil && !j.stored && !j.abandoned && m.dropped(j.claim, release.DataVersion) {
+		if release := j.final.GetRelease(); release != nil && !j.stored && !j.abandoned && !j.forgotten && m.dropped(j.claim, release.DataVersion) {
 			failf("version %d of the data is dropped while %v needs it", release.DataVersion, j)
 		}
 	}

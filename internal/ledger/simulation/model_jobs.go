@@ -132,6 +132,10 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 		m.noteCharge(j, record)
 		justified = true
 	case pb.State_STATE_REUSED:
+		if record.Job.Derived != nil {
+			m.checkDerived(j, record)
+			break
+		}
 		source := m.sourceOf(j, record)
 		justified = justified && j.reuse && source != nil
 		if justified {
@@ -178,9 +182,13 @@ func (m *model) noteCharge(j *job, record *pb.Record) {
 // addAnswer counts an answer against the rows that it pins, whichever rows its shards held it for.
 func (m *model) addAnswer(j *job, pinned uint64) {
 	_, limit := m.limitsSince(m.boundSettings, j.claim.Analyst)
+	if j.isPurchase() {
+		limit = blockCap * int64(m.sharing.Percent) / 100
+		m.count("job: shared table bought")
+	}
 	for i := range m.blocksOf(j.claim) {
 		b := &m.blocksOf(j.claim)[i]
-		own, fold := &b.answeredBy[j.claim.Analyst], b.foldAsOf(pinned)
+		own, fold := &b.answeredBy[slotOf(j.claim.Analyst)], b.foldAsOf(pinned)
 		b.answered, *own = b.answered.plus(j.claim, fold, 1), own.plus(j.claim, fold, 1)
 		if spent := own.spend(); spent > limit {
 			failf("%v takes its analyst to %d, past a confirmed limit of %d", j, spent, limit)
@@ -261,7 +269,7 @@ func (m *model) shown(j *job, stored *client.Job) {
 		given.Request, given.SubmittedMillis, given.Created = first.Request, first.SubmittedMillis, false
 		given.Unlisted = first.Unlisted
 	}
-	if given.Release != nil && first.Release != nil && bytes.Equal(given.Release.Nonce, first.Release.Nonce) {
+	if given.Release != nil && first.Release != nil && first.Release.Purchases == nil && bytes.Equal(given.Release.Nonce, first.Release.Nonce) {
 		m.shownRelease(given.Release)
 		given.Release = first.Release
 	}

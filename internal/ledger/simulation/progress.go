@@ -175,7 +175,7 @@ func (w *world) misuseUnindexedID() {
 	for _, first := range w.jobs {
 		d := w.random.Int32N(w.newestDay() + 1)
 		index, home := ledger.IndexShard(first.claim.Analyst, w.shards), ledger.Home(ledger.Days(d, d), w.shards)
-		if first.logged != nil && len(first.id.jobs) == 1 &&
+		if first.logged != nil && len(first.id.jobs) == 1 && !first.isPurchase() &&
 			!healthy[index] && healthy[first.home] && healthy[home] && home != first.home {
 			w.count("job: ID misused while only its index was away")
 			second := w.newJob(first.id, d, d)

@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica/core"
 	"ration/internal/day"
@@ -118,7 +119,8 @@ type shape struct {
 	// reckless runs destroy disks even if that ends a majority for good. They
 	// are checked for safety alone.
 	reckless bool
-	sliced   bool // see RunWithSlices
+	sliced   bool            // see RunWithSlices
+	sharing  *budget.Sharing // see RunWithSharedTables
 }
 
 // groupOf is a shard's first group, under which the world keeps its placement.

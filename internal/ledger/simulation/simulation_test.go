@@ -21,6 +21,7 @@ var (
 	seedCount       = flag.Uint64("seeds", 300, "how many seeds to run")
 	vaultSeedCount  = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
 	slicedSeedCount = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
+	sharedSeedCount = flag.Uint64("shared-seeds", 30, "how many seeds to run with shared tables")
 	failures        = flag.Int("failures", 1, "how many seeds may fail before the run stops")
 	traced          = flag.Bool("trace", false, "print what happens; for one seed")
 )
@@ -55,6 +56,8 @@ func TestSeeds(t *testing.T) { runSeeds(t, Run, *seedCount) }
 func TestVaultSeeds(t *testing.T) { runSeeds(t, RunWithVault, *vaultSeedCount) }
 
 func TestSlicedSeeds(t *testing.T) { runSeeds(t, RunWithSlices, *slicedSeedCount) }
+
+func TestSharedSeeds(t *testing.T) { runSeeds(t, RunWithSharedTables, *sharedSeedCount) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

@@ -11,14 +11,16 @@ import (
 // RunWithSlices plays a seed in which most jobs have slices, some loads append, and the other
 // loads race with jobs. One seed in four also has a vault.
 func RunWithSlices(seed uint64, trace io.Writer) Report {
-	return play(seed, trace, func(w *world) {
-		w.sliced = true
-		if w.chance(0.25) {
-			w.withVault()
-		} else {
-			w.withoutVault()
-		}
-	})
+	return play(seed, trace, (*world).withSlices)
+}
+
+func (w *world) withSlices() {
+	w.sliced = true
+	if w.chance(0.25) {
+		w.withVault()
+	} else {
+		w.withoutVault()
+	}
 }
 
 // drawSlice puts most of a claim's cost on one or two values of a column.

@@ -58,6 +58,7 @@ type job struct {
 	stored    bool       // its home has committed its answer's key
 	storedIn  uint64     // the entry that did
 	abandoned bool       // its home has committed that
+	forgotten bool       // its home has since been restarted with no vault, and so with no jobs
 	answer    []byte     // once one has been released
 	// conflicted says that it has been told that its ID names another request.
 	conflicted bool
@@ -121,6 +122,9 @@ func (w *world) act() {
 	if w.chance(w.commandChance) {
 		w.command()
 	}
+	if w.sharing != nil && w.chance(0.1) {
+		w.buySharedTable()
+	}
 	if len(w.jobs) == 0 || w.chance(0.6) {
 		j := w.drawJob(w.newID())
 		for range pick(w, 1, 1, 1, 2) {
@@ -132,6 +136,9 @@ func (w *world) act() {
 		return
 	}
 	j := w.jobs[len(w.jobs)-1-w.random.IntN(min(len(w.jobs), pick(w, 3, 1000)))]
+	if j.isPurchase() {
+		return // no person has its ID
+	}
 	switch w.random.IntN(5) {
 	case 0:
 		w.cancel(j.id)

@@ -61,6 +61,8 @@ class Offer:
     end: date | None
     error: Decimal | None = None
     epsilon: Decimal | None = None
+    free: dict[str, Decimal] | None = None
+    """The accuracy at which shared tables answer the job free, such as {"error": 130}."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Offer | None:
@@ -69,7 +71,8 @@ class Offer:
         rho, error, epsilon = (
             Decimal(offer[unit]) if unit in offer else None for unit in ["rho", "error", "epsilon"]
         )
-        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")), error, epsilon)
+        free = {unit: Decimal(amount) for unit, amount in offer.get("free", {}).items() if unit != "errors"}
+        return Offer(rho, _date(offer.get("from")), _date(offer.get("to")), error, epsilon, free or None)
 
 
 @dataclass(frozen=True)
@@ -145,6 +148,8 @@ class Quote:
     """The largest cost that is open to you now on these days, on the job's slice if it has one."""
     hint: str | None
     """How to get more for the same cost."""
+    not_free: str | None = None
+    """Why the dataset's shared tables do not answer it."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Quote:
@@ -163,6 +168,7 @@ class Quote:
             price=Price.of(reply["price"]) if "price" in reply else None,
             available=Decimal(reply["available"]) if "available" in reply else None,
             hint=reply.get("hint"),
+            not_free=reply.get("not_free"),
         )
 
 

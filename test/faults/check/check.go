@@ -36,6 +36,8 @@ type checker struct {
 	calm     time.Duration
 	began    time.Time
 
+	dashboard dashboard
+
 	revocations map[string][]record.Event // by analyst
 	denials     []record.Event            // of a token
 }
@@ -54,7 +56,7 @@ type dataset struct {
 func Events(events iter.Seq2[record.Event, error]) (Report, error) {
 	c := &checker{
 		report: newReport(), datasets: map[string]*dataset{}, jobs: map[[2]string]*job{}, calm: never,
-		revocations: map[string][]record.Event{},
+		revocations: map[string][]record.Event{}, dashboard: dashboard{tries: map[string][]record.Event{}},
 	}
 	for event, err := range events {
 		if err == nil {
@@ -88,12 +90,16 @@ func Events(events iter.Seq2[record.Event, error]) (Report, error) {
 		c.checkBaits(name, d)
 		c.checkProgress(name, d)
 	}
+	c.checkDashboard()
 	c.checkDoubts()
 	c.checkDenials()
 	return c.report, nil
 }
 
 func (c *checker) take(event record.Event) error {
+	if event.Kind == record.Night || event.Kind == record.Report || event.Kind == record.SharedSpend {
+		return c.takeDashboard(event)
+	}
 	name := event.Dataset
 	if event.Request != nil {
 		name = event.Request.Dataset

@@ -53,6 +53,11 @@ const (
 	Append Kind = "append"
 	// Tally has in Body how many rows each tag has, once every append is over.
 	Tally Kind = "tally"
+
+	// These are of the dashboard, which has no Dataset event.
+	Night       Kind = "night"        // an append to Days, after so many Tries, and Ready
+	Report      Kind = "report"       // a PUT of job ID, for each of Days' counts
+	SharedSpend Kind = "shared-spend" // its closing balance
 )
 
 // Event is something that lasted from Start to End, counted from the start of the run.
@@ -77,6 +82,7 @@ type Event struct {
 	Days       client.Range `json:"days,omitzero"`
 	Generation int          `json:"generation,omitempty"`
 	Version    uint64       `json:"version,omitempty"`
+	Tries      int          `json:"tries,omitempty"`
 	Ready      bool         `json:"ready,omitempty"`
 
 	Name    string    `json:"name,omitempty"`

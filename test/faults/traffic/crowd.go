@@ -47,6 +47,9 @@ func NewCrowd(ctx context.Context, s *Session) (*Crowd, error) {
 	if err := c.declareFeed(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.openDashboard(ctx); err != nil {
+		return nil, err
+	}
 	return c, c.newEra(ctx, "paced")
 }
 
@@ -68,6 +71,7 @@ func (c *Crowd) Run(ctx context.Context, jobsPerSecond float64) {
 	defer running.Wait()
 	running.Go(func() { c.steward(ctx) })
 	running.Go(func() { c.revise(ctx) })
+	running.Go(func() { c.dashboard.run(ctx) })
 	for range feeders {
 		running.Go(func() { c.feed(ctx) })
 	}

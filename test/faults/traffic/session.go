@@ -46,14 +46,15 @@ type Target struct {
 type Session struct {
 	Admin *client.Client
 
-	target   Target
-	dir      string
-	log      *record.Writer
-	http     *http.Client
-	prefix   string     // of the names that it makes, so that runs can share a cluster
-	analysts []*analyst // the visitors are last
-	shards   int
-	nodes    atomic.Pointer[[]int] // that clients know of
+	target    Target
+	dir       string
+	log       *record.Writer
+	http      *http.Client
+	prefix    string     // of the names that it makes, so that runs can share a cluster
+	analysts  []*analyst // the visitors are last
+	shards    int
+	dashboard *dashboard            // nil without a Crowd
+	nodes     atomic.Pointer[[]int] // that clients know of
 
 	mutex    sync.Mutex
 	datasets []*Dataset

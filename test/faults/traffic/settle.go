@@ -61,6 +61,9 @@ func (s *Session) Settle(ctx context.Context) error {
 	for _, d := range s.allDatasets() {
 		err = errors.Join(err, Persist(ctx, func() error { return s.export(ctx, d, record.Export(s.dir, d.Name)) }))
 	}
+	if s.dashboard != nil {
+		err = errors.Join(err, s.dashboard.settle(ctx))
+	}
 	return err
 }
 

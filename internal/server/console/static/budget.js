@@ -5,6 +5,7 @@ import { axis, chart, color, dayAxis, daySeries } from "./chart.js";
 import { badge, button, card, download, el, figure, fill, meter, refill, select, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, duration, moment, number, percent, range, rho, rough, secondsOf } from "./format.js";
 import { slicesCard } from "./price.js";
+import { sharedCards } from "./shared.js";
 import { stewardCards } from "./steward.js";
 
 const mostRows = 200;
@@ -74,11 +75,14 @@ export async function budgetPage({ user, argument, signal }) {
   }
   const refreshAll = () => Promise.all([read(), user.is("steward") && readControls()]).catch(showFailure(view));
   if (user.is("steward")) readControls();
+  const shared = el("div.stack");
+  sharedCards(path, user.is("steward"), signal).then((cards) => fill(shared, cards));
   return [
     heading,
     el("div.row.fields", el("label", "From", from), el("label", "To", to), button("All days", () => zoomTo(whole)), button("Refresh", refreshAll, { id: "refresh" }), asOf),
     view,
     user.is("steward") && controls,
+    shared,
   ];
 }
 

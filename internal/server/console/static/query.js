@@ -274,7 +274,7 @@ function describeQuote(quote, edit) {
   const errors = quote.errors.map(({ column, error }) => el("div", `${column}: `, error === null ? "depends on group size" : `± ${number(error)}`));
   return [
     facts([
-      ["Cost", quote.reused ? `free: an earlier release answers it. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
+      ["Cost", quote.reused ? `free: ${quote.from_shared_tables ? "shared tables answer" : "an earlier release answers"} it. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
       ...priceFacts(quote),
       ["Days", range(quote)],
       ["Error", errors],
@@ -283,6 +283,7 @@ function describeQuote(quote, edit) {
     ]),
     quote.runs_now && !quote.reused && quote.more_like_this === 0 && notice("warn", "This takes most or all of what is open to you on these days now. Another job like it would not run."),
     quote.reason && notice("warn", quote.reason.message, offerButtons(quote.offer, edit)),
+    quote.not_free && notice("info", `It is not free. ${quote.not_free}`, !quote.reason && offerButtons(quote.offer, edit)),
     quote.hint && notice("info", quote.hint),
     (quote.notes ?? []).map((note) => notice("info", note)),
   ];
@@ -291,7 +292,9 @@ function describeQuote(quote, edit) {
 function offerButtons(offer, edit) {
   const labels = { error: "Accept ±", epsilon: "Pay ε =", rho: "Pay ρ =" };
   const kind = Object.keys(labels).find((kind) => offer?.[kind] > 0);
+  const free = Object.keys(labels).find((kind) => offer?.free?.[kind] > 0);
   return [
+    free && button(`Take it free, at ${free} ${rho(offer.free[free])}`, () => edit({ kind: free, amount: rho(offer.free[free]) })),
     kind && button(`${labels[kind]} ${rho(offer[kind])} instead`, () => edit({ kind, amount: rho(offer[kind]) })),
     offer?.from && button(`Ask ${range(offer)} instead`, () => edit({ from: offer.from, to: offer.to })),
   ];
