@@ -25,6 +25,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Committing a job across shards](commit-protocol.md)
 - [One ledger shard against forty](shards.md)
 - [The default scheduling policy](scheduler-policy.md)
+- [Shared tables](shared-tables.md), [their late rows](late-rows.md), and [buying them beside slices](buying-shared-tables.md)
 - [Sharing what slices free](sharing-slices.md)
 - [Trying the scheduler's slices on real processes](trying-shared-slices.md)
 - [When a change binds](binding.md)

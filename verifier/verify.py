@@ -291,20 +291,22 @@ class Folds:
 
     def __init__(self) -> None:
         self.by_day: defaultdict[int, list[int]] = defaultdict(list)  # their versions
+        self.spared: dict[int, frozenset[int]] = {}  # by version: the columns whose counters outlast it
         self.around = lru_cache(4096)(self.find_around)
 
-    def add(self, version: int, days: range) -> None:
+    def add(self, version: int, days: range, spared: Iterable[int] = ()) -> None:
+        self.spared[version] = frozenset(map(index, spared))
         for day in days:
             self.by_day[day].append(version)
 
-    def find_around(self, days: range, version: int) -> tuple[int, list[tuple[int, range]]]:
-        """Return the newest fold of any of the days up to a version, and the days by their next fold."""
+    def find_around(self, days: range, version: int, column: int) -> tuple[int, list[tuple[int, range]]]:
+        """Return the newest fold of the days up to a version, and the days by a column's next fold."""
         newest, following = 0, {}
         for day in days:
             versions = self.by_day.get(day, [])
             at = bisect_right(versions, version)
             newest = max(newest, versions[at - 1] if at else 0)
-            following[day] = versions[at] if at < len(versions) else 0
+            following[day] = next((fold for fold in versions[at:] if column not in self.spared[fold]), 0)
         groups = ((fold, list(group)) for fold, group in groupby(days, following.__getitem__))
         return newest, [(fold, range(group[0], group[-1] + 1)) for fold, group in groups]
 
@@ -328,7 +330,7 @@ class Totals:
         self.steps[days.stop] -= base
         if not sliced:
             return
-        for fold, part in self.folds.around(days, sliced.version)[1]:
+        for fold, part in self.folds.around(days, sliced.version, sliced.column)[1]:
             for day, amount in (part.start, sliced.cost), (part.stop, -sliced.cost):
                 steps = self.counters[fold, sliced.column][day]
                 for first, last in zip(sliced.ends[::2], sliced.ends[1::2], strict=True):
@@ -570,7 +572,7 @@ class Ledger:
 
     def terms_of(self, days: range, cost: int, sliced: Sliced | None) -> Terms:
         if sliced:
-            sliced = sliced._replace(version=self.folds.around(days, sliced.version)[0])
+            sliced = sliced._replace(version=self.folds.around(days, sliced.version, sliced.column)[0])
         return Terms(days[0], days[-1], cost, sliced)
 
     def is_within_shard(self) -> bool:

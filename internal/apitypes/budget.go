@@ -21,6 +21,7 @@ type Block struct {
 	Held       privacy.Rho `json:"held"`
 	Spent      privacy.Rho `json:"spent" doc:"It is above the cap only if a machine was rolled back, and charges that this lost have been put back."`
 	WrittenOff privacy.Rho `json:"written_off,omitempty" doc:"The part of spent that restores added, since it may have been spent unrecorded. It counts against every analyst's limit."`
+	Shared     privacy.Rho `json:"shared,omitempty" doc:"The part of spent that bought shared tables."`
 	Mine       privacy.Rho `json:"mine" doc:"The caller's own spend."`
 	Available  privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
 }

@@ -40,6 +40,8 @@ type Change struct {
 	// A restore of a shard names it, and says how many it has now had.
 	Shard    *int `json:"shard,omitempty"`
 	Restores int  `json:"restores,omitempty"`
+	// Spares has the numbers of the columns whose counters a load leaves alone: those of the dataset's other tables.
+	Spares []uint32 `json:"spares,omitempty"`
 	// FoldsAll says that every day of every dataset starts new counters for slices.
 	FoldsAll bool `json:"folds_all,omitempty"`
 }

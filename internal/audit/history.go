@@ -28,7 +28,7 @@ type history struct {
 func newHistory() history {
 	return history{
 		datasets: map[string]bool{}, ids: map[string]uint32{budget.BuyerName: buyer}, loads: map[uint64]day.Range{},
-		folds: folds{byDay: map[day.Day][]uint64{}}, loaded: day.Range{First: 1}, purchases: map[purchaseName][ledger.MarkBytes]byte{},
+		folds: folds{byDay: map[day.Day][]uint64{}, spared: map[uint64][]uint32{}}, loaded: day.Range{First: 1}, purchases: map[purchaseName][ledger.MarkBytes]byte{},
 	}
 }
 
@@ -93,7 +93,7 @@ func (v *verifier) change(text []byte) error {
 			v.loaded = days
 		}
 		if v.loads[change.Version] = days; change.Kind == "load" {
-			v.folds.add(change.Version, days)
+			v.folds.add(change.Version, days, change.Spares...)
 		}
 		v.loaded = day.Range{First: min(v.loaded.First, days.First), Last: max(v.loaded.Last, days.Last)}
 	}

@@ -12,8 +12,9 @@ import (
 // folds are the changes that may have given stored rows other values, in order. Sliced
 // charges on two sides of a day's fold share no counter on that day.
 type folds struct {
-	list  []fold
-	byDay map[day.Day][]uint64 // their versions
+	list   []fold
+	byDay  map[day.Day][]uint64 // their versions
+	spared map[uint64][]uint32  // by version: the columns whose counters outlast it
 }
 
 type fold struct {
@@ -21,7 +22,10 @@ type fold struct {
 	days    day.Range
 }
 
-func (f *folds) add(version uint64, days day.Range) {
+func (f *folds) add(version uint64, days day.Range, spared ...uint32) {
+	if len(spared) > 0 {
+		f.spared[version] = spared
+	}
 	f.list = append(f.list, fold{version, days})
 	for d := days.First; d <= days.Last; d++ {
 		f.byDay[d] = append(f.byDay[d], version)
@@ -47,10 +51,13 @@ func (f *folds) last(days day.Range, version uint64) uint64 {
 	return 0
 }
 
-// next returns a day's first fold after a version, or 0.
-func (f *folds) next(d day.Day, version uint64) uint64 {
-	if at, _ := slices.BinarySearch(f.byDay[d], version+1); at < len(f.byDay[d]) {
-		return f.byDay[d][at]
+// next returns a day's first fold of a slice's column after its version, or 0.
+func (f *folds) next(d day.Day, sliced slicing.Part) uint64 {
+	at, _ := slices.BinarySearch(f.byDay[d], sliced.Version+1)
+	for _, version := range f.byDay[d][at:] {
+		if !slices.Contains(f.spared[version], sliced.Slice.Column()) {
+			return version
+		}
 	}
 	return 0
 }
@@ -73,8 +80,8 @@ func (m meter) add(f *folds, job terms, into ...totals) {
 	}
 	raise(job.days, job.cost-job.sliced.Cost)
 	for first := job.days.First; job.sliced.Slice != "" && first <= job.days.Last; {
-		key, days := generationOfColumn{f.next(first, job.sliced.Version), job.sliced.Slice.Column()}, day.Range{First: first, Last: first}
-		for days.Last < job.days.Last && f.next(days.Last+1, job.sliced.Version) == key.endedBy {
+		key, days := generationOfColumn{f.next(first, job.sliced), job.sliced.Slice.Column()}, day.Range{First: first, Last: first}
+		for days.Last < job.days.Last && f.next(days.Last+1, job.sliced) == key.endedBy {
 			days.Last++
 		}
 		if m[key] == nil {

@@ -1299,6 +1299,7 @@ type KeptFold struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	First         int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
 	Last          int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	Spared        []uint32               `protobuf:"varint,4,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1352,6 +1353,13 @@ func (x *KeptFold) GetLast() int32 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *KeptFold) GetSpared() []uint32 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 // Notes are what has still to be added to one analyst's accounts.
@@ -1796,11 +1804,12 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05slice\x18\x05 \x01(\fR\x05slice\x12\x1f\n" +
 	"\vsliced_cost\x18\x06 \x01(\x03R\n" +
 	"slicedCost\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"N\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\"f\n" +
 	"\bKeptFold\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x11R\x04last\"O\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\x12\x16\n" +
+	"\x06spared\x18\x04 \x03(\rR\x06spared\"O\n" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +

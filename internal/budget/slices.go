@@ -74,10 +74,13 @@ type counterKey struct {
 type fold struct {
 	version uint64
 	days    day.Range
+	spared  []uint32 // columns
 }
 
+func (f fold) spares(column uint32) bool { return slices.Contains(f.spared, column) }
+
 func (f fold) cameDuring(hold Claim) bool {
-	return hold.Sliced.Version < f.version && hold.Days.Intersect(f.days).Len() > 0
+	return hold.Sliced.Version < f.version && hold.Days.Intersect(f.days).Len() > 0 && !f.spares(hold.Sliced.Slice.Column())
 }
 
 // counters is the part of a Book that knows of slices.
@@ -151,7 +154,7 @@ func (b *Book) count(of tally, claim Claim, times privacy.Rho, report func(day.R
 		return
 	}
 	for rest := b.clip(claim.Days); rest.Len() > 0; {
-		days, keptBy := b.firstGeneration(rest, claim.Sliced.Version)
+		days, keptBy := b.firstGeneration(rest, claim.Sliced)
 		key := counterKey{keptBy, of, claim.Sliced.Slice.Column()}
 		b.changedKeys[key], rest.First = true, days.Last+1
 		column := b.ensureCounters(key)
@@ -176,10 +179,10 @@ func (b *Book) clip(days day.Range) day.Range {
 
 // firstGeneration returns the first few days of a hold, and the earliest fold that has come to all of
 // them since the hold was taken. That fold has kept their counters. It returns 0 if no fold has come.
-func (c *counters) firstGeneration(days day.Range, since uint64) (first day.Range, keptBy uint64) {
+func (c *counters) firstGeneration(days day.Range, hold slicing.Part) (first day.Range, keptBy uint64) {
 	for _, f := range c.keptFolds {
 		switch {
-		case f.version <= since || f.days.Last < days.First:
+		case f.version <= hold.Version || f.days.Last < days.First || f.spares(hold.Slice.Column()):
 		case f.days.Contains(days.First):
 			return days.Intersect(f.days), f.version
 		default:
@@ -191,8 +194,9 @@ func (c *counters) firstGeneration(days day.Range, since uint64) (first day.Rang
 
 // Fold makes what some days have in use their base, because their rows may have changed. The
 // version must be above that of every open hold and earlier fold, and no later claim's may be below it.
-func (b *Book) Fold(days day.Range, version uint64) {
-	f := fold{version, days}
+// It spares the counters of some columns, which are those of the tables whose rows have not changed.
+func (b *Book) Fold(days day.Range, version uint64, spared ...uint32) {
+	f := fold{version, days, spared}
 	for _, hold := range b.slicedHolds {
 		if !f.cameDuring(hold) {
 			continue
@@ -207,7 +211,7 @@ func (b *Book) Fold(days day.Range, version uint64) {
 	if slices.ContainsFunc(b.slicedHolds, f.cameDuring) {
 		b.keptFolds, b.changedHolds = append(b.keptFolds, f), true
 	}
-	b.clearCounters(days, func(key counterKey) bool { return key.fold == 0 })
+	b.clearCounters(days, func(key counterKey) bool { return key.fold == 0 && !f.spares(key.column) })
 }
 
 func (c *counters) clearCounters(days day.Range, chosen func(counterKey) bool) {

@@ -41,7 +41,7 @@ func (c *counters) holdsRecord() *Snapshot {
 		record.SlicedHolds = append(record.SlicedHolds, hold.holdState())
 	}
 	for _, f := range c.keptFolds {
-		record.KeptFolds = append(record.KeptFolds, &KeptFold{Version: f.version, First: int32(f.days.First), Last: int32(f.days.Last)})
+		record.KeptFolds = append(record.KeptFolds, &KeptFold{Version: f.version, First: int32(f.days.First), Last: int32(f.days.Last), Spared: f.spared})
 	}
 	return record
 }
@@ -117,7 +117,7 @@ func (c *counters) absorbCounters(s *Snapshot) {
 		})
 	}
 	for _, f := range s.KeptFolds {
-		c.keptFolds = append(c.keptFolds, fold{f.Version, day.Range{First: day.Day(f.First), Last: day.Day(f.Last)}})
+		c.keptFolds = append(c.keptFolds, fold{f.Version, day.Range{First: day.Day(f.First), Last: day.Day(f.Last)}, f.Spared})
 	}
 }
 

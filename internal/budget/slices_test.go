@@ -143,7 +143,7 @@ func TestSlicedShardsAgreeWithTheirHistory(t *testing.T) {
 			switch action := random.IntN(20); {
 			case action < 2:
 				each(func(b *Book) { b.Fold(claim.Days, version) })
-				h.folds = append(h.folds, fold{version, claim.Days})
+				h.folds = append(h.folds, fold{version: version, days: claim.Days})
 			case action < 4:
 				for i := range shards {
 					shards[i] = restart(t, shards[i], stores[i])

@@ -63,6 +63,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Dataset, r.From, r.To = "load", load.Dataset, new(day.Day(load.FirstDay)), new(day.Day(load.LastDay))
 		if appends(load) {
 			r.Kind = "append"
+		} else if dataset := c.View().Dataset(load.Dataset); dataset != nil {
+			r.Spares = dataset.ColumnsSparedBy(int(load.Delivery.GetTable()), entry.Version)
 		}
 		if name := load.Delivery.GetSourceName(); name != "" {
 			r.Sources = []string{name}

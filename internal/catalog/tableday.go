@@ -47,3 +47,19 @@ func (d *Dataset) Settling() int {
 	slices.Sort(nights)
 	return nights[len(nights)/2]
 }
+
+// ColumnsSparedBy returns the numbers of the other tables' columns, as of a version that loaded one table. That load changes none of their values.
+func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) {
+	declared := d.Schema
+	for _, older := range d.earlier {
+		if older.version <= version && version < d.Revision {
+			declared = older.schema
+		}
+	}
+	for position, other := range declared.Tables {
+		for column := 0; position != table && column < len(other.Columns); column++ {
+			numbers = append(numbers, other.ColumnNumber(column))
+		}
+	}
+	return numbers
+}

@@ -35,7 +35,7 @@ type Question struct {
 // Question returns nil for a plan that no shared table can answer: one with distinct patients, ranks,
 // sums of two columns, or comparisons between columns.
 func (p *Plan) Question(dataset *schema.Dataset) *Question {
-	if p.Scan == nil || !slices.Contains(dataset.Tables, p.table) {
+	if p.Scan == nil || p.Program != nil || !slices.Contains(dataset.Tables, p.table) {
 		return nil // it is more than a scan of stored rows
 	}
 	q := &Question{plan: p, starts: map[int][]uint32{}, measures: 1, offsets: make([]int, p.Days.Len())}

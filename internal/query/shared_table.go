@@ -217,6 +217,11 @@ func (t *SharedTable) axisOf(column int) int {
 // Position returns that of the table whose rows it counts.
 func (t *SharedTable) Position() int { return t.schema.Position }
 
+// HasColumnsOf reports whether two shared tables differ only in how they divide their columns.
+func (t *SharedTable) HasColumnsOf(other *SharedTable) bool {
+	return t.measures == other.measures && t.summed == other.summed && slices.EqualFunc(t.axes, other.axes, func(a, b axis) bool { return a.column == b.column })
+}
+
 // Has reports whether a column is among the shared table's.
 func (t *SharedTable) Has(column string) bool { return t.axisOf(t.schema.Index(column)) >= 0 }
 

@@ -5,6 +5,7 @@ package sharedtable
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"ration/internal/budget"
@@ -21,10 +22,10 @@ const (
 	JobsPerAnalyst = 16
 	// Shared tables take capPerJobs times as much of the cap as they answer of the jobs.
 	capPerJobs = 1.25
-	// A request counts for a more popular shared table if that has at most mostFiner times the cells that it needs.
+	// A request counts for a popular shared table of the same columns, if that has at most mostFiner times the cells that it needs.
 	mostFiner = 2
 	// A shared table is bought for as many days back as this part of the jobs that it answers reach.
-	reachCovered = 0.95
+	reachCovered = 0.99
 	// mostCandidates and rounds bound the time of a choice.
 	mostCandidates, rounds = 256, 4
 )
@@ -53,7 +54,7 @@ type candidate struct {
 
 // Choose returns the shared tables that some requests call for, the most wanted first.
 //
-// It starts with all the budget that they may have, divided in proportion to their requests. Each round then
+// It starts with all the budget that they may have, divided by their requests. Each round then
 // finds the jobs that they would answer, drops those that answer too few, and lowers the budget to what the jobs justify.
 func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Request) (orders []*budget.Order) {
 	dayCap, candidates := dataset.DayCap(), candidatesFor(dataset, settings, requests)
@@ -102,7 +103,7 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests 
 	for _, coarse := range slices.Backward(candidates) {
 		for _, fine := range candidates {
 			misfits := func(q question) bool { return fine.shared.Cells > mostFiner*q.cells || !q.Fits(fine.shared) }
-			if fine != coarse && !slices.ContainsFunc(coarse.requests, misfits) && analystsOf(fine.requests) >= budget.LeastSharers {
+			if fine != coarse && fine.shared.HasColumnsOf(coarse.shared) && !slices.ContainsFunc(coarse.requests, misfits) && analystsOf(fine.requests) >= budget.LeastSharers {
 				fine.requests, coarse.requests = append(fine.requests, coarse.requests...), nil
 				break
 			}
@@ -131,13 +132,17 @@ func analystsOf(questions []question) int {
 	return len(analysts)
 }
 
+// divide weighs each candidate by its requests to the power 3/4, since each further part of the budget answers fewer of them.
 func divide(total privacy.Rho, candidates []*candidate) {
-	requests := 0
-	for _, c := range candidates {
-		requests += len(c.requests)
+	var weights []float64
+	var sum float64
+	for i, c := range candidates {
+		requests := float64(len(c.requests))
+		weights = append(weights, math.Sqrt(requests*math.Sqrt(requests)))
+		sum += weights[i]
 	}
-	for _, c := range candidates {
-		c.cost = total / privacy.Rho(requests) * privacy.Rho(len(c.requests))
+	for i, c := range candidates {
+		c.cost = privacy.Rho(float64(total) * weights[i] / sum)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// topUpParts keeps a day from paying again, for time too, to gain under a fifth of an order.
-	topUpParts = 5
+	// topUpParts keeps a day from paying again, for time too, to gain under a tenth of an order.
+	topUpParts = 10
 	// A load ends its days' shared tables. So a day keeps one of reserveParts of its limit for buying them again.
 	reserveParts = 16
 	// earlyPart of each order is spent while more loads of a day are expected. See journal/late-rows.md.

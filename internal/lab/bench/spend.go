@@ -45,9 +45,9 @@ func (c *checker) checkSpend(before, after client.Budget) {
 		d, earlier := block.Day, privacy.Rho(0)
 		base, sliced, unsure = base+chargedBase[d], sliced+chargedSliced[d], unsure+unsureBase[d]+unsureSliced[d]
 		if i < len(before.Blocks) {
-			earlier = before.Blocks[i].Spent
+			earlier = before.Blocks[i].Spent - before.Blocks[i].Shared
 		}
-		if rise := block.Spent - earlier; rise+block.Held < base+max(0, sliced-earlier) || rise > base+sliced+unsure && c.StartAt.IsZero() {
+		if rise := block.Spent - block.Shared - earlier; rise+block.Held < base+max(0, sliced-earlier) || rise > base+sliced+unsure && c.StartAt.IsZero() {
 			c.fail("%s was charged %s for answers that cost %s", d, rise, base+sliced)
 		}
 		c.Blocks++

@@ -108,6 +108,7 @@ func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange
 	for _, load := range dataset.LoadsAfter(after) {
 		changes = append(changes, &pb.DayChange{
 			First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version, Appends: load.Appends,
+			Spared: dataset.ColumnsSparedBy(load.Table, load.Version),
 		})
 	}
 	for _, unlock := range dataset.EarlyUnlocks {

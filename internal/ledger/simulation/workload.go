@@ -212,7 +212,8 @@ func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, 
 			failf("the token %s is called revoked, and is not", sent.text)
 		case errors.Is(err, client.ErrConflict) && len(id.jobs) == 1:
 			failf("the ID of %v is said to name another request", id.jobs[0])
-		case errors.Is(err, catalog.ErrRevokedToken), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrUnknownJob):
+		case errors.Is(err, catalog.ErrRevokedToken), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrUnknownJob),
+			errors.Is(err, client.ErrNoRoom) && id.analyst.id == pb.Buyer:
 			w.count("reply: " + err.Error())
 			return nil
 		}

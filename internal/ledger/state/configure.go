@@ -38,7 +38,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 			}
 			d.book.Open(ledger.Days(days.First, days.Last), days.Version, day.Day(change.Newest))
 			if !days.Appends && configure.Fork == nil {
-				d.book.Fold(ledger.Days(days.First, days.Last), days.Version)
+				d.book.Fold(ledger.Days(days.First, days.Last), days.Version, days.Spared...)
 			}
 			if s.format != FormatV1 {
 				s.addLoad(change.Id, days)

@@ -28,7 +28,7 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 	for i, block := range book.Blocks(days) {
 		balances.Blocks = append(balances.Blocks, apitypes.Block{
 			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.AllSpent(), WrittenOff: block.WrittenOff,
-			Mine: own[i], Available: available[i],
+			Shared: block.Shared, Mine: own[i], Available: available[i],
 		})
 	}
 	return balances, nil

@@ -83,6 +83,11 @@ func TestPages(t *testing.T) {
 
 	b.signIn(addUser("अनिल", "steward"))
 	checkStewardsControls(b, cluster)
+	checkSharedTables(b)
+	b.signOut()
+
+	b.signIn(analyst)
+	checkFreeOffer(b, cluster.Through(1), days)
 	b.signOut()
 
 	b.signIn(analyst)

@@ -184,7 +184,7 @@ func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
 
 func (s *Stock) isUsable(dataset *catalog.Dataset, shared *query.SharedTable, p *purchase) bool {
 	isAllowed := dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE || sharedtable.IsDeclared(dataset.Settings, p.Name)
-	if !isAllowed || p.answer == nil || p.revision > dataset.Revision || p.Load != lastLoad(dataset, shared, p.From) {
+	if !isAllowed || p.answer == nil || dataset.SchemaAt(p.revision) == nil || p.Load != lastLoad(dataset, shared, p.From) {
 		return false
 	}
 	bought := s.Parse(dataset.SchemaAt(p.revision), p.Name)

@@ -1,0 +1,37 @@
+# Buying shared tables beside slices
+
+## The problem
+
+With slices alone, `reporting` had 50% of 1,500 jobs a day answered and 31% of 30,000, against aims of 65% and 60%. [The first shared tables](shared-tables.md) reached 56% and 58% with no slices, but took 90% of the cap,
+had an optimiser of their own, and gave the ledger and the audit special rules for late rows.
+
+## Privacy
+
+A purchase is a charged job of one day, on the base. It is priced by the code that prices any scan, and nothing is ever released for less than that price. So the argument for the cap, the vault's ceilings and restores do not change.
+A free answer reads only stored answers of purchases. The choice reads only requests, settings and the times of loads.
+
+A load of one table now spares the counters of the other tables' columns. A fold exists because a stored row may take another value and be paid for under both. A load changes no stored row of another table, so for those it is at most an append.
+The test of a claim's version still counts every fold, which only sends a job round again.
+
+## What was chosen
+
+| Need | Taken | Set aside |
+|---|---|---|
+| Combining | Least squares for a count whose conditions and keys each read one column. The closed form needs all shared tables to divide a column alike, and bands do not. So its weights are used, and the variance of those weights is worked out exactly. | Solving the normal equations for each job: not built |
+| Late rows | A load ends the day's purchases. Waiting for the expected sources avoids most such loads, and a sixteenth is kept for the rest. | [Increments](late-rows.md). They gained 2.2 points, but paid less than their noise's price, and subtracted two versions of the rows. Seven ended a purchase, and a night may now have 200 appends. |
+| Keeping a free answer | Whole, in its job's record. It is then shipped and restored with the log. | The answer store above 2 kB: a restore computes lost answers again from their seeds, and these have none. |
+| An equal share | It stays a part of the whole cap. | A part of what shared tables leave: jobs that were modest would stop being so. |
+
+## What each part gains
+
+`reporting`, seed 1, 1,500 jobs a day, days 11 to 20, one run each. The figures are percentages of all jobs.
+
+| | Answered | From shared tables |
+|---|---|---|
+| Budget in proportion to requests | 64.3 | 50.5 |
+| ... to their power 0.7 | 64.7 | 53.2 |
+| ... to their square root | 63.7 | 51.9 |
+| The power 0.7, bought back to 99% of the jobs' reach in place of 95%, and topped up from a tenth in place of a fifth | 65.2 | 53.7 |
+
+**A wrong guess.** The first run answered 57.3%, and I blamed the first day's paid jobs. Having the scheduler keep the shared tables' part for two days gave only 58.2%. The cause was the rule that lets a request count for a finer shared table:
+it gave the counts by facility to `sum(length_of_stay) by facility`, which has twice the cells and spends half its budget on sums. A request now counts only for one with the same columns and measures.
