@@ -101,7 +101,7 @@ func TestDeclaredSharedTablesAreBoughtOnceAndAnswerFreeThroughFaults(t *testing.
 	var tables client.SharedTables
 	clustertest.Await(t, func() (err error) {
 		tables, err = cluster.Admin.SharedTables(t.Context(), "visits")
-		if err == nil && (len(tables.SharedTables) != 2 || tables.SharedTables[0].Days != days.Len() || tables.SharedTables[0].Jobs != 1 || tables.SharedTables[1].Spent < 0.399*71) {
+		if err == nil && (len(tables.SharedTables) != 2 || tables.SharedTables[0].Days != days.Len() || tables.SharedTables[1].Jobs != 1 || tables.SharedTables[1].Spent < 0.399*71) {
 			return fmt.Errorf("the tables are %+v", tables)
 		}
 		return err
@@ -147,6 +147,7 @@ func TestSharedTablesFollowLateRowsReplacementsAndNewCodes(t *testing.T) {
 		rows += fmt.Sprintf("P01,%s,A\nP02,%[1]s,B\nP03,%[1]s,\n", of)
 	}
 	c.Run("dataset", "create", c.file(schemaOf("paced", firstColumns)))
+	c.Run("dataset", "policy", "clinic", "--policy", "dpf-n", "--parameter", "1000000000", "--day-seconds", "10")
 	c.Run(c.load(rows, week)...)
 	request := c.request("SELECT code, COUNT(*) FROM clinic GROUP BY code", week, "0.1")
 	want := func(rows string) {
@@ -157,8 +158,7 @@ func TestSharedTablesFollowLateRowsReplacementsAndNewCodes(t *testing.T) {
 		}
 	}
 
-	// Nothing unlocks, so this job waits until the shared table answers it.
-	c.Run("dataset", "policy", "clinic", "--policy", "dpf-n", "--parameter", "1000000000", "--day-seconds", "10")
+	// Next to nothing unlocks, so this job waits until the shared table answers it.
 	submit(t, c.Admin, "waits", request, http.StatusAccepted)
 	c.Run("dataset", "shared-tables", "clinic", "--declare", "count by code", "--rho", "100000")
 	if job, err := c.Admin.Run(t.Context(), "waits", request, nil); err != nil || job.Charged != 0 {
@@ -215,5 +215,32 @@ func TestDemandChoosesSharedTablesAndJobsWithoutReuseAreNoDemand(t *testing.T) {
 	cluster.Run("dataset", "policy", "visits", "--reuse", "own")
 	if job, err := cluster.Through(2).Run(t.Context(), "own", another, nil); err != nil || job.Charged == 0 {
 		t.Errorf("under reuse of one's own, got %+v, %v", job, err)
+	}
+}
+
+func TestADayBuysItsSharedTablesOnceItsExpectedSourcesHaveArrived(t *testing.T) {
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
+	c.Run("dataset", "create", c.file(schemaOf("paced", firstColumns)))
+	c.Run("source", "expect", "clinic", "north", "south", "--from", "2024-01-01")
+	c.Run("dataset", "shared-tables", "clinic", "--declare", "count", "--rho", "1000")
+	on := func(date int) day.Range {
+		return day.Range{First: day.Date(2024, 1, date), Last: day.Date(2024, 1, date)}
+	}
+	send := func(source string, date int) {
+		c.Run(c.load(fmt.Sprintf("id,date,code\nP%d,%s,A\n", source[0], on(date).First), on(date), "--source", source)...)
+	}
+	send("north", 2)
+	send("north", 1)
+	for date := 1; date <= 2; date++ { // the round that buys the first day passes over the second
+		send("south", date)
+		request := c.request("SELECT COUNT(*) FROM clinic", on(date), "1")
+		awaitFree(t, c.Admin, request)
+		job, err := c.Admin.Query(t.Context(), request)
+		clustertest.Must(t, err)
+		budget, err := c.Admin.Budget(t.Context(), "clinic", on(date))
+		if err != nil || fmt.Sprint(job.Rows) != "[[2]]" || budget.Blocks[0].Spent.String() != "1000" {
+			t.Errorf("day %d gives %v, and has %+v, %v", date, job.Rows, budget, err)
+		}
 	}
 }

@@ -95,6 +95,18 @@ func TestANodeThatDiesInMidQueryCausesNoSecondCharge(t *testing.T) {
 	f.expectSpent("0.2")
 }
 
+func TestWithNoCostSharedTablesAnswer(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.Run("dataset", "shared-tables", "visits", "--declare", "count by sex", "--rho", "100")
+	c := f.connect(1, "")
+	clustertest.Await(t, func() error { _, err := c.Exec(t.Context(), count); return err })
+	f.expectSpent("100")
+	if free, exact := f.number(c, count), f.number(f.connect(1, "SET ration.rho = 1000"), count); free != exact {
+		t.Errorf("the free count is %d, and not %d", free, exact)
+	}
+}
+
 func TestWithNoCostOnlyFreeAnswersAreGiven(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)

@@ -1,0 +1,94 @@
+package sharedtable
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"ration/internal/budget"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/query"
+	"ration/internal/schema"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var visits = must(schema.ParseDataset([]byte(`name: visits
+cap: {rho: 1}
+unit: {column: id, rows_per_day: 1, protect: day}
+day: {column: date}
+columns:
+  sex: {type: category, values: [F, M]}
+  age: {type: integer, min: 0, max: 110}
+`)))
+
+var sharing = &budget.Settings{Sharing: &budget.Sharing{Percent: budget.MaxSharedPercent}}
+
+// asking returns one request about a week from each of so many analysts.
+func asking(analysts int, selected string, ask privacy.Ask) (requests []Request) {
+	plan := must(query.Prepare(must(query.Parse("SELECT "+selected)), visits, day.Range{Last: 6}, ask))
+	for analyst := range analysts {
+		requests = append(requests, Request{budget.Analyst(analyst), plan, 6})
+	}
+	return requests
+}
+
+func TestChoose(t *testing.T) {
+	usual := privacy.Ask{Rho: "0.02"}
+	women, patients := asking(40, "COUNT(*) FROM visits WHERE sex = 'F'", usual), asking(60, "COUNT(DISTINCT id) FROM visits", usual)
+	for name, c := range map[string]struct {
+		requests []Request
+		want     string
+	}{
+		"a part of the jobs": {slices.Concat(women, patients), "[count by sex: 0.50 for 7 days]"},
+		"all jobs":           {women, "[count by sex: 0.75 for 7 days]"},
+		"cheap jobs":         {asking(10, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.001"}), "[count: 0.01 for 7 days]"},
+		"too few analysts":   {slices.Repeat(women[:budget.LeastSharers-1], JobsPerAnalyst), "[]"},
+		"too accurate":       {asking(40, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.5"}), "[]"},
+		"coarser bands": {
+			slices.Concat(asking(2, "COUNT(*) FROM visits WHERE age < 18", usual), asking(8, "COUNT(*) FROM visits WHERE age BETWEEN 18 AND 64", usual)),
+			"[count by age(18,65): 0.20 for 7 days]",
+		},
+		"counts beside sums": {slices.Concat(women, asking(60, "SUM(age) FROM visits WHERE sex = 'F'", privacy.Ask{Rho: "0.5"})), "[count by sex: 0.50 for 7 days]"},
+	} {
+		var got []string
+		for _, order := range Choose(visits, sharing, c.requests) {
+			got = append(got, fmt.Sprintf("%s: %.2f for %d days", order.Name, privacy.Rho(order.Cost).Float64(), order.Days))
+		}
+		if fmt.Sprint(got) != c.want {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestLacks(t *testing.T) {
+	orders := []*budget.Order{{Name: "count", Cost: 400}, {Name: "count by sex", Cost: 200, Days: 7}}
+	counts := []query.Purchase{{Shared: must(query.ParseSharedTable("count", visits)), Cost: 390}}
+	for name, c := range map[string]struct {
+		Day
+		want string
+	}{
+		"a new day":           {Day{}, "[400 200]"},
+		"an old day":          {Day{Age: 7}, "[400]"},
+		"nearly whole":        {Day{Block: budget.Block{Spent: 390, Shared: 390}, Purchases: counts}, "[200]"},
+		"loaded again":        {Day{Block: budget.Block{Spent: 640, Shared: 640}}, "[100 50]"},
+		"used by analysts":    {Day{Block: budget.Block{Spent: 580}}, "[200 100]"},
+		"spent":               {Day{Block: budget.Block{Spent: 950}}, "[]"},
+		"awaiting more loads": {Day{Settling: 2}, "[80 40]"},
+	} {
+		c.Cap = 1000
+		var got []int64
+		for _, lack := range c.Lacks(sharing, orders) {
+			got = append(got, int64(lack.Cost))
+		}
+		if fmt.Sprint(got) != c.want {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
+		}
+	}
+}
