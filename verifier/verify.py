@@ -671,7 +671,7 @@ class Ledger:
         elif ours and kind in ("load", "append"):
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":
-                self.folds.add(change["version"], days)
+                self.folds.add(change["version"], days, change.get("spares", ()))
             before = self.loaded or days
             self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
 

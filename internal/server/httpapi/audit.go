@@ -53,6 +53,9 @@ func (s *Server) auditReceipt(c *call) error {
 	}
 	noAnswer := apitypes.Errorf(http.StatusNotFound, "no_answer", "That analyst has no answer under that ID.")
 	analyst := s.Catalog.View().UserNamed(c.request.PathValue("user"))
+	if c.request.PathValue("user") == catalog.Buyer.Name {
+		analyst = catalog.Buyer
+	}
 	if analyst == nil {
 		// The witness may have been a shard, which knows nothing of new users.
 		if doubt := s.Catalog.Recheck(c.context(), "user"); doubt != nil {
