@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"fmt"
 	"testing"
 
 	"ration/internal/day"
@@ -33,7 +34,16 @@ tables:
 			t.Errorf("after %+v, the day has spent %v", step, spent)
 		}
 	}
-	for _, failure := range verifiers(t, c.Cluster, "clinic", nil, []byte(answers)) {
+
+	// A shared table counts the rows of the table that it names.
+	c.Run("dataset", "shared-tables", "clinic", "--declare", "labs: count by code", "--rho", "50")
+	request := c.request("SELECT code, COUNT(*) FROM labs GROUP BY code", today, "0.1")
+	awaitFree(t, c.Through(1), request)
+	job, err := c.Through(1).Query(t.Context(), request)
+	if err != nil || fmt.Sprint(job.Rows) != "[[A 0] [B 1] [C 0]]" || quoteOf(t, c.Admin, c.request("SELECT COUNT(*) FROM visits", today, "0.1")).FromSharedTables {
+		t.Fatalf("got %+v, %v", job, err)
+	}
+	for _, failure := range verifiers(t, c.Cluster, "clinic", nil, append([]byte(answers), job.Raw...)) {
 		if failure != "" {
 			t.Error(failure)
 		}
