@@ -124,8 +124,8 @@ func TestAPinFixesWhichSourcesItsDaysLack(t *testing.T) {
 	l.equal(l.dataset().AsOf(pin).Gaps(nights(0, 3)), want)
 
 	due := (firstNight + 5).Time().Add(6 * time.Hour)
-	l.equal(l.dataset().LateSources(due.Add(-time.Second)), "[]")
-	l.equal(l.dataset().LateSources(due), "[north has not loaded visits for 2020-01-05]")
+	l.equal(l.dataset().Late(l.dataset().Expectations()[0], due.Add(-time.Second)).Days, 0)
+	l.equal(l.dataset().Late(l.dataset().Expectations()[0], due), "north has not loaded visits for 2020-01-05")
 }
 
 func TestForgottenLoadsStillServePinsAndLaggingShards(t *testing.T) {

@@ -177,21 +177,16 @@ func (d *Dataset) sourceGaps(days day.Range, expected *expectations) (gaps []Gap
 // lateDays is for how long a day that a source never loaded makes that source late.
 const lateDays = 31
 
-// LateSources returns the expected sources that have not loaded a recent day in time, whether or not another source has.
-func (d *Dataset) LateSources(now time.Time) (late []Gap) {
-	for _, e := range d.Expectations() {
-		lastDue := d.Schema.Tables[e.Table].Day.At(now.Add(-e.LateAfter)) - 1
-		gap, due := Gap{}, e.Days.Intersect(day.Range{First: lastDue - lateDays + 1, Last: lastDue})
-		for of := due.First; of <= due.Last; of++ {
-			if page := d.days.page(pageOf(of)); page == nil || !page.days[placeInPage(of)].arrived.has(e.feed) {
-				gap.add(&e, of)
-			}
-		}
-		if gap.Days > 0 {
-			late = append(late, gap)
+// Late returns the recent days that an expected source has not loaded in time, whether or not another source has.
+func (d *Dataset) Late(e Expectation, now time.Time) (gap Gap) {
+	lastDue := d.Schema.Tables[e.Table].Day.At(now.Add(-e.LateAfter)) - 1
+	due := e.Days.Intersect(day.Range{First: lastDue - lateDays + 1, Last: lastDue})
+	for of := due.First; of <= due.Last; of++ {
+		if page := d.days.page(pageOf(of)); page == nil || !page.days[placeInPage(of)].arrived.has(e.feed) {
+			gap.add(&e, of)
 		}
 	}
-	return late
+	return gap
 }
 
 // A Feed describes what one source has sent to one table.

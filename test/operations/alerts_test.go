@@ -168,6 +168,7 @@ func TestEachFaultFiresItsAlert(t *testing.T) {
 		config.CatalogStaleAfter = 10 * time.Second
 	}})
 	spendOnce(t, cluster)
+	cluster.Run("source", "expect", "visits", "north")
 	cluster.AwaitHealthy()
 	p := startPrometheus(t, cluster, 3)
 	p.awaitQuiet()

@@ -31,17 +31,14 @@ func (s *Server) listSources(c *call, _ none) (apitypes.SourceList, error) {
 	if err != nil {
 		return list, err
 	}
-	late := dataset.LateSources(time.Now())
 	for _, feed := range dataset.Feeds() {
 		source := apitypes.Source{Name: feed.Source, Table: dataset.Schema.Tables[feed.Table].Name, Newest: feed.Newest}
 		if e := feed.Expected; e != nil {
 			source.Expected = &apitypes.Expectation{From: &e.Days.First, LateAfterHours: new(int(e.LateAfter.Hours()))}
+			source.LateDays = dataset.Late(*e, time.Now()).Days
 			if e.Days.Last < allDays.Last {
 				source.Expected.To = &e.Days.Last
 			}
-		}
-		if i := slices.IndexFunc(late, func(gap catalog.Gap) bool { return gap.Table == feed.Table && gap.Source == feed.Source }); i >= 0 {
-			source.LateDays = late[i].Days
 		}
 		list.Sources = append(list.Sources, source)
 	}

@@ -98,9 +98,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("blocks_lost", "Whether every copy of some day is lost.", oneIf(len(blocks.Lost) > 0), nil)
 	gauge("losses", "Reports of losses that no steward has acknowledged.", float64(len(view.Losses))+oneIf(g.missingAnswers.Load() > 0), nil)
 	for _, dataset := range view.Datasets() {
-		for _, late := range dataset.LateSources(time.Now()) {
-			gauge("source_late_days", "Recent days that an expected source has not loaded in time.", float64(late.Days),
-				prometheus.Labels{"dataset": dataset.Schema.Name, "table": dataset.Schema.Tables[late.Table].Name, "source": late.Source})
+		for _, expected := range dataset.Expectations() {
+			gauge("source_late_days", "Recent days that an expected source has not loaded in time.", float64(dataset.Late(expected, time.Now()).Days),
+				prometheus.Labels{"dataset": dataset.Schema.Name, "table": dataset.Schema.Tables[expected.Table].Name, "source": expected.Source})
 		}
 		if len(dataset.Loads) > 0 {
 			gauge("newest_day_timestamp_seconds", "The start, in UTC, of the newest day that is loaded.",

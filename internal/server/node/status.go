@@ -162,8 +162,10 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		found.add(nothing, `%s: see docs/lost-disk.md, then run "ration cluster acknowledge"`, loss)
 	}
 	for _, dataset := range view.Datasets() {
-		for _, late := range dataset.LateSources(time.Now()) {
-			status.Warnings = append(status.Warnings, fmt.Sprintf("a source of %s is late: %s", dataset.Schema.Name, late))
+		for _, expected := range dataset.Expectations() {
+			if late := dataset.Late(expected, time.Now()); late.Days > 0 {
+				status.Warnings = append(status.Warnings, fmt.Sprintf("a source of %s is late: %s", dataset.Schema.Name, late))
+			}
 		}
 	}
 	groups := bestKnown(view, reports)
