@@ -46,12 +46,16 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, spent func(steps in
 		syntax.Refuse(syntax.RawRows, offset, "rows cannot be selected, only statistics across patients: write COUNT(*), SUM or AVG in the outermost SELECT, "+
 			"and GROUP BY its other columns, but not by the patient")
 	case !result.Input.has(Noisy):
-		syntax.Refuse(syntax.Unsupported, offset, "this reads only public tables, which are part of the schema: count a table of patients' rows by them")
+		refuseOnlyPublic(offset)
 	}
 	b.simplify(result)
 	b.finish(result, statement)
 	b.query.Terms = maxTerms - b.terms
 	return b.query
+}
+
+func refuseOnlyPublic(offset int) {
+	syntax.Refuse(syntax.Unsupported, offset, "this depends only on public tables, which are part of the schema: count a table of patients' rows by them")
 }
 
 func (b *binder) spend(offset, steps int) {

@@ -108,6 +108,7 @@ func TestRefusalsPointAtThePlaceAndSayWhatToWrite(t *testing.T) {
 		{"SELECT COUNT(DISTINCT ▸patient_id) FROM visits v JOIN labs l ON l.patient_id = v.patient_id", syntax.AmbiguousName, "its table"},
 		{"SELECT COUNT(*) FROM visits JOIN ▸visits USING (patient_id)", syntax.AmbiguousName, "alias"},
 		{"SELECT COUNT(*) FROM visits v, (SELECT ▸v.age) t", syntax.UnknownColumn, "not in FROM"},
+		{"SELECT ▸MAX(code) FROM codes LEFT JOIN visits ON code = diagnosis", syntax.Unsupported, "only on public"},
 		{"SELECT COUNT(*) FROM ▸other.visits", syntax.UnknownDataset, "labs"},
 		{"SELECT COUNT(*) FROM visits WHERE ▸LAG(age) OVER (PARTITION BY patient_id) > 1", syntax.Misplaced, "subquery"},
 		{"SELECT COUNT(*) FROM visits, generate_series(1, ▸age)", syntax.Unsupported, "BETWEEN"},

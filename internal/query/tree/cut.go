@@ -65,6 +65,9 @@ func (b *binder) simplifyAggregate(a *Aggregate) {
 	if group := rows.Input.Find(func(r *Relation) bool { return r.Op == Group && b.crossesPatients(r) }); group != nil {
 		refuseOccurring(group.Offset)
 	}
+	if !rows.Input.has(Table) {
+		refuseOnlyPublic(rows.Items[0].Expr.Offset)
+	}
 	input, conditions := unfiltered(rows.Input)
 	a.Input, a.Select.Where = input, And(conditions...)
 	a.Select.GroupBy = slices.DeleteFunc(rows.expressions()[:a.keys], isConstant)
