@@ -117,7 +117,7 @@ A dataset that is created behind the gate of 0.4.0 is on segments. An older one 
 |---|---|---|
 | Parse | `query/syntax` | The statement as written |
 | Bind | `query/tree` | A tree of relational operators, with names resolved. Whatever reads only public tables is computed, and whatever only renames, filters or computes is flattened. |
-| Cut | `query` | Three parts: the operators that stay within one patient, the one aggregate that crosses patients, and what is then done to its noisy result |
+| Cut | `query/tree` | Three parts: the operators that stay within one patient, the one aggregate that crosses patients, and what is then done to its noisy result |
 | Bound and price | `query` | For each operator, the most that one patient can put into its output, and each column's public domain |
 | Run | `cohort`, `column` | Exact integers that add up across buckets |
 

@@ -109,6 +109,7 @@ func TestRefusalsPointAtThePlaceAndSayWhatToWrite(t *testing.T) {
 		{"SELECT COUNT(*) FROM visits JOIN ▸visits USING (patient_id)", syntax.AmbiguousName, "alias"},
 		{"SELECT COUNT(*) FROM visits v, (SELECT ▸v.age) t", syntax.UnknownColumn, "not in FROM"},
 		{"SELECT ▸MAX(code) FROM codes LEFT JOIN visits ON code = diagnosis", syntax.Unsupported, "only on public"},
+		{"SELECT SUM(▸(SELECT COUNT(*) FROM codes WHERE code = diagnosis)) FROM visits", syntax.Subquery, "GROUP BY"},
 		{"SELECT COUNT(*) FROM ▸other.visits", syntax.UnknownDataset, "labs"},
 		{"SELECT COUNT(*) FROM visits WHERE ▸LAG(age) OVER (PARTITION BY patient_id) > 1", syntax.Misplaced, "subquery"},
 		{"SELECT COUNT(*) FROM visits, generate_series(1, ▸age)", syntax.Unsupported, "BETWEEN"},

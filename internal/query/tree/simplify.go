@@ -228,6 +228,9 @@ func (b *binder) pushJoin(join *Relation, above []*Expr, padded bool) *Relation 
 		return b.push(right, above, padded)
 	}
 	join.Lateral = b.relationReads(right, left)
+	if join.Lateral && !right.has(Table) && slices.ContainsFunc([]Op{Group, Window, Top}, right.has) && left.has(Table) {
+		refuseLateral(join.Offset)
+	}
 	return b.computed(b.filter(b.computed(join), b.currentConditions(above)...))
 }
 
