@@ -10,20 +10,6 @@ import (
 	"ration/internal/query/expr"
 )
 
-// The planner's filters have no NOT, no constant below the root, and at most
-// one test of a column's codes in each AND or OR.
-var (
-	everyRow = &column.Filter{Op: column.OpTrue}
-	noRow    = &column.Filter{Op: column.OpFalse}
-)
-
-func orNil(f *column.Filter) *column.Filter {
-	if f == everyRow {
-		return nil
-	}
-	return f
-}
-
 // condition returns the rows that pass a WHERE, which may be nil.
 func (p *planner) condition(n *expr.Node) *column.Filter {
 	if n == nil {
@@ -175,117 +161,6 @@ func (p *planner) among(variable int, named []column.Span, wanted expr.Truths) *
 	return p.in(variable, set)
 }
 
-func (p *planner) in(variable int, set []column.Span) *column.Filter {
-	switch {
-	case len(set) == 0:
-		return noRow
-	case set[0] == column.Span{First: 0, Last: p.lastCode(variable)}:
-		return everyRow
-	}
-	return column.In(variable-1, set...)
-}
-
-func (p *planner) all(filters ...*column.Filter) *column.Filter {
-	return p.join(column.OpAnd, everyRow, noRow, intersection, filters)
-}
-
-func (p *planner) any(filters ...*column.Filter) *column.Filter {
-	return p.join(column.OpOr, noRow, everyRow, union, filters)
-}
-
-// not returns exactly the rows that f leaves out. It looks at nothing but f.
-func (p *planner) not(f *column.Filter) *column.Filter {
-	p.spend(nowhere, 1+len(f.Spans))
-	switch f.Op {
-	case column.OpIn:
-		return p.in(f.Column+1, complement(f.Spans, p.lastCode(f.Column+1)+1))
-	case column.OpAtMost:
-		above := column.AtMost(-f.Bound - 1)
-		for _, t := range f.Terms {
-			above.Terms = append(above.Terms, column.Term{Column: t.Column, Factor: -t.Factor})
-		}
-		return p.orNull(above)
-	}
-	children := make([]*column.Filter, len(f.Children))
-	for i, child := range f.Children {
-		children[i] = p.not(child)
-	}
-	if f.Op == column.OpAnd || f.Op == column.OpTrue {
-		return p.any(children...)
-	}
-	return p.all(children...)
-}
-
-func (p *planner) join(op column.Op, neutral, decisive *column.Filter, merge func(a, b []column.Span) []column.Span, filters []*column.Filter) *column.Filter {
-	children := make([]*column.Filter, 0, len(filters))
-	for _, f := range filters {
-		terms := []*column.Filter{f}
-		if f.Op == op {
-			terms = f.Children
-		}
-		for _, term := range terms {
-			if p.steps--; term.Op == column.OpIn {
-				p.steps -= len(children) / 8
-				if i := slices.IndexFunc(children, func(c *column.Filter) bool { return c.Op == column.OpIn && c.Column == term.Column }); i >= 0 {
-					p.steps -= len(children[i].Spans) + len(term.Spans)
-					term = p.in(term.Column+1, merge(children[i].Spans, term.Spans))
-					children = slices.Delete(children, i, i+1)
-				}
-			}
-			if term == decisive {
-				return decisive
-			} else if term != neutral {
-				children = append(children, term)
-			}
-		}
-		p.spend(nowhere, 1)
-	}
-	switch len(children) {
-	case 0:
-		return neutral
-	case 1:
-		return children[0]
-	}
-	return &column.Filter{Op: op, Children: children}
-}
-
-// allowed returns a set that holds a variable's code in every row that passes f.
-func (p *planner) allowed(f *column.Filter, variable int) []column.Span {
-	p.spend(nowhere, 1+len(f.Spans))
-	if f.Op == column.OpIn && f.Column == variable-1 {
-		return f.Spans
-	}
-	set, merge := complement(nil, p.lastCode(variable)+1), intersection
-	if f.Op == column.OpOr || f.Op == column.OpFalse {
-		set, merge = nil, union
-	}
-	for _, child := range f.Children {
-		set = merge(set, p.allowed(child, variable))
-	}
-	return set
-}
-
-// implies reports whether the shapes of two filters show that every row that passes f passes g.
-func (p *planner) implies(f, g *column.Filter) bool {
-	every := func(filters []*column.Filter, holds func(*column.Filter) bool) bool {
-		return !slices.ContainsFunc(filters, func(child *column.Filter) bool { return !holds(child) })
-	}
-	fromChild := func(child *column.Filter) bool { return p.implies(child, g) }
-	toChild := func(child *column.Filter) bool { return p.implies(f, child) }
-	switch {
-	case f == noRow || g == everyRow || p.isReordered(f, g):
-		return true
-	case g.Op == column.OpIn:
-		passing := p.allowed(f, g.Column+1)
-		return slices.Equal(intersection(passing, g.Spans), passing)
-	case g.Op == column.OpAnd:
-		return every(g.Children, toChild)
-	case f.Op == column.OpOr:
-		return every(f.Children, fromChild)
-	}
-	return slices.ContainsFunc(f.Children, fromChild) || slices.ContainsFunc(g.Children, toChild)
-}
-
 // beyondWhere drops the tests that every row of the scan passes anyway, so that
 // aggregates over the same rows are seen to be so.
 func (p *planner) beyondWhere(f *column.Filter) *column.Filter {
@@ -303,33 +178,4 @@ func (p *planner) beyondWhere(f *column.Filter) *column.Filter {
 		}
 	}
 	return f
-}
-
-// sameFilter reports whether two filters, which may be nil, are built alike.
-func (p *planner) sameFilter(a, b *column.Filter) bool {
-	p.spend(nowhere, 1)
-	return a == b || a != nil && b != nil && a.Op == b.Op && a.Column == b.Column && a.Bound == b.Bound &&
-		slices.Equal(a.Spans, b.Spans) && slices.Equal(a.Terms, b.Terms) && slices.EqualFunc(a.Children, b.Children, p.sameFilter)
-}
-
-// isReordered reports whether two filters differ at most in the order of their terms and children.
-func (p *planner) isReordered(a, b *column.Filter) bool {
-	p.spend(nowhere, 1)
-	return a == b || a.Op == b.Op && a.Column == b.Column && a.Bound == b.Bound && slices.Equal(a.Spans, b.Spans) &&
-		isPermutation(a.Terms, b.Terms, func(x, y column.Term) bool { return x == y }) && isPermutation(a.Children, b.Children, p.isReordered)
-}
-
-func isPermutation[T any](a, b []T, same func(x, y T) bool) bool {
-	if len(a) != len(b) {
-		return false
-	}
-	unmatched := slices.Clone(b)
-	for _, x := range a {
-		i := slices.IndexFunc(unmatched, func(y T) bool { return same(x, y) })
-		if i < 0 {
-			return false
-		}
-		unmatched = slices.Delete(unmatched, i, i+1)
-	}
-	return true
 }

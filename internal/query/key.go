@@ -236,18 +236,6 @@ func (p *planner) classesOfRows(classes []class, when *column.Filter, n *expr.No
 	return classes
 }
 
-// declared reports whether a row might pass f without a NULL in a column that is not nullable.
-func (p *planner) declared(f *column.Filter) bool {
-	p.spend(nowhere, 1)
-	switch f.Op {
-	case column.OpIn:
-		return f.Spans[0].First < p.size(f.Column+1) || p.isNullable(f.Column+1)
-	case column.OpOr:
-		return slices.ContainsFunc(f.Children, p.declared)
-	}
-	return !slices.ContainsFunc(f.Children, func(child *column.Filter) bool { return !p.declared(child) })
-}
-
 // appendBand adds the next span, as one more stride of the last band if it can.
 func appendBand(bands []column.Band, span column.Span, group uint32) []column.Band {
 	width := span.Last - span.First + 1

@@ -55,8 +55,15 @@ func (s *boundStatement) stepsFactor() int {
 	return 3
 }
 
+// allowance counts down the work that planning may still take.
+type allowance struct {
+	steps     int  // left
+	seeksDays bool // among all days, as no range was given
+	pauser    pauser
+}
+
 // spend accounts for work on n.
-func (p *planner) spend(n *expr.Node, steps int) {
+func (p *allowance) spend(n *expr.Node, steps int) {
 	if p.steps -= steps; p.steps < 0 {
 		if p.seeksDays {
 			syntax.Refuse(syntax.TooComplex, n.Offset, "it would take too long to work out the days from this condition: give from and to as well")

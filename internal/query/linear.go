@@ -197,13 +197,3 @@ func (p *planner) atMost(left, right linear, strict bool) *column.Filter {
 	}
 	return f
 }
-
-// orNull adds to a comparison the rows in which any of its columns is NULL.
-func (p *planner) orNull(comparison *column.Filter) *column.Filter {
-	options := []*column.Filter{comparison}
-	for _, t := range comparison.Terms {
-		null := p.size(t.Column + 1)
-		options = append(options, p.in(t.Column+1, []column.Span{{First: null, Last: null}}))
-	}
-	return p.any(options...)
-}

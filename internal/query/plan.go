@@ -98,7 +98,7 @@ type ordering struct {
 // planner is a Plan under construction. Its methods report faults through
 // syntax.Refuse.
 type planner struct {
-	*Plan
+	filterAlgebra
 	statement   *boundStatement
 	omitsGroups bool // that WHERE rules out
 
@@ -107,15 +107,13 @@ type planner struct {
 	where  *column.Filter
 	merged int // see mergedDays
 
-	bindSteps, steps int // left
-	noteSteps        int // left, see maySearch
-	values           []expr.Value
-	ranges           []expr.Range
-	named            []bool // by column, see variable
-	bound            int    // steps of binding so far
-	accepted         bool
-	seeksDays        bool // among all days, as no range was given
-	pauser           pauser
+	bindSteps int // left
+	noteSteps int // left, see maySearch
+	values    []expr.Value
+	ranges    []expr.Range
+	named     []bool // by column, see variable
+	bound     int    // steps of binding so far
+	accepted  bool
 
 	expressions []*expr.Node                 // all that were bound, whole
 	lists       map[*expr.Node][]column.Span // the results of listed
@@ -132,9 +130,10 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 	table := a.Input.Table
 	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
 	p := &planner{
-		Plan: plan, statement: s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps, steps: stepsFor(table) * s.stepsFactor(),
+		filterAlgebra: filterAlgebra{plan, allowance{steps: stepsFor(table) * s.stepsFactor(), pauser: s.pauser}},
+		statement:     s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps,
 		values: make([]expr.Value, plan.firstSlot()), ranges: make([]expr.Range, plan.firstSlot()),
-		named: make([]bool, len(table.Columns)), pauser: s.pauser,
+		named: make([]bool, len(table.Columns)),
 	}
 	p.source = storedRows{p}
 	return p

@@ -259,9 +259,10 @@ func (t *SharedTable) PrepareCharged(charge Charge) (plan *Plan, err error) {
 }
 
 func (t *SharedTable) plan(of day.Day) *planner {
-	p := &planner{tree: &syntax.Select{}, steps: stepsFor(t.schema), Plan: &Plan{
+	p := &planner{tree: &syntax.Select{}}
+	p.steps, p.Plan = stepsFor(t.schema), &Plan{
 		table: t.schema, digest: sha256.Sum256([]byte("shared table: " + t.Name)), rules: expr.Rules{Sampler: Sampler}, Days: day.Range{First: of, Last: of},
-	}}
+	}
 	p.source = storedRows{p}
 	p.shared, p.where, p.Scan = t, everyRow, &column.Scan{Days: p.Days}
 	for _, a := range t.axes {
