@@ -28,10 +28,33 @@ The test of a claim's version still counts every fold, which only sends a job ro
 
 | | Answered | From shared tables |
 |---|---|---|
+| No shared tables | 50.2 | 0 |
 | Budget in proportion to requests | 64.3 | 50.5 |
 | ... to their power 0.7 | 64.7 | 53.2 |
 | ... to their square root | 63.7 | 51.9 |
 | The power 0.7, bought back to 99% of the jobs' reach in place of 95%, and topped up from a tenth in place of a fifth | 65.2 | 53.7 |
+| The same with the power 3/4, which needs only square roots (kept) | 64.8 | 53.4 |
+| ... if the scheduler keeps nothing for them in the first two days | 62.2 | 51.5 |
+
+Least squares gains less than the 3 to 5 points that a model promised: over days 5 to 8, 63.3% against 62.5% for averaging only the shared tables that fit. Slices answer about half of the jobs that it would have.
+At 30,000 jobs a day and on those days, 52.6% are answered. That is 49.1% without the scheduler's reserve, 52.7% with 1.5 times the jobs' part in place of 1.25, and about a point more if purchases may leave analysts
+only 2.5% of a day's cap in place of 10%. That last was not kept, since modest jobs need the room.
 
 **A wrong guess.** The first run answered 57.3%, and I blamed the first day's paid jobs. Having the scheduler keep the shared tables' part for two days gave only 58.2%. The cause was the rule that lets a request count for a finer shared table:
 it gave the counts by facility to `sum(length_of_stay) by facility`, which has twice the cells and spends half its budget on sums. A request now counts only for one with the same columns and measures.
+
+## What is missed
+
+On seed 501, which no setting was chosen on, `reporting` has 60.9% and 56.4% answered. The fourth week of seed 502 has 59.3% at 1,500 a day. At 30,000 a day the chooser's own estimate, with every day alike, is only about 52% from shared tables,
+so a better start alone would not close the gap.
+
+## Speed
+
+A week's count at one facility, on three nodes of three cores each with four shards, beside the shared tables that demand had chosen. The machine was busy, and each figure is of one run.
+
+| | Free | Paid |
+|---|---|---|
+| Median at 200 jobs a second | 7.8 ms | 13.6 ms |
+| Jobs a second, from 200 clients | 4,479 | 522 |
+
+The aims of 3 ms and 10,000 a second are not shown. No profile was taken.

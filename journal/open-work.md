@@ -7,7 +7,7 @@
 1. **Segments and sources.** Not started. Read [what time needs of them](paying-once-for-size.md) first: at today's 490 ns a row, a ten-year count of patients under cohort limits is refused. Move the stores out of `server/`, and make
    `catalog` and `ledger` import one way, before others branch from them.
 2. **The planner, and several tables.** Not started. Three of twelve dbplyr pipelines wait for its subqueries.
-3. **Shared tables.** Not started. `reporting` needs them to reach its aim.
+3. **Shared tables.** [Built](buying-shared-tables.md), and `reporting` still misses its aim. The top ten, one row or another column order of a paid answer is not yet free.
 4. The open bugs below.
 5. Access by dataset, table and column; changing roles; single sign-on. Not started.
 6. Speed, and 200 machines. Not started.
@@ -51,17 +51,17 @@ Open:
 - A restored group lives on one disk for a moment. Losing that disk takes a second restore, and a second write-off.
 - Charges that are recovered after a rollback may count on top of a write-off. Not tested.
 - Packs of answers are never merged. Neither NFS nor a public S3 service was tried.
-- Sliced seed 1081 of the simulation fails, beyond the seeds that CI runs. Its model wants the rows of an unfinished job to be kept, though a restart with no vault has forgotten that job, as documented. The model is not corrected yet.
+- The simulation's model no longer wants rows kept for a job that a restart with no vault has forgotten, which failed sliced seed 1081. That change has had no second reader.
 
 ## What a cap buys
 
 | Answered at the accuracy asked, in `ration sim` | 1,500 jobs a day | 30,000 |
 |---|---|---|
-| `reporting` | 50.4% of 65%: **missed** | 31.1% of 60%: **missed** |
-| `one-offs` | 59.8% of 55% | 27.7% of 25% |
-| Varied counts and sums | 26.3% of 25% | 8.2% of 10%: **missed** |
+| `reporting` | 60.9% of 65%: **missed** | 56.4% of 60%: **missed** |
+| `one-offs` | 60.0% of 55% | 28.0% of 25% |
+| Varied counts and sums | 27.0% of 25% | 8.6% of 10%: **missed** |
 
-One trace was also replayed on a live cluster, which answered 55.6% where the simulator gave 55.3%. The first two generators write filters that no row can pass, in 1.2% and 9.3% of their queries. Those are now refused free.
+One trace was also replayed on a live cluster, which answered 64.1% where the simulator gave 64.2%. The first two generators write filters that no row can pass, in 1.2% and 9.3% of their queries. Those are now refused free.
 
 | Aim | State |
 |---|---|
@@ -70,7 +70,7 @@ One trace was also replayed on a live cluster, which answered 55.6% where the si
 | Somebody else tries to read rows from time | Nothing found, but on a machine so busy that only a gross leak would have shown. Repeat it on a quiet one. |
 | Exact losses under slices; slices in the simulation, the fault test and both verifiers | Reached |
 | Modest jobs; intruders; older traces | Reached in the simulator: all ran; at most 0.6 points; unchanged |
-| Prices that people can read | Reached, but for what concerns shared tables |
+| Prices that people can read | Reached. A free offer comes from shared tables, and not from a coarser earlier answer. |
 | A stated wait can be trusted | **Missed** in a dataset's first hour: [in one rush 59 of 134 ran about when they were told, and in another none of 596](trying-shared-slices.md) |
 
 Open:
