@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -63,6 +64,8 @@ type Arrival struct {
 	User uint32
 	// Token is what authenticated the user. If it is given, its revocation ends the request.
 	Token string
+	// Bearer is the user as the token was accepted. If it is given too, a change of their access also ends the request.
+	Bearer *catalog.User
 	// CatalogVersion is at least that of the view which accepted the token.
 	CatalogVersion uint64
 	// Wait is how long the caller has offered to wait.
@@ -82,6 +85,7 @@ type Request struct {
 	cancel     context.CancelCauseFunc
 	deadline   *time.Timer
 	prepaid    int64 // the pace that Reserve has counted for the reply
+	outlives   bool  // it is from Outlive
 
 	holds []*Hold // guarded by the account's mutex
 }
@@ -145,7 +149,10 @@ func (r *Request) Revoked(view *catalog.View) error {
 	if r.arrival.Token == "" || view == nil || view.Version < r.arrival.CatalogVersion {
 		return nil // an older view may not have the token yet
 	}
-	_, err := view.Authenticate(r.arrival.Token, time.Now())
+	err := view.StillAccepts(r.arrival.Token, r.arrival.Bearer, time.Now())
+	if r.outlives && errors.Is(err, catalog.ErrAccessChanged) {
+		return nil // a scan that was cut short would be run again
+	}
 	return err
 }
 
@@ -261,9 +268,9 @@ func (c *Controller) Grow(ctx context.Context, bytes int64) error {
 // was cut short would be run again, which shows its time twice for one charge.
 func (c *Controller) Outlive(ctx, parent context.Context) (_ context.Context, end func()) {
 	from := callerOf(ctx)
-	r := &Request{controller: c, account: c.accountOf(from.user), caller: caller{user: from.user}}
+	r := &Request{controller: c, account: c.accountOf(from.user), caller: caller{user: from.user}, outlives: true}
 	if from.request != nil {
-		r.arrival = Arrival{Token: from.request.arrival.Token, CatalogVersion: from.request.arrival.CatalogVersion}
+		r.arrival = Arrival{Token: from.request.arrival.Token, Bearer: from.request.arrival.Bearer, CatalogVersion: from.request.arrival.CatalogVersion}
 	}
 	ctx, r.cancel = context.WithCancelCause(context.WithValue(parent, callerKey{}, &r.caller))
 	r.account.mutex.Lock()

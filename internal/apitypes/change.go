@@ -19,6 +19,7 @@ type Change struct {
 	// create_dataset, migrate,
 	// settle, checkpoint, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, rebuild_vault, set_allowance, restore or vault_filled.
 	// update_dataset, configure, load, append, stop_load, expect_sources, unlock_early, arrange, raise_release,
+	// The kinds about access are set_access, set_roles, set_groups, set_roles_and_groups, admit_user, set_sign_on and sign_on_keys.
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`
@@ -37,6 +38,12 @@ type Change struct {
 	Allowance       string          `json:"allowance,omitempty"` // of the vault
 	PublicKey       string          `json:"public_key,omitempty"`
 	Endorsement     []byte          `json:"endorsement,omitempty"`
+	// These are for changes of access. Issuer and Subject are the identity of a new user of the sign-on provider.
+	Groups  []string `json:"groups,omitempty"`
+	Issuer  string   `json:"issuer,omitempty"`
+	Subject string   `json:"subject,omitempty"`
+	Rule    *Rule    `json:"rule,omitempty"`
+	SignOn  *SignOn  `json:"sign_on,omitempty"`
 	// A restore of a shard names it, and says how many it has now had.
 	Shard    *int `json:"shard,omitempty"`
 	Restores int  `json:"restores,omitempty"`

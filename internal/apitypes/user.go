@@ -26,7 +26,10 @@ type User struct {
 	Roles   []string `json:"roles" enum:"analyst,steward,auditor,operator,monitor,source"`
 	Dataset string   `json:"dataset,omitempty" doc:"With the role source, the one dataset that the user may load."`
 	Source  string   `json:"source,omitempty" doc:"With the role source, the one source that the user may load as."`
-	Tokens  []Token  `json:"tokens" doc:"The tokens that were not revoked."`
+	Tokens  []Token  `json:"tokens" doc:"The tokens that were not revoked. A user of the sign-on provider has one, until they are revoked."`
+	Groups  []string `json:"groups,omitempty"`
+	Issuer  string   `json:"issuer,omitempty" doc:"The sign-on provider that the user comes from."`
+	Subject string   `json:"subject,omitempty" doc:"That provider's ID for the user."`
 }
 
 // Token describes a token without revealing it.

@@ -13,7 +13,7 @@ import (
 type actorKey struct{}
 
 // WithActor returns a context whose changes are refused once the tokens that the user
-// has now are revoked.
+// has now are revoked, or their access changes.
 func WithActor(ctx context.Context, user *User) context.Context {
 	return context.WithValue(ctx, actorKey{}, user)
 }
@@ -23,13 +23,20 @@ func revokedAtOf(ctx context.Context) *uint64 {
 	if !ok {
 		return nil
 	}
-	return new(user.RevokedAt)
+	return new(user.Standing())
 }
 
-func (v *View) hasRevokedActor(entry *catalogpb.Entry) bool {
+// refusalOfActor returns nil unless the standing of a change's author is out of date.
+func (v *View) refusalOfActor(entry *catalogpb.Entry) *Error {
 	if entry.ActorRevokedAt == nil {
-		return false
+		return nil
 	}
-	actor := v.UserNamed(entry.Actor)
-	return actor != nil && actor.RevokedAt > *entry.ActorRevokedAt
+	switch actor := v.UserNamed(entry.Actor); {
+	case actor == nil:
+	case actor.RevokedAt > *entry.ActorRevokedAt:
+		return ErrRevokedToken
+	case actor.AccessChangedAt > *entry.ActorRevokedAt:
+		return ErrAccessChanged
+	}
+	return nil
 }

@@ -23,6 +23,8 @@ type Dataset struct {
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Storage         *Storage      // nil while its rows are in day blocks
 	Oldest, Newest  day.Day       // meaningless while Loads is empty
+	// Rules say who may query what, in order of table and column.
+	Rules []Rule
 	// Sources has the names of the sources, in order of number.
 	Sources []string
 	// IDFormVersion is the catalog version that set IDForm.

@@ -30,6 +30,8 @@ const (
 	CodeUnknownToken   = "unknown_token"
 	CodeTokenRevoked   = "token_revoked"
 	CodeTokenExpired   = "token_expired"
+	CodeAccessChanged  = "access_changed"
+	CodeNoRole         = "no_role"
 	CodeUnavailable    = "catalog_unavailable"
 	CodeStale          = "catalog_stale"
 )

@@ -126,9 +126,9 @@ func (m *machine) outcome(entry *catalogpb.Entry) []byte {
 		return encode(m.passBarrier(entry))
 	}
 	outcome := m.store.Get(outcomeKey(entry.Id))
-	if outcome == nil && m.view.hasRevokedActor(entry) {
+	if refusal := m.view.refusalOfActor(entry); outcome == nil && refusal != nil {
 		// It is not kept: no late copy can succeed, and the same change with a valid token should.
-		return encode(&catalogpb.Outcome{Id: entry.Id, Code: ErrRevokedToken.Code, Message: ErrRevokedToken.Message})
+		return encode(&catalogpb.Outcome{Id: entry.Id, Code: refusal.Code, Message: refusal.Message})
 	}
 	if outcome == nil {
 		decided := m.decide(entry)

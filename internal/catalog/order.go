@@ -35,6 +35,15 @@ func subjectOf(entry *catalogpb.Entry) string {
 		return "the tokens of " + change.AddToken.User
 	case *catalogpb.Entry_RevokeTokens:
 		return "the tokens of " + change.RevokeTokens.User
+	case *catalogpb.Entry_SetUser:
+		if change.SetUser.Admit {
+			return "the tokens of " + change.SetUser.User
+		}
+		return "the roles and groups of " + change.SetUser.User
+	case *catalogpb.Entry_SetAccess:
+		return "the readers of " + ruleOf(change.SetAccess).NameIn(change.SetAccess.Dataset)
+	case *catalogpb.Entry_SetProvider:
+		return "the sign-on provider"
 	case *catalogpb.Entry_UpdateDataset:
 		return "the schema of " + change.UpdateDataset.Dataset
 	case *catalogpb.Entry_Configure:

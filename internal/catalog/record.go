@@ -39,6 +39,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		}
 	case *catalogpb.Entry_AddUser:
 		r.Kind, r.User, r.Roles = "add_user", change.AddUser.Name, Roles(change.AddUser.Roles).Names()
+		r.Issuer, r.Subject, r.Groups = change.AddUser.Identity.GetIssuer(), change.AddUser.Identity.GetSubject(), change.AddUser.Membership.GetGroups()
 		if change.AddUser.Source != "" {
 			r.Dataset, r.Sources = change.AddUser.Dataset, []string{change.AddUser.Source}
 		}
@@ -49,6 +50,14 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		}
 	case *catalogpb.Entry_RevokeTokens:
 		r.Kind, r.User = "revoke_tokens", change.RevokeTokens.User
+	case *catalogpb.Entry_SetUser:
+		describeSetUser(&r, change.SetUser)
+	case *catalogpb.Entry_SetAccess:
+		r.Kind, r.Dataset, r.Rule = "set_access", change.SetAccess.Dataset, new(ruleOf(change.SetAccess))
+	case *catalogpb.Entry_SetProvider:
+		r.Kind, r.SignOn = "set_sign_on", new(describeProvider(change.SetProvider))
+	case *catalogpb.Entry_SetProviderKeys:
+		r.Kind = "sign_on_keys"
 	case *catalogpb.Entry_CreateDataset:
 		r.Kind, r.Schema, r.Settings = "create_dataset", change.CreateDataset.SchemaJson, settingsJSON(change.CreateDataset.Settings)
 		var named struct{ Name string }

@@ -123,6 +123,9 @@ func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
 	if err := c.keepNumbers(ctx, other); err != nil {
 		return err
 	}
+	if err := c.repeatAccessChanges(ctx, lost, kept); err != nil {
+		return err
+	}
 	fork, shared := sharedNumbers(c.View(), other)
 	fork.Common = common
 	report := &catalogpb.ReportLoss{Fork: fork, Loss: c.describeLost(lost) + shared}
@@ -158,7 +161,8 @@ func revokedBy(entry *catalogpb.Entry) string {
 func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, kept []*catalogpb.Entry) error {
 	user := revokedBy(lost)
 	settles := func(later *catalogpb.Entry) bool {
-		return cmp.Or(revokedBy(later), later.GetAddUser().GetName()) == user && !bytes.HasPrefix(later.Id, []byte(repeatPrefix))
+		isSignOn := later.GetAddUser().GetIdentity() != nil // which no operator has decided
+		return cmp.Or(revokedBy(later), later.GetAddUser().GetName()) == user && !isSignOn && !bytes.HasPrefix(later.Id, []byte(repeatPrefix))
 	}
 	if user == "" || slices.ContainsFunc(kept, settles) {
 		return nil
@@ -199,8 +203,10 @@ func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
 		switch user := other.User(uint32(len(view.users) + 1)); {
 		case user != nil:
 			change := &catalogpb.AddUser{Name: user.Name, Roles: uint32(user.Roles)}
-			if view.UserNamed(user.Name) != nil {
-				change.Name = standInName(user.ID, "user")
+			if view.UserNamed(user.Name) != nil || view.UserWith(user.Identity) != nil {
+				change.Name, change.Roles = standInName(user.ID, "user"), uint32(cmp.Or(user.Roles, Analyst))
+			} else if !user.IsLocal() {
+				change.Identity = user.Identity.message()
 			}
 			entry.Id, entry.Change = fmt.Appendf(nil, "lost user %d %s", user.ID, change.Name), &catalogpb.Entry_AddUser{AddUser: change}
 		case dataset != nil:
@@ -272,5 +278,5 @@ func (c *Catalog) describeLost(lost []*catalogpb.Entry) string {
 	if len(names) > mostNamed {
 		names = append(names[:mostNamed], fmt.Sprintf("and %d more in the nodes' logs", len(names)-mostNamed))
 	}
-	return fmt.Sprintf("the catalog lost changes when a machine was rolled back (%s), and has repeated only the revocations", strings.Join(names, "; "))
+	return fmt.Sprintf("the catalog lost changes when a machine was rolled back (%s), and has repeated only the revocations and the changes of access", strings.Join(names, "; "))
 }

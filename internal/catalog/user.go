@@ -67,6 +67,16 @@ type User struct {
 	// RevokedAt is the version that last revoked the user's tokens, or zero. What
 	// a token began is revoked once this has risen past its value at the time.
 	RevokedAt uint64
+	// AccessChangedAt is the version that last changed the user's roles or groups, or hid something from them.
+	AccessChangedAt uint64
+	// WithdrawnAt has, at a dataset's ID, the version at which the user last lost some of that dataset. It may end early.
+	WithdrawnAt []uint64
+
+	Groups []string // in order
+	// Identity is empty for a local user. For a user of the provider, groupsIssued is the time of the token that gave Groups.
+	Identity     Identity
+	groupsIssued int64
+
 	// Until is when the token that Authenticate accepted expires. It is zero if that is never.
 	Until time.Time
 }
@@ -116,7 +126,10 @@ func decodeToken(stored *catalogpb.Token) Token {
 
 // Authenticate returns the user whose token this is.
 func (v *View) Authenticate(token string, now time.Time) (*User, error) {
-	hash := tokenHash(sha256.Sum256([]byte(token)))
+	return v.authenticate(sha256.Sum256([]byte(token)), now)
+}
+
+func (v *View) authenticate(hash tokenHash, now time.Time) (*User, error) {
 	user := v.indexed(hash)
 	if user == nil {
 		return nil, ErrUnknownToken

@@ -48,6 +48,8 @@ type View struct {
 	Forks        Forks
 	// Vault is nil until one is attached.
 	Vault *Vault
+	// Provider is nil while single sign-on is off.
+	Provider *Provider
 
 	// A load and a removal each rest on copies that were counted before it was proposed.
 	lastLoad, lastRemoval uint64
@@ -84,6 +86,14 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.addToken(change.AddToken, release)
 	case *catalogpb.Entry_RevokeTokens:
 		err = next.revokeTokens(change.RevokeTokens, release)
+	case *catalogpb.Entry_SetUser:
+		err = next.setUser(change.SetUser)
+	case *catalogpb.Entry_SetAccess:
+		err = next.setAccess(change.SetAccess)
+	case *catalogpb.Entry_SetProvider:
+		next.setProvider(change.SetProvider)
+	case *catalogpb.Entry_SetProviderKeys:
+		err = next.setProviderKeys(change.SetProviderKeys)
 	case *catalogpb.Entry_CreateDataset:
 		err = next.createDataset(change.CreateDataset)
 	case *catalogpb.Entry_UpdateDataset:
@@ -157,6 +167,9 @@ func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
 	if release == Release020 {
 		form = userName020
 	}
+	if change.Identity != nil {
+		return v.addProvidersUser(change)
+	}
 	switch {
 	case len(change.Name) > maxUserNameBytes || !form.MatchString(change.Name):
 		return refuse(CodeInvalid, "a user's name is up to %d bytes of letters, digits and . _ @ + -, and starts with a letter or digit", maxUserNameBytes)
@@ -170,21 +183,29 @@ func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
 	if err := v.checkOwnSource(change); err != nil {
 		return err
 	}
-	user := &User{ID: uint32(len(v.users) + 1), Name: change.Name, Roles: roles, Source: OwnSource{Dataset: change.Dataset, Name: change.Source}}
+	v.appendUser(&User{Name: change.Name, Roles: roles, Source: OwnSource{Dataset: change.Dataset, Name: change.Source}}, change.Token)
+	return nil
+}
+
+// appendUser gives a new user the next ID.
+func (v *View) appendUser(user *User, token *catalogpb.Token) {
+	user.ID = uint32(len(v.users) + 1)
 	v.users = append(v.users, user)
 	v.index(user.Name, user)
-	if change.Token != nil { // a user of a lost history has none
-		user.Tokens = []Token{decodeToken(change.Token)}
+	if token != nil { // a user of a lost history has none
+		user.Tokens = []Token{decodeToken(token)}
 		v.index(user.Tokens[0].hash, user)
 	}
 	v.Analysts += user.activeAnalysts()
-	return nil
 }
 
 func (v *View) addToken(change *catalogpb.AddToken, release Release) error {
 	user := v.UserNamed(change.User)
 	if user == nil {
 		return unknownUser(change.User)
+	}
+	if !user.IsLocal() {
+		return refuse(CodeInvalid, `%s gets tokens only from the sign-on provider; after a revocation, "ration user admit" lets them back in`, user.Name)
 	}
 	tokens := []Token{decodeToken(change.Token)}
 	if v.indexed(tokens[0].hash) != nil {
@@ -207,8 +228,7 @@ func (v *View) revokeTokens(change *catalogpb.RevokeTokens, release Release) err
 	if user == nil {
 		return unknownUser(change.User)
 	}
-	anotherOperator := func(other *User) bool { return other != user && other.Roles.Has(Operator) && len(other.Tokens) > 0 }
-	if !change.Repeated && user.Roles.Has(Operator) && !slices.ContainsFunc(v.users, anotherOperator) {
+	if !change.Repeated && v.isLastOperator(user) {
 		return refuse(CodeLastOperator, "%s is the last operator with a token: add another operator first, or replace the token instead", user.Name)
 	}
 	if !change.Repeated && release > Release020 && v.hasLastLastingToken(user) {
@@ -221,7 +241,7 @@ func (v *View) revokeTokens(change *catalogpb.RevokeTokens, release Release) err
 // hasLastLastingToken reports whether a user is the only operator with a token that never
 // expires. Without one, time alone could leave nobody who may issue another.
 func (v *View) hasLastLastingToken(user *User) bool {
-	lasts := func(u *User) bool { return u.Roles.Has(Operator) && slices.ContainsFunc(u.Tokens, Token.isLasting) }
+	lasts := func(u *User) bool { return u.isLocalOperator() && slices.ContainsFunc(u.Tokens, Token.isLasting) }
 	return lasts(user) && !slices.ContainsFunc(v.users, func(other *User) bool { return other != user && lasts(other) })
 }
 

@@ -61,6 +61,10 @@ type Entry struct {
 	//	*Entry_ReportLoss
 	//	*Entry_AcknowledgeLosses
 	//	*Entry_Restore
+	//	*Entry_SetAccess
+	//	*Entry_SetUser
+	//	*Entry_SetProvider
+	//	*Entry_SetProviderKeys
 	//	*Entry_AttachVault
 	//	*Entry_SetAllowance
 	//	*Entry_Backfill
@@ -327,6 +331,42 @@ func (x *Entry) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Entry) GetSetAccess() *SetAccess {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetAccess); ok {
+			return x.SetAccess
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSetUser() *SetUser {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetUser); ok {
+			return x.SetUser
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSetProvider() *SetProvider {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetProvider); ok {
+			return x.SetProvider
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSetProviderKeys() *SetProviderKeys {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetProviderKeys); ok {
+			return x.SetProviderKeys
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetAttachVault() *AttachVault {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_AttachVault); ok {
@@ -471,6 +511,22 @@ type Entry_Restore struct {
 	Restore *Restore `protobuf:"bytes,55,opt,name=restore,proto3,oneof"`
 }
 
+type Entry_SetAccess struct {
+	SetAccess *SetAccess `protobuf:"bytes,92,opt,name=set_access,json=setAccess,proto3,oneof"`
+}
+
+type Entry_SetUser struct {
+	SetUser *SetUser `protobuf:"bytes,93,opt,name=set_user,json=setUser,proto3,oneof"`
+}
+
+type Entry_SetProvider struct {
+	SetProvider *SetProvider `protobuf:"bytes,94,opt,name=set_provider,json=setProvider,proto3,oneof"`
+}
+
+type Entry_SetProviderKeys struct {
+	SetProviderKeys *SetProviderKeys `protobuf:"bytes,95,opt,name=set_provider_keys,json=setProviderKeys,proto3,oneof"`
+}
+
 type Entry_AttachVault struct {
 	AttachVault *AttachVault `protobuf:"bytes,60,opt,name=attach_vault,json=attachVault,proto3,oneof"`
 }
@@ -536,6 +592,14 @@ func (*Entry_ReportLoss) isEntry_Change() {}
 func (*Entry_AcknowledgeLosses) isEntry_Change() {}
 
 func (*Entry_Restore) isEntry_Change() {}
+
+func (*Entry_SetAccess) isEntry_Change() {}
+
+func (*Entry_SetUser) isEntry_Change() {}
+
+func (*Entry_SetProvider) isEntry_Change() {}
+
+func (*Entry_SetProviderKeys) isEntry_Change() {}
 
 func (*Entry_AttachVault) isEntry_Change() {}
 
@@ -914,8 +978,11 @@ type AddUser struct {
 	Roles uint32                 `protobuf:"varint,2,opt,name=roles,proto3" json:"roles,omitempty"`
 	Token *Token                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	// See catalog.OwnSource.
-	Dataset       string `protobuf:"bytes,70,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Source        string `protobuf:"bytes,71,opt,name=source,proto3" json:"source,omitempty"`
+	Dataset string `protobuf:"bytes,70,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Source  string `protobuf:"bytes,71,opt,name=source,proto3" json:"source,omitempty"`
+	// Set for a user of the sign-on provider. The token is then the identity's hash, or absent.
+	Identity      *Identity   `protobuf:"bytes,90,opt,name=identity,proto3" json:"identity,omitempty"`
+	Membership    *Membership `protobuf:"bytes,91,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +1052,515 @@ func (x *AddUser) GetSource() string {
 	return ""
 }
 
+func (x *AddUser) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *AddUser) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+// See catalog.Identity.
+type Identity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuer        string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Identity) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Identity) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+// Membership has all of a user's groups, in order.
+type Membership struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []string               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// When the provider issued the token that has them. It is 0 for a local user.
+	IssuedUnixSeconds int64 `protobuf:"varint,2,opt,name=issued_unix_seconds,json=issuedUnixSeconds,proto3" json:"issued_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Membership) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Membership) GetIssuedUnixSeconds() int64 {
+	if x != nil {
+		return x.IssuedUnixSeconds
+	}
+	return 0
+}
+
+// SetUser changes what it has, and leaves the rest.
+type SetUser struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	User       string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Roles      uint32                 `protobuf:"varint,2,opt,name=roles,proto3" json:"roles,omitempty"`
+	Membership *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Lets a revoked user of the provider sign on again.
+	Admit bool `protobuf:"varint,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	// It was confirmed once and then lost, so it is made even if it leaves no operator.
+	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetUser) Reset() {
+	*x = SetUser{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetUser) ProtoMessage() {}
+
+func (x *SetUser) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetUser.ProtoReflect.Descriptor instead.
+func (*SetUser) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetUser) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *SetUser) GetRoles() uint32 {
+	if x != nil {
+		return x.Roles
+	}
+	return 0
+}
+
+func (x *SetUser) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *SetUser) GetAdmit() bool {
+	if x != nil {
+		return x.Admit
+	}
+	return false
+}
+
+func (x *SetUser) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+// SetAccess replaces one rule. See catalog.Rule.
+type SetAccess struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Table   string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Column  string                 `protobuf:"bytes,3,opt,name=column,proto3" json:"column,omitempty"`
+	Users   []string               `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
+	Groups  []string               `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Removes the rule.
+	Everyone      bool `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccess) Reset() {
+	*x = SetAccess{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccess) ProtoMessage() {}
+
+func (x *SetAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
+func (*SetAccess) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetAccess) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *SetAccess) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SetAccess) GetColumn() string {
+	if x != nil {
+		return x.Column
+	}
+	return ""
+}
+
+func (x *SetAccess) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *SetAccess) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *SetAccess) GetEveryone() bool {
+	if x != nil {
+		return x.Everyone
+	}
+	return false
+}
+
+// See catalog.Provider. One without an issuer turns sign-on off.
+type SetProvider struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Issuer           string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ClientId         string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	NameClaim        string                 `protobuf:"bytes,3,opt,name=name_claim,json=nameClaim,proto3" json:"name_claim,omitempty"`
+	GroupsClaim      string                 `protobuf:"bytes,4,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"`
+	GroupRoles       []*GroupRoles          `protobuf:"bytes,5,rep,name=group_roles,json=groupRoles,proto3" json:"group_roles,omitempty"`
+	AuthorizationUrl string                 `protobuf:"bytes,6,opt,name=authorization_url,json=authorizationUrl,proto3" json:"authorization_url,omitempty"`
+	TokenUrl         string                 `protobuf:"bytes,7,opt,name=token_url,json=tokenUrl,proto3" json:"token_url,omitempty"`
+	KeysUrl          string                 `protobuf:"bytes,8,opt,name=keys_url,json=keysUrl,proto3" json:"keys_url,omitempty"`
+	// A JSON Web Key Set, of public keys.
+	Keys          []byte   `protobuf:"bytes,9,opt,name=keys,proto3" json:"keys,omitempty"`
+	Scopes        []string `protobuf:"bytes,10,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProvider) Reset() {
+	*x = SetProvider{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProvider) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProvider) ProtoMessage() {}
+
+func (x *SetProvider) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProvider.ProtoReflect.Descriptor instead.
+func (*SetProvider) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetProvider) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *SetProvider) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *SetProvider) GetNameClaim() string {
+	if x != nil {
+		return x.NameClaim
+	}
+	return ""
+}
+
+func (x *SetProvider) GetGroupsClaim() string {
+	if x != nil {
+		return x.GroupsClaim
+	}
+	return ""
+}
+
+func (x *SetProvider) GetGroupRoles() []*GroupRoles {
+	if x != nil {
+		return x.GroupRoles
+	}
+	return nil
+}
+
+func (x *SetProvider) GetAuthorizationUrl() string {
+	if x != nil {
+		return x.AuthorizationUrl
+	}
+	return ""
+}
+
+func (x *SetProvider) GetTokenUrl() string {
+	if x != nil {
+		return x.TokenUrl
+	}
+	return ""
+}
+
+func (x *SetProvider) GetKeysUrl() string {
+	if x != nil {
+		return x.KeysUrl
+	}
+	return ""
+}
+
+func (x *SetProvider) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SetProvider) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+type GroupRoles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Roles         uint32                 `protobuf:"varint,2,opt,name=roles,proto3" json:"roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRoles) Reset() {
+	*x = GroupRoles{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRoles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRoles) ProtoMessage() {}
+
+func (x *GroupRoles) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRoles.ProtoReflect.Descriptor instead.
+func (*GroupRoles) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GroupRoles) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupRoles) GetRoles() uint32 {
+	if x != nil {
+		return x.Roles
+	}
+	return 0
+}
+
+type SetProviderKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The version that set the keys which these replace.
+	BaseVersion   uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProviderKeys) Reset() {
+	*x = SetProviderKeys{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProviderKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProviderKeys) ProtoMessage() {}
+
+func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
+func (*SetProviderKeys) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetProviderKeys) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SetProviderKeys) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
 // StopLoad records that a guard has stopped a load by the actor, who is a source's own user.
 type StopLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -994,7 +1570,7 @@ type StopLoad struct {
 
 func (x *StopLoad) Reset() {
 	*x = StopLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1582,7 @@ func (x *StopLoad) String() string {
 func (*StopLoad) ProtoMessage() {}
 
 func (x *StopLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1595,7 @@ func (x *StopLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLoad.ProtoReflect.Descriptor instead.
 func (*StopLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 type AddToken struct {
@@ -1034,7 +1610,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1622,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1635,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddToken) GetUser() string {
@@ -1094,7 +1670,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1682,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1695,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -1150,7 +1726,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1738,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1751,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -1222,7 +1798,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1810,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1823,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -1300,7 +1876,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1888,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1901,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -1404,7 +1980,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1992,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +2005,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Configure) GetDataset() string {
@@ -1488,7 +2064,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +2076,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +2089,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -1653,7 +2229,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +2241,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +2254,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -1752,7 +2328,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +2340,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +2353,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -1837,7 +2413,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2425,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2438,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -1924,7 +2500,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2512,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2525,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -2020,7 +2596,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2608,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2621,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -2097,7 +2673,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2685,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2698,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -2184,7 +2760,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2772,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2785,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -2253,7 +2829,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2841,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2854,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -2308,7 +2884,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2896,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2909,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -2367,7 +2943,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2955,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2968,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -2421,7 +2997,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +3009,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +3022,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -2479,7 +3055,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +3067,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +3080,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -2548,7 +3124,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +3136,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +3149,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -2608,7 +3184,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +3196,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +3209,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -2656,7 +3232,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +3244,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +3257,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -2718,7 +3294,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +3306,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +3319,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Node) GetId() uint32 {
@@ -2791,7 +3367,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +3379,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +3392,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -2836,7 +3412,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +3424,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +3437,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -2885,7 +3461,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3473,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3486,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -2962,7 +3538,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3550,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3563,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -3036,7 +3612,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xb5\x0e\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xb8\x10\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3068,7 +3644,12 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vreport_loss\x18\x15 \x01(\v2\x1a.ration.catalog.ReportLossH\x00R\n" +
 	"reportLoss\x12R\n" +
 	"\x12acknowledge_losses\x18\x16 \x01(\v2!.ration.catalog.AcknowledgeLossesH\x00R\x11acknowledgeLosses\x123\n" +
-	"\arestore\x187 \x01(\v2\x17.ration.catalog.RestoreH\x00R\arestore\x12@\n" +
+	"\arestore\x187 \x01(\v2\x17.ration.catalog.RestoreH\x00R\arestore\x12:\n" +
+	"\n" +
+	"set_access\x18\\ \x01(\v2\x19.ration.catalog.SetAccessH\x00R\tsetAccess\x124\n" +
+	"\bset_user\x18] \x01(\v2\x17.ration.catalog.SetUserH\x00R\asetUser\x12@\n" +
+	"\fset_provider\x18^ \x01(\v2\x1b.ration.catalog.SetProviderH\x00R\vsetProvider\x12M\n" +
+	"\x11set_provider_keys\x18_ \x01(\v2\x1f.ration.catalog.SetProviderKeysH\x00R\x0fsetProviderKeys\x12@\n" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
 	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x126\n" +
 	"\bbackfill\x18> \x01(\v2\x18.ration.catalog.BackfillH\x00R\bbackfill\x12F\n" +
@@ -3104,13 +3685,60 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"K\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12.\n" +
-	"\x13expires_unix_millis\x18\x02 \x01(\x03R\x11expiresUnixMillis\"\x92\x01\n" +
+	"\x13expires_unix_millis\x18\x02 \x01(\x03R\x11expiresUnixMillis\"\x84\x02\n" +
 	"\aAddUser\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x01(\rR\x05roles\x12+\n" +
 	"\x05token\x18\x03 \x01(\v2\x15.ration.catalog.TokenR\x05token\x12\x18\n" +
 	"\adataset\x18F \x01(\tR\adataset\x12\x16\n" +
-	"\x06source\x18G \x01(\tR\x06source\"\n" +
+	"\x06source\x18G \x01(\tR\x06source\x124\n" +
+	"\bidentity\x18Z \x01(\v2\x18.ration.catalog.IdentityR\bidentity\x12:\n" +
+	"\n" +
+	"membership\x18[ \x01(\v2\x1a.ration.catalog.MembershipR\n" +
+	"membership\"<\n" +
+	"\bIdentity\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"T\n" +
+	"\n" +
+	"Membership\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\tR\x06groups\x12.\n" +
+	"\x13issued_unix_seconds\x18\x02 \x01(\x03R\x11issuedUnixSeconds\"\xa1\x01\n" +
+	"\aSetUser\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
+	"\x05roles\x18\x02 \x01(\rR\x05roles\x12:\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2\x1a.ration.catalog.MembershipR\n" +
+	"membership\x12\x14\n" +
+	"\x05admit\x18\x04 \x01(\bR\x05admit\x12\x1a\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\"\x9d\x01\n" +
+	"\tSetAccess\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
+	"\x06column\x18\x03 \x01(\tR\x06column\x12\x14\n" +
+	"\x05users\x18\x04 \x03(\tR\x05users\x12\x16\n" +
+	"\x06groups\x18\x05 \x03(\tR\x06groups\x12\x1a\n" +
+	"\beveryone\x18\x06 \x01(\bR\beveryone\"\xd2\x02\n" +
+	"\vSetProvider\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
+	"\n" +
+	"name_claim\x18\x03 \x01(\tR\tnameClaim\x12!\n" +
+	"\fgroups_claim\x18\x04 \x01(\tR\vgroupsClaim\x12;\n" +
+	"\vgroup_roles\x18\x05 \x03(\v2\x1a.ration.catalog.GroupRolesR\n" +
+	"groupRoles\x12+\n" +
+	"\x11authorization_url\x18\x06 \x01(\tR\x10authorizationUrl\x12\x1b\n" +
+	"\ttoken_url\x18\a \x01(\tR\btokenUrl\x12\x19\n" +
+	"\bkeys_url\x18\b \x01(\tR\akeysUrl\x12\x12\n" +
+	"\x04keys\x18\t \x01(\fR\x04keys\x12\x16\n" +
+	"\x06scopes\x18\n" +
+	" \x03(\tR\x06scopes\"8\n" +
+	"\n" +
+	"GroupRoles\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
+	"\x05roles\x18\x02 \x01(\rR\x05roles\"H\n" +
+	"\x0fSetProviderKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\n" +
 	"\n" +
 	"\bStopLoad\"e\n" +
 	"\bAddToken\x12\x12\n" +
@@ -3292,7 +3920,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*UpdateDataset)(nil),     // 1: ration.catalog.UpdateDataset
@@ -3302,83 +3930,98 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Allowance)(nil),         // 5: ration.catalog.Allowance
 	(*Token)(nil),             // 6: ration.catalog.Token
 	(*AddUser)(nil),           // 7: ration.catalog.AddUser
-	(*StopLoad)(nil),          // 8: ration.catalog.StopLoad
-	(*AddToken)(nil),          // 9: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 10: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 11: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 12: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 13: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 14: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 15: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 16: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 17: ration.catalog.ExpectSources
-	(*Parcel)(nil),            // 18: ration.catalog.Parcel
-	(*Tally)(nil),             // 19: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 20: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 21: ration.catalog.Arrange
-	(*Settle)(nil),            // 22: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 23: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 24: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 25: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 26: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 27: ration.catalog.Barrier
-	(*Restore)(nil),           // 28: ration.catalog.Restore
-	(*RotateKey)(nil),         // 29: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 30: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 31: ration.catalog.Node
-	(*Members)(nil),           // 32: ration.catalog.Members
-	(*Batch)(nil),             // 33: ration.catalog.Batch
-	(*Outcome)(nil),           // 34: ration.catalog.Outcome
-	(*Exchange)(nil),          // 35: ration.catalog.Exchange
-	nil,                       // 36: ration.catalog.Settle.DisksEntry
+	(*Identity)(nil),          // 8: ration.catalog.Identity
+	(*Membership)(nil),        // 9: ration.catalog.Membership
+	(*SetUser)(nil),           // 10: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 11: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 12: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 13: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 14: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 15: ration.catalog.StopLoad
+	(*AddToken)(nil),          // 16: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 17: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 18: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 19: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 20: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 21: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 22: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 23: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 24: ration.catalog.ExpectSources
+	(*Parcel)(nil),            // 25: ration.catalog.Parcel
+	(*Tally)(nil),             // 26: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 27: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 28: ration.catalog.Arrange
+	(*Settle)(nil),            // 29: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 30: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 31: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 32: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 33: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 34: ration.catalog.Barrier
+	(*Restore)(nil),           // 35: ration.catalog.Restore
+	(*RotateKey)(nil),         // 36: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 37: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 38: ration.catalog.Node
+	(*Members)(nil),           // 39: ration.catalog.Members
+	(*Batch)(nil),             // 40: ration.catalog.Batch
+	(*Outcome)(nil),           // 41: ration.catalog.Outcome
+	(*Exchange)(nil),          // 42: ration.catalog.Exchange
+	nil,                       // 43: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	2,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
 	7,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	9,  // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	10, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	11, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	14, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	15, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	20, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	21, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	26, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	27, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	29, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	30, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	22, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	23, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	25, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	28, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	3,  // 17: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	5,  // 18: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	4,  // 19: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	1,  // 20: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	12, // 21: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	13, // 22: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	17, // 23: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	8,  // 24: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	21, // 25: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	7,  // 26: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	3,  // 27: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	5,  // 28: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	6,  // 29: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	6,  // 30: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	16, // 31: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	34, // 32: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	19, // 33: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	16, // 34: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	18, // 35: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	31, // 36: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	32, // 37: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	36, // 38: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	24, // 39: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 40: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	16, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	17, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	18, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	21, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	22, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	27, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	28, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	33, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	34, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	36, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	37, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	29, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	30, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	32, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	35, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	11, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	10, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	12, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	14, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	3,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	5,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	4,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	1,  // 24: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
+	19, // 25: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	20, // 26: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	24, // 27: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	15, // 28: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	28, // 29: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	7,  // 30: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	3,  // 31: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	5,  // 32: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	6,  // 33: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	8,  // 34: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	9,  // 35: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	9,  // 36: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	13, // 37: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	6,  // 38: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	23, // 39: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	41, // 40: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	26, // 41: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	23, // 42: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	25, // 43: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	38, // 44: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	39, // 45: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	43, // 46: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	31, // 47: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 48: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -3404,6 +4047,10 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_ReportLoss)(nil),
 		(*Entry_AcknowledgeLosses)(nil),
 		(*Entry_Restore)(nil),
+		(*Entry_SetAccess)(nil),
+		(*Entry_SetUser)(nil),
+		(*Entry_SetProvider)(nil),
+		(*Entry_SetProviderKeys)(nil),
 		(*Entry_AttachVault)(nil),
 		(*Entry_SetAllowance)(nil),
 		(*Entry_Backfill)(nil),
@@ -3413,15 +4060,15 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_ExpectSources)(nil),
 		(*Entry_StopLoad)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

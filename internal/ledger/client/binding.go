@@ -23,6 +23,11 @@ func (c *Client) AwaitRevocation(ctx context.Context, user *catalog.User) error 
 	return c.awaitLiving(ctx, "The revocation", user.RevokedAt)
 }
 
+// AwaitAccess waits for a change of rules, roles or groups that the catalog has by this version.
+func (c *Client) AwaitAccess(ctx context.Context, version uint64) error {
+	return c.awaitLiving(ctx, "The change", version)
+}
+
 // AwaitRotation waits for the receipt key that is in force from this version.
 func (c *Client) AwaitRotation(ctx context.Context, version uint64) error {
 	return c.awaitLiving(ctx, "The new key", version)

@@ -142,6 +142,8 @@ func (c *Client) deliver(payload []byte) {
 		case answered == nil:
 		case reply.Status == pb.Status_STATUS_REVOKED:
 			answered.end(nil, catalog.ErrRevokedToken)
+		case reply.Status == pb.Status_STATUS_ACCESS_CHANGED:
+			answered.end(nil, catalog.ErrAccessChanged)
 		default:
 			answered.end(reply, nil)
 		}
@@ -203,7 +205,7 @@ func (c *Client) askEach(ctx context.Context, shards []int, patience patience, r
 }
 
 // bearerOf names a user, as their token was accepted, in a request made for them.
-// A shard that knows of a later revocation fails the call with catalog.ErrRevokedToken.
+// A shard that knows of a later standing fails the call: see catalog.IsOutOfStanding.
 func bearerOf(user *catalog.User) *pb.Bearer {
-	return &pb.Bearer{User: user.ID, RevokedAt: user.RevokedAt}
+	return &pb.Bearer{User: user.ID, RevokedAt: user.Standing()}
 }

@@ -80,9 +80,10 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 		configure.Datasets = append(configure.Datasets, change)
 	}
 	for _, user := range view.Users() {
-		if user.RevokedAt > after {
+		if user.Standing() > after {
 			configure.Revocations = append(configure.Revocations, &pb.Revocation{
 				User: user.ID, Version: user.RevokedAt, Reissued: len(user.Tokens) > 0,
+				AccessChangedAt: user.AccessChangedAt, WithdrawnAt: user.WithdrawnAt,
 			})
 		}
 	}

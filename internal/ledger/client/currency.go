@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"ration/internal/catalog"
@@ -45,7 +44,7 @@ func (c *Client) askForCatalog(ctx context.Context, user *catalog.User, shards [
 	}
 	for i, pending := range calls {
 		reply, err := c.wait(ctx, pending, 0)
-		if errors.Is(err, catalog.ErrRevokedToken) {
+		if catalog.IsOutOfStanding(err) {
 			return 0, nil, err
 		}
 		if err != nil {

@@ -163,7 +163,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		scales = pb.NewScales(r.Scales)
 	}
 	return &pb.Job{
-		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.RevokedAt, UntilMillis: max(0, user.Until.UnixMilli()),
+		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.Standing(), UntilMillis: max(0, user.Until.UnixMilli()),
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -107,7 +106,7 @@ func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit 
 	}
 	watch := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Watch{Watch: job.key()}}
 	reply, err := c.wait(ctx, c.begin(c.Home(job.Claim.Days), watching, watch), limit)
-	if errors.Is(err, catalog.ErrRevokedToken) {
+	if catalog.IsOutOfStanding(err) {
 		return nil, err
 	}
 	return cmp.Or(jobIn(reply, nil), job), nil

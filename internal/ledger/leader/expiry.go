@@ -36,9 +36,9 @@ type expiry struct {
 	ticket uint64
 }
 
-// expiryOf makes a job due at once if its token is revoked. Ending it then cancels it.
+// expiryOf makes a job due at once if its token is revoked or its access withdrawn. Ending it then cancels it.
 func expiryOf(s *state.Shard, waiter *pb.Waiter) expiry {
-	if s.IsRevoked(waiter.Claim.Analyst, waiter.RevokedAt) {
+	if s.HasLostAccess(waiter.Claim, waiter.RevokedAt) {
 		return expiry{0, waiter.Ticket}
 	}
 	return expiry{waiter.ExpiryMillis, waiter.Ticket}
@@ -79,7 +79,7 @@ func (l *leader) sweepRevoked() {
 			l.unsweptTicket = waiter.Ticket
 			return
 		}
-		if l.IsRevoked(waiter.Claim.Analyst, waiter.RevokedAt) {
+		if l.HasLostAccess(waiter.Claim, waiter.RevokedAt) {
 			heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
 		}
 		swept++

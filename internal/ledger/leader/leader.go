@@ -147,8 +147,8 @@ func (l *leader) readMessage(received envelope) {
 }
 
 func (l *leader) handle(from caller, request *pb.Request) {
-	if l.IsRevoked(from.user, from.revokedAt) {
-		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_REVOKED})
+	if refusal := l.RefusalOf(from.user, from.revokedAt); refusal != nil {
+		l.reply(from, refusal)
 		return
 	}
 	switch request := request.Kind.(type) {

@@ -242,8 +242,8 @@ func (l *leader) reply(to caller, reply *pb.Reply) {
 
 // post sends a reply that has passed the gate. It shows nothing to a caller whose token was revoked while it waited.
 func (l *leader) post(to caller, reply *pb.Reply) {
-	if l.IsRevoked(to.user, to.revokedAt) {
-		reply = &pb.Reply{Status: pb.Status_STATUS_REVOKED}
+	if refusal := l.RefusalOf(to.user, to.revokedAt); refusal != nil {
+		reply = refusal
 	}
 	reply.Call = to.call
 	if to.shard != nil {

@@ -93,10 +93,27 @@ func (s *Shard) isOutdated(claim *pb.Claim) bool {
 	return fold > claim.Version || claim.Version > s.catalogVersion || claim.Version < s.fork.GetThrough()
 }
 
-// IsRevoked reports whether a token is revoked that was accepted when its user's
-// last revocation was revokedAt.
-func (s *Shard) IsRevoked(user uint32, revokedAt uint64) bool {
-	return s.revocations[user].GetVersion() > revokedAt
+// IsRevoked reports whether a token is revoked that was accepted when its user had a standing.
+func (s *Shard) IsRevoked(user uint32, standing uint64) bool {
+	return s.revocations[user].GetVersion() > standing
+}
+
+// RefusalOf returns the reply to a caller whose standing is out of date, or nil.
+func (s *Shard) RefusalOf(user uint32, standing uint64) *pb.Reply {
+	switch revocation := s.revocations[user]; {
+	case revocation.GetVersion() > standing:
+		return &pb.Reply{Status: pb.Status_STATUS_REVOKED}
+	case revocation.GetAccessChangedAt() > standing:
+		return &pb.Reply{Status: pb.Status_STATUS_ACCESS_CHANGED}
+	}
+	return nil
+}
+
+// HasLostAccess reports whether a claim's analyst has lost their token, or any part of the claim's dataset, since they had a standing.
+func (s *Shard) HasLostAccess(claim *pb.Claim, standing uint64) bool {
+	revocation := s.revocations[claim.Analyst]
+	withdrawnAt := revocation.GetWithdrawnAt()
+	return revocation.GetVersion() > standing || int(claim.Dataset) < len(withdrawnAt) && withdrawnAt[claim.Dataset] > standing
 }
 
 // IsBehind reports whether the shard lacks a catalog version, or a dataset other than 0.

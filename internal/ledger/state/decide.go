@@ -27,9 +27,9 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	switch {
 	case !arrives && (record.State != pb.State_STATE_WAITING || !bytes.Equal(record.Job.Request, job.Request)):
 		return Result{Record: stored}
-	case !arrives && (s.hasOutlivedToken(record.Job) || s.hasOutlivedToken(job) || s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt)):
+	case !arrives && (s.hasOutlivedToken(record.Job) || s.hasOutlivedToken(job) || s.HasLostAccess(job.Claim, record.Job.RevokedAt)):
 		return Result{Record: s.finishRevoked(record)}
-	case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):
+	case s.HasLostAccess(job.Claim, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
 	case arrives && job.Claim.Analyst == pb.Buyer:
 		return s.decidePurchase(decide)
@@ -145,7 +145,7 @@ func (s *Shard) end(end *pb.End) []byte {
 		return s.finish(&pb.Record{Job: unsent, SubmittedMillis: s.nowMillis}, end.State)
 	case record == nil || record.State != pb.State_STATE_WAITING:
 		return stored
-	case s.IsRevoked(end.Analyst, record.Job.RevokedAt) || s.hasOutlivedToken(record.Job):
+	case s.HasLostAccess(record.Job.Claim, record.Job.RevokedAt) || s.hasOutlivedToken(record.Job):
 		return s.finishRevoked(record)
 	case s.format >= FormatV4 && record.Job.Searches == nil: // its old fingerprint may name an answer that an upgrade has mended
 	case end.State == pb.State_STATE_EXPIRED && s.reuse(record, nil):

@@ -153,7 +153,7 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 	if planned.Derived, err = s.derive(ctx, p, p.sharedQuestion(user, request)); planned.Derived == nil || p.dataset.Revision != waiting.Revision() {
 		return err
 	}
-	if _, err = s.Ledger.Submit(ctx, user, planned); errors.Is(err, catalog.ErrRevokedToken) {
+	if _, err = s.Ledger.Submit(ctx, user, planned); catalog.IsOutOfStanding(err) {
 		return nil
 	}
 	return err

@@ -89,7 +89,7 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 	for _, analyst := range analysts[:min(len(analysts), mostAnalystsRead)] {
 		lists.Go(func() error {
 			listed, _, err := s.Ledger.List(ctx, analyst, nil, 0, sharedtable.JobsPerAnalyst)
-			if errors.Is(err, catalog.ErrRevokedToken) {
+			if catalog.IsOutOfStanding(err) {
 				return nil
 			}
 			for _, entry := range listed {

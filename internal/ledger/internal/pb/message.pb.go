@@ -86,6 +86,8 @@ const (
 	Status_STATUS_BEHIND Status = 1
 	// The bearer's token is revoked.
 	Status_STATUS_REVOKED Status = 2
+	// The bearer's access has changed since the node checked it.
+	Status_STATUS_ACCESS_CHANGED Status = 90
 	// The index has the ID for another request.
 	Status_STATUS_CONFLICT Status = 3
 	// The analyst has too many jobs waiting.
@@ -104,6 +106,7 @@ var (
 		0:  "STATUS_OK",
 		1:  "STATUS_BEHIND",
 		2:  "STATUS_REVOKED",
+		90: "STATUS_ACCESS_CHANGED",
 		3:  "STATUS_CONFLICT",
 		4:  "STATUS_QUEUE_FULL",
 		5:  "STATUS_UNREADABLE",
@@ -111,14 +114,15 @@ var (
 		46: "STATUS_STALE",
 	}
 	Status_value = map[string]int32{
-		"STATUS_OK":         0,
-		"STATUS_BEHIND":     1,
-		"STATUS_REVOKED":    2,
-		"STATUS_CONFLICT":   3,
-		"STATUS_QUEUE_FULL": 4,
-		"STATUS_UNREADABLE": 5,
-		"STATUS_NO_ROOM":    45,
-		"STATUS_STALE":      46,
+		"STATUS_OK":             0,
+		"STATUS_BEHIND":         1,
+		"STATUS_REVOKED":        2,
+		"STATUS_ACCESS_CHANGED": 90,
+		"STATUS_CONFLICT":       3,
+		"STATUS_QUEUE_FULL":     4,
+		"STATUS_UNREADABLE":     5,
+		"STATUS_NO_ROOM":        45,
+		"STATUS_STALE":          46,
 	}
 )
 
@@ -871,8 +875,8 @@ func (*Request_Recover) isRequest_Kind() {}
 type Bearer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
-	// The user's last revocation that the node knew of when it accepted their
-	// token. Any later one has revoked that token.
+	// The user's standing when the node accepted their token: see catalog.User.Standing.
+	// Any later revocation has revoked that token.
 	RevokedAt     uint64 `protobuf:"varint,2,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2968,11 +2972,12 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
-	"\x11FRESHNESS_SETTLED\x10\x02*\xa7\x01\n" +
+	"\x11FRESHNESS_SETTLED\x10\x02*\xc2\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_BEHIND\x10\x01\x12\x12\n" +
-	"\x0eSTATUS_REVOKED\x10\x02\x12\x13\n" +
+	"\x0eSTATUS_REVOKED\x10\x02\x12\x19\n" +
+	"\x15STATUS_ACCESS_CHANGED\x10Z\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\x03\x12\x15\n" +
 	"\x11STATUS_QUEUE_FULL\x10\x04\x12\x15\n" +
 	"\x11STATUS_UNREADABLE\x10\x05\x12\x12\n" +

@@ -3336,15 +3336,18 @@ func (x *Fork) GetThrough() uint64 {
 	return 0
 }
 
-// Revocation is the last time that a user's tokens were revoked.
+// Revocation is the last time that a user's tokens were revoked, and that their access changed.
 type Revocation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	User    uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The user has been given a token since.
-	Reissued      bool `protobuf:"varint,3,opt,name=reissued,proto3" json:"reissued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reissued bool `protobuf:"varint,3,opt,name=reissued,proto3" json:"reissued,omitempty"`
+	// See the fields of these names in catalog.User.
+	AccessChangedAt uint64   `protobuf:"varint,90,opt,name=access_changed_at,json=accessChangedAt,proto3" json:"access_changed_at,omitempty"`
+	WithdrawnAt     []uint64 `protobuf:"varint,91,rep,packed,name=withdrawn_at,json=withdrawnAt,proto3" json:"withdrawn_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
@@ -3396,6 +3399,20 @@ func (x *Revocation) GetReissued() bool {
 		return x.Reissued
 	}
 	return false
+}
+
+func (x *Revocation) GetAccessChangedAt() uint64 {
+	if x != nil {
+		return x.AccessChangedAt
+	}
+	return 0
+}
+
+func (x *Revocation) GetWithdrawnAt() []uint64 {
+	if x != nil {
+		return x.WithdrawnAt
+	}
+	return nil
 }
 
 type DatasetChange struct {
@@ -4224,12 +4241,14 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\"6\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"V\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\xa5\x01\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\breissued\x18\x03 \x01(\bR\breissued\"\xc4\x01\n" +
+	"\breissued\x18\x03 \x01(\bR\breissued\x12*\n" +
+	"\x11access_changed_at\x18Z \x01(\x04R\x0faccessChangedAt\x12!\n" +
+	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\xc4\x01\n" +
 	"\rDatasetChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x1a\n" +

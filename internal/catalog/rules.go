@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/schema"
+)
+
+// A Rule lists the only analysts who may query a dataset, table, lookup or column. Its lists are in order.
+type Rule = apitypes.Rule
+
+// HiddenFrom returns the parts of the dataset whose rules leave a user out.
+func (d *Dataset) HiddenFrom(user *User) (hidden schema.Hidden) {
+	for _, rule := range d.Rules {
+		if !isListed(rule.Users, user.Name) && !slices.ContainsFunc(rule.Groups, user.isIn) {
+			hidden = append(hidden, schema.Part{Table: rule.Table, Column: rule.Column})
+		}
+	}
+	return hidden
+}
+
+// HidesAnyFrom reports whether any rule of any dataset leaves a user out.
+func (v *View) HidesAnyFrom(user *User) bool {
+	return slices.ContainsFunc(v.datasets, func(d *Dataset) bool { return d.HiddenFrom(user) != nil })
+}
+
+func (u *User) isIn(group string) bool { return isListed(u.Groups, group) }
+
+func isListed(sorted []string, name string) bool {
+	_, found := slices.BinarySearch(sorted, name)
+	return found
+}
+
+func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+// SetAccess replaces the rule of one part of a dataset.
+func (c *Catalog) SetAccess(ctx context.Context, actor string, dataset *Dataset, rule Rule) error {
+	if tables := dataset.Schema.Tables; rule.Table == "" && rule.Column != "" && len(tables) == 1 {
+		rule.Table = tables[0].Name
+	}
+	change := &catalogpb.SetAccess{
+		Dataset: dataset.Schema.Name, Table: strings.ToLower(rule.Table), Column: strings.ToLower(rule.Column),
+		Users: sortedSet(rule.Users), Groups: sortedSet(rule.Groups), Everyone: rule.Everyone,
+	}
+	return c.orderAccess(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_SetAccess{SetAccess: change}})
+}
+
+// orderAccess commits a change of rules, roles, groups or the provider.
+func (c *Catalog) orderAccess(ctx context.Context, actor string, entry *catalogpb.Entry) error {
+	if !c.View().Allows(Release040) {
+		return refuse(CodeUpgrading, `access can be changed only once every node is upgraded, which "ration status" shows`)
+	}
+	return c.order(Setting(ctx, subjectOf(entry)), actor, entry)
+}
+
+func ruleOf(change *catalogpb.SetAccess) Rule {
+	return Rule{Table: change.Table, Column: change.Column, Users: change.Users, Groups: change.Groups, Everyone: change.Everyone}
+}
+
+func (v *View) setAccess(change *catalogpb.SetAccess) error {
+	rule, before := ruleOf(change), v.Dataset(change.Dataset)
+	err := v.alterDataset(change.Dataset, func(d *Dataset) error {
+		d.Rules = slices.DeleteFunc(slices.Clone(d.Rules), func(other Rule) bool { return byPart(rule, other) == 0 })
+		if !rule.Everyone {
+			d.Rules = append(d.Rules, rule)
+			slices.SortFunc(d.Rules, byPart)
+		}
+		return v.checkRule(d.Schema, rule)
+	})
+	if err != nil {
+		return err
+	}
+	v.users = slices.Clone(v.users)
+	for _, user := range v.users {
+		if losesAny(user, before, user, v.DatasetByID(before.ID)) {
+			v.changeAccess(*user, []*Dataset{before})
+		}
+	}
+	return nil
+}
+
+func byPart(a, b Rule) int {
+	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Column, b.Column))
+}
+
+func (v *View) checkRule(dataset *schema.Dataset, rule Rule) error {
+	switch table := dataset.Table(rule.Table); {
+	case rule.Everyone && len(rule.Users)+len(rule.Groups) > 0:
+		return refuse(CodeInvalid, "a rule is for everyone, or for some users and groups, and not for both")
+	case rule.Table != "" && table == nil && dataset.Lookup(rule.Table) == nil:
+		return refuse(CodeInvalid, "%s has no table or lookup %.80q", dataset.Name, rule.Table)
+	case rule.Column != "" && table == nil:
+		return refuse(CodeInvalid, "name the table that has the column; a lookup can be restricted only as a whole")
+	case rule.Column != "" && table.Index(rule.Column) < 0:
+		return refuse(CodeInvalid, "%s declares no column %.80q; its patient and its day can be restricted only with the whole table", table.Name, rule.Column)
+	}
+	// A name that nobody has yet could be taken by whoever signs on with it first.
+	for _, name := range rule.Users {
+		if v.UserNamed(name) == nil {
+			return unknownUser(name)
+		}
+	}
+	return checkGroups(rule.Groups)
+}

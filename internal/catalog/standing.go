@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// ErrAccessChanged refuses a request that was checked under rules, roles or groups that have since changed.
+// The token is still good, so a retry is checked under the new ones.
+var ErrAccessChanged = &Error{CodeAccessChanged, "your access has just changed, so the request must be checked again: send it again, with the same ID if it is a job"}
+
+// IsOutOfStanding reports whether an error says that a request's Standing is out of date.
+func IsOutOfStanding(err error) bool {
+	return errors.Is(err, ErrRevokedToken) || errors.Is(err, ErrAccessChanged)
+}
+
+// Standing returns the version that last revoked the user's tokens or changed their access. A request carries it to the
+// ledger and to the catalog's group, which refuse it if they know a later one. So a node with a stale copy can grant nothing.
+func (u *User) Standing() uint64 { return max(u.RevokedAt, u.AccessChangedAt) }
+
+// StillAccepts returns why a request that an earlier View accepted must end, or nil.
+// The bearer is the user as they were accepted. Without one, only a local token is checked.
+func (v *View) StillAccepts(token string, bearer *User, now time.Time) (err error) {
+	var user *User
+	switch {
+	case bearer == nil || bearer.IsLocal():
+		user, err = v.Authenticate(token, now)
+	case now.Before(bearer.Until):
+		user, err = v.authenticate(bearer.Identity.hash(), now)
+	default:
+		err = ErrSignOnExpired
+	}
+	if err == nil && bearer != nil && user.Standing() > bearer.Standing() {
+		return ErrAccessChanged
+	}
+	return err
+}
+
+// changeAccess puts a user's altered copy in their place, and raises their standing. It notes each dataset of which
+// they could query more before, under the datasets as they were then. The caller has cloned v.users.
+func (v *View) changeAccess(altered User, before []*Dataset) {
+	user := v.User(altered.ID)
+	altered.AccessChangedAt, altered.WithdrawnAt = v.Version, slices.Clone(user.WithdrawnAt)
+	for _, was := range before {
+		if !losesAny(user, was, &altered, v.DatasetByID(was.ID)) {
+			continue
+		}
+		for len(altered.WithdrawnAt) <= int(was.ID) {
+			altered.WithdrawnAt = append(altered.WithdrawnAt, 0)
+		}
+		altered.WithdrawnAt[was.ID] = v.Version
+	}
+	v.users[user.ID-1] = &altered
+	v.Analysts += altered.activeAnalysts() - user.activeAnalysts()
+}
+
+// losesAny reports whether a user could query some part of a dataset before a change, and cannot after it.
+func losesAny(userBefore *User, before *Dataset, userAfter *User, after *Dataset) bool {
+	if !userBefore.Roles.Has(Analyst) {
+		return false
+	}
+	wasHidden := before.HiddenFrom(userBefore)
+	for _, part := range after.HiddenFrom(userAfter) {
+		if !wasHidden.Covers(part.Table, part.Column) {
+			return true
+		}
+	}
+	return !userAfter.Roles.Has(Analyst)
+}

@@ -1,0 +1,43 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+)
+
+// A Part of a dataset is a column, or a whole table or lookup if Column is empty, or the whole dataset if Table is empty too.
+type Part struct{ Table, Column string }
+
+// Hidden lists the parts of a dataset that somebody may not query.
+type Hidden []Part
+
+// Covers reports whether a part is hidden, by itself or with what it belongs to.
+func (h Hidden) Covers(table, column string) bool {
+	matches := func(hidden, name string) bool { return hidden == "" || strings.EqualFold(hidden, name) }
+	return slices.ContainsFunc(h, func(part Part) bool { return matches(part.Table, table) && matches(part.Column, column) })
+}
+
+// Without returns the dataset as it looks without some parts, or nil if that leaves no table.
+// The rest moves to other positions, so the result is for describing, and never for a scan.
+func (d *Dataset) Without(hidden Hidden) *Dataset {
+	if hidden == nil {
+		return d
+	}
+	visible := *d
+	visible.Tables, visible.Unit.RowsPerDay = nil, 0
+	visible.Lookups = slices.DeleteFunc(slices.Clone(d.Lookups), func(l *Lookup) bool { return hidden.Covers(l.Name, "") })
+	for _, whole := range d.Tables {
+		if hidden.Covers(whole.Name, "") {
+			continue
+		}
+		table := visible.add(*whole)
+		table.Columns = slices.DeleteFunc(slices.Clone(table.Columns), func(c Column) bool { return hidden.Covers(table.Name, c.Name) })
+		if hidden.Covers(table.Name, table.Key) {
+			table.Key = ""
+		}
+	}
+	if visible.Tables == nil {
+		return nil
+	}
+	return &visible
+}

@@ -1,0 +1,72 @@
+# Who may query what, and single sign-on
+
+## The problem
+
+Every analyst could query every column, a user's roles were fixed, and every person needed a token from an operator. An exchange cannot run like that.
+The hard part is taking access away. A job runs on its node's own copy of the catalog, which may be stale, so a check on the node alone would not bind.
+
+## The model
+
+A **rule** names one thing (a dataset, a table, a lookup or a column) and lists its **readers**, who are users and groups. A thing without a rule is open to every
+analyst. To read a column, an analyst must pass the rules of the column, of its table and of its dataset. What an analyst fails is **hidden** from them.
+
+There are no rules that deny. So joining a group never takes anything away, and a token that lacks a group errs on the safe side.
+
+## The check
+
+| Option | Why not, or why |
+|---|---|
+| Plan under a schema without the hidden columns | The same words would mean different things to two analysts (`*`, `NATURAL JOIN`, a name that falls through to an outer query). Reuse, kept plans and the finishing of a charged job on another node all assume one meaning. |
+| Note the columns that the planner reads | There are two binders, and they fail with messages about a column's type and values before they end. Each later change to them could open a hole. |
+| **Walk the parsed statement before any planning** | Chosen. It takes linear time and needs only names. |
+
+**Claim.** A statement that passes the walk has no expression that depends on a hidden column.
+
+A stored column gets into an expression only by its name (also in `USING`), or without a name: through `*`, `NATURAL`, or a list that renames columns by position.
+For each source in `FROM`, the walk knows the hidden names that the source offers. A table offers its own. A subquery offers those that its stars pass on. The walk refuses:
+
+- a hidden table or lookup, wherever it is named;
+- a name that any source in scope offers as hidden, even if an inner source would win;
+- `NATURAL`, or a renaming list, on a source that offers a hidden name;
+- a star that passes on a hidden name, unless its query has no `DISTINCT`, no `GROUP BY` and no term by position, and stands in `FROM`, `WITH` or `EXISTS`.
+
+So a hidden column keeps its name wherever it is passed, nothing compares it on the way, and that name is never used. The walk can refuse too much, and a table's name before the column mends that.
+
+The statement is then described under the schema without the hidden things. So a message that lists names lists only visible ones. A message about a column's values needs
+a query that names the column. An analyst who guesses a hidden name is told that it is denied, since a person needs to know whom to ask.
+
+Both doors call the check in `door`, before the pipeline. Reuse, answers from shared tables, quotes, offers and dry runs all start from a checked statement. An answer from a shared table
+that has a hidden column is a sum over that column. Reading an answered job by its ID walks the job's stored statement again.
+
+## A withdrawal binds
+
+A user's **standing** is the catalog version at which their tokens were last revoked, or their access last changed. The catalog works out in `Apply` who loses something
+by a change, whatever its kind. It raises their standing, and notes the version for each dataset in which they lost something.
+
+1. A node reads the standing when it accepts a token, and checks the query under that version of the catalog or a later one. Every call to the ledger carries the standing.
+2. Shards log standings with revocations, by the same command. A change is confirmed only once every shard that is not frozen has logged it.
+3. A shard answers no call with an older standing. The client gets 503 `access_changed` and retries, and is then checked under the new rules. It does not get 401, as its token is good.
+4. A job stores the standing. The entry that would charge it, or give it a free answer, cancels it if its analyst has since lost something in its dataset.
+5. The catalog refuses a change whose author's standing is old. A read that needs a witness compares the standing after it.
+
+So after a confirmation, a request that was checked under the old rules reaches no answer. Restores need nothing new: a confirmed change is in the vault, and a restored
+shard logs the catalog before it serves. A catalog that is rolled back without a vault repeats lost changes of access, as it does revocations.
+
+A shard cannot read SQL, so step 4 cancels all of that analyst's waiting jobs on the dataset. Treating a withdrawal as a revocation would have needed no change to the ledger. But one
+new rule would then have cancelled nearly everybody's jobs on every dataset, and a stale node would have called good tokens revoked.
+
+## Single sign-on
+
+- **Identity.** A person is the issuer and the token's `sub`. The catalog keeps a hash of the two in the place of a token's hash, so revoking, and barring in an outage of the vault, work unchanged. It is SHA-512/256
+  where tokens use SHA-256, so no text is a token for it. A name is chosen once, and starts with `sso:`. A local name cannot have a colon.
+- **Groups.** The catalog records the groups of the newest token that it has seen. A request has the groups that are both in its token and on record. So an old token cannot bring a group
+  back, and a known user needs no majority: if the record cannot be changed, new groups wait and lost ones are lost at once. Standings follow the record.
+- **Keys** are in the catalog, so a node that restarts needs no provider. A node that meets an unknown key fetches the keys, uses them at once, and then tries to record them. go-oidc's own key set
+  was not used, since it is only in memory and fetches again for every forged token.
+- **Addresses.** A node calls only the three addresses that were recorded when an operator named the issuer, and follows no redirect. It ignores `jku`, `x5u`, `jwk` and distributed claims.
+- **Lock-out.** A provider can take any role away, so its users do not count when the catalog looks for another operator.
+
+## Collecting receipts
+
+A shard's archive has every final record, in the order of its log. Its pages differ between replicas, so a cursor by page had to start again under each new leader. A cursor is now the key of the last item that was read, with a hash of its value.
+Any replica finds that through its index. If a restore has forgotten the item, reading starts again, which repeats receipts and loses none. A job stores nothing more.
