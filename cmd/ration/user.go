@@ -15,8 +15,8 @@ import (
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
-		return parent("user", "Add users, and issue and revoke their tokens",
-			newUserAdd(), newUserList(), newUserToken(), newUserRevoke(), newRecoverCommand())
+		return parent("user", "Manage users, their roles and tokens, and single sign-on",
+			newUserAdd(), newUserList(), newUserSet(), newUserToken(), newUserRevoke(), newUserSignOn(), newUserAdmit(), newRecoverCommand())
 	})
 	register(groupAnalyst, newWhoami)
 }
@@ -107,10 +107,15 @@ func printUsers(w io.Writer, users ...client.User) {
 		}
 		if len(tokens) == 0 {
 			tokens = []string{"revoked"}
+		} else if user.Issuer != "" {
+			tokens = []string{"from " + user.Issuer}
 		}
 		roles := strings.Join(user.Roles, ", ")
 		if user.Source != "" {
 			roles += " " + user.Source + " of " + user.Dataset
+		}
+		if user.Groups != nil {
+			roles += " (in " + strings.Join(user.Groups, ", ") + ")"
 		}
 		rows = append(rows, []string{user.Name, roles, strings.Join(tokens, "; ")})
 	}

@@ -18,6 +18,9 @@ func WithActor(ctx context.Context, user *User) context.Context {
 	return context.WithValue(ctx, actorKey{}, user)
 }
 
+// ActorOf returns the user that WithActor named. It panics if there is none.
+func ActorOf(ctx context.Context) *User { return ctx.Value(actorKey{}).(*User) }
+
 func revokedAtOf(ctx context.Context) *uint64 {
 	user, ok := ctx.Value(actorKey{}).(*User)
 	if !ok {

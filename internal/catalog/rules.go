@@ -24,6 +24,9 @@ func (d *Dataset) HiddenFrom(user *User) (hidden schema.Hidden) {
 	return hidden
 }
 
+// VisibleTo describes what a user may query of the dataset. It returns nil if that is nothing.
+func (d *Dataset) VisibleTo(user *User) *schema.Dataset { return d.Schema.Without(d.HiddenFrom(user)) }
+
 // HidesAnyFrom reports whether any rule of any dataset leaves a user out.
 func (v *View) HidesAnyFrom(user *User) bool {
 	return slices.ContainsFunc(v.datasets, func(d *Dataset) bool { return d.HiddenFrom(user) != nil })

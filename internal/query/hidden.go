@@ -198,3 +198,9 @@ func (w *accessWalk) isRepeated(e *syntax.Expr) bool {
 	w.met[e] = true
 	return met
 }
+
+// HasHidden reports whether a shared table is of a hidden table, or has a hidden column.
+func (t *SharedTable) HasHidden(hidden schema.Hidden) bool {
+	isHidden := func(a axis) bool { return hidden.Covers(t.schema.Name, t.schema.Columns[a.column].Name) }
+	return hidden.Covers(t.schema.Name, "") || slices.ContainsFunc(t.axes, isHidden)
+}

@@ -17,11 +17,19 @@ func (h Hidden) Covers(table, column string) bool {
 	return slices.ContainsFunc(h, func(part Part) bool { return matches(part.Table, table) && matches(part.Column, column) })
 }
 
+// CoversAll reports whether every table of a dataset is hidden.
+func (h Hidden) CoversAll(d *Dataset) bool {
+	return !slices.ContainsFunc(d.Tables, func(table *Schema) bool { return !h.Covers(table.Name, "") })
+}
+
 // Without returns the dataset as it looks without some parts, or nil if that leaves no table.
 // The rest moves to other positions, so the result is for describing, and never for a scan.
 func (d *Dataset) Without(hidden Hidden) *Dataset {
 	if hidden == nil {
 		return d
+	}
+	if hidden.CoversAll(d) {
+		return nil
 	}
 	visible := *d
 	visible.Tables, visible.Unit.RowsPerDay = nil, 0
@@ -35,9 +43,6 @@ func (d *Dataset) Without(hidden Hidden) *Dataset {
 		if hidden.Covers(table.Name, table.Key) {
 			table.Key = ""
 		}
-	}
-	if visible.Tables == nil {
-		return nil
 	}
 	return &visible
 }

@@ -96,14 +96,14 @@ var plantedBugs = map[string][]patch{
 		"cluster/replica/raftlog/trim.go", "min(end, durable[g.origin.Store])", "min(end, g.released)",
 	}},
 	"a revoked token spends on arrival": {
-		{"ledger/leader/leader.go", "if l.IsRevoked(from.user, from.revokedAt) {", "if false {"},
-		{"ledger/state/decide.go", "case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):", "case false:"},
+		{"ledger/leader/leader.go", "l.RefusalOf(from.user, from.revokedAt); refusal != nil {", "l.RefusalOf(from.user, from.revokedAt); false {"},
+		{"ledger/state/decide.go", "case s.HasLostAccess(job.Claim, job.RevokedAt):", "case false:"},
 	},
 	"a revoked token spends after waiting": {
-		{"ledger/leader/expiry.go", "if s.IsRevoked(waiter.Claim.Analyst, waiter.RevokedAt) {", "if false {"},
-		{"ledger/state/decide.go", " || s.IsRevoked(job.Claim.Analyst, record.Job.RevokedAt)", ""},
-		{"ledger/state/decide.go", "case s.IsRevoked(job.Claim.Analyst, job.RevokedAt):",
-			"case arrives && s.IsRevoked(job.Claim.Analyst, job.RevokedAt):"},
+		{"ledger/leader/expiry.go", "if s.HasLostAccess(waiter.Claim, waiter.RevokedAt) {", "if false {"},
+		{"ledger/state/decide.go", " || s.HasLostAccess(job.Claim, record.Job.RevokedAt)", ""},
+		{"ledger/state/decide.go", "case s.HasLostAccess(job.Claim, job.RevokedAt):",
+			"case arrives && s.HasLostAccess(job.Claim, job.RevokedAt):"},
 	},
 	"one seed on two data versions": {
 		{"ledger/client/catalog.go", ".AsOf(pin.Version)", ""},

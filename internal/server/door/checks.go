@@ -3,7 +3,6 @@
 package door
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/query"
-	"ration/internal/server/pipeline"
 )
 
 // MaxRequestBytes bounds a job as it is sent.
@@ -38,7 +36,7 @@ func (c Checks) Permit(user *catalog.User, roles catalog.Roles) error {
 	return nil
 }
 
-// Complete fills in a request's range, and checks all but its SQL and its cost, which the planner does.
+// Complete fills in a request's range, and checks that the caller may send it. The planner checks the rest of its SQL, and its cost.
 func (c Checks) Complete(ctx context.Context, request apitypes.JobRequest) (apitypes.JobRequest, error) {
 	if request.SQL == "" {
 		return request, apitypes.Errorf(http.StatusBadRequest, "no_sql", "give the query in the field sql")
@@ -46,9 +44,16 @@ func (c Checks) Complete(ctx context.Context, request apitypes.JobRequest) (apit
 	if p := request.Patience; p != nil && (*p < 0 || *p > apitypes.MaxPatience.Seconds()) {
 		return request, apitypes.Errorf(http.StatusBadRequest, "bad_patience", "patience must be from 0 to %.0f seconds", apitypes.MaxPatience.Seconds())
 	}
-	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		take := func(planning *admission.Planning) error { return c.takeRangeFromWhere(ctx, &request, planning) }
-		if err := c.Admission.Plan(ctx, take); err != nil {
+	user, lacksRange := catalog.ActorOf(ctx), request.From == apitypes.FromWhere || request.To == apitypes.FromWhere
+	if lacksRange || c.Catalog.View().HidesAnyFrom(user) {
+		err := c.Admission.Plan(ctx, func(planning *admission.Planning) error {
+			statement, dataset, err := c.permitted(ctx, request.SQL, planning)
+			if err != nil || !lacksRange {
+				return err
+			}
+			return takeRangeFromWhere(&request, statement, dataset, user)
+		})
+		if err != nil {
 			return request, err
 		}
 	}
@@ -58,15 +63,7 @@ func (c Checks) Complete(ctx context.Context, request apitypes.JobRequest) (apit
 // takeRangeFromWhere fills in the missing ends of a request's range. They depend
 // on the query and the schema alone, never on which days are loaded, so that a
 // retry is the same request.
-func (c Checks) takeRangeFromWhere(ctx context.Context, request *apitypes.JobRequest, planning *admission.Planning) error {
-	statement, err := query.ParseSharing(request.SQL, planning)
-	if err != nil {
-		return err
-	}
-	dataset, err := c.DatasetWith(ctx, statement.Tables()...)
-	if err != nil {
-		return err
-	}
+func takeRangeFromWhere(request *apitypes.JobRequest, statement *query.Statement, dataset *catalog.Dataset, user *catalog.User) error {
 	first, last, err := statement.Days(dataset.Schema)
 	if err != nil {
 		return err
@@ -78,7 +75,7 @@ func (c Checks) takeRangeFromWhere(ctx context.Context, request *apitypes.JobReq
 		request.To = *last
 	}
 	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		return apitypes.Errorf(http.StatusBadRequest, "no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.Schema.Tables[0].Day.Column)
+		return apitypes.Errorf(http.StatusBadRequest, "no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.VisibleTo(user).Tables[0].Day.Column)
 	}
 	return nil
 }
@@ -99,19 +96,6 @@ func (c Checks) Dataset(ctx context.Context, name string) (*catalog.Dataset, err
 	return nil, apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, `there is no dataset %.80q; "ration dataset list" shows those that exist`, name)
 }
 
-// DatasetWith finds the one dataset that has some tables or lookups. It says that there is none only once the catalog's majority agrees.
-func (c Checks) DatasetWith(ctx context.Context, names ...string) (*catalog.Dataset, error) {
-	if dataset, err := pipeline.DatasetWith(c.Catalog.View(), names...); err == nil {
-		return dataset, nil
-	}
-	doubt := c.Catalog.Recheck(ctx, "dataset")
-	dataset, refusal := pipeline.DatasetWith(c.Catalog.View(), names...)
-	if refusal != nil {
-		return nil, cmp.Or(doubt, error(refusal))
-	}
-	return dataset, nil
-}
-
 // CheckOrder refuses a range that ends before it starts.
 func CheckOrder(days day.Range) error {
 	if days.Len() == 0 {
@@ -123,11 +107,7 @@ func CheckOrder(days day.Range) error {
 // Describe returns the columns of a query's result. It needs no cost and no range, and charges nothing.
 func (c Checks) Describe(ctx context.Context, sql string) (columns []query.Column, err error) {
 	err = c.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(sql, planning)
-		if err != nil {
-			return err
-		}
-		dataset, err := c.DatasetWith(ctx, statement.Tables()...)
+		statement, dataset, err := c.permitted(ctx, sql, planning)
 		if err != nil {
 			return err
 		}

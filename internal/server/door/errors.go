@@ -17,6 +17,8 @@ var catalogStatuses = map[string]int{
 	catalog.CodeUnknownToken:   http.StatusUnauthorized,
 	catalog.CodeTokenRevoked:   http.StatusUnauthorized,
 	catalog.CodeTokenExpired:   http.StatusUnauthorized,
+	catalog.CodeNoRole:         http.StatusForbidden,
+	catalog.CodeAccessChanged:  http.StatusServiceUnavailable,
 	catalog.CodeUnknownUser:    http.StatusNotFound,
 	catalog.CodeUnknownDataset: http.StatusNotFound,
 	catalog.CodeUnknownNode:    http.StatusNotFound,

@@ -12,6 +12,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/door"
+	"ration/internal/server/pipeline"
 )
 
 // call is one request, from a user with the right role.
@@ -98,9 +99,13 @@ func (c *call) settle(reply apitypes.Reply, rest [][]byte) (apitypes.Reply, [][]
 	return reply, rest, size
 }
 
-// dataset returns the dataset that the path's {name} names.
+// dataset returns the dataset that the path's {name} names, unless all of it is hidden from the caller.
 func (s *Server) dataset(c *call) (*catalog.Dataset, error) {
-	return s.checks().Dataset(c.context(), c.request.PathValue("name"))
+	dataset, err := s.checks().Dataset(c.context(), c.request.PathValue("name"))
+	if err != nil || c.hiddenIn(dataset) == nil {
+		return dataset, err
+	}
+	return pipeline.CheckAccess(c.context(), s.Catalog, c.user, dataset, nil)
 }
 
 var rangeParameters = []parameter{

@@ -43,7 +43,7 @@ func (s *Server) confirmDays(c *call, days day.Range) error {
 }
 
 func (s *Server) checkTokenAgain(c *call, doubt error) error {
-	if _, err := s.Catalog.View().Authenticate(c.token, time.Now()); err != nil {
+	if err := s.Catalog.View().StillAccepts(c.token, c.user, time.Now()); err != nil {
 		return err
 	}
 	return doubt

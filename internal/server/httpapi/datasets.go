@@ -65,7 +65,7 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}
-	return describeDataset(dataset), nil
+	return describeDataset(dataset, c.hiddenIn(dataset)), nil
 }
 
 func (s *Server) updateDataset(c *call, packed schema.Packed) (apitypes.SchemaUpdate, error) {
@@ -96,8 +96,8 @@ func (s *Server) listDatasets(c *call, _ none) (apitypes.DatasetList, error) {
 		return list, err
 	}
 	for _, dataset := range s.Catalog.View().Datasets() {
-		if !onlyLoaded || len(dataset.Loads) > 0 {
-			list.Datasets = append(list.Datasets, describeDataset(dataset))
+		if (!onlyLoaded || len(dataset.Loads) > 0) && !c.hiddenIn(dataset).CoversAll(dataset.Schema) {
+			list.Datasets = append(list.Datasets, describeDataset(dataset, c.hiddenIn(dataset)))
 		}
 	}
 	return list, nil
@@ -111,15 +111,18 @@ func (s *Server) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}
-	return describeDataset(dataset), nil
+	return describeDataset(dataset, c.hiddenIn(dataset)), nil
 }
 
-func describeDataset(dataset *catalog.Dataset) apitypes.Dataset {
+func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Dataset {
 	bound, _ := dataset.LossBound(allDays)
-	described := apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema, Loaded: dataset.Loaded(), MaxLoss: bound}
+	described := apitypes.Dataset{Name: dataset.Schema.Name, Schema: dataset.Schema.Without(hidden), Loaded: dataset.Loaded(), MaxLoss: bound}
 	if tables := dataset.Schema.Tables; len(tables) > 1 {
 		described.LoadedTables = map[string][]apitypes.Span{}
 		for _, table := range tables {
+			if hidden.Covers(table.Name, "") {
+				continue
+			}
 			spans := []apitypes.Span{}
 			for _, run := range dataset.TableDays(table.Position, allDays) {
 				spans = append(spans, apitypes.Span{From: run.First, To: run.Last})

@@ -56,7 +56,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			}
 		}
 		if !r.changesTokens {
-			arrival.Token, arrival.CatalogVersion = token, s.Catalog.View().Version
+			arrival.Token, arrival.Bearer, arrival.CatalogVersion = token, c.user, s.Catalog.View().Version
 		}
 
 		// Any other request that is to be refused enters too, so that refusals are paced.
@@ -87,7 +87,7 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 		return "", apitypes.Errorf(http.StatusUnauthorized, "no_token",
 			"send your token in the header Authorization: Bearer TOKEN")
 	}
-	c.user, err = s.Catalog.Authenticate(token)
+	c.user, err = s.SignOn.Authenticate(c.ctx, token)
 	if err != nil && r.servesStale && s.Catalog.Current() != nil {
 		if user, refusal := s.Catalog.View().Authenticate(token, time.Now()); refusal == nil {
 			c.user, err = user, nil

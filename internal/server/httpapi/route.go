@@ -34,7 +34,7 @@ type route struct {
 	bodyIsOptional bool
 	// refusesUnknownParameters is for a route on which a misspelt parameter would do harm.
 	refusesUnknownParameters bool
-	// changesTokens lets a request finish although it revokes its own token.
+	// changesTokens lets a request finish although it revokes its own token, or changes its own user's access.
 	changesTokens bool
 	// servesStale accepts a token by the node's copy of the catalog, however old that is.
 	servesStale bool

@@ -43,6 +43,13 @@ func (s *Server) getSharedTables(c *call, _ none) (apitypes.SharedTables, error)
 	if !c.user.Roles.Has(catalog.Steward) && !c.user.Roles.Has(catalog.Auditor) {
 		list.SharedTables = forAnalysts(list.SharedTables, dataset.Settings)
 	}
+	if hidden := c.hiddenIn(dataset); hidden != nil {
+		list.Forbidden = []string{}
+		list.SharedTables = slices.DeleteFunc(list.SharedTables, func(shown apitypes.SharedTable) bool {
+			shared, err := query.ParseSharedTable(shown.Name, dataset.Schema)
+			return err != nil || shared.HasHidden(hidden)
+		})
+	}
 	return list, err
 }
 

@@ -31,8 +31,12 @@ func (s *Server) listSources(c *call, _ none) (apitypes.SourceList, error) {
 	if err != nil {
 		return list, err
 	}
+	hidden := c.hiddenIn(dataset)
 	for _, feed := range dataset.Feeds() {
 		source := apitypes.Source{Name: feed.Source, Table: dataset.Schema.Tables[feed.Table].Name, Newest: feed.Newest}
+		if hidden.Covers(source.Table, "") {
+			continue
+		}
 		if e := feed.Expected; e != nil {
 			source.Expected = &apitypes.Expectation{From: &e.Days.First, LateAfterHours: new(int(e.LateAfter.Hours()))}
 			source.LateDays = dataset.Late(*e, time.Now()).Days

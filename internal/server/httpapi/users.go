@@ -25,6 +25,10 @@ func (s *Server) addUserRoutes() {
 		summary: "Create a user and get their token",
 	}, s.addUser)
 	handleChange(s, route{
+		name: "changeUser", method: http.MethodPatch, path: "/v1/users/{user}", roles: catalog.Operator,
+		summary: "Change a user's roles or groups, or admit a user of the sign-on provider again", changesTokens: true,
+	}, s.changeUser)
+	handleChange(s, route{
 		name: "addToken", method: http.MethodPost, path: "/v1/users/{user}/tokens", roles: catalog.Operator,
 		summary: "Issue another token to a user", changesTokens: true,
 	}, s.addToken)
@@ -68,6 +72,14 @@ func (s *Server) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, err
 	return issued, err
 }
 
+func (s *Server) changeUser(c *call, change apitypes.UserChange) (apitypes.User, error) {
+	name := c.request.PathValue("user")
+	if err := s.awaitAccess(c, s.Catalog.ChangeUser(c.context(), c.user.Name, name, change)); err != nil {
+		return apitypes.User{}, err
+	}
+	return describeUser(s.Catalog.View().UserNamed(name)), nil
+}
+
 func (s *Server) addToken(c *call, in apitypes.NewToken) (apitypes.Credential, error) {
 	issued, err := newCredential(c.request.PathValue("user"), in.Token, in.Expires)
 	if err == nil {
@@ -107,6 +119,7 @@ func newCredential(name, token string, expires time.Time) (apitypes.Credential, 
 
 func describeUser(user *catalog.User) apitypes.User {
 	described := apitypes.User{Name: user.Name, Roles: user.Roles.Names(), Dataset: user.Source.Dataset, Source: user.Source.Name, Tokens: []apitypes.Token{}}
+	described.Groups, described.Issuer, described.Subject = user.Groups, user.Identity.Issuer, user.Identity.Subject
 	for _, token := range user.Tokens {
 		described.Tokens = append(described.Tokens, apitypes.Token{Expires: token.Expires})
 	}

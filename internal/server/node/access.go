@@ -22,13 +22,13 @@ const (
 // accessLog writes a line for a request. It never writes a token, a query string or a body.
 type accessLog struct {
 	logger   *slog.Logger
-	view     func() *catalog.View
+	ownerOf  func(token string) *catalog.User
 	refusals *rate.Limiter
 	unlogged atomic.Int64 // refusals since the last that was logged
 }
 
-func newAccessLog(logger *slog.Logger, view func() *catalog.View) *accessLog {
-	return &accessLog{logger: logger, view: view, refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond)}
+func newAccessLog(logger *slog.Logger, ownerOf func(token string) *catalog.User) *accessLog {
+	return &accessLog{logger: logger, ownerOf: ownerOf, refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond)}
 }
 
 // levelOf keeps what comes by the thousand out of the usual log. The ledger records every job.
@@ -39,7 +39,7 @@ func levelOf(r *http.Request, status int) slog.Level {
 		return slog.LevelWarn
 	case strings.HasSuffix(route, "/audit") || strings.HasPrefix(route, "/debug/"):
 		return slog.LevelInfo
-	case route == "" || r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case route == "" || route == "/v1/sign-on/finish" || r.Method == http.MethodGet || r.Method == http.MethodHead:
 		return slog.LevelDebug
 	case strings.HasPrefix(route, "/v1/jobs") || route == "/v1/quote" || route == "/v1/dry-run" || strings.Contains(route, "/days/"):
 		return slog.LevelDebug
@@ -61,7 +61,7 @@ func (l *accessLog) note(r *http.Request, status int, took time.Duration) {
 		line = append(line, "unlogged_refusals", l.unlogged.Swap(0))
 	}
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if owner := l.view().OwnerOf(strings.TrimSpace(token)); owner != nil {
+	if owner := l.ownerOf(strings.TrimSpace(token)); owner != nil {
 		line = append(line, "user", owner.Name, "path", r.URL.Path[:min(len(r.URL.Path), mostPathBytes)])
 	}
 	l.logger.Log(r.Context(), level, "request", line...)

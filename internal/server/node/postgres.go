@@ -20,8 +20,8 @@ func (n *node) listenForPostgres(ctx context.Context) (serve func()) {
 	}
 	server := &pgwire.Server{
 		Checks: door.Checks{Admission: n.admission, Catalog: n.catalog, Node: n},
-		Jobs:   n.jobs, TLS: n.clientTLS("postgresql"), Logger: n.logger,
-		Refused: newAccessLog(n.logger, n.catalog.View).notePostgresRefusal,
+		SignOn: n.signOn, Jobs: n.jobs, TLS: n.clientTLS("postgresql"), Logger: n.logger,
+		Refused: newAccessLog(n.logger, n.signOn.OwnerOf).notePostgresRefusal,
 	}
 	sockets, err := net.Listen("tcp", n.config.PostgresListen)
 	if err != nil {
@@ -45,7 +45,7 @@ func (l *accessLog) notePostgresRefusal(token string, from net.Addr) {
 		return
 	}
 	line := []any{"route", "postgres", "from", from.String(), "unlogged_refusals", l.unlogged.Swap(0)}
-	if owner := l.view().OwnerOf(token); owner != nil {
+	if owner := l.ownerOf(token); owner != nil {
 		line = append(line, "user", owner.Name)
 	}
 	l.logger.Warn("request", line...)

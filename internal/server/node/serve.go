@@ -70,7 +70,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 	requests, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	server := &http.Server{
-		Handler:        n.metrics.measure(handler, newAccessLog(n.logger, n.catalog.View)),
+		Handler:        n.metrics.measure(handler, newAccessLog(n.logger, n.signOn.OwnerOf)),
 		BaseContext:    func(net.Listener) context.Context { return requests },
 		ConnContext:    httpapi.ConnectionContext,
 		ReadTimeout:    admission.ProgressTimeout, // a handler that reads a body extends it

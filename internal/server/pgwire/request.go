@@ -28,10 +28,11 @@ type request struct {
 func (s *session) enter() error {
 	s.leave()
 	arrival := admission.Arrival{User: admission.Strangers, Connection: s.counted}
-	user, refusal := s.Catalog.Authenticate(s.token)
+	user, refusal := s.SignOn.Authenticate(s.lifetime, s.token)
 	if refusal == nil {
 		s.user, refusal = user, s.Permit(user, catalog.Analyst)
 		arrival.User, arrival.Token, arrival.CatalogVersion, arrival.Wait = user.ID, s.token, s.Catalog.View().Version, queueing
+		arrival.Bearer = user
 	}
 	// A request that is to be refused enters too, so that refusals are paced.
 	ctx, admitted, err := s.Admission.Enter(s.lifetime, arrival)
@@ -42,7 +43,7 @@ func (s *session) enter() error {
 		admitted.Leave()
 		return refusal
 	}
-	s.request = &request{Request: admitted, ctx: ctx}
+	s.request = &request{Request: admitted, ctx: catalog.WithActor(ctx, user)}
 	return nil
 }
 

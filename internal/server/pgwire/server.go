@@ -17,12 +17,14 @@ import (
 	"ration/internal/admission"
 	"ration/internal/server/door"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/signon"
 )
 
 // Server serves one node's sessions.
 type Server struct {
 	door.Checks
-	Jobs *pipeline.Service
+	SignOn *signon.Service
+	Jobs   *pipeline.Service
 	// TLS is nil on a node that listens only on loopback.
 	TLS    *tls.Config
 	Logger *slog.Logger

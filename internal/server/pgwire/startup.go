@@ -13,13 +13,14 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ration/internal/admission"
+	"ration/internal/catalog"
 )
 
 // A connection's first packet starts with one of these codes, or with a version of the protocol.
 const cancelCode, tlsCode, kerberosCode = 80877102, 80877103, 80877104
 
-// maxStartupBytes bounds each message of a client that has yet to show a token.
-const maxStartupBytes = 4 << 10
+// These bound the messages of a client that has yet to show a token. A provider's token lists groups, so it can be long.
+const maxStartupBytes, maxPasswordBytes = 4 << 10, 16 << 10
 
 // cancelKey is a session's process ID and secret, both random.
 type cancelKey [8]byte
@@ -118,7 +119,7 @@ func (s *session) authenticate(name string) error {
 	if err != nil || kind != 'p' {
 		return errGone
 	}
-	size, err := readSize(s.input, maxStartupBytes)
+	size, err := readSize(s.input, maxPasswordBytes)
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,7 @@ func (s *session) authenticate(name string) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
-	if s.user.Name != name {
+	if s.user.Name != name && s.user.Name != catalog.SignOnPrefix+name {
 		return refuse(stateBadPassword, "this token is not that of the user %.80q: give your own name as the user", name)
 	}
 	return nil

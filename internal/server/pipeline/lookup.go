@@ -63,7 +63,7 @@ type question func(ctx context.Context, user *catalog.User, id string) (*client.
 
 // report says where a job stands after a question.
 func (s *Service) report(ctx context.Context, user *catalog.User, id string, until time.Time, ask question) (Outcome, error) {
-	stored, err := s.inTurn(ctx, user, id, ask)
+	stored, err := s.ownJob(ctx, user, id, ask)
 	if err != nil {
 		return Outcome{}, err
 	}

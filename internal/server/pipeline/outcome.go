@@ -154,7 +154,8 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 				"Nothing was charged. Send it again with a new ID."}
 		}
 		if stored.Revoked {
-			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked, or expired, while it waited. Nothing was charged."}
+			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked, or expired, while it waited, " +
+				"or its analyst lost access to some of the dataset. Nothing was charged."}
 		}
 		return &apitypes.Reason{Code: "cancelled", Message: "The job was cancelled while it waited. Nothing was charged."}
 	}

@@ -1,13 +1,14 @@
 // Signing in, and the choice of page. A page is an async function of
 // { user, argument, signal } that returns its content; signal aborts when the user leaves it.
 
-import { get, onRefusedToken, retryPauseMillis, signedIn, signIn, signOut } from "./api.js";
+import { currentToken, get, onRefusedToken, retryPauseMillis, signedIn, signIn, signOut } from "./api.js";
 import { budgetPage } from "./budget.js";
 import { clusterPage } from "./cluster.js";
 import { button, el, fill, notice } from "./dom.js";
 import { jobsPage } from "./jobs.js";
 import { learnNodes, linksToOthers, warnOfOpenJobs, warnOfSilence } from "./nodes.js";
 import { queryPage } from "./query.js";
+import { findProvider, finishSignOn, goToProvider, isBackFromProvider } from "./signon.js";
 import { resumeCancelling } from "./verdict.js";
 import { forget, keepOnlyFor, remember } from "./work.js";
 
@@ -28,6 +29,7 @@ function clear() {
 }
 
 async function show() {
+  if (isBackFromProvider()) return finishSignOn().then(enter, (error) => showSignIn(error.message));
   visit.abort();
   const { signal } = (visit = new AbortController());
   if (!signedIn()) return showSignIn();
@@ -45,7 +47,7 @@ async function show() {
 
     document.title = `${page.title} · Ration`;
     fill(nav, allowed.map((other) => el("a", { href: `#/${other.name}`, ariaCurrent: other === page ? "page" : null }, other.title)));
-    fill(account, el("span.muted", { title: user.roles.join(", ") }, user.name), signOutButton);
+    fill(account, el("span.muted", { title: user.roles.join(", ") }, user.name), user.issuer && copyTokenButton(), signOutButton);
     fill(main, el("p.muted", "Loading…"));
     fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
   } catch (error) {
@@ -54,6 +56,14 @@ async function show() {
     fill(main, notice("bad", error.message, error.status === 503 && [warnOfOpenJobs(), linksToOthers()]));
     if (error.retryable) setTimeout(() => signal.aborted || show(), retryPauseMillis);
   }
+}
+
+// A user of the provider has no other way to get a token for psql or Python.
+const copyTokenButton = () => button("Copy token", () => navigator.clipboard.writeText(currentToken()), { id: "copy-token" });
+
+function enter() {
+  remember({ doubted: true });
+  show();
 }
 
 function leave() {
@@ -68,8 +78,7 @@ function showSignIn(problem) {
   const onsubmit = (event) => {
     event.preventDefault();
     signIn(token.value.trim());
-    remember({ doubted: true });
-    show();
+    enter();
   };
   clear();
   fill(main, el("form.card.sign-in", { onsubmit },
@@ -79,6 +88,7 @@ function showSignIn(problem) {
     el("label", "Token", token),
     el("button.primary", { id: "sign-in" }, "Sign in")));
   token.focus();
+  findProvider().then((provider) => provider && token.form.append(button("Use single sign-on", () => goToProvider(provider), { id: "sign-on" })));
 }
 
 warnOfSilence(banner);

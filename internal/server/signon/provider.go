@@ -1,0 +1,107 @@
+package signon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+)
+
+// This file has every call that a node makes to a provider.
+
+const mostKeySetBytes = 256 << 10
+
+// caller follows no redirect, so it reaches only the address that it is given.
+var caller = &http.Client{Timeout: 5 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// Discover asks a provider for its addresses and its keys.
+func Discover(ctx context.Context, issuer string) (found catalog.Discovered, err error) {
+	if err := checkAddress(issuer, issuer); err != nil {
+		return found, err
+	}
+	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, caller), issuer)
+	if err != nil {
+		return found, err
+	}
+	var document struct {
+		KeysURL string   `json:"jwks_uri"`
+		Scopes  []string `json:"scopes_supported"`
+	}
+	if err := provider.Claims(&document); err != nil {
+		return found, err
+	}
+	found = catalog.Discovered{
+		AuthorizationURL: provider.Endpoint().AuthURL, TokenURL: provider.Endpoint().TokenURL, KeysURL: document.KeysURL,
+		Scopes: []string{oidc.ScopeOpenID, "profile", "email"},
+	}
+	if slices.Contains(document.Scopes, "groups") { // some providers need it, and others refuse it
+		found.Scopes = append(found.Scopes, "groups")
+	}
+	for _, address := range []string{found.AuthorizationURL, found.TokenURL, found.KeysURL} {
+		if err := checkAddress(address, issuer); err != nil {
+			return found, err
+		}
+	}
+	keys, err := fetchKeys(ctx, found.KeysURL)
+	found.Keys = keys.encode()
+	return found, err
+}
+
+// checkAddress requires TLS, unless both the address and the issuer are on this machine.
+func checkAddress(address, issuer string) error {
+	isLoopback := func(address string) bool {
+		parsed, err := url.Parse(address)
+		return err == nil && (parsed.Hostname() == "localhost" || net.ParseIP(parsed.Hostname()).IsLoopback())
+	}
+	if parsed, err := url.Parse(address); err == nil && (parsed.Scheme == "https" || parsed.Scheme == "http" && isLoopback(address) && isLoopback(issuer)) {
+		return nil
+	}
+	return fmt.Errorf("%.200q is not an https:// address", address)
+}
+
+func fetchKeys(ctx context.Context, address string) (keySet, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := caller.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(reply.Body, mostKeySetBytes))
+	keys := readKeys(text)
+	if err == nil && (reply.StatusCode != http.StatusOK || keys == nil) {
+		err = fmt.Errorf("%s replied %s, and lists no public signing key", address, reply.Status)
+	}
+	return keys, err
+}
+
+// Exchange trades the console's authorization code for an ID token. The node does that, so that the page calls no other host.
+// The token is checked when it is used, like any other.
+func Exchange(ctx context.Context, provider *catalog.Provider, code apitypes.SignOnCode) (apitypes.SignOnToken, error) {
+	config := oauth2.Config{
+		ClientID: provider.ClientID, RedirectURL: code.RedirectURL, Endpoint: oauth2.Endpoint{TokenURL: provider.TokenURL, AuthStyle: oauth2.AuthStyleInParams},
+	}
+	tokens, err := config.Exchange(oidc.ClientContext(ctx, caller), code.Code, oauth2.VerifierOption(code.Verifier))
+	reason := "it sent no ID token"
+	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" {
+		reason = refusal.ErrorCode
+	} else if err != nil {
+		return apitypes.SignOnToken{}, errUnreachable
+	} else if token, _ := tokens.Extra("id_token").(string); token != "" {
+		return apitypes.SignOnToken{Token: token}, nil
+	}
+	return apitypes.SignOnToken{}, apitypes.Errorf(http.StatusBadRequest, "sign_on_failed", "the provider did not sign you on (%.80s): try again", reason)
+}

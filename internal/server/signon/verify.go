@@ -1,0 +1,80 @@
+package signon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+
+	"ration/internal/catalog"
+)
+
+const (
+	// mostClockSkew is how far ahead of the node's clock a token may have been issued.
+	mostClockSkew = 5 * time.Minute
+	// mostSubjectBytes is OpenID Connect's own limit.
+	mostSubjectBytes = 255
+)
+
+// algorithms are those with a public key. So a token cannot choose "none", or a secret that is shared.
+var algorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
+
+var errUnknownKey = badToken("it is signed with a key that the provider does not list")
+
+func badToken(reason string) error {
+	return &catalog.Error{Code: catalog.CodeUnknownToken, Message: fmt.Sprintf("the token is not a valid one from the sign-on provider (%.300s): sign on again", reason)}
+}
+
+// verify checks a token's signature, issuer, audience and times. It calls nobody.
+func verify(ctx context.Context, provider *catalog.Provider, keys keySet, text string) (*catalog.Claims, error) {
+	signed, err := jose.ParseSignedCompact(text, algorithms)
+	if err != nil {
+		return nil, badToken("it is malformed, or is not signed with a public key")
+	}
+	header := signed.Signatures[0].Header
+	candidates := &oidc.StaticKeySet{PublicKeys: keys.named(header.KeyID)}
+	if candidates.PublicKeys == nil {
+		return nil, errUnknownKey
+	}
+	config := &oidc.Config{ClientID: provider.ClientID, SupportedSigningAlgs: []string{header.Algorithm}}
+	token, err := oidc.NewVerifier(provider.Issuer, candidates, config).Verify(ctx, text)
+	var claims map[string]any
+	if err == nil {
+		err = token.Claims(&claims)
+	}
+	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
+	case expired:
+		return nil, catalog.ErrSignOnExpired
+	case err != nil:
+		return nil, badToken(err.Error())
+	case token.Subject == "" || len(token.Subject) > mostSubjectBytes:
+		return nil, badToken("it has no usable sub")
+	case token.IssuedAt.Unix() <= 0 || time.Until(token.IssuedAt) > mostClockSkew:
+		return nil, badToken("its iat is missing, or in the future")
+	}
+	name, _ := claims[provider.NameClaim].(string)
+	if provider.NameClaim == "email" && fmt.Sprint(claims["email_verified"]) == "false" {
+		name = "" // a steward might take the person for the owner of the address
+	}
+	identity := catalog.Identity{Issuer: provider.Issuer, Subject: token.Subject}
+	return catalog.NewClaims(identity, name, textsIn(claims[provider.GroupsClaim]), token.IssuedAt, token.Expiry), nil
+}
+
+// textsIn reads a claim that is a list of texts, or just one.
+func textsIn(claim any) (texts []string) {
+	list, isList := claim.([]any)
+	if !isList {
+		list = []any{claim}
+	}
+	for _, item := range list {
+		if text, isText := item.(string); isText {
+			texts = append(texts, text)
+		}
+	}
+	return texts
+}
