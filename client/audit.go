@@ -5,11 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
@@ -52,26 +50,35 @@ func (c *Client) AuditReceipt(ctx context.Context, analyst, id string) (json.Raw
 	return reply.Receipt, err
 }
 
-// JobName names a job among those of all analysts.
-type JobName = apitypes.JobName
+// AnsweredJob names a job among those of all analysts.
+type AnsweredJob = apitypes.AnsweredJob
 
-// FreeJobs calls each for every job of a dataset that was answered without a charge, except on the shards
-// in leftOut. A job can come twice if a shard changes its leader meanwhile. It needs the role auditor.
-func (c *Client) FreeJobs(ctx context.Context, dataset string, leftOut []uint64, each func(JobName) error) error {
-	for shard, shards := uint64(0), uint64(math.MaxUint64); shard < shards; shard++ {
-		for after, more := "", !slices.Contains(leftOut, shard); more; more = after != "" {
-			query := url.Values{"shard": {strconv.FormatUint(shard, 10)}, "after": {after}}
-			page, err := call[apitypes.FreeJobs](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/free-jobs", query: query})
-			if err != nil {
+// A Bookmark says how far each shard's answered jobs have been listed. The zero value is the start.
+type Bookmark struct {
+	Shards []string `json:"shards"`
+}
+
+// AnsweredJobs calls each for every job of a dataset that a shard has answered since a bookmark, and moves that on.
+// It also gives the bookmark a place for every other shard. A job can come again after a restore. It needs the role auditor.
+func (c *Client) AnsweredJobs(ctx context.Context, dataset string, shard int, mark *Bookmark, each func(AnsweredJob) error) error {
+	for more := true; more; {
+		query := url.Values{"shard": {strconv.Itoa(shard)}}
+		if shard < len(mark.Shards) {
+			query.Set("after", mark.Shards[shard])
+		}
+		page, err := call[apitypes.AnsweredJobs](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/answered-jobs", query: query})
+		if err != nil {
+			return err
+		}
+		for _, job := range page.Jobs {
+			if err := each(job); err != nil {
 				return err
 			}
-			for _, job := range page.Jobs {
-				if err := each(job); err != nil {
-					return err
-				}
-			}
-			after, shards = page.Next, uint64(page.Shards)
 		}
+		for len(mark.Shards) < max(page.Shards, shard+1) {
+			mark.Shards = append(mark.Shards, "")
+		}
+		mark.Shards[shard], more = page.Next, page.More
 	}
 	return nil
 }

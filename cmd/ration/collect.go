@@ -9,7 +9,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -23,16 +25,29 @@ func newAuditReceipts() *cobra.Command {
 		Use: "receipts DATASET", Short: "Print the receipts of every analyst's answers", Args: cobra.ExactArgs(1),
 		Long: "Print the receipt of every job that was answered, paid or free, one to a line, without its answer. It needs the role auditor.\n" +
 			"They show that each job paid for its noise. Only analysts' own copies can show a job that the ledger lost.",
-		Example: "  ration audit receipts visits > receipts.jsonl",
+		Example: "  ration audit receipts visits > receipts.jsonl\n  ration audit receipts visits --bookmark visits.bookmark >> receipts.jsonl",
 	}
 	partial := command.Flags().Bool("partial", false, "leave out the shards and the jobs that are unavailable, instead of failing")
+	path := command.Flags().String("bookmark", "", "print only what is new since the last run with this `file`, which is created or updated")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		ctx, receipts, notes := command.Context(), command.OutOrStdout(), command.ErrOrStderr()
 		// The names are saved first, since a list that is read slowly is more likely to be interrupted.
-		return withScratchFile(func(names io.Writer) error {
-			return listJobs(command.Context(), cluster, args[0], *partial, json.NewEncoder(names), command.ErrOrStderr())
-		}, func(names io.Reader) error {
-			return collectReceipts(command.Context(), cluster, json.NewDecoder(names), *partial, command.OutOrStdout(), command.ErrOrStderr())
-		})
+		collect := func(list func(*json.Encoder) error) error {
+			return withScratchFile(func(names io.Writer) error { return list(json.NewEncoder(names)) }, func(names io.Reader) error {
+				return collectReceipts(ctx, cluster, json.NewDecoder(names), *partial, receipts, notes)
+			})
+		}
+		if *path == "" {
+			return collect(func(names *json.Encoder) error { return listJobs(ctx, cluster, args[0], *partial, names, notes) })
+		}
+		mark, err := readBookmark(*path, args[0])
+		if err == nil {
+			err = collect(func(names *json.Encoder) error { return mark.listNewJobs(ctx, cluster, *partial, names, notes) })
+		}
+		if err != nil {
+			return err
+		}
+		return mark.save(*path, receipts)
 	})
 }
 
@@ -53,27 +68,33 @@ func withScratchFile(write func(io.Writer) error, read func(io.Reader) error) er
 	return read(file)
 }
 
-// listedJob is a job whose receipt is to be fetched.
-type listedJob struct {
-	Name audit.JobName
-	Free bool
-}
-
-// listJobs writes a listedJob for each of a dataset's charged jobs, which an export names, and then for each free one.
+// listJobs writes each of a dataset's charged jobs, which an export names, and then each free one.
 func listJobs(ctx context.Context, cluster *client.Client, dataset string, partial bool, names *json.Encoder, notes io.Writer) error {
 	save := cluster.ExportAudit
 	if partial {
 		save = cluster.ExportPartialAudit
 	}
 	return withScratchFile(func(export io.Writer) error { return save(ctx, dataset, export) }, func(export io.Reader) error {
-		absent, err := audit.ChargedJobs(export, func(name audit.JobName) error { return names.Encode(listedJob{Name: name}) })
+		absent, err := audit.ChargedJobs(export, func(name audit.JobName) error {
+			return names.Encode(client.AnsweredJob{Analyst: name.Analyst, ID: name.ID})
+		})
 		if err != nil {
 			return err
 		}
 		noteAbsent(notes, absent)
-		return cluster.FreeJobs(ctx, dataset, absent, func(name client.JobName) error {
-			return names.Encode(listedJob{Name: audit.JobName(name), Free: true})
-		})
+		var mark client.Bookmark
+		listIfFree := func(job client.AnsweredJob) error {
+			if !job.Free {
+				return nil
+			}
+			return names.Encode(job)
+		}
+		for shard := 0; err == nil && (mark.Shards == nil || shard < len(mark.Shards)); shard++ {
+			if !slices.Contains(absent, uint64(shard)) {
+				err = cluster.AnsweredJobs(ctx, dataset, shard, &mark, listIfFree)
+			}
+		}
+		return err
 	})
 }
 
@@ -82,12 +103,14 @@ func collectReceipts(ctx context.Context, cluster *client.Client, names *json.De
 	var writing sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	collect := func(job listedJob) error {
-		name := job.Name
+	collect := func(job client.AnsweredJob) error {
+		name := audit.JobName{Analyst: job.Analyst, ID: job.ID}
 		receipt, err := cluster.AuditReceipt(ctx, name.Analyst, name.ID)
 		writing.Lock()
 		defer writing.Unlock()
 		switch refusal, refused := errors.AsType[*client.Error](err); {
+		case err == nil && !job.Submitted.IsZero():
+			_, err = fmt.Fprintf(receipts, "{\"receipt\":%s,\"submitted\":%q}\n", receipt, job.Submitted.Format(time.RFC3339Nano))
 		case err == nil:
 			_, err = fmt.Fprintf(receipts, "{\"receipt\":%s}\n", receipt)
 		case refused && refusal.Status == http.StatusNotFound && job.Free:
@@ -104,7 +127,7 @@ func collectReceipts(ctx context.Context, cluster *client.Client, names *json.De
 		return err
 	}
 	for err == nil && names.More() {
-		var job listedJob
+		var job client.AnsweredJob
 		if err = cmp.Or(names.Decode(&job), ctx.Err()); err == nil {
 			group.Go(func() error { return collect(job) })
 		}

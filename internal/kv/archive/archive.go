@@ -85,12 +85,18 @@ func (a *Archive) Add(key, value []byte) {
 
 // Get returns the first value of a key, or nil.
 func (a *Archive) Get(key []byte) []byte {
+	value, _ := a.Find(key)
+	return value
+}
+
+// Find is Get, and also returns the page that has the value.
+func (a *Archive) Find(key []byte) (value []byte, page uint64) {
 	for _, place := range a.index.find(a.hash(key)) {
 		if value := a.valueAt(place, key); value != nil {
-			return value
+			return value, place >> offsetBits
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 // All yields the values of a key in the order that they were added.

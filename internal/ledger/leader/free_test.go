@@ -11,7 +11,7 @@ import (
 	"ration/internal/ledger/internal/pb"
 )
 
-func TestEveryFreeJobIsListedInPages(t *testing.T) {
+func TestEveryAnsweredJobIsListedInPages(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	c.wantState(c.submit(newJob("paid", 0, 6, 1)), pb.State_STATE_ANSWERED)
 	var want, got []string
@@ -23,8 +23,8 @@ func TestEveryFreeJobIsListedInPages(t *testing.T) {
 	}
 	pages := 0
 	for cursor := (&pb.RecordCursor{Term: 1000, Page: 20}); cursor != nil; pages++ { // another leader's, so it starts again
-		read := &pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, FreeJobs: &pb.ReadFreeJobs{Dataset: 1, From: cursor}}
-		page := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: read}}).FreeJobs
+		read := &pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, AnsweredJobs: &pb.ReadAnsweredJobs{Dataset: 1, From: cursor}}
+		page := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: read}}).AnsweredJobs
 		for _, job := range page.Jobs {
 			got = append(got, job.Id)
 		}

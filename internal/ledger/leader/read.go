@@ -89,8 +89,8 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	if read.Answers != nil {
 		reply.Answers = l.ListAnswers(read.Answers)
 	}
-	if read.FreeJobs != nil {
-		reply.FreeJobs = l.freeJobsFor(read.FreeJobs)
+	if read.AnsweredJobs != nil {
+		reply.AnsweredJobs = l.answeredJobsFor(read.AnsweredJobs)
 	}
 	if read.ListLacking {
 		reply.Lacking = l.lackingIndexes()
@@ -127,16 +127,12 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 	}
 }
 
-// freeJobsFor starts again if the cursor is another leader's.
-func (l *leader) freeJobsFor(read *pb.ReadFreeJobs) *pb.FreeJobs {
-	from := read.From
-	if from.GetTerm() != l.leadTerm {
-		from = nil
+func (l *leader) answeredJobsFor(read *pb.ReadAnsweredJobs) *pb.AnsweredJobs {
+	if read.From != nil && read.From.Term != l.leadTerm {
+		read.From.Page = 0
 	}
-	found := l.FreeJobs(read.Dataset, from)
-	if found.Next != nil {
-		found.Next.Term = l.leadTerm
-	}
+	found := l.AnsweredJobs(read.Dataset, read.From)
+	found.Next.Term = l.leadTerm
 	return found
 }
 

@@ -27,23 +27,23 @@ func (s *Server) addAuditRoutes() {
 		summary: "Read the receipt of an analyst's answer, without the answer", response: apitypes.Receipt{},
 	}, s.auditReceipt)
 	handleJSON(s, route{
-		name: "listFreeJobs", method: http.MethodGet, path: "/v1/datasets/{name}/free-jobs", roles: catalog.Auditor, witness: anyShard,
-		summary: "List the jobs that were answered without a charge",
+		name: "listAnsweredJobs", method: http.MethodGet, path: "/v1/datasets/{name}/answered-jobs", roles: catalog.Auditor, witness: anyShard,
+		summary: "List the jobs that were answered, paid or free",
 		query:   []parameter{{"shard", "The shard to ask. Default 0.", 0}, {"after", "The next of the shard's previous page.", ""}},
-	}, s.listFreeJobs)
+	}, s.listAnsweredJobs)
 }
 
-func (s *Server) listFreeJobs(c *call, _ none) (apitypes.FreeJobs, error) {
+func (s *Server) listAnsweredJobs(c *call, _ none) (apitypes.AnsweredJobs, error) {
 	dataset, err := s.dataset(c)
 	if err != nil {
-		return apitypes.FreeJobs{}, err
+		return apitypes.AnsweredJobs{}, err
 	}
 	query := c.request.URL.Query()
 	shard, err := strconv.Atoi(cmp.Or(query.Get("shard"), "0"))
 	if err != nil {
-		return apitypes.FreeJobs{}, badRequest("bad_parameter", "shard must be a whole number")
+		return apitypes.AnsweredJobs{}, badRequest("bad_parameter", "shard must be a whole number")
 	}
-	return s.Accounts.FreeJobPage(c.context(), dataset, shard, query.Get("after"))
+	return s.Accounts.AnsweredJobPage(c.context(), dataset, shard, query.Get("after"))
 }
 
 func (s *Server) auditReceipt(c *call) error {

@@ -19,6 +19,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/signon"
 	"ration/internal/server/upload"
 )
 
@@ -44,10 +45,11 @@ type Accounts interface {
 	Slices(ctx context.Context, dataset *catalog.Dataset, days day.Range) (apitypes.SliceBudget, error)
 	Holds(ctx context.Context) (apitypes.Holds, error)
 	Export(ctx context.Context, dataset *catalog.Dataset, partial bool, w io.Writer) error
-	FreeJobPage(ctx context.Context, dataset *catalog.Dataset, shard int, after string) (apitypes.FreeJobs, error)
+	AnsweredJobPage(ctx context.Context, dataset *catalog.Dataset, shard int, after string) (apitypes.AnsweredJobs, error)
 	ConfirmDays(ctx context.Context, user *catalog.User, days day.Range) error
 	ConfirmToken(ctx context.Context, user *catalog.User) error
 	AwaitRevocation(ctx context.Context, user *catalog.User) error
+	AwaitAccess(ctx context.Context, version uint64) error
 	AwaitRotation(ctx context.Context, version uint64) error
 	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
 	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error
@@ -88,6 +90,8 @@ func New(config Config) *Server {
 	s.addPolicyRoutes()
 	s.addCatalogRoute()
 	s.addUserRoutes()
+	s.addAccessRoutes()
+	s.addSignOnRoutes()
 	s.addURLRoutes()
 	s.addLoadRoutes()
 	s.addSourceRoutes()

@@ -22,6 +22,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/server/pipeline"
+	"ration/internal/server/signon"
 )
 
 // recordingJobs stands in for the job service, and keeps the last call's arguments.
@@ -50,8 +51,8 @@ func (j *recordingJobs) Submit(_ context.Context, user *catalog.User, id string,
 	return cannedOutcome, nil
 }
 
-func (j *recordingJobs) FreeJobPage(context.Context, *catalog.Dataset, int, string) (apitypes.FreeJobs, error) {
-	return apitypes.FreeJobs{}, j.err
+func (j *recordingJobs) AnsweredJobPage(context.Context, *catalog.Dataset, int, string) (apitypes.AnsweredJobs, error) {
+	return apitypes.AnsweredJobs{}, j.err
 }
 
 func (j *recordingJobs) Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error) {
@@ -119,6 +120,7 @@ func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, 
 }
 
 func (j *recordingJobs) AwaitRevocation(context.Context, *catalog.User) error  { return j.err }
+func (j *recordingJobs) AwaitAccess(context.Context, uint64) error             { return j.err }
 func (j *recordingJobs) AwaitRotation(context.Context, uint64) error           { return j.err }
 func (j *recordingJobs) AwaitSettings(context.Context, *catalog.Dataset) error { return j.err }
 func (j *recordingJobs) AwaitUnlock(context.Context, day.Range, uint64) error  { return j.err }
@@ -140,7 +142,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, catalogs: cluster, jobs: &recordingJobs{}, tokens: map[string]string{"admin": cluster.AdminToken}}
 	f.Server = New(Config{
 		Admission: admissiontest.New(4), Catalog: cluster.Catalog(1), Jobs: f.jobs, Accounts: f.jobs, Cluster: idleCluster{},
-		Logger: slog.New(slog.DiscardHandler),
+		SignOn: &signon.Service{Catalog: cluster.Catalog(1)}, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.Catalog.Watch(f.Admission.Follow)
 	for _, name := range catalog.AllRoles.Names() {

@@ -1263,9 +1263,9 @@ type Read struct {
 	// Lists the unfinished jobs that a node has failed to finish.
 	ListStuck bool `protobuf:"varint,10,opt,name=list_stuck,json=listStuck,proto3" json:"list_stuck,omitempty"`
 	// Asks for the release that would answer this job.
-	Reuse    *Job          `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
-	Answers  *ReadAnswers  `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
-	FreeJobs *ReadFreeJobs `protobuf:"bytes,90,opt,name=free_jobs,json=freeJobs,proto3" json:"free_jobs,omitempty"`
+	Reuse        *Job              `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	Answers      *ReadAnswers      `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	AnsweredJobs *ReadAnsweredJobs `protobuf:"bytes,90,opt,name=answered_jobs,json=answeredJobs,proto3" json:"answered_jobs,omitempty"`
 	// Asks for Reply.lacking.
 	ListLacking bool `protobuf:"varint,91,opt,name=list_lacking,json=listLacking,proto3" json:"list_lacking,omitempty"`
 	// Whose counters of these columns to include: the analysts', and unless only_own is set, the days'.
@@ -1386,9 +1386,9 @@ func (x *Read) GetAnswers() *ReadAnswers {
 	return nil
 }
 
-func (x *Read) GetFreeJobs() *ReadFreeJobs {
+func (x *Read) GetAnsweredJobs() *ReadAnsweredJobs {
 	if x != nil {
-		return x.FreeJobs
+		return x.AnsweredJobs
 	}
 	return nil
 }
@@ -2176,9 +2176,9 @@ type Reply struct {
 	// To a round with listings: the indexes that may lack some of this shard's jobs.
 	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
-	Reusable *Release       `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
-	Answers  *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
-	FreeJobs *FreeJobs      `protobuf:"bytes,90,opt,name=free_jobs,json=freeJobs,proto3" json:"free_jobs,omitempty"`
+	Reusable     *Release       `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
+	Answers      *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	AnsweredJobs *AnsweredJobs  `protobuf:"bytes,90,opt,name=answered_jobs,json=answeredJobs,proto3" json:"answered_jobs,omitempty"`
 	// With list_holds: the length of the charge log at each restore.
 	Restores      []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2404,9 +2404,9 @@ func (x *Reply) GetAnswers() *ListedAnswers {
 	return nil
 }
 
-func (x *Reply) GetFreeJobs() *FreeJobs {
+func (x *Reply) GetAnsweredJobs() *AnsweredJobs {
 	if x != nil {
-		return x.FreeJobs
+		return x.AnsweredJobs
 	}
 	return nil
 }
@@ -2418,8 +2418,8 @@ func (x *Reply) GetRestores() []uint64 {
 	return nil
 }
 
-// ReadFreeJobs asks for some of the jobs that were answered without a charge.
-type ReadFreeJobs struct {
+// ReadAnsweredJobs asks for some of the jobs that were answered, paid or free.
+type ReadAnsweredJobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       uint32                 `protobuf:"varint,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	From          *RecordCursor          `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
@@ -2427,20 +2427,20 @@ type ReadFreeJobs struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadFreeJobs) Reset() {
-	*x = ReadFreeJobs{}
+func (x *ReadAnsweredJobs) Reset() {
+	*x = ReadAnsweredJobs{}
 	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadFreeJobs) String() string {
+func (x *ReadAnsweredJobs) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadFreeJobs) ProtoMessage() {}
+func (*ReadAnsweredJobs) ProtoMessage() {}
 
-func (x *ReadFreeJobs) ProtoReflect() protoreflect.Message {
+func (x *ReadAnsweredJobs) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2452,48 +2452,49 @@ func (x *ReadFreeJobs) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadFreeJobs.ProtoReflect.Descriptor instead.
-func (*ReadFreeJobs) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadAnsweredJobs.ProtoReflect.Descriptor instead.
+func (*ReadAnsweredJobs) Descriptor() ([]byte, []int) {
 	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *ReadFreeJobs) GetDataset() uint32 {
+func (x *ReadAnsweredJobs) GetDataset() uint32 {
 	if x != nil {
 		return x.Dataset
 	}
 	return 0
 }
 
-func (x *ReadFreeJobs) GetFrom() *RecordCursor {
+func (x *ReadAnsweredJobs) GetFrom() *RecordCursor {
 	if x != nil {
 		return x.From
 	}
 	return nil
 }
 
-type FreeJobs struct {
+type AnsweredJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Jobs  []*JobKey              `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// Absent once every record has been read.
-	Next          *RecordCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Jobs  []*AnsweredJob         `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Next  *RecordCursor          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Some records have yet to be read.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FreeJobs) Reset() {
-	*x = FreeJobs{}
+func (x *AnsweredJobs) Reset() {
+	*x = AnsweredJobs{}
 	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FreeJobs) String() string {
+func (x *AnsweredJobs) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FreeJobs) ProtoMessage() {}
+func (*AnsweredJobs) ProtoMessage() {}
 
-func (x *FreeJobs) ProtoReflect() protoreflect.Message {
+func (x *AnsweredJobs) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2505,41 +2506,120 @@ func (x *FreeJobs) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FreeJobs.ProtoReflect.Descriptor instead.
-func (*FreeJobs) Descriptor() ([]byte, []int) {
+// Deprecated: Use AnsweredJobs.ProtoReflect.Descriptor instead.
+func (*AnsweredJobs) Descriptor() ([]byte, []int) {
 	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *FreeJobs) GetJobs() []*JobKey {
+func (x *AnsweredJobs) GetJobs() []*AnsweredJob {
 	if x != nil {
 		return x.Jobs
 	}
 	return nil
 }
 
-func (x *FreeJobs) GetNext() *RecordCursor {
+func (x *AnsweredJobs) GetNext() *RecordCursor {
 	if x != nil {
 		return x.Next
 	}
 	return nil
 }
 
-// RecordCursor is a place among the final records of one replica.
+func (x *AnsweredJobs) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type AnsweredJob struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Analyst         uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	Id              string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Free            bool                   `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
+	SubmittedMillis int64                  `protobuf:"varint,4,opt,name=submitted_millis,json=submittedMillis,proto3" json:"submitted_millis,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AnsweredJob) Reset() {
+	*x = AnsweredJob{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnsweredJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnsweredJob) ProtoMessage() {}
+
+func (x *AnsweredJob) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnsweredJob.ProtoReflect.Descriptor instead.
+func (*AnsweredJob) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AnsweredJob) GetAnalyst() uint32 {
+	if x != nil {
+		return x.Analyst
+	}
+	return 0
+}
+
+func (x *AnsweredJob) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AnsweredJob) GetFree() bool {
+	if x != nil {
+		return x.Free
+	}
+	return false
+}
+
+func (x *AnsweredJob) GetSubmittedMillis() int64 {
+	if x != nil {
+		return x.SubmittedMillis
+	}
+	return 0
+}
+
+// RecordCursor is a place among a shard's final records.
 type RecordCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The term in which that replica led. Any other leader starts from the first record.
+	// The term of the leader that gave it. Any other leader goes by last_key, and not by page.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The storage key of the next record from before format 3.
 	OldKey []byte `protobuf:"bytes,2,opt,name=old_key,json=oldKey,proto3" json:"old_key,omitempty"`
-	// The next page of the archive.
-	Page          uint64 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
+	// The next page of the archive, or 0.
+	Page uint64 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
+	// The storage key of the last record that was read from the archive, and the CRC-32 of its value.
+	LastKey       []byte `protobuf:"bytes,4,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	LastChecksum  uint32 `protobuf:"fixed32,5,opt,name=last_checksum,json=lastChecksum,proto3" json:"last_checksum,omitempty"`
+	Epoch         uint64 `protobuf:"fixed64,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordCursor) Reset() {
 	*x = RecordCursor{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2631,7 @@ func (x *RecordCursor) String() string {
 func (*RecordCursor) ProtoMessage() {}
 
 func (x *RecordCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2644,7 @@ func (x *RecordCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
 func (*RecordCursor) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordCursor) GetTerm() uint64 {
@@ -2588,6 +2668,27 @@ func (x *RecordCursor) GetPage() uint64 {
 	return 0
 }
 
+func (x *RecordCursor) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *RecordCursor) GetLastChecksum() uint32 {
+	if x != nil {
+		return x.LastChecksum
+	}
+	return 0
+}
+
+func (x *RecordCursor) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ListedAnswers_Tally struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Period        uint64                 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
@@ -2599,7 +2700,7 @@ type ListedAnswers_Tally struct {
 
 func (x *ListedAnswers_Tally) Reset() {
 	*x = ListedAnswers_Tally{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2712,7 @@ func (x *ListedAnswers_Tally) String() string {
 func (*ListedAnswers_Tally) ProtoMessage() {}
 
 func (x *ListedAnswers_Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2759,7 @@ type Makeup_Level struct {
 
 func (x *Makeup_Level) Reset() {
 	*x = Makeup_Level{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2771,7 @@ func (x *Makeup_Level) String() string {
 func (*Makeup_Level) ProtoMessage() {}
 
 func (x *Makeup_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2812,7 @@ type Makeup_Peak struct {
 
 func (x *Makeup_Peak) Reset() {
 	*x = Makeup_Peak{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2824,7 @@ func (x *Makeup_Peak) String() string {
 func (*Makeup_Peak) ProtoMessage() {}
 
 func (x *Makeup_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2937,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xde\x04\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xea\x04\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2852,8 +2953,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"list_stuck\x18\n" +
 	" \x01(\bR\tlistStuck\x12(\n" +
 	"\x05reuse\x18\x1e \x01(\v2\x12.ration.ledger.JobR\x05reuse\x124\n" +
-	"\aanswers\x18A \x01(\v2\x1a.ration.ledger.ReadAnswersR\aanswers\x128\n" +
-	"\tfree_jobs\x18Z \x01(\v2\x1b.ration.ledger.ReadFreeJobsR\bfreeJobs\x12!\n" +
+	"\aanswers\x18A \x01(\v2\x1a.ration.ledger.ReadAnswersR\aanswers\x12D\n" +
+	"\ranswered_jobs\x18Z \x01(\v2\x1f.ration.ledger.ReadAnsweredJobsR\fansweredJobs\x12!\n" +
 	"\flist_lacking\x18[ \x01(\bR\vlistLacking\x120\n" +
 	"\acolumns\x18( \x03(\v2\x16.ration.budget.OutlineR\acolumns\x12\x19\n" +
 	"\bonly_own\x18) \x01(\bR\aonlyOwn\x12\x14\n" +
@@ -2927,7 +3028,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x11R\x03run\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
-	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\"\x93\t\n" +
+	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\"\x9f\t\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -2956,19 +3057,28 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
 	"\alacking\x18\x18 \x03(\rR\alacking\x122\n" +
 	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x126\n" +
-	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x124\n" +
-	"\tfree_jobs\x18Z \x01(\v2\x17.ration.ledger.FreeJobsR\bfreeJobs\x12\x1a\n" +
-	"\brestores\x182 \x03(\x04R\brestores\"Y\n" +
-	"\fReadFreeJobs\x12\x18\n" +
+	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x12@\n" +
+	"\ranswered_jobs\x18Z \x01(\v2\x1b.ration.ledger.AnsweredJobsR\fansweredJobs\x12\x1a\n" +
+	"\brestores\x182 \x03(\x04R\brestores\"]\n" +
+	"\x10ReadAnsweredJobs\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12/\n" +
-	"\x04from\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04from\"f\n" +
-	"\bFreeJobs\x12)\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x15.ration.ledger.JobKeyR\x04jobs\x12/\n" +
-	"\x04next\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04next\"O\n" +
+	"\x04from\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04from\"\x83\x01\n" +
+	"\fAnsweredJobs\x12.\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x1a.ration.ledger.AnsweredJobR\x04jobs\x12/\n" +
+	"\x04next\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04next\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"v\n" +
+	"\vAnsweredJob\x12\x18\n" +
+	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04free\x18\x03 \x01(\bR\x04free\x12)\n" +
+	"\x10submitted_millis\x18\x04 \x01(\x03R\x0fsubmittedMillis\"\xa5\x01\n" +
 	"\fRecordCursor\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\aold_key\x18\x02 \x01(\fR\x06oldKey\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\x04R\x04page*N\n" +
+	"\x04page\x18\x03 \x01(\x04R\x04page\x12\x19\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\x12#\n" +
+	"\rlast_checksum\x18\x05 \x01(\aR\flastChecksum\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x06R\x05epoch*N\n" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
@@ -3001,7 +3111,7 @@ func file_internal_ledger_internal_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(Freshness)(0),              // 0: ration.ledger.Freshness
 	(Status)(0),                 // 1: ration.ledger.Status
@@ -3027,31 +3137,32 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*Grant)(nil),               // 21: ration.ledger.Grant
 	(*ReadShared)(nil),          // 22: ration.ledger.ReadShared
 	(*Reply)(nil),               // 23: ration.ledger.Reply
-	(*ReadFreeJobs)(nil),        // 24: ration.ledger.ReadFreeJobs
-	(*FreeJobs)(nil),            // 25: ration.ledger.FreeJobs
-	(*RecordCursor)(nil),        // 26: ration.ledger.RecordCursor
-	(*ListedAnswers_Tally)(nil), // 27: ration.ledger.ListedAnswers.Tally
-	(*Makeup_Level)(nil),        // 28: ration.ledger.Makeup.Level
-	(*Makeup_Peak)(nil),         // 29: ration.ledger.Makeup.Peak
-	(*JobKey)(nil),              // 30: ration.ledger.JobKey
-	(*Release)(nil),             // 31: ration.ledger.Release
-	(*Attempt)(nil),             // 32: ration.ledger.Attempt
-	(*Unlock)(nil),              // 33: ration.ledger.Unlock
-	(*Recover)(nil),             // 34: ration.ledger.Recover
-	(*Claim)(nil),               // 35: ration.ledger.Claim
-	(*Listing)(nil),             // 36: ration.ledger.Listing
-	(*Resolve)(nil),             // 37: ration.ledger.Resolve
-	(*budget.Verdict)(nil),      // 38: ration.budget.Verdict
-	(*Job)(nil),                 // 39: ration.ledger.Job
-	(*budget.Outline)(nil),      // 40: ration.budget.Outline
-	(*Obstacle)(nil),            // 41: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 42: ration.budget.Snapshot
-	(*Hold)(nil),                // 43: ration.ledger.Hold
-	(*Head)(nil),                // 44: ration.ledger.Head
-	(*Waiter)(nil),              // 45: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 46: ration.scheduler.Report
-	(*SharedUse)(nil),           // 47: ration.ledger.SharedUse
-	(*Unfinished)(nil),          // 48: ration.ledger.Unfinished
+	(*ReadAnsweredJobs)(nil),    // 24: ration.ledger.ReadAnsweredJobs
+	(*AnsweredJobs)(nil),        // 25: ration.ledger.AnsweredJobs
+	(*AnsweredJob)(nil),         // 26: ration.ledger.AnsweredJob
+	(*RecordCursor)(nil),        // 27: ration.ledger.RecordCursor
+	(*ListedAnswers_Tally)(nil), // 28: ration.ledger.ListedAnswers.Tally
+	(*Makeup_Level)(nil),        // 29: ration.ledger.Makeup.Level
+	(*Makeup_Peak)(nil),         // 30: ration.ledger.Makeup.Peak
+	(*JobKey)(nil),              // 31: ration.ledger.JobKey
+	(*Release)(nil),             // 32: ration.ledger.Release
+	(*Attempt)(nil),             // 33: ration.ledger.Attempt
+	(*Unlock)(nil),              // 34: ration.ledger.Unlock
+	(*Recover)(nil),             // 35: ration.ledger.Recover
+	(*Claim)(nil),               // 36: ration.ledger.Claim
+	(*Listing)(nil),             // 37: ration.ledger.Listing
+	(*Resolve)(nil),             // 38: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 39: ration.budget.Verdict
+	(*Job)(nil),                 // 40: ration.ledger.Job
+	(*budget.Outline)(nil),      // 41: ration.budget.Outline
+	(*Obstacle)(nil),            // 42: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 43: ration.budget.Snapshot
+	(*Hold)(nil),                // 44: ration.ledger.Hold
+	(*Head)(nil),                // 45: ration.ledger.Head
+	(*Waiter)(nil),              // 46: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 47: ration.scheduler.Report
+	(*SharedUse)(nil),           // 48: ration.ledger.SharedUse
+	(*Unfinished)(nil),          // 49: ration.ledger.Unfinished
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
@@ -3059,61 +3170,61 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	23, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
 	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
 	7,  // 4: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	30, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	30, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	30, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	30, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	30, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	31, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
-	30, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	31, // 5: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	31, // 6: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	31, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	31, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	31, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	32, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
+	31, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
 	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
 	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	32, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	32, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	33, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	33, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
 	12, // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
 	19, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
 	15, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
 	17, // 19: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
 	22, // 20: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
 	20, // 21: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	33, // 22: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	34, // 22: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
 	21, // 23: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	34, // 24: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	35, // 25: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	35, // 24: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	36, // 25: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
 	11, // 26: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	36, // 27: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	37, // 28: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	38, // 29: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	32, // 30: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	35, // 31: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	37, // 27: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	38, // 28: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	39, // 29: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	33, // 30: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	36, // 31: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
 	0,  // 32: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	39, // 33: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	40, // 33: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
 	13, // 34: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	24, // 35: ration.ledger.Read.free_jobs:type_name -> ration.ledger.ReadFreeJobs
-	40, // 36: ration.ledger.Read.columns:type_name -> ration.budget.Outline
-	27, // 37: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	28, // 38: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
-	29, // 39: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
+	24, // 35: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
+	41, // 36: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	28, // 37: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	29, // 38: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
+	30, // 39: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
 	1,  // 40: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	41, // 41: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	36, // 42: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	42, // 41: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	37, // 42: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
 	2,  // 43: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	42, // 44: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	43, // 45: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	44, // 46: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	45, // 47: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	46, // 48: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	43, // 44: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	44, // 45: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	45, // 46: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	46, // 47: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	47, // 48: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
 	10, // 49: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
 	16, // 50: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
 	18, // 51: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
-	47, // 52: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
-	48, // 53: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	31, // 54: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	48, // 52: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
+	49, // 53: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	32, // 54: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
 	14, // 55: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	25, // 56: ration.ledger.Reply.free_jobs:type_name -> ration.ledger.FreeJobs
-	26, // 57: ration.ledger.ReadFreeJobs.from:type_name -> ration.ledger.RecordCursor
-	30, // 58: ration.ledger.FreeJobs.jobs:type_name -> ration.ledger.JobKey
-	26, // 59: ration.ledger.FreeJobs.next:type_name -> ration.ledger.RecordCursor
+	25, // 56: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
+	27, // 57: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
+	26, // 58: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
+	27, // 59: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
 	60, // [60:60] is the sub-list for method output_type
 	60, // [60:60] is the sub-list for method input_type
 	60, // [60:60] is the sub-list for extension type_name
@@ -3165,7 +3276,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_message_proto_rawDesc), len(file_internal_ledger_internal_pb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

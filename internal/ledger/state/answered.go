@@ -1,0 +1,80 @@
+package state
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"ration/internal/ledger/internal/pb"
+)
+
+// AnsweredJobs returns some of a dataset's jobs that analysts were given an answer to. No list of them is kept,
+// so it reads the shard's final records, starting at a cursor: first those from before format 3, and then the archive.
+//
+// Every replica archives records in the same order, but ends its pages at different ones. So the caller
+// must clear the page of a cursor that another replica gave.
+func (s *Shard) AnsweredJobs(dataset uint32, from *pb.RecordCursor) *pb.AnsweredJobs {
+	if from == nil || from.Epoch != uint64(s.epoch) { // a restore can finish jobs in another order
+		from = new(pb.RecordCursor)
+	}
+	found := &pb.AnsweredJobs{Next: &pb.RecordCursor{Epoch: uint64(s.epoch), OldKey: pastRecordKeys}}
+	var items, size int
+	isEnough := func() bool { return items >= recordsPerStep || size >= oldBytesPerPage }
+	read := func(key, value []byte) {
+		if items, size = items+1, size+len(value); key[0] == prefixRecord {
+			found.Jobs = appendIfAnswered(found.Jobs, pb.Decode[pb.Record](value), dataset)
+		}
+	}
+	if !bytes.Equal(from.OldKey, pastRecordKeys) {
+		start := firstRecordKey
+		if bytes.HasPrefix(from.OldKey, firstRecordKey) {
+			start = from.OldKey
+		}
+		for key, value := range s.store.Range(start, pastRecordKeys) {
+			if isEnough() {
+				found.Next.OldKey, found.More = slices.Clone(key), true
+				return found
+			}
+			read(key, value)
+		}
+	}
+	page, skipping := s.pageAt(from)
+	if page > 0 || skipping {
+		found.Next.LastKey, found.Next.LastChecksum = slices.Clone(from.LastKey), from.LastChecksum
+	}
+	for ; page <= s.records.archive.OpenPage(); page++ {
+		if isEnough() {
+			found.Next.Page, found.More = page, true
+			break
+		}
+		for key, value := range s.records.archive.Items(page) {
+			if skipping {
+				skipping = !bytes.Equal(key, from.LastKey)
+			} else if read(key, value); key[0] == prefixRecord {
+				found.Next.LastKey, found.Next.LastChecksum = append(found.Next.LastKey[:0], key...), crc32.ChecksumIEEE(value)
+			}
+		}
+	}
+	return found
+}
+
+// pageAt returns the page of the archive at which a cursor goes on, and whether that is only after its last record.
+// If a rollback has forgotten that record, reading starts again.
+func (s *Shard) pageAt(cursor *pb.RecordCursor) (page uint64, afterLast bool) {
+	if cursor.Page > 0 {
+		return cursor.Page, false
+	}
+	if value, page := s.records.archive.Find(cursor.LastKey); value != nil && crc32.ChecksumIEEE(value) == cursor.LastChecksum {
+		return page, true
+	}
+	return 0, false
+}
+
+func appendIfAnswered(jobs []*pb.AnsweredJob, record *pb.Record, dataset uint32) []*pb.AnsweredJob {
+	claim, isFree := record.Job.Claim, record.State == pb.State_STATE_REUSED
+	if !isFree && record.State != pb.State_STATE_ANSWERED || claim.Dataset != dataset || claim.Analyst == pb.Buyer {
+		return jobs
+	}
+	return append(jobs, &pb.AnsweredJob{Analyst: claim.Analyst, Id: strings.Clone(record.Job.Id), Free: isFree, SubmittedMillis: record.SubmittedMillis})
+}
