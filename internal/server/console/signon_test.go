@@ -1,0 +1,37 @@
+package console_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"ration/client"
+	"ration/internal/lab/synth"
+	"ration/internal/testing/clustertest"
+	"ration/internal/testing/oidctest"
+)
+
+func TestSingleSignOn(t *testing.T) {
+	chromium := findChromium(t)
+	cluster, provider := clustertest.Start(t, clustertest.Options{Nodes: 1}), oidctest.Start(t)
+	cluster.LoadVisits(synth.Schema(), synth.Spec{From: client.Date(2024, 1, 1), Days: 1, Rows: 100, Seed: 1})
+	cluster.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=research")
+	cluster.Run("dataset", "access", "visits", "--column", "diagnosis", "--group", "clinicians")
+	provider.Visitor.Store(new(provider.Claims("ada", "research")))
+	url := cluster.Node(1).URL
+	b := openTab(t, chromium, url, provider.URL)
+
+	b.do(chromedp.Navigate(url + "/?code=anothers&state=anothers"))
+	b.expect("form", "was not started in this tab")
+
+	b.click("#sign-on")
+	b.expect("#account", "sso:ada@example.org", "Copy token")
+	b.await(`location.search === ""`)
+	b.expect("#query", "facility")
+	if shown := b.text("body"); strings.Contains(shown, "diagnosis") {
+		t.Errorf("the page shows a hidden column:\n%s", shown)
+	}
+	b.signOut()
+	b.expect("#sign-on", "single sign-on")
+}

@@ -1,0 +1,115 @@
+// Package oidctest runs an OpenID Connect provider on loopback.
+package oidctest
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+	"golang.org/x/oauth2"
+)
+
+// ClientID is the audience of the provider's tokens.
+const ClientID = "ration"
+
+// Claims are a token's contents.
+type Claims = map[string]any
+
+// Provider has one signing key at a time. Its URL is its issuer.
+type Provider struct {
+	*httptest.Server
+	// KeyFetches counts the requests for its keys.
+	KeyFetches atomic.Int64
+	// Visitor is whom it takes any browser for.
+	Visitor atomic.Pointer[Claims]
+
+	key    atomic.Pointer[jose.JSONWebKey]
+	issued atomic.Int64
+	codes  sync.Map // from a code to the url.Values that asked for it
+}
+
+// Start returns a provider that serves until the test ends.
+func Start(t testing.TB) *Provider {
+	p, mux := &Provider{}, http.NewServeMux()
+	p.RotateKey()
+	p.issued.Store(time.Now().Add(-time.Hour).Unix())
+	mux.HandleFunc("GET /.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
+		reply(w, http.StatusOK, Claims{"issuer": p.URL, "authorization_endpoint": p.URL + "/authorize", "token_endpoint": p.URL + "/token", "jwks_uri": p.URL + "/keys"})
+	})
+	mux.HandleFunc("GET /keys", func(w http.ResponseWriter, _ *http.Request) {
+		p.KeyFetches.Add(1)
+		reply(w, http.StatusOK, jose.JSONWebKeySet{Keys: []jose.JSONWebKey{p.Key().Public()}})
+	})
+	mux.HandleFunc("GET /authorize", func(w http.ResponseWriter, r *http.Request) {
+		asked, code := r.URL.Query(), rand.Text()
+		p.codes.Store(code, asked)
+		http.Redirect(w, r, asked.Get("redirect_uri")+"?"+url.Values{"code": {code}, "state": asked["state"]}.Encode(), http.StatusFound)
+	})
+	mux.HandleFunc("POST /token", p.exchange)
+	p.Server = httptest.NewServer(mux)
+	t.Cleanup(p.Close)
+	return p
+}
+
+// exchange takes a code once, and only with its PKCE verifier.
+func (p *Provider) exchange(w http.ResponseWriter, r *http.Request) {
+	stored, _ := p.codes.LoadAndDelete(r.FormValue("code"))
+	asked, _ := stored.(url.Values)
+	if asked.Get("code_challenge_method") != "S256" || asked.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) ||
+		asked.Get("redirect_uri") != r.FormValue("redirect_uri") || asked.Get("client_id") != ClientID || r.FormValue("client_id") != ClientID {
+		reply(w, http.StatusBadRequest, Claims{"error": "invalid_grant"})
+		return
+	}
+	token := Sign(p.Key(), jose.RS256, nil, *p.Visitor.Load(), Claims{"nonce": asked.Get("nonce")})
+	reply(w, http.StatusOK, Claims{"access_token": rand.Text(), "token_type": "Bearer", "id_token": token})
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // the caller may have gone
+}
+
+// Key returns the private signing key.
+func (p *Provider) Key() *jose.JSONWebKey { return p.key.Load() }
+
+// RotateKey retires the signing key for a new one.
+func (p *Provider) RotateKey() {
+	p.key.Store(&jose.JSONWebKey{Key: must(rsa.GenerateKey(rand.Reader, 2048)), KeyID: rand.Text()})
+}
+
+// Claims returns those of a valid token for SUBJECT@example.org. Each is issued a second after the last.
+func (p *Provider) Claims(subject string, groups ...string) Claims {
+	return Claims{
+		"iss": p.URL, "aud": ClientID, "sub": subject, "email": subject + "@example.org", "groups": groups,
+		"iat": p.issued.Add(1), "exp": time.Now().Add(time.Hour).Unix(),
+	}
+}
+
+// Token signs claims with the provider's key. Later claims replace earlier ones.
+func (p *Provider) Token(claims ...Claims) string { return Sign(p.Key(), jose.RS256, nil, claims...) }
+
+// Sign makes a token with any key and any further headers.
+func Sign(key *jose.JSONWebKey, algorithm jose.SignatureAlgorithm, headers map[jose.HeaderKey]any, claims ...Claims) string {
+	builder := jwt.Signed(must(jose.NewSigner(jose.SigningKey{Algorithm: algorithm, Key: key}, &jose.SignerOptions{ExtraHeaders: headers})))
+	for _, some := range claims {
+		builder = builder.Claims(some)
+	}
+	return must(builder.Serialize())
+}
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
