@@ -45,9 +45,9 @@ const denied, noColumn, noTable = "42501", "42703", "42P01"
 
 // statements have the SQLSTATE of each kind of statement that reads a dataset, for the same two analysts.
 var statements = map[string][2]string{
-	openQuery:   {"", denied},
-	secretQuery: {denied, denied},
-	secretQuery + " LIMIT 0":                                           {denied, denied},
+	openQuery:                {"", denied},
+	secretQuery:              {denied, denied},
+	secretQuery + " LIMIT 0": {denied, denied},
 	"SELECT COUNT(*) FROM labs_secret WHERE day_secret = '2024-01-01'": {denied, denied},
 	"SELECT COUNT(*) FROM visits JOIN codes_secret ON sex = code":      {denied, denied},
 	"SELECT COUNT(*) FROM (SELECT * FROM visits) AS v" + onToday:       {"", denied},
@@ -92,7 +92,7 @@ func (c *clinic) routes() map[string][]string {
 	routes := map[string][]string{}
 	for path, methods := range document.Paths {
 		for method, operation := range methods {
-			if strings.Contains(operation.Description, "role") {
+			if strings.Contains(operation.Description, "Roles:") {
 				routes[strings.ToUpper(method)+" "+path] = regexp.MustCompile(`\w+`).FindAllString(operation.Description, -1)
 			}
 		}

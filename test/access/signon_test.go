@@ -36,20 +36,20 @@ func TestBadTokensAreRefusedAndMakeNoNodeCallAnotherAddress(t *testing.T) {
 	must(t, err)
 	with := func(name string, value any) string { return provider.Token(good, oidctest.Claims{name: value}) }
 	for name, token := range map[string]string{
-		"expired":              with("exp", time.Now().Add(-time.Second).Unix()),
-		"without an expiry":    with("exp", nil),
-		"not yet valid":        with("nbf", time.Now().Add(time.Hour).Unix()),
-		"from the future":      with("iat", time.Now().Add(time.Hour).Unix()),
-		"for another client":   with("aud", "payroll"),
-		"for nobody":           with("aud", []string{}),
-		"of another issuer":    with("iss", bait.URL),
-		"without a subject":    with("sub", ""),
-		"unsigned":             base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".",
-		"without a signature":  parts[0] + "." + parts[1] + ".",
-		"altered":              parts[0] + "." + strings.Split(with("groups", []string{"it"}), ".")[1] + "." + parts[2],
-		"forged":               oidctest.Sign(&jose.JSONWebKey{Key: stranger.Key, KeyID: provider.Key().KeyID}, jose.RS256, nil, good),
+		"expired":               with("exp", time.Now().Add(-time.Second).Unix()),
+		"without an expiry":     with("exp", nil),
+		"not yet valid":         with("nbf", time.Now().Add(time.Hour).Unix()),
+		"from the future":       with("iat", time.Now().Add(time.Hour).Unix()),
+		"for another client":    with("aud", "payroll"),
+		"for nobody":            with("aud", []string{}),
+		"of another issuer":     with("iss", bait.URL),
+		"without a subject":     with("sub", ""),
+		"unsigned":              base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".",
+		"without a signature":   parts[0] + "." + parts[1] + ".",
+		"altered":               parts[0] + "." + strings.Split(with("groups", []string{"it"}), ".")[1] + "." + parts[2],
+		"forged":                oidctest.Sign(&jose.JSONWebKey{Key: stranger.Key, KeyID: provider.Key().KeyID}, jose.RS256, nil, good),
 		"keyed with the public": oidctest.Sign(&jose.JSONWebKey{Key: publicKey, KeyID: provider.Key().KeyID}, jose.HS256, nil, good),
-		"with its own key":     oidctest.Sign(stranger, jose.RS256, map[jose.HeaderKey]any{"jku": bait.URL, "x5u": bait.URL, "jwk": stranger.Public()}, good),
+		"with its own key":      oidctest.Sign(stranger, jose.RS256, map[jose.HeaderKey]any{"jku": bait.URL, "x5u": bait.URL, "jwk": stranger.Public()}, good),
 	} {
 		status, shown := c.send(token, "GET /v1/me", nil)
 		if state, _ := c.psql("ada@example.org", token, openQuery); status != http.StatusUnauthorized || state != "28P01" {

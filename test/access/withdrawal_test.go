@@ -112,3 +112,12 @@ func TestAChangeOfRolesLeavesAnOperator(t *testing.T) {
 		t.Errorf("a former operator got %v", err)
 	}
 }
+
+func TestAKeptPlanOfAHiddenTableIsNotUsedForANewDatasetOfItsName(t *testing.T) {
+	t.Parallel()
+	c := start(t, clustertest.Options{Nodes: 1})
+	c.Run("dataset", "access", "clinic", "--user", "admin")
+	c.expect(c.AdminToken, "SELECT COUNT(*) FROM visits", "answered")
+	c.LoadVisits(synth.Schema(), synth.Spec{From: today + 1, Days: 1, Rows: 10, Seed: 1})
+	c.expect(c.addUser("ada", "analyst"), "SELECT COUNT(*) FROM visits", "day_not_loaded")
+}

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -84,12 +85,7 @@ func TestAKnownUserOfTheProviderNeedsNoMajorityOfTheCatalog(t *testing.T) {
 	}
 	clustertest.Await(t, func() error { return ask("research") })
 
-	for _, node := range traffic.Members(s.status.Catalog) {
-		if node != survivors[0] && node != survivors[1] && len(survivors) < 4 {
-			s.Kill(node)
-			survivors = append(survivors, 0)
-		}
-	}
+	s.Kill(slices.DeleteFunc(traffic.Members(s.status.Catalog), func(node int) bool { return slices.Contains(survivors, node) })[:2]...)
 	provider.RotateKey()
 	clustertest.Await(t, func() error { return ask("research", "a new group") })
 	if err := ask("a new group"); !apitypes.HasCode(err, "no_role") {

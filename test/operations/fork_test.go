@@ -18,6 +18,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
+	"ration/internal/testing/oidctest"
 )
 
 // forkCatalog makes the catalog lose the changes of lost, and keep those of kept in their place.
@@ -233,4 +234,26 @@ func TestALostRevocationOfTheLastOperatorIsRepeatedToo(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLostWithdrawalsOfAccessAreRepeated(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	ada, bob := addAnalyst(t, cluster.Admin, "ada"), addAnalyst(t, cluster.Admin, "bob")
+	provider := oidctest.Start(t)
+	cluster.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=research")
+	eve := provider.Token(provider.Claims("eve", "research"))
+	forkCatalog(t, cluster, func() {
+		_, err := cluster.Admin.WithToken(eve).Me(t.Context())
+		must(t, err)
+		cluster.Run("user", "revoke", "sso:eve@example.org")
+		cluster.Run("dataset", "access", "visits", "--user", "bob", "--group", "research")
+		cluster.Run("user", "set", "bob", "--role", "auditor")
+	}, func(*client.Client) { cluster.Run("user", "set", "bob", "--group", "research") })
+	for token, want := range map[string]string{ada: "access_denied", bob: "wrong_role", eve: "token_revoked"} {
+		_, err := count(t.Context(), cluster.Admin.WithToken(token), days)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != want {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -40,7 +41,8 @@ func findChromium(t *testing.T) string {
 	return ""
 }
 
-func openTab(t *testing.T, chromium, url string) *tab {
+// openTab lets the page go to the providers too.
+func openTab(t *testing.T, chromium, url string, providers ...string) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.WSURLReadTimeout(clustertest.Patience),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	b := &tab{t: t, downloads: t.TempDir()}
@@ -66,8 +68,9 @@ func openTab(t *testing.T, chromium, url string) *tab {
 	})
 	watchers.Go(func() {
 		for event, err := range requests {
+			isAt := func(host string) bool { return strings.HasPrefix(event.Request.URL, host+"/") }
 			// Chromium draws the icon of a date field from a data: URL.
-			if err == nil && !strings.HasPrefix(event.Request.URL, url+"/") && !strings.HasPrefix(event.Request.URL, "data:") {
+			if err == nil && !isAt(url) && !slices.ContainsFunc(providers, isAt) && !strings.HasPrefix(event.Request.URL, "data:") {
 				t.Errorf("the page asked for %s", event.Request.URL)
 			}
 		}

@@ -60,6 +60,7 @@ type Accounts interface {
 type Config struct {
 	Admission *admission.Controller
 	Catalog   *catalog.Catalog
+	SignOn    *signon.Service
 	Segments  upload.Store
 	LoadQueue *upload.Queue
 	Migrator  Migrator

@@ -29,6 +29,7 @@ import (
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/restore"
+	"ration/internal/server/signon"
 	"ration/internal/server/upload"
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"
@@ -59,6 +60,7 @@ type node struct {
 	ledger    *client.Client
 	accounts  *account.Service
 	jobs      *pipeline.Service
+	signOn    *signon.Service
 	host      *replica.Host
 	restores  restore.Source
 	vault     *vaultLink
@@ -223,6 +225,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		Registry: n.metrics.registry, Logger: n.logger,
 	})
 	defer n.jobs.Close()
+	n.signOn = &signon.Service{Catalog: n.catalog, Logger: n.logger}
 	n.host.SetPlacement(n.catalog.View().Placement)
 	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
 	if err := n.host.Start(); err != nil {
@@ -245,6 +248,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, leadsCatalog) })
 	loops.Go(func() { n.jobs.BuySharedTables(ctx, leadsCatalog) })
+	loops.Go(func() { n.signOn.FollowKeys(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
@@ -258,7 +262,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.logger.Info("started", "url", n.config.URL, "version", Version())
 	api := httpapi.New(httpapi.Config{
 		Admission: n.admission, Segments: n.segments, Migrator: n.migrator, LoadQueue: upload.NewQueue(n.transport.Self(), n.transport, n.catalog),
-		Catalog: n.catalog, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
+		Catalog: n.catalog, SignOn: n.signOn, Jobs: n.jobs, Accounts: n.accounts, Cluster: n,
 		Console: console.Handler(), Forwarder: forwarder{n}, Logger: n.logger,
 	})
 	n.transport.Serve(transport.Job, func(ctx context.Context, _ transport.NodeID, request []byte) ([]byte, error) {

@@ -157,7 +157,7 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 	if err != nil {
 		return nil, err
 	}
-	relations := relationsOf(view)
+	relations := relationsOf(view, s.user)
 	if subject == "namespaces" {
 		names := []string{publicNamespace}
 		for _, r := range relations {

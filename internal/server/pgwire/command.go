@@ -91,8 +91,11 @@ func (s *session) probeCommand(namespace, name string) (command, error) {
 	if err != nil {
 		return command{}, err
 	}
+	if dataset.HiddenFrom(s.user).Covers(name, "") || dataset.VisibleTo(s.user) == nil {
+		return command{}, refuse(stateDenied, "you may not query %.80q: ask a steward for access", name)
+	}
 	probe := action(selectTag, func() {})
-	for _, c := range query.ColumnsOf(dataset.Schema, name) {
+	for _, c := range query.ColumnsOf(dataset.VisibleTo(s.user), name) {
 		probe.columns = append(probe.columns, column{c.Name, oids[c.Type]})
 	}
 	return probe, nil

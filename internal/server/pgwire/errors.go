@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ration/internal/query"
 	"ration/internal/query/syntax"
 	"ration/internal/server/door"
 )
@@ -21,6 +22,7 @@ const (
 	stateNotAuthorized = "28000"
 	stateBadPassword   = "28P01"
 	stateNoPortal      = "34000"
+	stateDenied        = "42501"
 	stateSyntax        = "42601"
 	stateNoObject      = "42704"
 	stateNoParameter   = "42P02"
@@ -35,7 +37,7 @@ const (
 var (
 	statesByCode = map[string]string{
 		syntax.BadSyntax: stateSyntax, syntax.Unsupported: stateUnsupported, syntax.CrossesPatients: stateUnsupported, syntax.Subquery: stateUnsupported,
-		syntax.RawRows: "42501", syntax.ProtectedColumn: "42501", syntax.UnknownDataset: "42P01", syntax.UnknownColumn: "42703",
+		query.AccessDenied: stateDenied, syntax.RawRows: stateDenied, syntax.ProtectedColumn: stateDenied, syntax.UnknownDataset: "42P01", syntax.UnknownColumn: "42703",
 		syntax.UnknownFunction: "42883", syntax.WrongType: "42804", syntax.Ungrouped: "42803", syntax.Misplaced: "42803", syntax.AmbiguousName: "42702",
 	}
 	statesByClass = map[int]string{

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/query"
 	"ration/internal/server/pipeline"
 )
@@ -147,7 +148,8 @@ func (s *session) await(wanted context.Context, id string) (pipeline.Outcome, er
 		outcome, err := s.Jobs.Get(ctx, s.user, id, waitStep)
 		cancelled = !stop()
 		cancel()
-		unfinished := outcome.State == apitypes.Waiting || apitypes.HasCode(err, apitypes.CodeFinishing) || err != nil && cancelled
+		unfinished := outcome.State == apitypes.Waiting || apitypes.HasCode(err, apitypes.CodeFinishing) ||
+			errors.Is(err, catalog.ErrAccessChanged) || err != nil && cancelled
 		if !unfinished {
 			return outcome, err
 		}

@@ -25,15 +25,19 @@ const (
 	firstTableOID = 16384
 )
 
-// relationsOf lists every dataset's tables and lookups, by namespace and name.
-func relationsOf(view *catalog.View) (all []relation) {
+// relationsOf lists the tables and lookups that a user may query, by namespace and name.
+func relationsOf(view *catalog.View, user *catalog.User) (all []relation) {
 	for _, dataset := range view.Datasets() {
+		visible := dataset.VisibleTo(user)
 		add := func(name string, number int) {
+			if visible == nil || visible.Table(name) == nil && visible.Lookup(name) == nil {
+				return
+			}
 			namespace := dataset.Schema.Name
 			if found := view.DatasetsWith(name); len(found) == 1 && found[0] == dataset {
 				namespace = publicNamespace
 			}
-			all = append(all, relation{namespace, name, firstTableOID + int(dataset.ID)*2*schema.MaxTables + number, query.ColumnsOf(dataset.Schema, name)})
+			all = append(all, relation{namespace, name, firstTableOID + int(dataset.ID)*2*schema.MaxTables + number, query.ColumnsOf(visible, name)})
 		}
 		for i, table := range dataset.Schema.Tables {
 			add(table.Name, i)

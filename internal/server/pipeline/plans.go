@@ -23,6 +23,8 @@ type planKey struct {
 	limits query.Limits
 	// upgraded is set once no node of release 0.3.0 is left.
 	upgraded bool
+	// datasets counts them, since a new one can take over a table's name.
+	datasets int
 }
 
 type keptPlan struct {

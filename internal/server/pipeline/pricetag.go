@@ -15,7 +15,7 @@ import (
 // Price describes the cost that one of a user's jobs asked for. It is no part of the job's own
 // reply, because that must be the same on every retry, and a share changes as analysts come and go.
 func (s *Service) Price(ctx context.Context, user *catalog.User, id string) (apitypes.Price, error) {
-	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
+	stored, err := s.ownJob(ctx, user, id, s.Ledger.Find)
 	if err != nil {
 		return apitypes.Price{}, err
 	}
