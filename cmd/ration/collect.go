@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -109,8 +108,6 @@ func collectReceipts(ctx context.Context, cluster *client.Client, names *json.De
 		writing.Lock()
 		defer writing.Unlock()
 		switch refusal, refused := errors.AsType[*client.Error](err); {
-		case err == nil && !job.Submitted.IsZero():
-			_, err = fmt.Fprintf(receipts, "{\"receipt\":%s,\"submitted\":%q}\n", receipt, job.Submitted.Format(time.RFC3339Nano))
 		case err == nil:
 			_, err = fmt.Fprintf(receipts, "{\"receipt\":%s}\n", receipt)
 		case refused && refusal.Status == http.StatusNotFound && job.Free:

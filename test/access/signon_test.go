@@ -145,7 +145,7 @@ func TestAPersonIsOneUserWhoseGroupsFollowTheirNewestToken(t *testing.T) {
 	c.Run("user", "admit", ada)
 	c.expect(later, openQuery, "answered")
 	c.Run("dataset", "policy", "clinic", "--limit", ada+"=0")
-	c.expect(moved, openQuery, "analyst_limit")
+	c.expect(moved, openQuery, "over_limit")
 	c.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=others")
 	c.expect(later, openQuery, "no_role")
 	c.Run("user", "sign-on", "--off")

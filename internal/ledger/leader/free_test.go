@@ -22,13 +22,19 @@ func TestEveryAnsweredJobIsListedInPages(t *testing.T) {
 		want = append(want, job.Id)
 	}
 	pages := 0
-	for cursor := (&pb.RecordCursor{Term: 1000, Page: 20}); cursor != nil; pages++ { // another leader's, so it starts again
+	for cursor := (&pb.RecordCursor{Term: 1000, Page: 20}); cursor != nil; pages++ {
 		read := &pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, AnsweredJobs: &pb.ReadAnsweredJobs{Dataset: 1, From: cursor}}
 		page := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: read}}).AnsweredJobs
 		for _, job := range page.Jobs {
-			got = append(got, job.Id)
+			if job.Free {
+				got = append(got, job.Id)
+			}
 		}
-		cursor = page.Next
+		if cursor = page.Next; !page.More {
+			cursor = nil
+		} else if pages%2 == 0 {
+			cursor.Term, cursor.Page = 1000, 20 // as if another leader had given it
+		}
 	}
 	if !slices.Equal(got, want) || pages < 3 {
 		t.Errorf("%d pages list %v", pages, got)

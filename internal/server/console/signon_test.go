@@ -1,7 +1,6 @@
 package console_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -28,10 +27,7 @@ func TestSingleSignOn(t *testing.T) {
 	b.click("#sign-on")
 	b.expect("#account", "sso:ada@example.org", "Copy token")
 	b.await(`location.search === ""`)
-	b.expect("#query", "facility")
-	if shown := b.text("body"); strings.Contains(shown, "diagnosis") {
-		t.Errorf("the page shows a hidden column:\n%s", shown)
-	}
+	b.await(`((text) => text.includes("facility") && !text.includes("diagnosis"))(document.body.textContent)`)
 	b.signOut()
 	b.expect("#sign-on", "single sign-on")
 }

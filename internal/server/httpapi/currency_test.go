@@ -20,7 +20,7 @@ import (
 // servedAlone is written apart from the routes, so that a new endpoint needs a second decision
 // to go without a witness. The shards check the token of a job, and the catalog that of a change.
 var servedAlone = []string{
-	"submitJob", "getJob", "getPrice", "cancelJob", "listJobs", "quoteJob", "dryRunJob", "addUser",
+	"submitJob", "getJob", "getPrice", "cancelJob", "listJobs", "quoteJob", "dryRunJob", "addUser", "startSignOn", "finishSignOn",
 	"getMe", "getLoadActivity", "listNodeURLs", "getOpenAPI", "getHealth", "getReadiness", "getStatus", "getMetrics", "getProfile",
 }
 

@@ -19,7 +19,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/pipeline"
-	"ration/internal/server/signon"
+	"ration/internal/server/door/signon"
 	"ration/internal/server/upload"
 )
 

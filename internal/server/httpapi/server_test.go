@@ -22,7 +22,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/server/pipeline"
-	"ration/internal/server/signon"
+	"ration/internal/server/door/signon"
 )
 
 // recordingJobs stands in for the job service, and keeps the last call's arguments.

@@ -6,7 +6,7 @@ import (
 	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/server/signon"
+	"ration/internal/server/door/signon"
 )
 
 func (s *Server) addSignOnRoutes() {

@@ -29,7 +29,7 @@ import (
 	"ration/internal/server/httpapi"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/restore"
-	"ration/internal/server/signon"
+	"ration/internal/server/door/signon"
 	"ration/internal/server/upload"
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"

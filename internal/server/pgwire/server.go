@@ -17,7 +17,7 @@ import (
 	"ration/internal/admission"
 	"ration/internal/server/door"
 	"ration/internal/server/pipeline"
-	"ration/internal/server/signon"
+	"ration/internal/server/door/signon"
 )
 
 // Server serves one node's sessions.
