@@ -14,6 +14,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/server/pipeline"
+	"ration/internal/testing/oidctest"
 )
 
 // instantJobs answers at once, which leaves the cost of HTTP alone.
@@ -27,8 +28,22 @@ func (instantJobs) Submit(context.Context, *catalog.User, string, apitypes.JobRe
 
 // BenchmarkSubmit sends jobs from the Go client to the API over loopback. Its
 // cpu-µs/op covers both ends, and the kernel.
-func BenchmarkSubmit(b *testing.B) {
+func BenchmarkSubmit(b *testing.B) { benchmarkSubmit(b, newFixture(b)) }
+
+func BenchmarkSubmitWithAHiddenColumn(b *testing.B) {
 	f := newFixture(b)
+	succeed[apitypes.Access](f, "steward", "PATCH /v1/datasets/visits/access", `{"column": "diagnosis"}`)
+	benchmarkSubmit(b, f)
+}
+
+func BenchmarkSubmitWithAProvidersToken(b *testing.B) {
+	f, provider := newFixture(b), oidctest.Start(b)
+	succeed[apitypes.SignOn](f, "operator", "PUT /v1/sign-on", `{"issuer": "`+provider.URL+`", "client_id": "ration", "roles": {"analyst": ["research"]}}`)
+	f.tokens["analyst"] = provider.Token(provider.Claims("ada", "research"))
+	benchmarkSubmit(b, f)
+}
+
+func benchmarkSubmit(b *testing.B, f *fixture) {
 	f.Jobs, f.Admission = instantJobs{}, admissiontest.New(1000) // so that the one user is not paced
 	node := httptest.NewServer(f)
 	defer node.Close()

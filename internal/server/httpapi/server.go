@@ -18,8 +18,8 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/server/pipeline"
 	"ration/internal/server/door/signon"
+	"ration/internal/server/pipeline"
 	"ration/internal/server/upload"
 )
 
@@ -60,7 +60,7 @@ type Accounts interface {
 type Config struct {
 	Admission *admission.Controller
 	Catalog   *catalog.Catalog
-	SignOn    *signon.Service
+	SignOn    *signon.Service // nil gives the server one of its own
 	Segments  upload.Store
 	LoadQueue *upload.Queue
 	Migrator  Migrator
@@ -83,6 +83,9 @@ type Server struct {
 
 // New returns a server with every route.
 func New(config Config) *Server {
+	if config.SignOn == nil {
+		config.SignOn = &signon.Service{Catalog: config.Catalog, Logger: config.Logger}
+	}
 	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI()}
 	s.addJobRoutes()
 	s.addDatasetRoutes()

@@ -21,8 +21,8 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/schema"
-	"ration/internal/server/pipeline"
 	"ration/internal/server/door/signon"
+	"ration/internal/server/pipeline"
 )
 
 // recordingJobs stands in for the job service, and keeps the last call's arguments.

@@ -16,8 +16,8 @@ import (
 
 	"ration/internal/admission"
 	"ration/internal/server/door"
-	"ration/internal/server/pipeline"
 	"ration/internal/server/door/signon"
+	"ration/internal/server/pipeline"
 )
 
 // Server serves one node's sessions.
