@@ -6,6 +6,7 @@ import (
 	"net/url"
 
 	"ration/internal/apitypes"
+	"ration/internal/ingest/table"
 	"ration/internal/schema"
 )
 
@@ -29,7 +30,7 @@ type (
 )
 
 // ReadSchema reads a YAML schema file, and the code lists that it names.
-func ReadSchema(path string) (*Schema, error) { return schema.ReadFile(path) }
+func ReadSchema(path string) (*Schema, error) { return schema.ReadFile(path, table.PlainCSV) }
 
 // CreateDataset creates an empty dataset.
 func (c *Client) CreateDataset(ctx context.Context, schema *Schema) (Dataset, error) {

@@ -16,6 +16,7 @@ import (
 	"ration/client/load"
 	"ration/internal/day"
 	"ration/internal/deploy"
+	"ration/internal/ingest/table"
 	"ration/internal/lab/synth"
 	"ration/internal/schema"
 )
@@ -113,7 +114,7 @@ func loadDemoVisits(ctx context.Context, cluster *client.Client, dir string) (da
 	if err := errors.Join(generator.WriteFile(rows, nil), os.WriteFile(declared, synth.SchemaFile(synth.DaysPerYear), 0o600)); err != nil {
 		return days, err
 	}
-	visits, err := schema.ReadFile(declared)
+	visits, err := schema.ReadFile(declared, table.PlainCSV)
 	if err != nil {
 		return days, err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -89,14 +90,19 @@ func (c *LookupColumn) spell(value string) (spelled string, ok bool) {
 	case value == "" || c.Type == Text:
 		return value, utf8.ValidString(value) && !strings.ContainsRune(value, 0)
 	case c.Type == Integer:
-		number, err := strconv.ParseInt(value, 10, 64)
-		return strconv.FormatInt(number, 10), err == nil
+		number, err := parseScaled(value, 0)
+		return strconv.FormatInt(number, 10), err == nil && !strings.HasSuffix(value, ".000") // which may be thousands
 	case c.Type == Boolean:
 		truth, err := strconv.ParseBool(value)
 		return strconv.FormatBool(truth), err == nil
 	case c.Type == Date:
 		_, err := day.Parse(value)
 		return value, err == nil
+	case !plainDecimal.MatchString(value) && boundPattern.MatchString(value): // such as 1.5E+03
+		if number, ok := new(big.Rat).SetString(value); ok {
+			places, _ := number.FloatPrec()
+			value = number.FloatString(places)
+		}
 	}
 	return value, plainDecimal.MatchString(value)
 }
@@ -110,9 +116,8 @@ func (l *Lookup) readCSV(file io.Reader) error {
 	}
 	fields := make([]int, len(l.Columns))
 	for i, column := range l.Columns {
-		named := func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), column.Name) }
-		if fields[i] = slices.IndexFunc(header, named); fields[i] < 0 || slices.ContainsFunc(header[fields[i]+1:], named) {
-			return fmt.Errorf("its first line must name the column %s once, with commas between the names, and it is %.80q", column.Name, strings.Join(header, ","))
+		if fields[i] = slices.Index(header, column.Name); fields[i] < 0 {
+			return fmt.Errorf("it has no column %s", column.Name)
 		}
 	}
 	for {
@@ -128,8 +133,7 @@ func (l *Lookup) readCSV(file io.Reader) error {
 			column := &l.Columns[i]
 			value, ok := column.spell(row[field])
 			if !ok {
-				line, _ := reader.FieldPos(field)
-				return fmt.Errorf("line %d: %w", line, column.errValue(row[field]))
+				return fmt.Errorf("row %d: %w", len(column.Values)+1, column.errValue(row[field]))
 			}
 			column.Values = append(column.Values, value)
 		}

@@ -20,18 +20,28 @@ import (
 	"ration/internal/privacy"
 )
 
+// A TableReader returns some columns of a table's file, whatever its format, as plain CSV with a header.
+type TableReader func(path string, columns []string, mostBytes int) ([]byte, error)
+
 // ReadFile reads and validates a schema file. The files that it names are looked for beside it.
-func ReadFile(path string) (*Dataset, error) {
+func ReadFile(path string, readTable TableReader) (*Dataset, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	schema, err := ParseWith(text, func(name string) ([]byte, error) {
-		if !filepath.IsAbs(name) {
-			name = filepath.Join(filepath.Dir(path), name)
+	beside := func(name string) string {
+		if filepath.IsAbs(name) {
+			return name
 		}
-		return os.ReadFile(name)
-	})
+		return filepath.Join(filepath.Dir(path), name)
+	}
+	p := &parser{
+		readFile: func(name string) ([]byte, error) { return os.ReadFile(beside(name)) },
+		readLookup: func(name string, columns []string) ([]byte, error) {
+			return readTable(beside(name), columns, maxPackedBytes)
+		},
+	}
+	schema, err := p.parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -59,17 +69,22 @@ func ParseDataset(text []byte) (*Dataset, error) {
 // such as 007 and NO stay text, and every complaint names its line. It keeps
 // the first error, and returns zero values from then on.
 type parser struct {
-	readFile func(name string) ([]byte, error)
-	err      error
+	readFile   func(name string) ([]byte, error)
+	readLookup func(name string, columns []string) ([]byte, error)
+	err        error
 }
 
-// ParseWith is ParseDataset with a source for the files that the text names.
+// ParseWith is ParseDataset with a source for the files that the text names. A lookup's must be plain CSV.
 func ParseWith(text []byte, readFile func(string) ([]byte, error)) (*Dataset, error) {
+	p := &parser{readFile: readFile, readLookup: func(name string, _ []string) ([]byte, error) { return readFile(name) }}
+	return p.parse(text)
+}
+
+func (p *parser) parse(text []byte) (*Dataset, error) {
 	document, err := readDocument(text)
 	if err != nil {
 		return nil, err
 	}
-	p := &parser{readFile: readFile}
 	schema := p.dataset(document)
 	if p.err != nil {
 		return nil, explainTypography(text, p.err)
@@ -174,21 +189,16 @@ func (p *parser) cap(node *yaml.Node) (limit privacy.Cap) {
 	return limit
 }
 
-// file returns the text of the file that a node names.
-func (p *parser) file(node *yaml.Node, what string) []byte {
+// valuesFile reads a code list with one value on each line.
+func (p *parser) valuesFile(node *yaml.Node) (values []string) {
 	text, err := p.readFile(p.text(node))
 	if err == nil {
 		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	}
 	if err != nil {
-		p.fail(node, "%s: %v", what, err)
+		p.fail(node, "values_file: %v", err)
 	}
-	return text
-}
-
-// valuesFile reads a code list with one value on each line.
-func (p *parser) valuesFile(node *yaml.Node) (values []string) {
-	for line := range bytes.Lines(p.file(node, "values_file")) {
+	for line := range bytes.Lines(text) {
 		if value := bytes.TrimSpace(line); len(value) > 0 {
 			values = append(values, string(value))
 		}

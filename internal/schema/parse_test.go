@@ -88,7 +88,7 @@ func TestReadFileInlinesCodeLists(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s, err := ReadFile(filepath.Join(dir, "s.yaml"))
+	s, err := ReadFile(filepath.Join(dir, "s.yaml"), nil)
 	if err != nil || !slices.Equal(s.Tables[0].Columns[0].Values, []string{"007", "08", "A, B"}) {
 		t.Errorf("got %+v, %v", s, err)
 	}

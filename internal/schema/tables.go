@@ -70,7 +70,17 @@ func (p *parser) lookup(name, node *yaml.Node) *Lookup {
 	}
 	if err := lookup.validate(); err != nil {
 		p.fail(name, "lookup %s: %v", name.Value, err)
-	} else if err := lookup.readCSV(bytes.NewReader(p.file(fields["file"], "lookup "+name.Value))); err != nil {
+		return lookup
+	}
+	var names []string
+	for _, column := range lookup.Columns {
+		names = append(names, column.Name)
+	}
+	text, err := p.readLookup(p.text(fields["file"]), names)
+	if err == nil {
+		err = lookup.readCSV(bytes.NewReader(text))
+	}
+	if err != nil {
 		p.fail(name, "%s: %v", fields["file"].Value, err)
 	}
 	return lookup

@@ -56,17 +56,10 @@ func TestSeveralTablesSurviveTheirJSON(t *testing.T) {
 	}
 }
 
-func TestALookupReadsAsPeopleSaveIt(t *testing.T) {
-	saved := "\ufeffWeight, Code ,note,CHRONIC\r\n+1,\"B\",\"a, b\",TRUE\r\n020, D,,\r\n,,,\r\n"
-	if got, want := mustParseHealth(t, saved).Lookups[0], mustParseHealth(t, codes).Lookups[0]; got.Digest() != want.Digest() {
-		t.Errorf("got %v, want %v", got.Columns, want.Columns)
-	}
-}
-
 func TestMistakesInSeveralTables(t *testing.T) {
 	for want, c := range map[string][]string{
-		"must name the column code once":  {"code,code,chronic,weight\n"},
-		`line 3: weight is "2.5"`:         {"code,chronic,weight\nB,true,1\nD,,2.5\n"},
+		"has no column code":              {"chronic,weight\n"},
+		`row 2: weight is "2.5"`:          {"code,chronic,weight\nB,true,1\nD,,2.5\n"},
 		"must be text in UTF-8":           {"code,chronic,weight\n\xe9,true,1\n"},
 		"have their own rows_per_day":     {codes, "burst: 14", "rows_per_day: 1"},
 		"table labs needs rows_per_day":   {codes, "rows_per_day: 16,", ""},
