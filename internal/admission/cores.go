@@ -19,6 +19,9 @@ const (
 	trivialWork = 150 * time.Microsecond
 	// Work above longWork that cannot pause would be felt by whoever waits for its core.
 	longWork = time.Millisecond
+	// Work that moves to another core must fill that core's cache again, which takes a count of patients
+	// longer than a Slice. So it keeps its core for a whole stint, unless work of at most briefWork waits.
+	stint, briefWork = 5 * time.Millisecond, 2 * time.Millisecond
 )
 
 // Cores lends a fixed number of turns on the processor to work that runs on its
@@ -40,6 +43,7 @@ type Cores struct {
 	users   map[uint32]*coreUser
 	waiting queue[*coreUser] // those with turns
 	turns   int              // that wait
+	brief   int              // of those, the ones with at most briefWork left
 	// floor is the least that a user counts as having had, so that idleness earns
 	// no credit. ceiling is the most that anybody has had.
 	floor, ceiling time.Duration
@@ -65,6 +69,7 @@ type Turn struct {
 	arrived time.Time
 	left    time.Duration // an estimate of the work left
 	since   time.Time     // when its slice began, or zero if it has no core
+	held    time.Duration // for which it has kept its core while others waited
 	granted chan struct{}
 	// unbroken is the estimate of work that cannot pause. Above longWork, the user's share has paid for it already.
 	unbroken time.Duration
@@ -108,6 +113,12 @@ func (t *Turn) Yield(left time.Duration) error {
 		return nil
 	}
 	c.mutex.Lock()
+	if t.held += t.used(now); !t.since.IsZero() && t.held < stint && c.brief == 0 {
+		t.endSlice(now)
+		c.mutex.Unlock()
+		t.since = now
+		return nil
+	}
 	t.giveBack(now)
 	if c.idle > 0 && c.turns == 0 {
 		c.idle--
@@ -120,7 +131,7 @@ func (t *Turn) Yield(left time.Duration) error {
 	}
 	t.left, t.user.had = left, max(t.user.had, c.floor)
 	t.user.turns.put(t)
-	c.turns++
+	c.countWaiting(t, 1)
 	c.reorder(t.user)
 	c.grant()
 	c.mutex.Unlock()
@@ -142,7 +153,7 @@ func (t *Turn) await() error {
 	defer c.mutex.Unlock()
 	if t.queued() {
 		t.user.turns.remove(t)
-		c.turns--
+		c.countWaiting(t, -1)
 		c.reorder(t.user)
 	} else {
 		<-t.granted
@@ -265,14 +276,23 @@ func (t *Turn) giveBack(now time.Time) {
 	if t.since.IsZero() {
 		return
 	}
-	c := t.cores
-	if c.turns > 0 {
+	t.endSlice(now)
+	t.since, t.held = time.Time{}, 0
+	t.cores.idle++
+}
+
+func (t *Turn) endSlice(now time.Time) {
+	if c := t.cores; c.turns > 0 {
 		t.user.had = max(t.user.had, c.floor) + t.used(now)
 		c.ceiling = max(c.ceiling, t.user.had)
 		c.reorder(t.user)
 	}
-	t.since = time.Time{}
-	c.idle++
+}
+
+func (c *Cores) countWaiting(t *Turn, change int) {
+	if c.turns += change; t.left <= briefWork {
+		c.brief += change
+	}
 }
 
 func (c *Cores) reorder(u *coreUser) {
@@ -289,7 +309,7 @@ func (c *Cores) grant() {
 		c.floor = max(c.floor, user.rank()-horizon)
 		next := user.turns[0]
 		user.turns.remove(next)
-		c.turns--
+		c.countWaiting(next, -1)
 		c.reorder(user)
 		next.granted <- struct{}{}
 	}

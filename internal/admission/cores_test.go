@@ -89,3 +89,26 @@ func TestWorkThatCannotPauseLeavesACore(t *testing.T) {
 		})
 	}
 }
+
+func TestWideJobsTakeTurnsByStints(t *testing.T) {
+	const length = 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c, last, changes := NewCores(1), uint32(0), 0
+		var running sync.WaitGroup
+		for _, user := range []uint32{1, 2} {
+			running.Go(func() {
+				turn := c.Turn(as(t, user))
+				defer turn.End()
+				for left := length; left > 0 && turn.Yield(time.Hour) == nil; left -= Slice {
+					if last != user {
+						last, changes = user, changes+1
+					}
+					time.Sleep(Slice)
+				}
+			})
+		}
+		if running.Wait(); changes < int(length/stint)/2 || changes > int(2*length/stint)+2 {
+			t.Errorf("the core changed hands %d times", changes)
+		}
+	})
+}
