@@ -255,8 +255,8 @@ class Cluster:
         os.sync()
         return seconds, usage.ru_maxrss * 1024 / 1e6
 
-    def load_health(self, cap):
-        """Creates and loads the cohort mix's dataset, and returns the seconds of the loads."""
+    def load_health(self):
+        """Creates and loads the cohort mix's dataset under a huge cap, and returns the seconds of the loads."""
         run(
             self.server,
             "synth",
@@ -271,7 +271,7 @@ class Cluster:
             self.folder / "health",
         )
         path = self.folder / "health/health.yaml"
-        path.write_text(re.sub(r"(?m)^cap:.*", f"cap: {cap}", path.read_text()))
+        path.write_text(re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text()))
         self.command("dataset", "create", path)
         self.datasets.add("health")
         days = HEALTH_LAST_DAY, HEALTH_FIRST_DAY

@@ -46,14 +46,16 @@ func (a *arena[Item]) take(count int) []Item {
 	return a.slabs[a.slab][a.used-count : a.used : a.used]
 }
 
-func (a *arena[Item]) usedSlabs() [][]Item {
-	return slices.Clone(a.slabs[:min(a.slab+1, len(a.slabs))])
+// emptied returns the arena for another run. It keeps the slabs that are in use, or a few.
+func (a *arena[Item]) emptied() arena[Item] {
+	const fewSlabs = 3
+	return arena[Item]{slabs: slices.Clone(a.slabs[:min(max(a.slab+1, fewSlabs), len(a.slabs))])}
 }
 
 func (a *arena[Item]) filled(count int, item Item) []Item {
 	items := a.take(count)
-	for i := range items {
-		items[i] = item
+	for done := copy(items, []Item{item}); done < count; done *= 2 {
+		copy(items[done:], items[:done])
 	}
 	return items
 }
@@ -64,10 +66,11 @@ func (a *arena[Item]) zeros(count int) []Item {
 	return items
 }
 
-// memory has an arena for values, and one for positions of rows.
+// memory has an arena for values, one for positions of rows, and one for flags of patients.
 type memory struct {
 	values    arena[int64]
 	positions arena[uint32]
+	flags     arena[uint8] // these are not released
 }
 
 func (m *memory) mark() [2]place { return [2]place{m.values.place, m.positions.place} }

@@ -123,13 +123,13 @@ func (c *Checked) Shift() time.Duration {
 // Bytes bounds the memory of one Add, with its partial. The bucket has so many patients, and rows gives its rows in
 // a reading's table and days, whether or not they pass the filter.
 func (c *Checked) Bytes(patients int, rows func(*Reading) int64) int64 {
-	const slabBytes = (8 + 4) * slabItems
+	const slabBytes = (8 + 4 + 1) * slabItems
 	places := int64(wholeShelves(patients))
-	bytes := 5*places + 8*(c.words.total+c.batchRows*c.words.perDay+shelfPatients*min(c.words.perDay, c.words.total)+2*c.vectors)
+	bytes := places + 8*(c.words.total+c.batchRows*c.words.perDay+shelfPatients*min(c.words.perDay, c.words.total)+2*c.vectors)
 	for _, r := range c.readings {
-		bytes += 4 * places
+		bytes += places
 		for _, f := range r.folds {
-			bytes += places * int64(4+8*len(f.parts))
+			bytes += places * int64(1+8*len(f.parts))
 		}
 		if width := int64(1 + len(r.Columns)); r.shelved {
 			bytes += (4*width+1)*(rows(r)+places) + (4+8*width)*min(rows(r), shelfPatients*r.rows().total)

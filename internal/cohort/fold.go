@@ -24,7 +24,8 @@ type foldPart struct {
 
 // foldState has a place for each patient of the bucket.
 type foldState struct {
-	counts []uint32
+	seen   []uint8  // 1 if the patient has a row
+	counts []uint32 // of their rows; nil unless a part needs it
 	parts  []vector
 }
 
@@ -91,16 +92,24 @@ func (c *compiler) chunkStep(f *fold, n *Node) *step {
 }
 
 func (f *fold) start(w *worker) {
-	state := foldState{w.counts[f.reading.index], make([]vector, len(f.parts))}
+	state := foldState{seen: w.seen[f.reading.index], parts: make([]vector, len(f.parts))}
 	if f.filtered {
-		state.counts = w.state.positions.zeros(len(w.wanted))
+		state.seen = w.state.flags.zeros(len(w.wanted))
 	}
 	for i, part := range f.parts {
 		if part.arg.of != nil {
 			state.parts[i] = w.state.values.filled(len(w.wanted), choose(part.function <= Count, 0, Null))
+		} else if part.function == Count && state.counts == nil {
+			state.counts = w.state.positions.zeros(len(w.wanted))
 		}
 	}
 	w.folded[f.index] = state
+}
+
+func markSeen(seen []uint8, patients []uint32) {
+	for _, patient := range patients {
+		seen[patient] = 1
+	}
 }
 
 func countRows(counts, patients []uint32) {
@@ -113,6 +122,9 @@ func countRows(counts, patients []uint32) {
 func (f *fold) add(w *worker) {
 	r, state := f.rows.run(w), w.folded[f.index]
 	if f.filtered {
+		markSeen(state.seen, r.patients)
+	}
+	if state.counts != nil {
 		countRows(state.counts, r.patients)
 	}
 	for i, part := range f.parts {
@@ -149,20 +161,22 @@ func accumulate(function Function, totals vector, patients []uint32, v vector) {
 func (f *fold) results(w *worker, patients []uint32) []vector {
 	state, results := w.folded[f.index], make([]vector, len(f.parts))
 	for i, part := range f.parts {
-		out, most := w.values.take(len(patients)), part.most
-		if results[i] = out; part.arg.of == nil {
-			counts := state.counts[w.firstPatient:]
-			for row, patient := range patients {
-				out[row] = min(int64(counts[patient]), most)
-			}
-			continue
-		}
-		totals := state.parts[i][w.firstPatient:]
-		for row, patient := range patients {
-			out[row] = min(totals[patient], most)
+		switch results[i] = w.values.take(len(patients)); {
+		case part.arg.of != nil:
+			fetch(results[i], state.parts[i][w.firstPatient:], patients, part.most)
+		case part.function == Count:
+			fetch(results[i], state.counts[w.firstPatient:], patients, part.most)
+		default:
+			fetch(results[i], state.seen[w.firstPatient:], patients, part.most)
 		}
 	}
 	return results
+}
+
+func fetch[State uint8 | uint32 | int64](out vector, states []State, patients []uint32, most int64) {
+	for row, patient := range patients {
+		out[row] = min(int64(states[patient]), most)
+	}
 }
 
 func (c *compiler) priceResults(f *fold, rows amount) []facts {
@@ -175,10 +189,10 @@ func (c *compiler) foldedGroup(n *Node) *step {
 	c.loops(once, 1)
 	return &step{shape{once, c.priceResults(f, once)}, f.rows.needs, func(w *worker) relation {
 		patients, count := w.positions.take(w.to-w.from), uint32(0)
-		counts, wanted := w.folded[f.index].counts[w.firstPatient:], w.wanted[w.firstPatient:]
+		seen, wanted := w.folded[f.index].seen[w.firstPatient:], w.wanted[w.firstPatient:]
 		for patient := w.from; patient < w.to; patient++ {
 			patients[count] = uint32(patient)
-			count += uint32(truth(counts[patient] > 0)) & uint32(wanted[patient])
+			count += uint32(seen[patient] & wanted[patient])
 		}
 		return relation{patients[:count], f.results(w, patients[:count])}
 	}}

@@ -47,7 +47,7 @@ func newMaker(seed uint64) *maker {
 
 func (m *maker) bucket() Memory {
 	bucket := make(Memory, len(m.tables))
-	for _, patient := range m.Perm(oneOf(m, 12, 700))[:12] {
+	for _, patient := range m.Perm(oneOf(m, 12, 2500))[:12] {
 		for position, table := range m.tables {
 			days := m.Perm(testDays.Len())[:oneOf(m, 0, 1, 2, 3, 4, 9)]
 			if !hasDays(table) {

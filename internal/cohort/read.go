@@ -10,9 +10,9 @@ import (
 )
 
 // Rows are stored by day, and operators need them by patient. So a reading deals its rows onto shelves, each of
-// which is for 256 patients. A shelf's rows then fit the core's cache, where they are put in order.
+// which is for 1,024 patients. A shelf's rows then fit the core's cache, where they are put in order.
 const (
-	shelfBits     = 8
+	shelfBits     = 10
 	shelfPatients = 1 << shelfBits
 	pageRows      = 128
 )
@@ -89,7 +89,7 @@ type shelf struct {
 // shelve deals out the rows of a chunk whose patients are still wanted.
 func (w *worker) shelve(r *Reading, chunk *Chunk) {
 	rows, count := w.positions.take(len(chunk.Patients)), 0
-	wanted, counts, shelves, width := w.wanted, w.counts[r.index], w.shelves[r.index], 1+len(r.Columns)
+	wanted, seen, shelves, width := w.wanted, w.seen[r.index], w.shelves[r.index], 1+len(r.Columns)
 	for i, patient := range chunk.Patients {
 		rows[count] = uint32(i)
 		count += int(wanted[patient])
@@ -106,7 +106,7 @@ func (w *worker) shelve(r *Reading, chunk *Chunk) {
 			words[1+c] = values[row]
 		}
 		s.used += width
-		counts[patient]++
+		seen[patient] = 1
 	}
 }
 
@@ -124,12 +124,20 @@ func (w *worker) turnPage(s *shelf, width int) {
 // unshelve returns the wanted patients' rows on the worker's shelf: their days, and then the reading's columns.
 // The sort is by counting, so each patient's rows stay in the order of their days.
 func (w *worker) unshelve(r *Reading) relation {
-	var next, step [shelfPatients]uint32
-	wanted, rows := w.wanted[w.firstPatient:][:shelfPatients], uint32(0)
-	for patient, count := range w.counts[r.index][w.firstPatient:][:shelfPatients] {
-		step[patient] = uint32(wanted[patient])
-		next[patient] = (rows + 1) * step[patient] // other patients' rows all go to row 0, which is cut off
-		rows += count * step[patient]
+	s, width := &w.shelves[r.index][w.firstPatient>>shelfBits], 1+len(r.Columns)
+	s.full = append(s.full, s.page[:s.used])
+	var next [shelfPatients]uint32
+	for _, page := range s.full {
+		for at := 0; at < len(page); at += width {
+			next[page[at]%shelfPatients]++
+		}
+	}
+	wanted, rows := (*[shelfPatients]uint8)(w.wanted[w.firstPatient:]), uint32(0)
+	for patient, count := range &next {
+		mask := -uint32(wanted[patient])
+		next[patient] = (rows + 1) & mask // other patients' rows all go to row 0, which is cut off
+		rows += count & mask
+		w.patientRows[patient] += count & mask
 	}
 	patients, columns := w.positions.take(int(rows)+1), make([]vector, 1+len(r.Columns))
 	sizes := w.values.take(len(columns))
@@ -139,21 +147,16 @@ func (w *worker) unshelve(r *Reading) relation {
 		}
 	}
 	days, firstDay := columns[0], int64(r.Days.First)
-	sortPage := func(page []uint32) {
+	for _, page := range s.full {
 		for ; len(page) > 0; page = page[len(columns):] {
 			patient := page[0] % shelfPatients
 			at := next[patient]
-			next[patient], patients[at], days[at] = at+step[patient], patient, firstDay+int64(page[0]>>shelfBits)
+			next[patient], patients[at], days[at] = at+uint32(wanted[patient]), patient, firstDay+int64(page[0]>>shelfBits)
 			for c := 1; c < len(columns); c++ {
 				columns[c][at] = codeOf(page[c], sizes[c])
 			}
 		}
 	}
-	s := &w.shelves[r.index][w.firstPatient>>shelfBits]
-	for _, page := range s.full {
-		sortPage(page)
-	}
-	sortPage(s.page[:s.used])
 	return relation{patients, columns}.part(1, len(patients))
 }
 

@@ -1,6 +1,7 @@
 package cohort
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,15 +33,16 @@ type worker struct {
 
 	// wanted is 1 for each patient who may still yield a row, and 0 for the others.
 	wanted  []uint8
-	counts  [][]uint32 // by reading and patient: the rows. It is right only for wanted patients.
-	shelves [][]shelf  // by reading
+	seen    [][]uint8 // by reading: 1 for each patient who has a row. It is right only for wanted patients.
+	shelves [][]shelf // by reading
 	folded  []foldState
 	chunk   *Chunk
 
-	firstPatient int        // of the shelf
-	unshelved    []relation // by reading
-	from, to     int        // the batch's patients on the shelf
-	results      []relation // by step
+	firstPatient int                   // of the shelf
+	unshelved    []relation            // by reading
+	patientRows  [shelfPatients]uint32 // in all of those
+	from, to     int                   // the batch's patients on the shelf
+	results      []relation            // by step
 	done         []bool
 }
 
@@ -57,12 +59,9 @@ func (c *Checked) Add(partial *column.Partial, bucket Bucket, proceed func() boo
 	w := spareWorkers.Get().(*worker)
 	defer w.retire()
 	w.Checked, w.proceed = c, proceed
-	w.wanted = make([]uint8, wholeShelves(bucket.Patients()))
-	for i := range w.wanted {
-		w.wanted[i] = 1
-	}
+	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), 1)
 	readings := len(c.readings)
-	w.counts, w.shelves, w.unshelved = make([][]uint32, readings), make([][]shelf, readings), make([]relation, readings)
+	w.seen, w.shelves, w.unshelved = make([][]uint8, readings), make([][]shelf, readings), make([]relation, readings)
 	w.folded, w.results, w.done = make([]foldState, c.folds), make([]relation, c.steps), make([]bool, c.steps)
 	if err := w.readAll(bucket); err != nil {
 		return err
@@ -81,10 +80,9 @@ func wholeShelves(patients int) int {
 	return (patients + shelfPatients - 1) / shelfPatients * shelfPatients
 }
 
-// retire keeps the slabs that the run used, and drops any more that an earlier run left.
 func (w *worker) retire() {
 	keep := func(m memory) memory {
-		return memory{values: arena[int64]{slabs: m.values.usedSlabs()}, positions: arena[uint32]{slabs: m.positions.usedSlabs()}}
+		return memory{m.values.emptied(), m.positions.emptied(), m.flags.emptied()}
 	}
 	*w = worker{memory: keep(w.memory), state: keep(w.state)}
 	spareWorkers.Put(w)
@@ -121,7 +119,7 @@ func (w *worker) take(r *Reading, chunk *Chunk) {
 	if w.chunk = chunk; r.shelved {
 		w.shelve(r, chunk)
 	} else {
-		countRows(w.counts[r.index], chunk.Patients)
+		markSeen(w.seen[r.index], chunk.Patients)
 	}
 	for _, f := range r.folds {
 		f.add(w)
@@ -131,29 +129,22 @@ func (w *worker) take(r *Reading, chunk *Chunk) {
 
 // meet stops wanting the patients who have no row in a set of readings. It reports false if some of those are still to be made.
 func (w *worker) meet(set []*Reading) bool {
-	if slices.ContainsFunc(set, func(r *Reading) bool { return w.counts[r.index] == nil }) {
+	if slices.ContainsFunc(set, func(r *Reading) bool { return w.seen[r.index] == nil }) {
 		return false
 	}
-	found := w.counts[set[0].index]
-	if len(set) > 1 {
-		found = w.positions.zeros(len(w.wanted))
+	for at := 0; at < len(w.wanted); at += 8 { // eight patients at a time
+		var found uint64
 		for _, r := range set {
-			for patient, count := range w.counts[r.index] {
-				found[patient] |= count
-			}
+			found |= binary.NativeEndian.Uint64(w.seen[r.index][at:])
 		}
+		binary.NativeEndian.PutUint64(w.wanted[at:], found&binary.NativeEndian.Uint64(w.wanted[at:]))
 	}
-	wanted := w.wanted[:len(found)]
-	for patient, count := range found {
-		wanted[patient] &= uint8(truth(count > 0))
-	}
-	w.release([2]place{})
 	return true
 }
 
 // startReading writes a reading's state just before its rows come, which leaves that state in the cache.
 func (w *worker) startReading(r *Reading) {
-	w.counts[r.index] = w.state.positions.zeros(len(w.wanted))
+	w.seen[r.index] = w.state.flags.zeros(len(w.wanted))
 	for _, f := range r.folds {
 		f.start(w)
 	}
@@ -169,6 +160,7 @@ func (w *worker) startReading(r *Reading) {
 // The first ends at a random number of rows, so that no one row is sure to cause a further batch.
 func (w *worker) runShelf(tally func(*worker, relation)) {
 	var rows int64
+	clear(w.patientRows[:])
 	for _, r := range w.shelved {
 		w.unshelved[r.index] = w.unshelve(r)
 		rows += int64(w.unshelved[r.index].len())
@@ -180,9 +172,7 @@ func (w *worker) runShelf(tally func(*worker, relation)) {
 			w.to = shelfPatients
 		}
 		for ; w.to < shelfPatients && taken < full; w.to++ {
-			for _, r := range w.shelved {
-				taken += int64(w.counts[r.index][w.firstPatient+w.to]) * int64(w.wanted[w.firstPatient+w.to])
-			}
+			taken += int64(w.patientRows[w.to])
 		}
 		clear(w.done)
 		tally(w, w.output.rows.run(w))

@@ -81,3 +81,15 @@ func TestAddStopsWheneverItIsTold(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppedRunLeavesNothingForTheNext(t *testing.T) {
+	tables := eventTables(2)
+	segments, plain := busyPatients(t, tables[0], 1)
+	checked := mustCheck(t, tables, methodPrograms()["walk"])
+	if err := checked.Add(checked.Result().NewPartial(), segments, func() bool { return false }); !errors.Is(err, column.ErrStopped) {
+		t.Fatal(err)
+	}
+	if got, want := mustAdd(t, checked, segments).Cells(0)[0], mustAdd(t, checked, plain).Cells(0)[0]; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -97,17 +97,22 @@ func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) boo
 		}
 		g.shapes = append(g.shapes, shape)
 	}
-	w := suited.program.newWorker(nil)
-	w.gathering = g
-	err = w.addPeriod(period, sections, func() bool { return true })
-	w.release()
-	g.use = nil
+	if g.worker == nil || g.worker.Program != suited.program {
+		if g.worker != nil {
+			g.worker.release()
+		}
+		g.worker = suited.program.newWorker(nil)
+		g.worker.gathering = g
+	}
+	err = g.worker.addPeriod(period, sections, func() bool { return true })
+	g.use, g.worker.stopped = nil, false
 	gatherings.Put(g)
 	return err
 }
 
 // gathering is the state of one call of Read.
 type gathering struct {
+	worker *worker // of the last call, which usually read the period before for the same selection
 	use    func(*Batch) bool
 	shapes Shape // of the selection's columns
 
