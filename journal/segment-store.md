@@ -45,7 +45,30 @@ A set of copies **survives** if it is on a majority of the replica count, in two
 
 The number of buckets, the size class that sets the number of groups, and the times of checkpoints are in the catalog. Operators and auditors can see some of this, and an analyst can guess at it from a job's speed.
 
-- Both numbers only double, when a count passes a threshold. The threshold has secret Laplace noise that is drawn once, and each comparison has fresh noise. That is the sparse vector technique. With a scale of *b* for both, one crossing costs ε = 2Δ/*b* for a count that only grows with a patient.
-- Patients: Δ = 1, and *b* is 2% of 2.25 million at the first cut, so ε is 4 × 10⁻⁵, and half of that at each later cut. All cuts together cost ρ = 1.3 × 10⁻⁹.
-- Rows: *b* is 2% of 128 million, so a patient-day of 20 rows costs ρ = 1.3 × 10⁻¹⁰ over all classes.
+- Buckets are cut for their patients by the bound on the patients' numbers, which [already follows from noisy counts](applying-loads.md).
+- The size class rises when the count of rows passes a threshold. The threshold has secret Laplace noise that is drawn once, and each comparison has fresh noise. That is the sparse vector technique. With a scale of *b* for both, one crossing costs ε = 2Δ/*b*.
+  Here *b* is 2% of 128 million, so a patient-day of 20 rows costs ρ = 1.3 × 10⁻¹⁰ over all classes. The ledger does not charge that.
 - A checkpoint follows its load by the time of a merge, which grows with the rows. So does the time of the load's own commit, which was always public. A random wait of up to a second comes before each checkpoint, against some microseconds for one patient.
+
+## How many patients in a bucket
+
+The first plan cut every bucket at 500,000 patients. The 60 million visits then had 20 buckets, and a bucket's day had only 2,700 rows for its 520 diagnoses. These are two runs each of the standard mix at 300 jobs/s, on one node of a busy machine.
+
+| | Processor time of a job, ms | p99, ms | Disk, MB | Three-year count of patients, s |
+|---|---|---|---|---|
+| Day blocks of 0.3.0 | 4.4; 4.5 | 17; 18 | 1,122 | 1.5 to 1.8 |
+| 5 buckets | 5.0; 4.5 | 20; 21 | 1,065 | 0.08, and 0.4 the first time |
+| 20 buckets | 6.4; 6.3 | 38; 46 | 1,442 | 0.08, and 0.4 the first time |
+
+So a dataset of one table may have six times as many patients in a bucket. Their state then doesn't fit the cache, so a cohort query on such a dataset pays for more time.
+
+## Other measurements
+
+- **A large load.** Its trial first threw its work away, and every keeper applied the load again after the commit. The first job then waited 41 s. Now all keepers try a load of over 62 days at once, and keep the result.
+- **Growth.** Four loads of 40 million narrow rows on 5 nodes with one replica crossed the first size class, and the buckets were cut in 4 s. Five more nodes took each node from 90 MB to 45 MB. All 428 counts that ran meanwhile were exact, and the slowest took 0.8 s.
+- **No memory for columns.** A filtered count read 57 MB of 1,065 in 0.14 s from the disk, and a mean with a count of patients 437 MB in 0.9 s. That is half the speed at which `cat` read the same files, because a core doesn't read ahead while it scans.
+
+## Not built
+
+- **Cutting buckets before a first, huge load.** A node could guess the load's size from its first parcel. But that multiplies one patient's rows by the number of parcels, thousands of times, and the noise on the threshold would no longer hide them. Until a steward can state the size, such a history must come in steps.
+- **A seed that replays a run.** The simulation runs the real store under `testing/synctest`, where Go's scheduler still orders the goroutines. Of seven planted bugs it found three, and the tests of single cases found two more. The last two, a hand-over without vouching and a cleaner that is behind, now have their own tests.

@@ -296,3 +296,39 @@ func TestACheckpointIsRefusedIfWhatItRestsOnHasChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainingNodesKeepTheirFilesUntilTheNewKeepersHaveThem(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		for _, old := range c.ids() {
+			c.arrange(old+3, catalog.Active, 0)
+			c.cutOff(old+3, true)
+			c.arrange(old, catalog.Draining, 0)
+		}
+		time.Sleep(time.Minute)
+		c.scanEverywhere(c.view(), allDays)
+		for _, id := range c.ids() {
+			c.cutOff(id, false)
+		}
+		c.settle()
+		for _, old := range c.ids()[:3] {
+			c.stop(old)
+		}
+		c.scanEverywhere(c.view(), allDays)
+	})
+}
+
+func TestTheVaultsCleanerSparesACheckpointThatItHasNotHeardOf(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		c.cutOff(3, true)
+		c.must(c.load(1, allDays, bucket.Replace))
+		c.eventually("the load was merged", func() bool { return !headOf(c.dataset()).isDerived() })
+		behind := c.node(3).store
+		c.must(behind.NewVaultCleaner().Clean(behind.ctx))
+		if _, lost, err := CheckVault(behind.ctx, c.vault, c.view()); lost != nil || err != nil {
+			c.t.Errorf("the vault lacks %v: %v", lost, err)
+		}
+	})
+}
