@@ -48,6 +48,7 @@ type Options struct {
 	Append bool
 	// Repeats says what an appended row is if it equals a stored one in every
 	// declared column that takes more than the day from this file. Unless it is set, a file with both such rows and new ones is refused.
+	// SkipRepeats also lets a load of a Source, or a correction, go on beside stored rows that it can't change.
 	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
 	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load of a Source must leave each day

@@ -88,8 +88,8 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 			}
 		}
 		options.DecimalMark, options.PatientsDecimalMark = marks[decimalMark], marks[patientsDecimalMark]
-		if options.Repeats != "" && options.Repeats != load.KeepRepeats && (options.Repeats != load.SkipRepeats || !options.Append) {
-			return errors.New("--repeats is keep, or with --append it may be skip")
+		if options.Repeats != "" && options.Repeats != load.KeepRepeats && options.Repeats != load.SkipRepeats {
+			return errors.New("--repeats is skip or keep")
 		}
 		if options.Restore != "" && options.Restore != load.RestoreAll && options.Restore != load.RestoreSome {
 			return errors.New("--restore is all or some")

@@ -21,7 +21,11 @@ func (s *State) Apply(load Load, files Files) (*State, error) {
 // It also returns the State that Apply would, or nil if it could not read rows that the load replaces. Like Apply, it may write files.
 func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
 	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, tallies: make([]Tally, load.Days.Len())}
-	if err := a.apply(s); err != nil {
+	err := a.apply(s)
+	if err == nil {
+		a.tallies[0].Unreached, err = a.findUnreached(s)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	if a.forgot {
@@ -79,7 +83,7 @@ func (a *applier) apply(before *State) error {
 		return err
 	}
 	// A correction may move a row to another day, so every day must know all of the load's keys.
-	if (a.load.Kind == Correct || a.load.Kind == Delete) && a.hasStoredRows() {
+	if (a.load.Kind == Correct || a.load.Kind == Delete) && (a.tallies != nil || a.hasStoredRows()) {
 		if err := a.eachRun(a.noteKeys); err != nil {
 			return err
 		}
@@ -147,6 +151,9 @@ func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
 		}
 		if err != nil {
 			tally.Unread, a.forgot = true, true
+		}
+		if a.tallies != nil && a.load.Kind == Replace {
+			tally.Unnamed = before.countUnnamed()
 		}
 		if after, changed := a.chooser.choose(before, rows, numbers[i], tally); changed {
 			e.set(rows.Day, before, after)

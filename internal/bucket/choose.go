@@ -19,6 +19,7 @@ type chooser struct {
 	allColumns, visitColumns, ownColumns []int
 
 	keys          map[patientKey]bool // of the rows that Correct or Delete removes
+	foundKeys     map[patientKey]bool // those of keys for which it has found a row
 	keyedPatients RowSet              // the numbers in keys
 
 	staying, leaving, rivals []row // one patient's rows
@@ -43,7 +44,7 @@ func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) 
 func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
 
 func newChooser(load Load, firstNulls []uint32) *chooser {
-	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}}
+	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, foundKeys: map[patientKey]bool{}}
 	for position := range load.Table.Columns {
 		declared := &load.Table.Columns[position]
 		c.allColumns = append(c.allColumns, position)
@@ -60,6 +61,14 @@ func newChooser(load Load, firstNulls []uint32) *chooser {
 func (c *chooser) noteKey(number uint32, key uint64) {
 	c.keys[patientKey{number, key}] = true
 	c.keyedPatients.Add(int(number))
+}
+
+func (c *chooser) noteFoundKeys(stored []row) {
+	for _, r := range stored {
+		if r.leaves {
+			c.foundKeys[patientKey{r.rows.Patients[r.position], r.key()}] = true
+		}
+	}
 }
 
 // removes reports whether the load removes a stored row.
@@ -91,6 +100,7 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	after, stored := c.remove(before, visiting)
 	if c.load.Kind == Correct || c.load.Kind == Delete {
 		tally.Displaced = int64(before.len() - after.len())
+		c.noteFoundKeys(stored)
 	}
 	for i, one := range stored {
 		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})
@@ -185,9 +195,8 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 
 // leaveOutRepeats lets each stored row that stays cancel one equal rival.
 func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
-	if source := c.load.Source; source != 0 {
-		c.staying = slices.DeleteFunc(c.staying, func(r row) bool { return r.source() != source && r.source() != 0 })
-	}
+	c.staying = slices.DeleteFunc(c.staying, func(r row) bool { return !c.mayHaveSent(r) })
+	tally.MeetsUnnamed = tally.MeetsUnnamed || c.load.Kind == Replace && len(c.staying) > 0
 	tally.Repeated += int64(pairOff(c.staying, c.rivals, c.visitColumns))
 	for _, r := range c.rivals {
 		if r.paired && r.key() == 0 && free > 0 {

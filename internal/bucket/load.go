@@ -95,6 +95,12 @@ type Tally struct {
 	// Unsure counts rows that may be a correction of a stored row which stays. Such a row has that row's key, or
 	// is appended and differs from it only in columns that come from the patient file, or in values that an update has added.
 	Unsure int `json:"unsure,omitempty"`
+	// Unnamed counts the stored rows without a source, which Replace can't remove though its sender may have loaded them.
+	// MeetsUnnamed says that the load has a row of the same patient as one of those.
+	Unnamed      int  `json:"unnamed,omitempty"`
+	MeetsUnnamed bool `json:"meets_unnamed,omitempty"`
+	// Unreached is about the whole load, and is set only in the tally of its first day.
+	Unreached *Unreached `json:"unreached,omitempty"`
 	// Changed and Removed count the stored rows that go, and that the load doesn't bring again.
 	// A row is changed if another row of its patient takes its place.
 	Changed int `json:"changed,omitempty"`

@@ -19,6 +19,8 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 	switch r := c.request; {
 	case !seesCounts(c.user) && (r.MaxLoss != 0 || r.Restore != ""):
 		return stop(apitypes.CodeStewardOnly, "--max-loss and --restore concern the whole dataset, so only a steward may give them")
+	case !seesCounts(c.user) && c.Days.Last > max(dataset.Newest, c.table(dataset).Day.Today()+mostDaysAhead):
+		return stop(apitypes.CodeStewardOnly, "a new day unlocks the budget of earlier ones, so only a steward may create one over %d days after today; check --to", mostDaysAhead)
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
 	case len(r.Clamps) != c.Days.Len():
@@ -36,7 +38,7 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
 	_, formErr := t.newIDForm()
-	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkRepeats(), t.checkLosses())
+	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkReach(), t.checkRepeats(), t.checkLosses())
 }
 
 // checkIsNewest keeps a commit that was long on its way from undoing a load that was confirmed meanwhile.
@@ -85,7 +87,7 @@ func (t *trial) checkReplaced() error {
 		switch {
 		case t.Kind == bucket.Replace && tally.removed > 0 && 2*sent < stored[of].Total.Stored():
 			return stop(apitypes.CodeFewerRows, "the file would leave %s with under half of its rows on %s; "+
-				"give --append to keep the stored rows, or --allow-fewer if the file has all that this source should have on these days", t.Source, of)
+				"give --append to keep the stored rows, or --allow-fewer if the file has all that this source should have on these days", t.Source, t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.isUnread && t.request.Restore == "":
 			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
 		case t.Kind == bucket.ReplaceAll && gone > 0:
@@ -96,16 +98,31 @@ func (t *trial) checkReplaced() error {
 	return nil
 }
 
+// checkReach refuses a load that may be meant to change stored rows which it can't remove. They would count beside their corrections.
+func (t *trial) checkReach() error {
+	switch lacked := t.unnamed - t.load.Counts.Repeated; {
+	case t.request.SkipRepeats:
+	case t.meetsUnnamed && lacked > 0:
+		return stop(apitypes.CodeUnsureRepeats, "the file has patients and days in common with rows that were loaded without --source, and lacks %s of those rows. "+
+			"It can't replace them, so a corrected row would count twice. If they came from %s, load their days without --source, and give --source only for later days. "+
+			"If they are all to stay, give --repeats skip", t.quote(lacked), t.Source)
+	case t.unreached != nil && t.unreached.IsOwn:
+		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay, as it is outside --from and --to; "+
+			"widen them, or give --repeats skip if these are two rows", t.unreached.Day)
+	case t.unreached != nil:
+		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay, as only one of the two loads "+
+			"names a source; give --source only if the earlier load did, or --repeats skip if these are two rows", t.quoteDay(t.unreached.Day))
+	}
+	return nil
+}
+
 // checkRepeats refuses an append if nothing can tell whether some of its rows are stored already.
 func (t *trial) checkRepeats() error {
 	if t.Kind != bucket.Append {
 		return nil
 	}
 	for i, tally := range t.days {
-		switch of := t.Days.First + day.Day(i); {
-		case tally.unsure > 0 && t.Kind.Folds():
-			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have the keys of stored rows that this load can't change, as only one of the two "+
-				"loads named a source; give --source only if the earlier load did", t.quote(int64(tally.unsure)), of)
+		switch of := t.quoteDay(t.Days.First + day.Day(i)); {
 		case tally.unsure > 0 && t.table(t.dataset).Key != "":
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have other values than the stored rows with their keys; "+
 				"give --correct in place of --append, or --repeats keep if they are further rows", t.quote(int64(tally.unsure)), of)
@@ -128,6 +145,14 @@ func (t *trial) quote(count int64) string {
 		return "some"
 	}
 	return strconv.FormatInt(count, 10)
+}
+
+// quoteDay spells the day that stopped a load, for a user who may see it. A source could send one patient on many days, and learn on which another had seen them.
+func (t *trial) quoteDay(of day.Day) string {
+	if !seesCounts(t.user) {
+		return "some day"
+	}
+	return of.String()
 }
 
 func (t *trial) checkLosses() error {

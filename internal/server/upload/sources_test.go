@@ -14,6 +14,7 @@ import (
 	"ration/client/load"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -79,10 +80,8 @@ func TestASourcesTokenLoadsOnlyThatSourceAndSeesNoCounts(t *testing.T) {
 	c := newCluster(t)
 	c.options.Source = "south"
 	c.loaded(c.loadDay(first, false, visits(first, 1, 300, 1), visits(first, 1, 300, 2)))
-	north, err := c.client.AddUser(t.Context(), client.NewUser{Name: "feed", Roles: []string{"source"}, Dataset: "visits", Source: "north"})
-	c.check(err)
 	souths := c.begin(apitypes.LoadRequest{Source: "south"})
-	c.client = c.client.WithToken(north.Token)
+	c.useSourcesToken()
 
 	_, otherSource := c.loadDay(first, false)
 	_, othersUpload := c.client.UploadDays(t.Context(), "visits", souths.id, first, souths.body())
@@ -117,11 +116,16 @@ func TestASourcesTokenLoadsOnlyThatSourceAndSeesNoCounts(t *testing.T) {
 	}
 }
 
-func TestAKeyCorrectsOrDeletesOneOfASourcesRows(t *testing.T) {
-	t.Parallel()
+func newKeyedCluster(t *testing.T) *cluster {
 	c := newClusterOf(t, `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 3, protect: day}, day: {column: date}, key: visit,
 		columns: {n: {type: integer, min: 0, max: 99}, visit: {type: id}}}`)
 	c.header = "id,date,n,visit"
+	return c
+}
+
+func TestAKeyCorrectsOrDeletesOneOfASourcesRows(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
 	c.options.Source = "south"
 	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,9,A"))
 	c.options.Source = "north"
@@ -165,4 +169,97 @@ func TestALoadKeepsItsNullsIfACodeIsAddedMeanwhile(t *testing.T) {
 	report := c.loaded(c.load(t.Context(), 1, true, "3,2020-12-01,b"))
 	c.equal(fmt.Sprint(report.Findings[0].Column, ": ", report.Findings[0].Problem), "later: the file lacks this column: stored as NULL")
 	c.expect("[[0 1 2]]")
+}
+
+// stopsAsUnsure checks that a load stopped because it might store a row twice, with some words in its message.
+func (c *cluster) stopsAsUnsure(words string, err error) {
+	c.Helper()
+	if !apitypes.HasCode(err, apitypes.CodeUnsureRepeats) || !strings.Contains(err.Error(), words) {
+		c.Errorf("got %v, want a stop that says %q", err, words)
+	}
+}
+
+func TestAFeedThatTakesANameCountsNoCorrectedRowTwice(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	const a, b = "a,2020-12-01,1", "b,2020-12-01,2"
+	c.loaded(c.load(t.Context(), 1, false, a, b))
+	c.options.Source = "north"
+	for _, corrected := range [][]string{{a, "b,2020-12-01,3"}, {a, "b,2020-12-02,2"}, {a, "c,2020-12-01,2"}, {a}, {"a,2020-12-01,8", "b,2020-12-01,9"}} {
+		_, err := c.load(t.Context(), 2, false, corrected...)
+		c.stopsAsUnsure("loaded without --source", err)
+	}
+	c.loaded(c.load(t.Context(), 2, false, a, b, "b,2020-12-01,3", "a,2020-12-02,4"))
+	c.expect("[[1 2 3] [4]]")
+
+	c.options.Source = "south"
+	c.loaded(c.load(t.Context(), 1, false, "d,2020-12-01,5"))
+	c.options.Repeats = load.SkipRepeats
+	c.loaded(c.load(t.Context(), 1, false, "d,2020-12-01,5", "a,2020-12-01,6"))
+	c.expect("[[1 2 3 5 6] [4]]")
+}
+
+func TestACorrectionStopsIfItsRowIsOutOfItsReach(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,unnamed"))
+	c.options.Source = "north"
+	c.loaded(c.load(t.Context(), 400, false, "2,2020-12-01,2,own"))
+	for _, c.options = range []load.Options{{Source: "north", Correct: true}, {Source: "north", Delete: true}} {
+		for _, to := range []day.Day{first, first + 1, first + 365} {
+			_, err := c.loadDay(to, false, []string{fmt.Sprintf("1,%s,3,unnamed", to)})
+			c.stopsAsUnsure("only one of the two loads", err)
+			if to != first {
+				_, err = c.loadDay(to, false, []string{fmt.Sprintf("2,%s,3,own", to)})
+				c.stopsAsUnsure("2020-12-01, which would stay, as it is outside", err)
+			}
+		}
+		c.options.Source = ""
+		_, err := c.load(t.Context(), 1, false, "2,2020-12-01,3,own")
+		c.stopsAsUnsure("only one of the two loads", err)
+	}
+	c.equal(len(c.dataset().Loads), 2)
+
+	c.options = load.Options{Source: "south", Correct: true}
+	c.equal(c.loaded(c.load(t.Context(), 1, false, "2,2020-12-01,4,own")).Kept, int64(1))
+	c.options.Repeats = load.SkipRepeats
+	c.equal(c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,5,unnamed")).Kept, int64(1))
+	c.options.Repeats = "" // the source now has a row of its own with that key
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,6,unnamed"))
+	c.equal(fmt.Sprint(c.values(c.dataset(), first)), "[1 2 4 6]")
+}
+
+// useSourcesToken has all later loads come from the source north's own user.
+func (c *cluster) useSourcesToken() {
+	north, err := c.client.AddUser(c.Context(), client.NewUser{Name: "feed", Roles: []string{"source"}, Dataset: "visits", Source: "north"})
+	c.check(err)
+	c.client = c.client.WithToken(north.Token)
+}
+
+func TestAStopTellsASourceNoDayOfAnothersVisit(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,1", "2,2020-12-02,1,1"))
+	c.useSourcesToken()
+	for _, c.options.Correct = range []bool{false, true} {
+		_, ofA := c.load(t.Context(), 2, !c.options.Correct, "1,2020-12-01,2,1")
+		_, ofB := c.load(t.Context(), 2, !c.options.Correct, "2,2020-12-02,2,1")
+		c.stopsAsUnsure(fmt.Sprint(ofA), ofB)
+	}
+}
+
+// A day's budget unlocks by its distance from the newest day, so rows far in the future would unlock every day's.
+func TestASourcesTokenCreatesNoDayFarInTheFuture(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.useSourcesToken()
+	today := c.dataset().Schema.Tables[0].Day.Today()
+	var rows []string
+	for of := today; of <= today+40; of++ {
+		rows = append(rows, visits(of, 1, 1, 1)...)
+	}
+	c.loaded(c.loadRange(t.Context(), day.Range{First: today, Last: today + 20}, false, rows...))
+	if _, err := c.loadRange(t.Context(), day.Range{First: today + 21, Last: today + 40}, false, rows...); !apitypes.HasCode(err, apitypes.CodeStewardOnly) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 
 	"ration/internal/apitypes"
@@ -29,6 +30,11 @@ type trial struct {
 	days     []dayTally
 	tallies  []trim.Tally // for each day
 	excess   *trim.Excess
+
+	// These are for all of the load's days: see bucket.Tally.
+	unnamed      int64
+	meetsUnnamed bool
+	unreached    *bucket.Unreached
 }
 
 // A dayTally adds up what the buckets say of one day, beyond its trim.Tally.
@@ -67,6 +73,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread = sum.isUnread || tally.Unread
+	t.unnamed, t.meetsUnnamed, t.unreached = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed, cmp.Or(t.unreached, tally.Unreached)
 
 	counts := &t.load.Counts
 	counts.Stored += tally.Stored
