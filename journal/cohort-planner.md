@@ -35,3 +35,34 @@ same visit, whose pairs are few. So a join is answered as written and at its tru
 
 Such a dataset compares a patient with and without one day. That day can change all of the patient's derived rows, so the bound for a patient who is absent does not apply. Refusing was the simplest option. Pricing the day as if it
 removed the patient and added another takes three lines, and is sound.
+
+## What each further rule gains
+
+Each figure is the price without the rule over the price with it, for three years under 100 days a year, a burst of 14, and two rows a day.
+
+| Rule | Question | Gain |
+|---|---|---|
+| A column that equals one value of the patient is fixed | Visits on the day of `MAX(day)` | 272 |
+| A distance between two dates bounds the matches | Pairs within 30 days | 185 |
+| A key that only renumbers a column fixes that column | One row for each patient and code, by code | 544 |
+
+## Correlated subqueries
+
+The executor has no loop over outer rows. `EXISTS` and a scalar aggregate become one operator each. Anything else is paired with each list of the outer values that it reads, which is always right, but makes pairs.
+"The last result before each visit" was then refused as too slow over three years. Packing the sort keys and the value into one number, and taking its minimum, has a shift of 1.6 µs, and runs over ten years.
+
+## The days
+
+A charged job is planned again from the days that it paid for, so a plan must not depend on the wider range that was asked for. The planner therefore lowers again until the range stays the same.
+The first version narrowed each read once in each round, and took four rounds without an end for a contradiction. One random query in 1,500 lost a day in each round, and was refused as empty though it had rows. Narrowing now repeats within a round.
+
+## Time
+
+At the time of writing, the programs of the cohort mix have shifts of 120 to 860 ns, and so jitters of 15 to 110 ms over ten years. Time is at most 1% of each charge for a count within ± 500.
+But time is charged on the base, so what matters for sliced jobs is its part of the cap. With at most 25 ms of jitter, a two-year cohort took up to 8 millionths of a cap, or 4% for 5,000 jobs.
+Raising that limit for every job would quadruple the spinning of plain counts, which take under one millionth. So a job may buy up to 100 ms only to reach 4 millionths. Those cohorts went from 25 to about 33 ms.
+
+## Not built
+
+- **An `id` that is declared unique.** A join on a visit's ID is priced as if all of a patient's visits could share one. Loading would have to enforce the declaration.
+- **A table of patients with no day.** Its read needs its own rule, of one row in all, and can be no anchor. Until then such a table has a nominal day, and a join to it is priced for one row on each day of the range.

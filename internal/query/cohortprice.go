@@ -27,6 +27,7 @@ func (d *derivedRows) scaleSensitivities(dearer float64) {
 		perDay, days := math.Ceil(float64(rows.PerDay*dearer)-0x1p-20), 0.0 // a whole number may have been rounded up
 		switch {
 		case d.dataset.Unit.ProtectsPatient():
+			inCell = min(inCell, rows.PerDay*float64(d.dataset.Unit.MostDays(d.plan.Days.Len())))
 			days = math.Ceil(inCell / perDay)
 		case staysWithinDay(d.plan.Program): // then a day adds what a patient with only that day would
 			inCell = min(inCell, perDay)

@@ -205,6 +205,9 @@ func TestCohortsCostNoMoreThanTheyMust(t *testing.T) {
 		{sql: "SELECT COUNT(*) FROM visits v LEFT JOIN labs l ON l.patient_id = v.patient_id AND l.day > v.day WHERE l.day IS NULL", price: 2 * 18},
 		{sql: "SELECT name, COUNT(*) FROM visits JOIN code_sets USING (code) GROUP BY 1", price: 6 * 18},
 		{sql: "SELECT COUNT(*) FROM visits JOIN labs USING (patient_id, day)", price: 6 * 54},
+		{sql: "SELECT COUNT(*) FROM visits v JOIN labs l ON l.patient_id = v.patient_id AND l.day - v.day BETWEEN 1 AND 7", price: 18 * 162},
+		{sql: "SELECT COUNT(*)" + withOnset + " WHERE day > onset AND day <= onset + 2", price: 2 * 4},
+		{sql: "SELECT MEDIAN(amount) FROM visits v WHERE " + hadDrug, price: 2 * 18},
 		{sql: "SELECT COUNT(*) FROM visits JOIN labs USING (patient_id)", price: 54 * 486},
 	} {
 		plan, slice := planWard(c.sql, c.limits), ""

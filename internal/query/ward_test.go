@@ -126,6 +126,7 @@ var phrases = map[string][]string{
 	},
 	"near": {
 		"TRUE", "TRUE", "$b.day = $a.day", "$b.day > $a.day", "$b.day BETWEEN $a.day - 20 AND $a.day - 1", "$b.day - $a.day BETWEEN 0 AND 30", "$b.code = $a.code",
+		"$b.day > $a.day AND $b.day < $a.day + 3", "$a.day - $b.day BETWEEN -1 AND $a.amount",
 		"$b.day >= $a.day AND $b.day < $a.day + INTERVAL '1 month'", "$b.amount > $a.amount", "ABS($a.day - $b.day) <= 7", "$b.code <> $a.code AND $b.day <= $a.day",
 		"($b.code = 'a' OR $a.code = 'b')", "date_trunc('month', $b.day) = date_trunc('month', $a.day)", "$b.amount IS NOT DISTINCT FROM $a.amount",
 	},

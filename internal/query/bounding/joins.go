@@ -16,6 +16,7 @@ const left, right = 0, 1
 //
 // Proof: where the condition equates a column of the other side with an expression of the driver's wanted
 // and fixed columns, all rows that match one list of the driver's values agree on that column. So it is fixed for them.
+// Where it keeps a kept day within some distance of such a column, those rows lie on at most MostDays days of so short a range.
 func (a *Analysis) fromSide(node *cohort.Node, driver int, q question) (own, matches Count) {
 	row, width := a.inputColumns(node), len(a.Columns(node.Inputs[left]))
 	from, to := [2]int{0, width}, [2]int{width, len(row)}
@@ -32,7 +33,22 @@ func (a *Analysis) fromSide(node *cohort.Node, driver int, q question) (own, mat
 		}
 	}
 	other := left + right - driver
-	return a.most(node.Inputs[driver], q.part(from[driver], to[driver])), a.most(node.Inputs[other], matching.part(from[other], to[other]))
+	matchesGiven := func(fixed set) Count {
+		return a.most(node.Inputs[other], question{q.rows, q.wanted, fixed}.part(from[other], to[other]))
+	}
+	matches = matchesGiven(matching.fixed)
+	tested := fieldsOf(len(row), node.Where).positions()
+	for _, date := range tested {
+		for _, origin := range tested {
+			if !row[date].KeptDay || matching.fixed.has(date) || date < from[other] || date >= to[other] || !known.has(origin) {
+				continue
+			}
+			if days := a.distance(node.Where, date, origin, row).Size(); days < row[date].Size() {
+				matches = matches.capped(matchesGiven(matching.fixed.with(date)).Total * float64(a.dataset.Unit.MostDays(int(days))))
+			}
+		}
+	}
+	return a.most(node.Inputs[driver], q.part(from[driver], to[driver])), matches
 }
 
 // MostMatches bounds the right rows that match one left row of a node with two inputs.

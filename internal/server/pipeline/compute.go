@@ -125,7 +125,7 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 		}
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
-	notes := append(dataNotes(dataset, plan.Days), laterValuesNotes(dataset, release)...)
+	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, release)...)
 	var failure error
 	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *release.Seed, scanned, notes) })
 	return answer, errors.Join(err, failure)

@@ -6,15 +6,18 @@ import (
 	"strings"
 
 	"ration/internal/catalog"
-	"ration/internal/day"
+	"ration/internal/query"
 )
 
-// dataNotes says what some days' rows may lack. The data that a charge pins fixes the text, so a retry has the same bytes.
-func dataNotes(dataset *catalog.Dataset, days day.Range) (notes []string) {
-	if gaps := dataset.Gaps(days); len(gaps) > 0 {
+// dataNotes says what the rows that a plan reads may lack. The data that a charge pins fixes the text, so a retry has the same bytes.
+func dataNotes(dataset *catalog.Dataset, plan *query.Plan) (notes []string) {
+	gaps := slices.DeleteFunc(dataset.Gaps(plan.Days), func(gap catalog.Gap) bool {
+		return !slices.ContainsFunc(plan.Reads(), func(read query.TableDays) bool { return read.Table == gap.Table })
+	})
+	if len(gaps) > 0 {
 		notes = append(notes, gapsNote(gaps))
 	}
-	if bound, isCounted := dataset.LossBound(days); isCounted {
+	if bound, isCounted := dataset.LossBound(plan.Days); isCounted {
 		notes = append(notes, bound.Note())
 	}
 	return notes

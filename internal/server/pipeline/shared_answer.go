@@ -106,7 +106,7 @@ func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, to
 	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	err := s.Admission.Cores.Compute(ctx, m.Time, func() {
 		derived.Purchases, derived.Keys = m.Names()
-		derived.Answer = m.Release(totals, append(dataNotes(p.dataset, p.Days), sharedNote)...)
+		derived.Answer = m.Release(totals, append(dataNotes(p.dataset, p.Plan), sharedNote)...)
 		if len(derived.Answer) > leastPackedBytes {
 			derived.Answer, derived.Compressed = answerPacker.EncodeAll(derived.Answer, nil), true
 		}
