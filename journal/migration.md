@@ -35,3 +35,16 @@ A charge pins a load's version and history, so neither may change.
 
 If every copy of a current block is lost, the block may only be on a disk that nobody has mounted. Migrating without it would make the loss final, and would then delete the file when it came back. So the dataset stays on blocks until
 the file returns, or a steward starts to replace a lost day. That load has always meant giving the block up.
+
+## What it takes
+
+Single runs on a busy machine, with the data in memory. The first two are `bench/upgrade`, in which eight clients go on asking while the nodes are replaced. No job failed, and exact counts by day were the same before and after.
+
+| Visits | Nodes | From the last node's upgrade until healthy | Slowest job | Peak memory of a node |
+|---|---|---|---|---|
+| 6 million | 3, of 3 cores | 9 s | 0.2 s | 0.7 GB |
+| 60 million, in 101 loads, with clients that pause | 3, of 3 cores | 72 s | 2.2 s | 4.5 GB, with no `memory_mib` |
+| 60 million, with no jobs | 1, of 1 core and 4 GiB | 59 s | | 2.5 GB |
+
+One mistake showed only on a real folder. The lower price of time made a repeated request buy slightly less noise, so the stored answer of 0.3.0 no longer counted as accurate enough, and was paid for again.
+The search for such answers now assumes the price of day blocks.
