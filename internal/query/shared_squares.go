@@ -274,8 +274,11 @@ func (s *squares) weigh(held []Purchase) (kept []weighted) {
 	// each calls visit for every component that a purchase estimates.
 	each := func(visit func(index, subset int, p *projection, precision float64)) {
 		for index, purchase := range held {
+			if purchase.Shared.schema != s.plan.table {
+				continue
+			}
 			p, precision := s.projectionOf(purchase.Shared), 1/(purchase.Variance*float64(purchase.Shared.Cells))
-			for subset := 0; subset <= p.sides && p.shared.schema == s.plan.table; subset++ {
+			for subset := 0; subset <= p.sides; subset++ {
 				if subset&^p.sides == 0 {
 					visit(index, subset, p, precision)
 				}

@@ -254,3 +254,21 @@ func TestNoPatientMovesASharedTableFurtherThanItPaidFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuestionPassesOverTheSharedTablesOfAnotherTable(t *testing.T) {
+	health := must(schema.ParseDataset([]byte(`{name: health, cap: {rho: 1}, unit: {column: id, protect: day}, tables: {
+  visits: {day: {column: date}, rows_per_day: 1, columns: {code: {type: integer, min: 0, max: 9}}},
+  labs: {day: {column: date}, rows_per_day: 1, columns: {code: {type: integer, min: 0, max: 1}}}}}`)))
+	var held []Purchase
+	for _, name := range []string{"labs: sum(code) by code", "visits: sum(code) by code"} {
+		held = append(held, Purchase{Shared: must(ParseSharedTable(name, health)), Variance: 1})
+	}
+	for own, table := range []string{"labs", "visits"} {
+		for _, sql := range []string{"SELECT COUNT(*) FROM t", "SELECT code, COUNT(*) FROM t GROUP BY code", "SELECT SUM(code) FROM t"} {
+			plan := must(Prepare(must(Parse(strings.Replace(sql, "FROM t", "FROM "+table, 1))), health, day.Range{}, privacy.Ask{Rho: "1"}))
+			if got := plan.Question(health).Blend([][]Purchase{held}).Sources; !slices.Equal(got, []Source{{Index: own}}) {
+				t.Errorf("%s on %s reads %v", sql, table, got)
+			}
+		}
+	}
+}
