@@ -188,16 +188,16 @@ func (d *derivedRows) note() {
 			"To count each row once, with far less noise, write WHERE EXISTS (...) in place of the join.", d.reach.Rows.Total)
 	}
 	var limits []string
-	add := func(limit int, what string) {
+	add := func(limit int, name string) {
 		if limit > 0 {
-			limits = append(limits, fmt.Sprintf("%s, %d", what, limit))
+			limits = append(limits, fmt.Sprintf("%s = %d", name, limit))
 		}
 	}
-	add(p.Program.Limits.RowsPerDay, "matching rows of a day")
-	add(p.Program.Limits.Days, "days with such rows, earliest first")
-	add(p.Program.Limits.Groups, "groups, in the order reached")
+	add(p.Program.Limits.RowsPerDay, "max_rows_per_day")
+	add(p.Program.Limits.Days, "max_days")
+	add(p.Program.Limits.Groups, "max_groups")
 	if limits != nil {
-		p.note("By this job's own limits, the most that is counted of one patient is: %s.", strings.Join(limits, "; "))
+		p.note("This job counts only a patient's earliest matching rows, up to its own limits: %s. The intervals leave out what that drops.", strings.Join(limits, ", "))
 	}
 }
 

@@ -21,7 +21,6 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 	cluster, folder := clustertest.Start(t, clustertest.Options{Nodes: 3}), t.TempDir()
 	cluster.Run("synth", "health", "--from", "2025-01-01", "--days", "730", "--patients", "500", "--out", folder)
 	cluster.Run("dataset", "create", filepath.Join(folder, "health.yaml"))
-	cluster.Run("dataset", "policy", "health", "--unlock", "immediate")
 	load := func(table string) {
 		cluster.Run("load", "health", filepath.Join(folder, table+".parquet"), "--table", table, "--from", "2025-01-01", "--to", "2026-12-31", "--max-loss", "20")
 	}
@@ -38,6 +37,15 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 		t.Errorf("before labs is loaded, got %v", err)
 	}
 	load("labs")
+
+	// A job that has waited for budget is planned again from what the ledger stored.
+	large := requests[4]
+	large.Rho, large.MaxGroups = "0.005", 1
+	submit(t, cluster.Through(1), "waits", large, http.StatusAccepted)
+	cluster.Run("dataset", "policy", "health", "--unlock", "immediate")
+	if job, err := cluster.Through(3).Run(t.Context(), "waits", large, nil); err != nil || len(job.Rows) != 4 || !strings.Contains(fmt.Sprint(job.Notes), "max_groups = 1") {
+		t.Errorf("after waiting, got %+v, %v", job, err)
+	}
 
 	newUse, stays := &requests[4], requests[3]
 	newUse.From, newUse.To = client.FromWhere, client.FromWhere

@@ -150,6 +150,8 @@ class Quote:
     """How to get more for the same cost."""
     not_free: str | None = None
     """Why the dataset's shared tables do not answer it."""
+    saving: float | None = None
+    """How many times as much the same accuracy would cost without the job's own limits."""
 
     @staticmethod
     def of(reply: dict[str, Any]) -> Quote:
@@ -169,6 +171,7 @@ class Quote:
             available=Decimal(reply["available"]) if "available" in reply else None,
             hint=reply.get("hint"),
             not_free=reply.get("not_free"),
+            saving=float(reply["saving"]) if "saving" in reply else None,
         )
 
 
