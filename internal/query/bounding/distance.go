@@ -19,9 +19,10 @@ func (a *Analysis) distance(condition *cohort.Expr, to, from int, row []Domain) 
 		if condition.Kind == cohort.Less {
 			least++
 		}
-		if factors == [2]int{1, -1} {
+		switch factors {
+		case [2]int{1, -1}:
 			allowed = Between(-beyond, -least)
-		} else if factors == [2]int{-1, 1} {
+		case [2]int{-1, 1}:
 			allowed = Between(least, beyond)
 		}
 	}
