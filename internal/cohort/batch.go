@@ -29,27 +29,28 @@ type arena[Item any] struct {
 // place is how far an arena has been handed out.
 type place struct{ slab, used int }
 
-// Slices of over a quarter of a slab come from the heap, so at most a quarter of a slab is wasted.
+// A slab has slabItems, or else one longer slice. So on the whole at most half of the slabs' room is wasted.
 const slabItems = 1 << 18
 
 func (a *arena[Item]) take(count int) []Item {
-	if count > slabItems/4 {
-		return make([]Item, count)
-	}
-	if a.used+count > slabItems {
+	if a.used > 0 && a.used+count > len(a.slabs[a.slab]) {
 		a.place = place{slab: a.slab + 1}
 	}
 	if a.slab == len(a.slabs) {
-		a.slabs = append(a.slabs, make([]Item, slabItems))
+		a.slabs = append(a.slabs, nil)
+	}
+	if len(a.slabs[a.slab]) < max(count, slabItems) {
+		a.slabs[a.slab] = make([]Item, max(count, slabItems))
 	}
 	a.used += count
 	return a.slabs[a.slab][a.used-count : a.used : a.used]
 }
 
-// emptied returns the arena for another run. It keeps the slabs that are in use, or a few.
+// emptied returns the arena for another run. It keeps the slabs that are in use, or a few, unless they are huge.
 func (a *arena[Item]) emptied() arena[Item] {
 	const fewSlabs = 3
-	return arena[Item]{slabs: slices.Clone(a.slabs[:min(max(a.slab+1, fewSlabs), len(a.slabs))])}
+	kept := slices.Clone(a.slabs[:min(max(a.slab+1, fewSlabs), len(a.slabs))])
+	return arena[Item]{slabs: slices.DeleteFunc(kept, func(slab []Item) bool { return len(slab) > 4*slabItems })}
 }
 
 func (a *arena[Item]) filled(count int, item Item) []Item {

@@ -135,7 +135,7 @@ func (c *Checked) Bytes(patients int, rows func(*Reading) int64) int64 {
 			bytes += (4*width+1)*(rows(r)+places) + (4+8*width)*min(rows(r), shelfPatients*r.rows().total)
 		}
 	}
-	return bytes*4/3 + 2*slabBytes + c.tableBytes + c.output.bytes
+	return 2*bytes + 2*slabBytes + c.tableBytes + c.output.bytes
 }
 
 // Time estimates how long one Add takes, for Bytes' arguments. It supposes that a filter passes a tenth of the rows.

@@ -40,6 +40,7 @@ func newDistinctState(groups int, patients uint32) distinctState {
 	}
 	return &patientMarks{
 		seen: resident[uint64](markWords(groups, patients)), groupBits: uint(bits.Len(uint(groups - 1))), warm: groups <= mostWarmGroups,
+		used: ceilingDivide(int(patients)<<bits.Len(uint(groups-1)), 64),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 // of a patient's rows lead to one place, whether or not they count.
 type patientMarks struct {
 	seen      []uint64 // bit patient<<groupBits + group
+	used      int      // the words of seen in which a patient can have a bit
 	groupBits uint
 	warm      bool
 	warmer    warmer
@@ -43,11 +44,11 @@ func (m *patientMarks) finish(cells []Cell, proceed func() bool) bool {
 	const lineWords = mostMarkedGroups / 64
 	const everyEighth, wordsPerRound, roundsPerPause = 0x0101010101010101, lineWords * math.MaxUint8, 32
 	var counts [mostMarkedGroups]uint64
-	for round := 0; round*wordsPerRound < len(m.seen); round++ {
+	for round := 0; round*wordsPerRound < m.used; round++ {
 		if round%roundsPerPause == 0 && !proceed() {
 			return false
 		}
-		words := m.seen[round*wordsPerRound : min(len(m.seen), (round+1)*wordsPerRound)]
+		words := m.seen[round*wordsPerRound : min(m.used, (round+1)*wordsPerRound)]
 		for word := range lineWords {
 			var s0, s1, s2, s3, s4, s5, s6, s7 uint64
 			for at := word; at < len(words); at += lineWords {
