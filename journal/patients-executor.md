@@ -25,6 +25,10 @@ diagnosis may switch on the work for all of a patient's other rows, as long as t
 
 The constants in `cohort/price.go` are estimates, as those of a plain scan are. Two of them rest on an assumption. A patient's state is priced as one read of the shared cache for each day, and not
 of memory, because the job wrote that array just before it read the rows. A result of up to 8 MB is priced likewise. A neighbour who floods the shared cache could make those reads ten times slower.
+So could a move to a core that does not share that cache.
+
+Unlike a plain scan, a program does more work for a row that passes its filters. Doing equal work would cost every stored row the 40 ns and more of the worst one, where a row that fails now takes about one. The price does not need it,
+as it supposes that every row of the patient passes.
 
 A table of patients is read whole, after the anchors, and only anchored patients' rows are kept. A patient with no anchor then costs the reader's few nanoseconds once, and no day pays for that.
 
@@ -45,3 +49,44 @@ patient's time bound the words that their batch can take. All other memory is th
 | Their least or greatest value | A running extreme if the window is open at one end, and otherwise doubling | Constant, or log *n* |
 | Any such row that also passes one more comparison, as in `day BETWEEN start AND end` or `a.id <> b.id` | The least or greatest of that value | As above |
 | Anything else, such as an `OR` across both rows | Pairs, a thousand at a time, at their true price | The rows that can match |
+
+## The worst patient
+
+`BenchmarkWorstPatient` times patients who have every row that the limits allow on 1,000 days. The plain sum of the constants was up to a third too low on a busy machine, so jobs pay one and a half times that sum.
+These are nanoseconds for each patient-day, measured and then paid.
+
+| Method | 2 rows a day | 16 rows a day |
+|---|---|---|
+| Fold | 21; 168 | 232; 483 |
+| Keep the rows | 67; 234 | 677; 1,032 |
+| Within 30 days | 100; 324 | 1,039; 1,752 |
+| A window by day | 109; 318 | 1,166; 2,040 |
+| A radix sort | 151; 375 | 1,449; 2,160 |
+| Binary searches | 494; 801 | 5,114; 6,432 |
+| All pairs | 45,000; 109,000 | Not run |
+
+Comparing results with the naive twin hardly tests the bounds, since a bound that is too low rarely changes a result. Two planted errors in them passed. A test that holds each operator's bounds against
+the twin's rows caught both, and found a real one: keys that are always NULL were taken to match nothing under `IS NOT DISTINCT FROM`.
+
+## Speed
+
+The aim was 8 times DuckDB's rate. [Whole jobs reach about 3 times](../docs/performance.md#the-cohort-mix), and some shapes are slower. All figures here are for 60 million rows, on a machine so busy that repeats differ by a third.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| One pass for all filters of a table | Ten criteria over five years, on one core | 81 ms | 37 ms |
+| Patients' bits for up to 512 groups, and not 128 | `patients-by`, on one core | 59 ms | 27 to 34 ms |
+| A wide scan keeps its core for 5 ms unless short work waits | A node's time for a job of the mix | 63 to 79 ms | 51 to 60 ms |
+| A byte of state where a count is not needed, shelves of 1,024 patients and not 256, and one worker for all segments | The same; not measured apart | 49 ms | 41 ms |
+| Arrays of over 65,536 places are reused, and not allocated | `adherence`, on a node | 35 ms | 21 ms |
+| Huge pages, which nodes use anyway | Eight programs, on one core | | From 16% slower to 20% faster |
+| Fetching a whole window's planes first | The reader | 0.95 ns a row | 1.15 to 1.25, so dropped |
+
+What is left:
+
+- **The reader takes 0.95 ns a row,** where its 4 bytes could stream in 0.24. With the segment in the cache it takes 0.44. A segment of 28 days has only 20,000 visits at this size, so a plane is 2.5 KB,
+  and fetching hardly overlaps with work. Longer periods for old days are the next thing to try.
+- **A node takes about twice the engine's own time.** Its buckets have 76,000 numbers for 48,000 patients, jobs displace each other's state, and each job is also planned, charged and stored.
+- **Patients by many groups** is a plain scan, so every row writes to its patient's cache line, even if it fails the filter. Skipping those rows would be sound at today's price. I wrote that and took it out again,
+  because a plain scan promises that no filter changes its work.
+- **`top-codes`** spends over half its time drawing and ranking noise for 74,000 groups. **`median`** spends a third in its delay, even under a huge cap.
