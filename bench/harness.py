@@ -256,7 +256,7 @@ class Cluster:
         return seconds, usage.ru_maxrss * 1024 / 1e6
 
     def load_health(self):
-        """Creates and loads the cohort mix's dataset under a huge cap, and returns the seconds of the loads."""
+        """Creates and loads the cohort mix's dataset under a huge cap, and returns the seconds."""
         run(
             self.server,
             "synth",

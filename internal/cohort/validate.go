@@ -170,11 +170,13 @@ func (v *validator) read(n *Node) int {
 	return len(n.Columns)
 }
 
-// filter counts the terms of a filter that column.Check has accepted.
+// filter counts the terms of a filter that column.Check has accepted. That checks only the parts that are used.
 func (v *validator) filter(f *column.Filter) {
 	if f == nil {
 		return
 	}
+	combines := f.Op == column.OpAnd || f.Op == column.OpOr || f.Op == column.OpNot
+	v.require((combines || len(f.Children) == 0) && (f.Op == column.OpAtMost || len(f.Terms) == 0), "a filter has parts that it does not use")
 	if v.count(1+len(f.Terms), len(f.Spans)) {
 		for _, child := range f.Children {
 			v.filter(child)

@@ -138,7 +138,7 @@ func scanAll(b *testing.B, health *schema.Dataset, plan *query.Plan, all []cohor
 		for _, s := range bucket[table] {
 			must(pass.Add(s))
 		}
-		pass.Finish()
+		must(pass.Finish())
 	}
 }
 
