@@ -4,9 +4,9 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"os"
 
 	"ration/internal/apitypes"
-	"ration/internal/ingest/table"
 	"ration/internal/schema"
 )
 
@@ -29,8 +29,11 @@ type (
 	PolicyChange = apitypes.PolicyChange
 )
 
-// ReadSchema reads a YAML schema file, and the code lists that it names.
-func ReadSchema(path string) (*Schema, error) { return schema.ReadFile(path, table.PlainCSV) }
+// ReadSchema reads a YAML schema file, and the code lists that it names. A lookup's file must be
+// plain CSV, with its columns' names in lower case. load.ReadSchema reads any file that a load does.
+func ReadSchema(path string) (*Schema, error) {
+	return schema.ReadFile(path, func(path string, _ []string, _ int) ([]byte, error) { return os.ReadFile(path) })
+}
 
 // CreateDataset creates an empty dataset.
 func (c *Client) CreateDataset(ctx context.Context, schema *Schema) (Dataset, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/client/load"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -27,7 +28,7 @@ func newDatasetCreate() *cobra.Command {
 	dryRun := command.Flags().Bool("dry-run", false, "check the schema and say what its cap means and buys, without a cluster")
 	analysts := command.Flags().Int("analysts", 0, "say what the cap buys for this `number` of analysts (default several numbers)")
 	withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		declared, err := client.ReadSchema(args[0])
+		declared, err := load.ReadSchema(args[0])
 		if err != nil {
 			return err
 		}
@@ -49,7 +50,7 @@ func newDatasetCreate() *cobra.Command {
 		if !*dryRun {
 			return create(command, args)
 		}
-		declared, err := client.ReadSchema(args[0])
+		declared, err := load.ReadSchema(args[0])
 		if err != nil {
 			return err
 		}

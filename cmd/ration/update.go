@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/client/load"
 )
 
 func newDatasetUpdate() *cobra.Command {
@@ -19,7 +20,7 @@ func newDatasetUpdate() *cobra.Command {
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "say what would change, and change nothing")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
-		file, err := client.ReadSchema(args[0])
+		file, err := load.ReadSchema(args[0])
 		if err != nil {
 			return err
 		}
