@@ -144,6 +144,7 @@ func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
 		if a.tallies != nil {
 			tally = &a.tallies[rows.Day-a.load.Days.First]
 			a.chooser.describe(rows, tally)
+			tally.WasLost = e.part.lost&maskOfDay(rows.Day) != 0
 		}
 		before, err := e.day(rows.Day)
 		if err != nil && !replacesRun {

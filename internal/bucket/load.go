@@ -107,6 +107,8 @@ type Tally struct {
 	Removed int `json:"removed,omitempty"`
 	// GoneBySource divides Changed plus Removed among the sources whose rows they were.
 	GoneBySource map[uint32]int `json:"gone_by_source,omitempty"`
-	// Unread says that the stored rows could not be read, so that the last three are unknown.
+	// WasLost says that the day's stored rows were given up as lost.
+	WasLost bool `json:"was_lost,omitempty"`
+	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.
 	Unread bool `json:"unread,omitempty"`
 }

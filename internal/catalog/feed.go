@@ -79,6 +79,16 @@ func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[d
 	}
 }
 
+// StoredRows adds up what all feeds of a table have on a day. It leaves out the rows that were not measured.
+func (d *Dataset) StoredRows(table int, of day.Day) (rows int64) {
+	for source := range uint32(len(d.Sources) + 1) {
+		for _, stored := range d.FeedDays(table, source, day.Range{First: of, Last: of}) {
+			rows += stored.Total.Stored()
+		}
+	}
+	return rows
+}
+
 // replaces reports whether a load removes all that its source had on its days.
 func (l *Load) replaces() bool { return l.Kind == bucket.Replace || l.Kind >= bucket.ReplaceAll }
 

@@ -6,10 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/store/segmentstore"
 )
 
 // Commit publishes a load, all of whose days must have been uploaded. Only a refusal among apitypes.LoadRefusals is final.
@@ -76,11 +78,6 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 	}
 	defer place.leave()
 	_ = s.catchUp(ctx, place.catalogVersion) // or else the trial is overtaken
-	if seesCounts(c.user) {
-		if place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) }); err != nil {
-			return reply, err
-		}
-	}
 	for {
 		view := s.catalog.View()
 		dataset := view.DatasetByID(c.Dataset)
@@ -96,6 +93,12 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 		}
 		if err := tried.check(); err != nil {
 			return reply, cmp.Or(s.noteStop(ctx, c.user), err)
+		}
+		if slices.ContainsFunc(tried.byBucket, func(found segmentstore.Trial) bool { return found.GivesUpFiles }) {
+			if place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) }); err != nil {
+				return reply, err
+			}
+			continue
 		}
 		reply.Version, err = s.catalog.CommitDelivery(ctx, c.user.Name, dataset.Schema.Name, c.load, tried.forCatalog(view.Version))
 		if !isOvertaken(err) {

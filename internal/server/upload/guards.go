@@ -38,7 +38,7 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
 	_, formErr := t.newIDForm()
-	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkReach(), t.checkRepeats(), t.checkLosses())
+	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkLostDays(), t.checkReach(), t.checkRepeats(), t.checkLosses())
 }
 
 // checkIsNewest keeps a commit that was long on its way from undoing a load that was confirmed meanwhile.
@@ -93,6 +93,26 @@ func (t *trial) checkReplaced() error {
 		case t.Kind == bucket.ReplaceAll && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
 				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, of)
+		}
+	}
+	return nil
+}
+
+// checkLostDays refuses to give up lost rows that the file doesn't bring again, since they may only be on a disk that is late.
+func (t *trial) checkLostDays() error {
+	if t.request.AllowFewer || t.load.Restore == bucket.RestoreSome {
+		return nil
+	}
+	const advice = "; mount any disk that is late, or give --allow-fewer to give those rows up for good"
+	for _, found := range t.byBucket {
+		if len(found.StillLost) > 0 {
+			return stop(apitypes.CodeFewerRows, "the lost files also have rows that this load doesn't replace, as on %s%s", found.StillLost[0].First, advice)
+		}
+	}
+	for i, tally := range t.days {
+		of, sent := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Dropped
+		if tally.wasLost && sent < t.dataset.StoredRows(t.load.Table, of) {
+			return stop(apitypes.CodeFewerRows, "the file has fewer rows on %s than the senders had loaded before that day was lost%s", of, advice)
 		}
 	}
 	return nil

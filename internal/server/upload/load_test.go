@@ -48,6 +48,7 @@ type cluster struct {
 	*testing.T
 	catalogs *catalogtest.Cluster
 	stores   []*segmentstore.Store
+	dirs     []string // of the stores
 	urls     []string
 	client   *client.Client
 	options  load.Options // besides the days
@@ -68,16 +69,28 @@ func newClusterWith(t *testing.T, unit string) *cluster {
 
 func newClusterOf(t *testing.T, declared string) *cluster {
 	c := &cluster{T: t, header: "id,date,n", catalogs: catalogtest.New(t, 3, 1, 3)}
+	c.dirs = []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	c.start()
+	visits, err := schema.Parse([]byte(declared))
+	c.check(err)
+	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(visits), budget.DefaultSettings())
+	c.check(err)
+	return c
+}
+
+// start opens each node's store, and serves it.
+func (c *cluster) start() {
+	c.queues, c.stores, c.urls = nil, nil, nil
 	logger := slog.New(slog.DiscardHandler)
 	for node := transport.NodeID(1); node <= 3; node++ {
 		store, err := segmentstore.Open(segmentstore.Config{
-			Disk: vfs.Default, Dir: t.TempDir(), Network: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
+			Disk: vfs.Default, Dir: c.dirs[node-1], Network: c.catalogs.Transport(node), Catalog: c.catalogs.Catalog(node), Logger: logger,
 			OldestPin: func(context.Context, *catalog.Dataset, day.Range) (uint64, error) { return 0, nil },
 			Admission: admissiontest.New(2), Memory: scanning.NewMemory(1 << 30), Spared: func(transport.NodeID) bool { return false },
 			Leads: func() bool { return node == 1 },
 		})
 		c.check(err)
-		t.Cleanup(func() { store.Close() })
+		c.Cleanup(func() { store.Close() })
 		queue := upload.NewQueue(node, c.catalogs.Transport(node), c.catalogs.Catalog(node))
 		handler := httpapi.New(httpapi.Config{Admission: admissiontest.New(2), Catalog: c.catalogs.Catalog(node), Segments: store, LoadQueue: queue, Accounts: openLedger{}, Logger: logger})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -87,16 +100,12 @@ func newClusterOf(t *testing.T, declared string) *cluster {
 				handler.ServeHTTP(w, r)
 			}
 		}))
-		t.Cleanup(server.Close)
+		c.Cleanup(server.Close)
 		c.queues, c.stores, c.urls = append(c.queues, queue), append(c.stores, store), append(c.urls, server.URL)
 	}
-	visits, err := schema.Parse([]byte(declared))
-	c.check(err)
-	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", schema.Of(visits), budget.DefaultSettings())
-	c.check(err)
+	var err error
 	c.client, err = client.New(client.Config{URLs: c.urls, Token: c.catalogs.AdminToken})
 	c.check(err)
-	return c
 }
 
 func (c *cluster) check(err error) {

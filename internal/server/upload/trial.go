@@ -43,6 +43,7 @@ type dayTally struct {
 	// goneOfNamed counts the changed and removed rows that were a named source's.
 	goneOfNamed int
 	isUnread    bool
+	wasLost     bool
 }
 
 func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidate) (_ *trial, err error) {
@@ -72,7 +73,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum := &t.days[index]
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
-	sum.isUnread = sum.isUnread || tally.Unread
+	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed, t.unreached = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed, cmp.Or(t.unreached, tally.Unreached)
 
 	counts := &t.load.Counts

@@ -192,21 +192,11 @@ func (s *Store) serveSeal(ctx context.Context, request *fileRequest, lost []key)
 	if request.Checkpoint != at.base.Number+1 {
 		return nil, errors.New("another checkpoint was made first")
 	}
-	base := emptyManifest(b)
-	if !slices.Contains(lost, manifestFileOf(dataset.ID, at.base, b).key) {
-		if base, err = s.manifestOf(ctx, dataset, at.base, b); err != nil {
-			return nil, err
-		}
-	}
-	files, sealed := s.filesOf(ctx, dataset, b, base), make([]*bucket.State, 1, 2)
-	if len(lost) > 0 {
-		sealed[0], err = s.withoutLost(files, at, setOf(lost))
-	} else {
-		sealed[0], err = s.stateAt(ctx, dataset, b, at)
-	}
+	base, state, err := s.stateWithout(ctx, dataset, b, at, lost)
 	if err != nil {
 		return nil, err
 	}
+	files, sealed := s.filesOf(ctx, dataset, b, base), append(make([]*bucket.State, 0, 2), state)
 	err = s.work(ctx, true, func() (err error) {
 		if request.Cut {
 			sealed = sealed[:2]

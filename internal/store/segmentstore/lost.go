@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
@@ -56,26 +57,34 @@ func (s *Store) appendLost(lost []day.Range, dataset *catalog.Dataset, days day.
 	return append(lost, days)
 }
 
+// lostFiles returns the lost files of each bucket that still needs one.
+func (s *Store) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
+	files := map[bucketID][]key{}
+	for _, b := range bucketsOf(dataset) {
+		lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
+		if len(lost) == 0 {
+			continue
+		}
+		if absent, _ := s.needs(dataset, b, headOf(dataset), dataset.LoadedDays()); slices.ContainsFunc(absent, func(file liveFile) bool { return lost[file.key] }) {
+			files[b] = slices.Collect(maps.Keys(lost))
+		}
+	}
+	return files
+}
+
+func (s *Store) replacesLostDay(dataset *catalog.Dataset, load catalog.Load) bool {
+	return load.Kind == bucket.ReplaceAll && slices.ContainsFunc(dataset.Loaded(), func(span apitypes.Span) bool {
+		return overlap(span.Days(), load.Days) && s.needsLostFile(dataset, span.Days().Intersect(load.Days))
+	})
+}
+
 // GiveUpLostFiles makes a checkpoint without the dataset's lost files, if a load is to replace a day that needs one.
-// That can't be undone, so it is only for a load that a steward commits.
+// That can't be undone, so it is only for a load whose trial has passed every guard.
 func (s *Store) GiveUpLostFiles(ctx context.Context, id uint32, load catalog.Load) error {
 	view := s.view()
 	dataset := view.DatasetByID(id)
-	if !load.Kind.Folds() || !s.hasLostFiles(dataset) {
-		return nil
-	}
-	if !slices.ContainsFunc(s.lostDays(), func(lost LostDays) bool { return lost.Dataset == dataset.Schema.Name && overlap(lost.Days, load.Days) }) {
-		return nil
-	}
-	head := headOf(dataset)
-	how := sealing{version: head.version, lost: map[bucketID][]key{}}
-	for _, b := range bucketsOf(dataset) {
-		lost := s.doubts.of(bucketKey{id, b}).lost
-		if absent, _ := s.needs(dataset, b, head, dataset.LoadedDays()); slices.ContainsFunc(absent, func(file liveFile) bool { return lost[file.key] }) {
-			how.lost[b] = slices.Collect(maps.Keys(lost))
-		}
-	}
-	if len(how.lost) == 0 {
+	how := sealing{version: headOf(dataset).version, lost: s.lostFiles(dataset)}
+	if len(how.lost) == 0 || !s.replacesLostDay(dataset, load) {
 		return nil
 	}
 	next, err := s.seal(ctx, view, dataset, how)
@@ -86,6 +95,22 @@ func (s *Store) GiveUpLostFiles(ctx context.Context, id uint32, load catalog.Loa
 		return fmt.Errorf("%w to give up the lost days: %w", ErrUnavailable, err)
 	}
 	return nil
+}
+
+// stateWithout returns a bucket's state at a point, as it would be if some files were given up, and the manifest that it builds on.
+func (s *Store) stateWithout(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point, lost []key) (base *manifest, state *bucket.State, err error) {
+	base = emptyManifest(b)
+	if !slices.Contains(lost, manifestFileOf(dataset.ID, at.base, b).key) {
+		if base, err = s.manifestOf(ctx, dataset, at.base, b); err != nil {
+			return nil, nil, err
+		}
+	}
+	if len(lost) > 0 {
+		state, err = s.withoutLost(s.filesOf(ctx, dataset, b, base), at, setOf(lost))
+	} else {
+		state, err = s.stateAt(ctx, dataset, b, at)
+	}
+	return base, state, err
 }
 
 // withoutLost returns a bucket's state at a point, in which the days that need some lost files are marked as lost.

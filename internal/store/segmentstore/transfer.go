@@ -161,7 +161,7 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	case verb == segmentstorepb.FileRequest_DISCARD:
 		s.endLease(request.Dataset, request.Load)
 	case verb == segmentstorepb.FileRequest_TRY:
-		reply.Data, err = s.serveTry(ctx, request)
+		reply.Data, err = s.serveTry(ctx, request, keys)
 	case verb == segmentstorepb.FileRequest_SEAL:
 		named, err = s.serveSeal(ctx, request, keys)
 	case verb == segmentstorepb.FileRequest_SHIP:

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +14,7 @@ import (
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
 
@@ -19,6 +22,22 @@ import (
 type Trial struct {
 	Hashes  bucket.Range
 	Tallies []bucket.Tally // one for each of the load's days
+	// GivesUpFiles says that the trial ran as if GiveUpLostFiles had been called. No commit may rest on such a trial.
+	GivesUpFiles bool
+	// StillLost is the days that such a load would leave lost.
+	StillLost []day.Range
+}
+
+type trialRequest struct {
+	Load catalog.Load
+	// GivesUpFiles has the trial do without the lost files, which the request's keys name.
+	GivesUpFiles bool
+}
+
+type trialReply struct {
+	Trial
+	// NeedsLostDay is set in place of the Trial. It is the text that follows that of bucket.ErrLostDays.
+	NeedsLostDay string
 }
 
 // Try has a keeper of each bucket apply a load after the loads of this Dataset value, and changes nothing.
@@ -30,29 +49,40 @@ func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.
 		now := view.DatasetByID(dataset.ID) // whose buckets may have been cut
 		p := s.placementOf(view, now)
 		trials = make([]Trial, len(bucketsOf(now)))
+		lost := s.lostFiles(now)
+		givesUp := len(lost) > 0 && s.replacesLostDay(now, load)
 		calls, ctx := errgroup.WithContext(ctx)
 		for i, b := range bucketsOf(now) {
 			calls.Go(func() (err error) {
 				request := &fileRequest{
 					Verb: segmentstorepb.FileRequest_TRY, Dataset: dataset.ID, Bucket: uint32(b),
-					CatalogVersion: view.Version, Version: version, History: dataset.History(version),
+					CatalogVersion: view.Version, Version: version, History: dataset.History(version), Keys: encodeKeys(lost[b]),
 				}
 				own := load
 				own.Parcels = parcelsWithin(&load, b.hashes())
-				if request.Data, err = json.Marshal(own); err != nil {
+				if request.Data, err = json.Marshal(trialRequest{own, givesUp && lost[b] != nil}); err != nil {
 					return err
 				}
 				reply, err := s.tryBucket(ctx, p.keepers(b), request, isLarge(load))
 				if err != nil {
 					return err
 				}
-				trials[i].Hashes = b.hashes()
-				return json.Unmarshal(reply.Data, &trials[i].Tallies)
+				trials[i], err = decodeTrial(reply.Data)
+				return err
 			})
 		}
 		return calls.Wait()
 	})
 	return trials, err
+}
+
+func decodeTrial(data []byte) (Trial, error) {
+	var reply trialReply
+	err := json.Unmarshal(data, &reply)
+	if reply.NeedsLostDay != "" {
+		err = fmt.Errorf("%w%s", bucket.ErrLostDays, reply.NeedsLostDay)
+	}
+	return reply.Trial, err
 }
 
 // tryBucket has one keeper try a load. All of them try a large one, so that none has to apply it after the commit while jobs wait.
@@ -67,27 +97,42 @@ func (s *Store) tryBucket(ctx context.Context, keepers []transport.NodeID, reque
 	return s.askInTurn(ctx, slices.Concat(keepers, []transport.NodeID{s.self}), request)
 }
 
-func (s *Store) serveTry(ctx context.Context, request *fileRequest) ([]byte, error) {
+// serveTry puts a refusal into its reply, since the caller takes any error for an outage and asks again.
+func (s *Store) serveTry(ctx context.Context, request *fileRequest, lost []key) ([]byte, error) {
+	trial, err := s.tryHere(ctx, request, lost)
+	switch unfound, isUnfound := errors.AsType[unfoundError](err); {
+	case isUnfound && slices.Contains(lost, unfound.key):
+		return json.Marshal(trialReply{NeedsLostDay: `, and this load needs it; mount any disk that is late, or else replace the days that "ration status" names, in a load that names no source`})
+	case errors.Is(err, bucket.ErrLostDays):
+		_, advice, _ := strings.Cut(err.Error(), bucket.ErrLostDays.Error())
+		return json.Marshal(trialReply{NeedsLostDay: advice})
+	case err != nil:
+		return nil, err
+	}
+	return json.Marshal(trialReply{Trial: trial})
+}
+
+func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (trial Trial, _ error) {
 	dataset, b, err := s.subjectOf(ctx, request)
 	if err != nil {
-		return nil, err
+		return trial, err
 	}
-	var load catalog.Load
-	if err := json.Unmarshal(request.Data, &load); err != nil {
-		return nil, err
+	var asked trialRequest
+	if err := json.Unmarshal(request.Data, &asked); err != nil {
+		return trial, err
+	}
+	load := asked.Load
+	if !asked.GivesUpFiles {
+		lost = nil
 	}
 	if load.Table < 0 || load.Table >= len(dataset.Schema.Tables) {
-		return nil, errors.New("the dataset has no such table")
+		return trial, errors.New("the dataset has no such table")
 	}
 	// If a checkpoint has passed the caller's last load, the catalog will refuse this trial whatever it finds.
 	at := point{dataset.Storage.Newest, max(request.Version, dataset.Storage.Newest.Version)}
-	base, err := s.manifestOf(ctx, dataset, at.base, b)
+	base, before, err := s.stateWithout(ctx, dataset, b, at, lost)
 	if err != nil {
-		return nil, err
-	}
-	before, err := s.stateAt(ctx, dataset, b, at)
-	if err != nil {
-		return nil, err
+		return trial, err
 	}
 	applied := bucketLoad(dataset.Schema, b, load)
 	l, tried := s.states.line(dataset.ID, b, at.base), &attempt{input: input{dataset.History(at.version), applied}, ended: make(chan struct{})}
@@ -96,16 +141,19 @@ func (s *Store) serveTry(ctx context.Context, request *fileRequest) ([]byte, err
 	l.tried = tried
 	s.states.mutex.Unlock()
 	var after *bucket.State
-	var tallies []bucket.Tally
+	trial = Trial{Hashes: b.hashes(), GivesUpFiles: asked.GivesUpFiles}
 	err = s.work(ctx, isLarge(load), func() (err error) {
-		after, tallies, err = before.Try(applied, s.filesOf(ctx, dataset, b, base, load))
+		after, trial.Tallies, err = before.Try(applied, s.filesOf(ctx, dataset, b, base, load))
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return trial, err
+	}
+	if asked.GivesUpFiles && after != nil {
+		trial.StillLost, after = after.LostDays(), nil
 	}
 	s.states.mutex.Lock()
 	tried.after = recent[*bucket.State]{after, time.Now()}
 	s.states.mutex.Unlock()
-	return json.Marshal(tallies)
+	return trial, nil
 }
