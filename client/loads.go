@@ -29,7 +29,7 @@ type (
 // BeginLoad starts a load. Nothing changes until CommitLoad.
 func (c *Client) BeginLoad(ctx context.Context, dataset string, load LoadRequest) (LoadTicket, error) {
 	ticket, err := call[LoadTicket](ctx, c, request{method: http.MethodPost, path: loadsPath(dataset), body: load})
-	if apitypes.HasCode(err, "bad_json") {
+	if apitypes.HasCode(err, "unknown_field") {
 		err = fmt.Errorf("a node is of an earlier release, so load with that release's command or finish the upgrade: %w", err)
 	}
 	return ticket, err

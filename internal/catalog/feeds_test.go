@@ -105,6 +105,21 @@ func TestATrialIsOvertakenByAnyLoadAndByAnotherNumberForItsSource(t *testing.T) 
 	}
 }
 
+func TestDaysThatWereNotMeasuredClaimNoBound(t *testing.T) {
+	l := newFeedLog(t)
+	bound := func(days day.Range) string { return fmt.Sprint(l.dataset().LossBound(days)) }
+	unmeasured := &catalogpb.CommitLoad{Delivery: &catalogpb.Delivery{}, Begun: l.view.Version, Counted: l.view.Version}
+	l.apply(loadEntry("health", Load{ID: 1, Days: nights(0, 0)}, unmeasured))
+	l.equal(bound(nights(0, 0)), fmt.Sprint(trim.Unknown, false))
+	l.load(0, "", bucket.Append, nights(0, 1))
+	l.load(0, "north", bucket.Replace, nights(0, 1))
+	l.load(1, "", bucket.ReplaceAll, nights(0, 1))
+	l.equal(bound(nights(0, 1)), fmt.Sprint(trim.Unknown, true))
+	l.equal(bound(nights(1, 1)), fmt.Sprint(trim.Default, true))
+	l.load(0, "", bucket.ReplaceAll, nights(0, 0))
+	l.equal(bound(nights(0, 1)), fmt.Sprint(trim.Default, true))
+}
+
 func TestAPinFixesWhichSourcesItsDaysLack(t *testing.T) {
 	l := newFeedLog(t)
 	l.expect(nights(1, 999), "north", "south")

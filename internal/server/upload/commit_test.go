@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -157,6 +158,48 @@ func TestATrialThatIsOvertakenRunsAgain(t *testing.T) {
 	c.check(l.commit(faultyStore{Store: c.stores[0], try: overtake}))
 	c.equal(c.dataset().Loads[1].Counts, apitypes.LoadCounts{Repeated: 1, MaybeFurther: 1})
 	c.expect("[[7]]")
+}
+
+func TestFeedsThatKeepComingDoNotStarveASlowTrial(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 24")
+	backfill := c.begin(apitypes.LoadRequest{})
+	c.check(backfill.upload(c.stores[0]))
+	var feeds sync.WaitGroup
+	trials := 0
+	c.check(backfill.commit(faultyStore{Store: c.stores[0], try: func() error {
+		if trials++; trials > 5 {
+			return errors.New("a feed overtakes every trial")
+		}
+		ended := make(chan struct{})
+		feeds.Go(func() {
+			defer close(ended)
+			_, err := c.loadDay(first+1, true, visits(first+1, 1, 1, 1))
+			c.equal(err, nil)
+		})
+		select {
+		case <-ended:
+		case <-time.After(5 * time.Second): // longer than a place lasts unless it is held
+		}
+		return nil
+	}}))
+	feeds.Wait()
+	c.expect("[[7] [1]]")
+}
+
+func TestALoaderSaysThatANodeIsOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"state":"refused","reason":{"code":"unknown_field","message":"as release 0.3.0 says"}}`, http.StatusBadRequest)
+	}))
+	defer server.Close()
+	earlier, err := client.New(client.Config{URLs: []string{server.URL}})
+	if err == nil {
+		_, err = load.File(t.Context(), earlier, "visits", "visits.csv", load.Options{})
+	}
+	if err == nil || !strings.Contains(err.Error(), "finish the upgrade") {
+		t.Errorf("got %v", err)
+	}
 }
 
 // loseCommit loads a day with an unknown outcome, and has later loads resume that one.

@@ -373,6 +373,8 @@ func TestANodeTrustsNoUpload(t *testing.T) {
 	begin()
 	refused("a part twice", apitypes.CodeLoadIncomplete, commit(2, parts[0], parts[0], parts[1]))
 	begin()
+	refused("a commit that names nothing", apitypes.CodeLoadIncomplete, commit(0))
+	begin()
 	refused("no word of clamped values", apitypes.CodeBadLosses, commit(0, parts...))
 	begin()
 	c.check(c.client.AbandonLoad(t.Context(), "visits", ticket.ID))
