@@ -70,3 +70,13 @@ new rule would then have cancelled nearly everybody's jobs on every dataset, and
 
 A shard's archive has every final record, in the order of its log. Its pages differ between replicas, so a cursor by page had to start again under each new leader. A cursor is now the key of the last item that was read, with a hash of its value.
 Any replica finds that through its index. If a restore has forgotten the item, reading starts again, which repeats receipts and loses none. A job stores nothing more.
+
+## What it costs
+
+`go test ./internal/server/httpapi -bench Submit` times the HTTP door and its client, with no job behind it. These are three runs on an overloaded machine. A whole job of the mixed workload takes about 5,000 µs of processor time.
+
+| Analyst | Processor µs a request | Allocations |
+|---|---|---|
+| With nothing hidden | 147 to 165 | 125 |
+| With a provider's token | 164 to 184 | 123 |
+| With a hidden column, so that the query is parsed and described once more | 222 to 243 | 200 |

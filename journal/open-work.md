@@ -9,7 +9,7 @@
 2. **The planner, and several tables.** Not started. Three of twelve dbplyr pipelines wait for its subqueries.
 3. **Shared tables.** [Built](buying-shared-tables.md), and `reporting` still misses its aim. The top ten, one row or another column order of a paid answer is not yet free.
 4. The open bugs below.
-5. Access by dataset, table and column; changing roles; single sign-on. Not started.
+5. Access by dataset, table and column; changing roles; single sign-on. [Built](access.md).
 6. Speed, and 200 machines. Not started.
 
 ## Known bugs

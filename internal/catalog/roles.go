@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"ration/internal/apitypes"
@@ -37,7 +38,7 @@ func (c *Catalog) ChangeUser(ctx context.Context, actor, name string, wanted api
 	case wanted.Roles == nil && wanted.Groups == nil && !wanted.Admit:
 		return refuse(CodeInvalid, "give the user's roles, or their groups")
 	}
-	change := &catalogpb.SetUser{User: name, Roles: uint32(roles), Admit: wanted.Admit}
+	change := &catalogpb.SetUser{User: name, Roles: uint32(roles), Admit: wanted.Admit, AdmittedUnixSeconds: time.Now().Unix()}
 	if wanted.Groups != nil {
 		change.Membership = &catalogpb.Membership{Groups: sortedSet(wanted.Groups)}
 	}
@@ -56,8 +57,8 @@ func (v *View) setUser(change *catalogpb.SetUser) error {
 	if change.Membership != nil {
 		altered.Groups, altered.groupsIssued = change.Membership.Groups, change.Membership.IssuedUnixSeconds
 	}
-	if change.Admit {
-		altered.Tokens = []Token{{hash: user.Identity.hash()}}
+	if change.Admit && len(user.Tokens) == 0 {
+		altered.Tokens, altered.admitted = []Token{{hash: user.Identity.hash()}}, change.AdmittedUnixSeconds
 	}
 	if !user.IsLocal() {
 		altered.Roles = v.Provider.rolesOf(&altered)

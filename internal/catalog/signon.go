@@ -87,6 +87,9 @@ func (c *Catalog) SignOn(ctx context.Context, claims *Claims) (*User, error) {
 	if err != nil {
 		return nil, err
 	}
+	if claims.Issued.Unix() < user.admitted {
+		return nil, ErrRevokedToken
+	}
 	bearer := *user
 	if !slices.Equal(claims.groups, user.Groups) {
 		bearer.Groups = slices.DeleteFunc(slices.Clone(claims.groups), func(group string) bool { return !user.isIn(group) })

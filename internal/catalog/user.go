@@ -76,6 +76,8 @@ type User struct {
 	// Identity is empty for a local user. For a user of the provider, groupsIssued is the time of the token that gave Groups.
 	Identity     Identity
 	groupsIssued int64
+	// admitted is when an operator last let that user back in. Earlier tokens stay revoked.
+	admitted int64
 
 	// Until is when the token that Authenticate accepted expires. It is zero if that is never.
 	Until time.Time

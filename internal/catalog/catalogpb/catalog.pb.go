@@ -1179,8 +1179,9 @@ type SetUser struct {
 	User       string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Roles      uint32                 `protobuf:"varint,2,opt,name=roles,proto3" json:"roles,omitempty"`
 	Membership *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	// Lets a revoked user of the provider sign on again.
-	Admit bool `protobuf:"varint,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	// Lets a revoked user of the provider sign on again, with tokens that were issued from a time on.
+	Admit               bool  `protobuf:"varint,4,opt,name=admit,proto3" json:"admit,omitempty"`
+	AdmittedUnixSeconds int64 `protobuf:"varint,6,opt,name=admitted_unix_seconds,json=admittedUnixSeconds,proto3" json:"admitted_unix_seconds,omitempty"`
 	// It was confirmed once and then lost, so it is made even if it leaves no operator.
 	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1243,6 +1244,13 @@ func (x *SetUser) GetAdmit() bool {
 		return x.Admit
 	}
 	return false
+}
+
+func (x *SetUser) GetAdmittedUnixSeconds() int64 {
+	if x != nil {
+		return x.AdmittedUnixSeconds
+	}
+	return 0
 }
 
 func (x *SetUser) GetRepeated() bool {
@@ -3702,14 +3710,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12.\n" +
-	"\x13issued_unix_seconds\x18\x02 \x01(\x03R\x11issuedUnixSeconds\"\xa1\x01\n" +
+	"\x13issued_unix_seconds\x18\x02 \x01(\x03R\x11issuedUnixSeconds\"\xd5\x01\n" +
 	"\aSetUser\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05roles\x18\x02 \x01(\rR\x05roles\x12:\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1a.ration.catalog.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05admit\x18\x04 \x01(\bR\x05admit\x12\x1a\n" +
+	"\x05admit\x18\x04 \x01(\bR\x05admit\x122\n" +
+	"\x15admitted_unix_seconds\x18\x06 \x01(\x03R\x13admittedUnixSeconds\x12\x1a\n" +
 	"\brepeated\x18\x05 \x01(\bR\brepeated\"\x9d\x01\n" +
 	"\tSetAccess\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x14\n" +

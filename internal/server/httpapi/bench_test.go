@@ -22,8 +22,10 @@ type instantJobs struct{ Jobs }
 
 var typicalAnswer = pipeline.Outcome{Job: cannedOutcome.Job, Answer: []byte(`{"unit":"` + strings.Repeat("x", 1000) + `"}`)}
 
-func (instantJobs) Submit(context.Context, *catalog.User, string, apitypes.JobRequest, time.Duration) (pipeline.Outcome, error) {
-	return typicalAnswer, nil
+func (instantJobs) Submit(_ context.Context, _ *catalog.User, id string, _ apitypes.JobRequest, _ time.Duration) (pipeline.Outcome, error) {
+	answer := typicalAnswer
+	answer.ID = id
+	return answer, nil
 }
 
 // BenchmarkSubmit sends jobs from the Go client to the API over loopback. Its
