@@ -56,6 +56,12 @@ func TestAWithdrawalBindsThroughANodeThatMissedIt(t *testing.T) {
 			clustertest.Must(t, w.Admin.UnlockEarly(t.Context(), "ward", w.today(), 1))
 			heal()
 			requests.Wait()
+
+			_, err = w.Admin.ChangeUser(t.Context(), "nurse", client.UserChange{Roles: []string{"analyst"}})
+			clustertest.Must(t, err)
+			if job, err := w.Admin.WithToken(w.token).Job(t.Context(), "waits", time.Minute); err != nil || job.State != client.Cancelled {
+				t.Errorf("the waiting job is %+v, %v", job, err)
+			}
 			w.wantSpent("1")
 		})
 	}
