@@ -84,7 +84,7 @@ func (v *verifier) change(text []byte) error {
 			return fmt.Errorf("its limit on a patient's days is out of range")
 		}
 		return v.checkCap(v.schema.Cap)
-	case ours && (change.Kind == "load" || change.Kind == "append"):
+	case ours && (change.Kind == "load" || change.Kind == "append" || change.Kind == "erase"):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
 		}

@@ -10,6 +10,9 @@ import (
 // Apply returns the State after one more load. It writes files only if the load has too many rows to hold in memory.
 // It doesn't read a segment all of whose rows ReplaceAll removes.
 func (s *State) Apply(load Load, files Files) (*State, error) {
+	if load.Kind.Withdraws() {
+		return s.withdraw(load, files)
+	}
 	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows}
 	if err := a.apply(s); err != nil {
 		return nil, err
@@ -20,10 +23,17 @@ func (s *State) Apply(load Load, files Files) (*State, error) {
 // Try returns a Tally for each of a load's days. The tallies don't depend on the seed.
 // It also returns the State that Apply would, or nil if it could not read rows that the load replaces. Like Apply, it may write files.
 func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
+	if load.Kind.Withdraws() { // nobody may learn what it removes
+		next, err := s.withdraw(load, files)
+		return next, nil, err
+	}
 	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, tallies: make([]Tally, load.Days.Len())}
 	err := a.apply(s)
 	if err == nil {
 		a.tallies[0].Unreached, err = a.findUnreached(s)
+	}
+	if err == nil {
+		err = s.tallyUnerased(load, files, a.tallies)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -22,15 +22,19 @@ type editor struct {
 // edit starts to change a run of a table. The run gets a segment, in the layout of today's table and
 // numbers, whether or not a row changes. Otherwise a scan's time would show that one had.
 func (s *State) edit(table *schema.Schema, run day.Run, files Files) *editor {
+	return s.editAs(table, s.Numbers(), run, files)
+}
+
+func (s *State) editAs(table *schema.Schema, numbers uint32, run day.Run, files Files) *editor {
 	e := &editor{state: s, files: files, part: Part{partKey: partKey{table.Position, run}}}
 	if before := s.parts[e.part.partKey]; before != nil {
 		e.part = *before
 	}
-	shape, changed := shapeOf(table, s.Numbers()), map[day.Day]openDay{}
+	shape, changed := shapeOf(table, numbers), map[day.Day]openDay{}
 	maps.Copy(changed, e.part.changed)
 	e.touched = e.part.shape != shape
 	e.part.shape, e.part.changed, e.part.schema = shape, changed, table
-	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: s.Numbers(), Seed: s.seed}
+	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: numbers, Seed: s.seed}
 	return e
 }
 

@@ -52,27 +52,65 @@ func (e erasedPatients) with(patients []uint64, hashes Range) erasedPatients {
 	return erasedPatients{patients: slices.Compact(all)}
 }
 
+// erasureFormat is that of an erasure's parcel: saltBytes at random, and a list of hashes.
+// The salt keeps anybody from guessing the list by the parcel's name, which stays in the catalog.
+const erasureFormat, saltBytes = 1, 32
+
+// EncodeErasure returns the parcel with which a load of kind Erase names those of some patients who are in a range.
+func EncodeErasure(patients []uint64, hashes Range, salt [saltBytes]byte) []byte {
+	return appendList(append(appendUint32s(nil, erasureFormat), salt[:]...), erasedPatients{}.with(patients, hashes).patients)
+}
+
+// withdraw applies a load of kind Erase or Retire.
+func (s *State) withdraw(load Load, files Files) (*State, error) {
+	if load.Kind == Retire {
+		return s.Retire(load.Revisions[0], load.Days.Last+1, files)
+	}
+	var patients []uint64
+	for _, parcel := range load.Parcels {
+		data, err := files.Read(parcel.Name)
+		if err != nil {
+			return nil, err
+		}
+		d, err := newDecoder("an erasure", data, erasureFormat)
+		if err != nil {
+			return nil, err
+		}
+		d.bytes(saltBytes)
+		patients = append(patients, d.list()...)
+		if err := d.finish(); err != nil {
+			return nil, err
+		}
+	}
+	return s.Erase(load.Revisions, patients, files)
+}
+
 // Erase returns the merged State without any row of some patients, and keeps them out of later loads.
 // They can never have another row, so no place of theirs is used twice, and the ledger need not fold. Their kept days stay.
-// Patients of other buckets are passed over. dataset is the revision at the erasure's version.
-func (s *State) Erase(dataset *schema.Dataset, patients []uint64, files Files) (*State, error) {
+// It rewrites only the segments that hold their rows, and passes over patients of other buckets. See Load for revisions.
+func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, files Files) (*State, error) {
 	next, err := s.readPatients(files)
 	if err != nil {
 		return nil, err
 	}
-	next.erased = next.erased.with(patients, s.hashes)
 	var erased RowSet
 	for _, patient := range patients {
-		if number, found := next.numbers.find(patient); found {
+		if number, found := next.numbers.find(patient); found && !next.erased.has(patient) {
 			erased.Add(int(number))
 		}
 	}
+	next.erased = next.erased.with(patients, s.hashes)
+	if erased.Len() == 0 {
+		return next.Merge(files)
+	}
 	for _, key := range s.partKeys() {
-		e := next.edit(dataset.Tables[key.table], key.run, files)
-		for left := e.part.withRows; left != 0; left &= left - 1 {
-			if err := e.removePatients(left.first(key.run), erased); err != nil {
-				return nil, err
-			}
+		e := next.editInPlace(revisions, key, files)
+		days, err := e.daysOf(erased)
+		for ; days != 0 && err == nil; days &= days - 1 {
+			err = e.removePatients(days.first(key.run), erased)
+		}
+		if err != nil {
+			return nil, err
 		}
 		e.finish()
 		if err := next.mergeParts([]partKey{key}, files); err != nil {
@@ -80,6 +118,53 @@ func (s *State) Erase(dataset *schema.Dataset, patients []uint64, files Files) (
 		}
 	}
 	return next.Merge(files)
+}
+
+// editInPlace is edit in the layout that the segment already has. A newer one would show in a scan's time that the run had lost a row.
+func (s *State) editInPlace(revisions []*schema.Dataset, key partKey, files Files) *editor {
+	for _, revision := range revisions {
+		for _, area := range s.numbers.areas {
+			if key.table < len(revision.Tables) && shapeOf(revision.Tables[key.table], area.end) == s.parts[key].shape {
+				return s.editAs(revision.Tables[key.table], area.end, key.run, files)
+			}
+		}
+	}
+	return s.edit(revisions[0].Tables[key.table], key.run, files)
+}
+
+// daysOf returns the days that may hold a row of some patients. It reads no rows.
+func (e *editor) daysOf(numbers RowSet) (days dayMask, _ error) {
+	record := e.state.kept[e.part.run]
+	if record == nil || !e.part.schema.Unit.ProtectsPatient() {
+		return e.part.withRows, nil
+	}
+	recorded, err := record.read(e.files)
+	if err != nil {
+		return 0, err
+	}
+	for _, one := range slices.Concat(recorded.kept.list(), recorded.doubted.list()) {
+		if numbers.Has(int(one.number)) {
+			days |= one.mask
+		}
+	}
+	return (days | recorded.everybody) & e.part.withRows, nil
+}
+
+// tallyUnerased adds to a trial's tallies what they would be if no patient were kept out.
+func (s *State) tallyUnerased(load Load, files Files, tallies []Tally) error {
+	if load.Source == 0 || !slices.ContainsFunc(tallies, func(tally Tally) bool { return tally.Erased > 0 }) {
+		return nil
+	}
+	unerased, err := s.readPatients(files)
+	if err != nil {
+		return err
+	}
+	unerased.erased = erasedPatients{}
+	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, tallies: make([]Tally, len(tallies))}
+	for i := range tallies {
+		tallies[i].Unerased = &a.tallies[i].Tally
+	}
+	return a.apply(unerased)
 }
 
 func (e *editor) removePatients(of day.Day, numbers RowSet) error {

@@ -140,7 +140,7 @@ func (h *history) split() {
 func (h *history) erase() {
 	patient := hashOf(h.random.IntN(6))
 	h.twin.erased = append(h.twin.erased, patient)
-	h.change(func(s *State) *State { return must(s.Erase(h.dataset, []uint64{patient}, h.files)) },
+	h.change(func(s *State) *State { return must(s.Erase([]*schema.Dataset{h.dataset}, []uint64{patient}, h.files)) },
 		func(r twinRow) bool { return r.patient != patient })
 }
 

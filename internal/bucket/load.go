@@ -26,10 +26,17 @@ const (
 	// Adopt is ReplaceAll for day blocks. Their rows have passed the limits already, so it drops none.
 	// A day that is in none of its parcels has no block any more: see ErrLostDays.
 	Adopt
+	// Erase removes, from every table and day, the patients whom its parcels list: see EncodeErasure.
+	Erase
+	// Retire removes every table's rows up to its last day. It has no parcels.
+	Retire
 )
 
+// Withdraws reports whether a load only takes rows away, for good. Such a load is of no table or source, and creates no day.
+func (k Kind) Withdraws() bool { return k == Erase || k == Retire }
+
 // Folds reports whether a load may free a patient's place on a day. The ledger must then fold all of the load's days.
-func (k Kind) Folds() bool { return k != Append && k != AppendRepeats }
+func (k Kind) Folds() bool { return k != Append && k != AppendRepeats && !k.Withdraws() }
 
 // A Seed is a load's secret randomness.
 type Seed = [16]byte
@@ -56,6 +63,8 @@ type Load struct {
 	Parcels []Parcel
 	// Restore is needed only under days_per_year, and while the State has lost days.
 	Restore Restore
+	// Revisions is needed only if the Kind withdraws. It has each revision up to the load's own, the newest first.
+	Revisions []*schema.Dataset
 }
 
 // Undated is the one day of each load of a table of patients, whose rows have no day. It is far
@@ -89,6 +98,9 @@ type Tally struct {
 	BeyondDays RowSet `json:"beyond_days,omitempty"`
 	// Erased counts the rows of erased patients. They are neither stored nor counted as dropped.
 	Erased int `json:"erased,omitempty"`
+	// Unerased is set if a named source has sent such rows, and counts them as if they were not kept out.
+	// The guards go by it, so that a stopped load doesn't tell the source who was erased.
+	Unerased *trim.Tally `json:"unerased,omitempty"`
 	// Repeats counts the repeats that rows_per_day had room for. Nothing can tell whether they are further visits.
 	// A repeat that has a key is not counted, since the key does tell.
 	Repeats int `json:"repeats,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -51,8 +52,22 @@ func (s *State) setUnrecorded(run day.Run, days dayMask) {
 //
 // loaded is the days that the loads up to this State covered. If the manifest itself is lost, call Lose on Empty.
 // later is the loads after this State that can't be applied. Their days are lost in their own tables, and their parcels are not read.
+// Erasures and retirements among them still take effect.
 func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, isLost func(Name) bool, files Files) (*State, error) {
 	lacks := func(file stored) bool { return file.exists() && isLost(file.name) }
+	// Without the whole list, an append could fill an erased patient's places again. So every day must be replaced, which folds it.
+	lacksErased := lacks(s.erased.file)
+	if lacksErased {
+		s = s.clone()
+		if s.erased = (erasedPatients{}); s.unread != nil {
+			s.unread = new(atomic.Pointer[State])
+		}
+	}
+	later = slices.DeleteFunc(slices.Clone(later), func(load Load) bool {
+		isUnknown := load.Kind == Erase && slices.ContainsFunc(load.Parcels, func(parcel Parcel) bool { return isLost(parcel.Name) })
+		lacksErased = lacksErased || isUnknown
+		return isUnknown
+	})
 	if len(s.firstNulls) == 0 || slices.ContainsFunc(s.numbers.areas, func(a area) bool { return lacks(a.file) }) {
 		// Nobody can tell whose any row is.
 		erased, seed := s.erased, s.seed
@@ -78,7 +93,7 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 		}
 	}
 	for key, part := range s.parts {
-		if lacks(part.file) {
+		if lacks(part.file) || lacksErased {
 			e := next.edit(dataset.Tables[key.table], key.run, files)
 			e.clear()
 			e.setLost(loadedIn[key.run] | part.withRows)
@@ -92,7 +107,11 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 		}
 	}
 	for _, load := range later {
-		err = errors.Join(err, next.loseLoad(load, files))
+		if err == nil && load.Kind.Withdraws() {
+			next, err = next.withdraw(load, files)
+		} else if err == nil {
+			err = next.loseLoad(load, files)
+		}
 	}
 	if err != nil {
 		return nil, err

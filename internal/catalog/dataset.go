@@ -29,6 +29,8 @@ type Dataset struct {
 	Sources []string
 	// IDFormVersion is the catalog version that set IDForm.
 	IDFormVersion uint64
+	// Withdrawn is the version of the last erasure or retirement, and erased that of the last erasure.
+	Withdrawn, erased uint64
 
 	earlier       []revision // in order of version
 	days          pages[dayPage]

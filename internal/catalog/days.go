@@ -53,20 +53,28 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 	hash := sha256.Sum256(content)
 	load.History, load.expected = binary.BigEndian.Uint64(hash[:]), d.expected
 
-	lasting, feed := load, d.addFeed(load.Table, load.Source)
+	lasting, withdraws := load, load.Kind.Withdraws()
 	lasting.Parcels = nil
 	d.days = d.days.rewritten(load.Days, func(old *dayPage, within day.Range) *dayPage {
 		page := new(dayPage)
 		if old != nil {
 			*page = *old
+		} else if withdraws {
+			return nil
 		}
 		page.version = load.Version
 		for of := within.First; of <= within.Last; of++ {
 			loaded := &page.days[placeInPage(of)]
+			if withdraws {
+				if loaded.last != nil {
+					loaded.last = &lasting
+				}
+				continue
+			}
 			if loaded.first == nil {
 				page.loaded++
 			}
-			loaded.add(&lasting, feed, isMeasured)
+			loaded.add(&lasting, d.addFeed(load.Table, load.Source), isMeasured)
 		}
 		return page
 	})

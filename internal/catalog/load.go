@@ -151,7 +151,11 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 	if load.bound = d.lossBound(); isMeasured {
 		load.bound = cmp.Or(trim.Bound(change.MaxLoss), load.bound, trim.Default)
 	}
-	d.recordFeedDays(load, sender, d.totalsAfter(load, tallies))
+	if load.Kind.Withdraws() {
+		d.noteWithdrawal(load)
+	} else {
+		d.recordFeedDays(load, sender, d.totalsAfter(load, tallies))
+	}
 	d.add(load, isMeasured)
 }
 

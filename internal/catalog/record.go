@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
@@ -70,7 +71,9 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 	case *catalogpb.Entry_CommitLoad:
 		load := change.CommitLoad
 		r.Kind, r.Dataset, r.From, r.To = "load", load.Dataset, new(day.Day(load.FirstDay)), new(day.Day(load.LastDay))
-		if appends(load) {
+		if kind, found := withdrawalNames[bucket.Kind(load.Delivery.GetKind())]; found {
+			r.Kind = kind
+		} else if appends(load) {
 			r.Kind = "append"
 		} else if dataset := c.View().Dataset(load.Dataset); dataset != nil {
 			r.Spares = dataset.ColumnsSparedBy(int(load.Delivery.GetTable()), entry.Version)

@@ -33,6 +33,9 @@ func (d *Dataset) Settling() int {
 	var newest day.Day
 	for i := 1; i < len(d.Loads); i++ {
 		load := &d.Loads[i]
+		if load.Kind.Withdraws() {
+			continue
+		}
 		if nights == nil || load.Days.Last > newest {
 			nights, newest = append(nights, 0), max(d.Loads[0].Days.Last, load.Days.Last)
 		}

@@ -108,7 +108,7 @@ func tokensEnd(view *catalog.View, id uint32, version uint64) (millis int64) {
 func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
 	for _, load := range dataset.LoadsAfter(after) {
 		changes = append(changes, &pb.DayChange{
-			First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version, Appends: load.Appends,
+			First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version, Appends: load.Appends, Withdraws: load.Kind.Withdraws(),
 			Spared: dataset.ColumnsSparedBy(load.Table, load.Version),
 		})
 	}

@@ -36,7 +36,9 @@ func (s *Shard) configure(configure *pb.Configure) {
 				d.book.UnlockEarly(ledger.Days(days.First, days.Last), days.PartsPerMillion)
 				continue
 			}
-			d.book.Open(ledger.Days(days.First, days.Last), days.Version, day.Day(change.Newest))
+			if !days.Withdraws {
+				d.book.Open(ledger.Days(days.First, days.Last), days.Version, day.Day(change.Newest))
+			}
 			if !days.Appends && configure.Fork == nil {
 				d.book.Fold(ledger.Days(days.First, days.Last), days.Version, days.Spared...)
 			}

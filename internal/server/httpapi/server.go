@@ -99,6 +99,7 @@ func New(config Config) *Server {
 	s.addURLRoutes()
 	s.addLoadRoutes()
 	s.addSourceRoutes()
+	s.addWithdrawalRoutes()
 	s.addAuditRoutes()
 	s.addClusterRoutes()
 	s.addKeyRoutes()

@@ -33,6 +33,8 @@ type Store interface {
 	Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) ([]segmentstore.Trial, error)
 	// GiveUpLostFiles lets the load replace days of which every copy is lost.
 	GiveUpLostFiles(ctx context.Context, dataset uint32, load catalog.Load) error
+	// Purge says where the rows that were withdrawn from a dataset may still be.
+	Purge(ctx context.Context, dataset uint32) apitypes.Erasure
 	// Discard deletes the parcels of a load that the catalog has refused.
 	Discard(dataset *catalog.Dataset, load catalog.Load)
 }

@@ -66,10 +66,11 @@ func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidat
 
 // add includes one bucket's tally of the day at an index.
 func (t *trial) add(index int, tally bucket.Tally) {
+	guarded := *cmp.Or(tally.Unerased, &tally.Tally)
 	if t.needsKeys() {
-		tally.Displaced = max(tally.Displaced, int64(tally.Changed+tally.Removed))
+		guarded.Displaced = max(guarded.Displaced, int64(tally.Changed+tally.Removed))
 	}
-	t.tallies[index] = t.tallies[index].Plus(tally.Tally)
+	t.tallies[index] = t.tallies[index].Plus(guarded)
 	sum := &t.days[index]
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]

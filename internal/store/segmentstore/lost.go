@@ -137,8 +137,12 @@ func (s *Store) withoutLost(files *bucketFiles, at point, lost map[key]bool) (*b
 	}
 	var later []bucket.Load
 	for _, load := range loads {
-		later = append(later, bucketLoad(revision, files.bucket, load))
+		later = append(later, bucketLoad(dataset, at.version, files.bucket, load))
 	}
-	isLost := func(name bucket.Name) bool { return lost[key{name: name, dataset: dataset.ID}] }
+	files.parcels = parcelsOf(dataset.ID, files.bucket, loads...)
+	isLost := func(name bucket.Name) bool {
+		return lost[key{name: name, dataset: dataset.ID}] ||
+			slices.ContainsFunc(files.parcels, func(parcel liveFile) bool { return parcel.name == name && lost[parcel.key] })
+	}
 	return state.Lose(revision, loaded, later, isLost, files)
 }

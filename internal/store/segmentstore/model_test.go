@@ -43,15 +43,18 @@ type totals [3]uint64
 func (m *model) totals(dataset *catalog.Dataset, days day.Range) (sums totals) {
 	var rows []row
 	for _, load := range dataset.Loads {
+		if load.Kind == bucket.Erase {
+			continue
+		}
 		if !load.Appends {
 			rows = slices.DeleteFunc(rows, func(r row) bool { return load.Days.Contains(r.day) })
 		}
 		loaded, _ := m.rows.Load(load.ID)
 		rows = append(rows, loaded.([]row)...)
 	}
-	patients := map[uint64]bool{}
+	patients, erased := map[uint64]bool{}, m.erased(dataset)
 	for _, r := range rows {
-		if days.Contains(r.day) {
+		if days.Contains(r.day) && !erased[r.patient] {
 			patients[r.patient] = true
 			sums = totals{sums[0] + 1, sums[1] + uint64(r.value), uint64(len(patients))}
 		}
@@ -59,7 +62,19 @@ func (m *model) totals(dataset *catalog.Dataset, days day.Range) (sums totals) {
 	return sums
 }
 
-// put stores the parcels of a load of random rows.
+func (m *model) erased(dataset *catalog.Dataset) map[uint64]bool {
+	erased := map[uint64]bool{}
+	for _, load := range dataset.Loads {
+		if rows, _ := m.rows.Load(load.ID); load.Kind == bucket.Erase {
+			for _, r := range rows.([]row) {
+				erased[r.patient] = true
+			}
+		}
+	}
+	return erased
+}
+
+// put stores the parcels of a load of random rows. An erasure names the patients of a few such rows.
 func (c *cluster) put(through transport.NodeID, days day.Range, kind bucket.Kind) (load catalog.Load, err error) {
 	const rowsPerLoad, patients, spreader = 200, 1000, 0x9e3779b97f4a7c15
 	s := c.node(through).store
@@ -69,6 +84,13 @@ func (c *cluster) put(through transport.NodeID, days day.Range, kind bucket.Kind
 	rows := make([]row, rowsPerLoad)
 	for i := range rows {
 		rows[i] = row{uint64(c.draw(patients)) * spreader, days.First + day.Day(c.draw(days.Len())), uint32(c.draw(7))}
+	}
+	var erased []uint64
+	if kind == bucket.Erase {
+		rows = rows[:10]
+		for _, r := range rows {
+			erased = append(erased, r.patient)
+		}
 	}
 	c.model.rows.Store(load.ID, rows)
 	for _, hashes := range Buckets(dataset) {
@@ -81,6 +103,9 @@ func (c *cluster) put(through transport.NodeID, days day.Range, kind bucket.Kind
 			one.Patients, one.Codes[0] = append(one.Patients, r.patient), append(one.Codes[0], r.value)
 		}
 		data := must(bucket.EncodeParcel(dataset.Schema.Tables[0], bucket.ParcelHeader{Load: load.ID, Hashes: hashes, Days: days}, sent))
+		if kind == bucket.Erase {
+			data = bucket.EncodeErasure(erased, hashes, [32]byte{byte(load.ID), byte(len(load.Parcels))})
+		}
 		parcel, err := s.Put(s.ctx, dataset, load, catalog.Parcel{FirstHash: hashes.First, LastHash: hashes.Last, Days: days}, data)
 		if err != nil {
 			return load, err
@@ -105,10 +130,10 @@ func (c *cluster) finish(through transport.NodeID, load catalog.Load) error {
 	unstored := int64(len(rows.([]row)))
 	for _, trial := range trials {
 		for _, tally := range trial.Tallies {
-			unstored -= tally.Stored
+			unstored -= tally.Stored + int64(tally.Erased)
 		}
 	}
-	if unstored != 0 {
+	if unstored != 0 && load.Kind != bucket.Erase {
 		c.t.Errorf("a trial is wrong by %d rows", unstored)
 	}
 	delivery := &catalogpb.Delivery{Kind: uint32(load.Kind), Seed: load.Seed[:]}

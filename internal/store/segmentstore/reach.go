@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
@@ -116,7 +117,7 @@ func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.R
 	}
 	for _, lost := range m.givenUp {
 		for of := max(lost.First, days.First); of <= min(lost.Last, days.Last); of++ {
-			isGivenUp = isGivenUp || !isLoaded(day.Range{First: of, Last: of})
+			isGivenUp = isGivenUp || !slices.ContainsFunc(loads, func(load catalog.Load) bool { return load.Kind != bucket.Erase && load.Days.Contains(of) })
 		}
 	}
 	files := those(m.files, func(file liveFile) bool {

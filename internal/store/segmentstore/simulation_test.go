@@ -64,6 +64,10 @@ func (c *cluster) storm(hasVault bool) {
 			c.pause(4000)
 		})
 	}
+	repeat(func() {
+		_ = c.load(c.anyNode(), allDays, bucket.Erase)
+		c.pause(20_000)
+	})
 	for range 4 {
 		repeat(func() {
 			pinned, finish := c.charge()

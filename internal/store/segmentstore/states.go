@@ -13,7 +13,6 @@ import (
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/schema"
 	"ration/internal/segment"
 )
 
@@ -206,7 +205,7 @@ func (s *Store) stateAt(ctx context.Context, dataset *catalog.Dataset, b bucketI
 
 // apply adds the state after one more load to a line.
 func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load catalog.Load) (after *bucket.State, err error) {
-	applied := bucketLoad(files.dataset.SchemaAsOf(load.Version), files.bucket, load)
+	applied := bucketLoad(files.dataset, load.Version, files.bucket, load)
 	s.states.mutex.Lock()
 	tried := l.tried
 	s.states.mutex.Unlock()
@@ -236,11 +235,15 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 	return after, nil
 }
 
-// bucketLoad returns what a bucket must know of a load. revision is the schema as of that load.
-func bucketLoad(revision *schema.Dataset, b bucketID, load catalog.Load) bucket.Load {
+// bucketLoad returns what a bucket must know of a load, under the schema as of a version.
+func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catalog.Load) bucket.Load {
+	revision := dataset.SchemaAsOf(version)
 	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Seed: load.Seed, Restore: load.Restore}
 	for _, parcel := range parcelsWithin(&load, b.hashes()) {
 		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
+	}
+	if load.Kind.Withdraws() {
+		applied.Revisions = dataset.RevisionsUpTo(version)
 	}
 	return applied
 }

@@ -112,6 +112,7 @@ type Store struct {
 	placements sync.Map // from a number of groups to a *placement
 	states     states
 	doubts     doubts
+	leftovers  leftovers
 	peers      scanning.Peers
 	progress   scanning.Progress
 

@@ -31,7 +31,7 @@ const (
 
 func timeoutOf(verb segmentstorepb.FileRequest_Verb) time.Duration {
 	switch verb {
-	case segmentstorepb.FileRequest_SEEK, segmentstorepb.FileRequest_SUSPECT, segmentstorepb.FileRequest_DISCARD:
+	case segmentstorepb.FileRequest_SEEK, segmentstorepb.FileRequest_SUSPECT, segmentstorepb.FileRequest_DISCARD, segmentstorepb.FileRequest_CONFIRM_PURGE:
 		return seekTimeout
 	case segmentstorepb.FileRequest_SEEK_ONWARD, segmentstorepb.FileRequest_VOUCH:
 		return askTimeout
@@ -166,6 +166,8 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 		named, err = s.serveSeal(ctx, request, keys)
 	case verb == segmentstorepb.FileRequest_SHIP:
 		err = s.serveShip(ctx, keys)
+	case verb == segmentstorepb.FileRequest_CONFIRM_PURGE:
+		err = s.confirmPurge(request.Dataset, request.CatalogVersion)
 	default:
 		err = fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 	}

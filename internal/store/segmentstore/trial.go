@@ -134,7 +134,7 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	if err != nil {
 		return trial, err
 	}
-	applied := bucketLoad(dataset.Schema, b, load)
+	applied := bucketLoad(dataset, dataset.Revision, b, load)
 	l, tried := s.states.line(dataset.ID, b, at.base), &attempt{input: input{dataset.History(at.version), applied}, ended: make(chan struct{})}
 	defer close(tried.ended)
 	s.states.mutex.Lock()

@@ -3512,7 +3512,9 @@ type DayChange struct {
 	// The load left every stored row as it was. Any other load folds its days.
 	Appends bool `protobuf:"varint,40,opt,name=appends,proto3" json:"appends,omitempty"`
 	// The columns whose counters the fold leaves alone: those of the other tables.
-	Spared        []uint32 `protobuf:"varint,41,rep,packed,name=spared,proto3" json:"spared,omitempty"`
+	Spared []uint32 `protobuf:"varint,41,rep,packed,name=spared,proto3" json:"spared,omitempty"`
+	// The load only takes rows away. It gives the days a version, and opens none that is not loaded.
+	Withdraws     bool `protobuf:"varint,70,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3587,6 +3589,13 @@ func (x *DayChange) GetSpared() []uint32 {
 		return x.Spared
 	}
 	return nil
+}
+
+func (x *DayChange) GetWithdraws() bool {
+	if x != nil {
+		return x.Withdraws
+	}
+	return false
 }
 
 type Unlock struct {
@@ -4255,14 +4264,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\x11R\x06newest\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
-	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"\xad\x01\n" +
+	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"\xcb\x01\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12*\n" +
 	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\x12\x18\n" +
 	"\aappends\x18( \x01(\bR\aappends\x12\x16\n" +
-	"\x06spared\x18) \x03(\rR\x06spared\"r\n" +
+	"\x06spared\x18) \x03(\rR\x06spared\x12\x1c\n" +
+	"\twithdraws\x18F \x01(\bR\twithdraws\"r\n" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +

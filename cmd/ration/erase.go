@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ration/client"
+	"ration/client/load"
+)
+
+func init() { register(groupSteward, newEraseCommand) }
+
+func newEraseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "erase DATASET",
+		Short: "Erase patients for good, and keep them out of later loads",
+		Long: "Erase patients from every table for good, and keep them out of later loads.\n" +
+			"Spend, stored answers and shared tables stay as they are. Nothing says whether the patients had rows.",
+		Args: cobra.ExactArgs(1),
+	}
+	var options load.EraseOptions
+	flags := command.Flags()
+	patients := flags.String("patients", "", "a CSV or Parquet `file` whose header has the unit's column")
+	onlyStatus := flags.Bool("status", false, "erase nobody, and say whether the last copy of all erased and retired rows is gone")
+	wait := flags.Bool("wait", false, "wait until the last copy is gone")
+	flags.StringVar(&options.Encoding, "encoding", "", "the file's encoding, if it is not UTF-8")
+	flags.StringVar(&options.IDForm, "id-form", "", "the form of the IDs, as for a load")
+	flags.BoolVar(&options.TrustIDs, "trust-ids", false, "take IDs that look rounded as they are")
+	command.MarkFlagsOneRequired("patients", "status")
+	command.MarkFlagsMutuallyExclusive("patients", "status")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) (err error) {
+		ctx, status := command.Context(), client.Erasure{}
+		if *onlyStatus {
+			status, err = cluster.Erasure(ctx, args[0])
+		} else {
+			status, err = load.Erase(ctx, cluster, args[0], *patients, options)
+		}
+		for err == nil && *wait && !status.Complete {
+			time.Sleep(time.Second / 2)
+			status, err = cluster.Erasure(ctx, args[0])
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, status, func(w io.Writer) {
+			if !*onlyStatus {
+				fmt.Fprintln(w, "The patients are erased. No job that is charged from now on counts them, and later loads leave them out.")
+			}
+			printErasure(w, args[0], status)
+		})
+	})
+}
+
+func printErasure(w io.Writer, dataset string, status client.Erasure) {
+	switch {
+	case status.Version == 0:
+		fmt.Fprintf(w, "Nothing was erased or retired in %s.\n", dataset)
+	case status.Complete:
+		fmt.Fprintf(w, "Complete: no copy is left of what was erased or retired, up to version %d.\n", status.Version)
+	case status.Merging:
+		fmt.Fprintf(w, "The old files go once they are replaced and earlier jobs are answered. Check with: ration erase %s --status\n", dataset)
+	}
+	if len(status.Nodes) > 0 {
+		fmt.Fprintf(w, "Not complete: nodes %v are silent, or have yet to delete old files.\n", status.Nodes)
+	}
+	if status.Vault {
+		fmt.Fprintln(w, "Not complete: the vault is silent, or still has old files.")
+	}
+	if status.Repeat {
+		fmt.Fprintln(w, "Lost files were given up since the last erasure, so loads may have brought erased patients back. Erase them all again.")
+	}
+}

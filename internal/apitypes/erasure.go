@@ -1,0 +1,19 @@
+package apitypes
+
+// MaxErasedPatients is the most patients that one erasure can name.
+const MaxErasedPatients = 1_000_000
+
+// EraseRequest names the patients to erase.
+type EraseRequest struct {
+	Patients []uint64 `json:"patients" doc:"The keyed hashes of their IDs, as the ration command and the Go client make them."`
+}
+
+// Erasure says how far a dataset's last erasure or retirement has come, and so all earlier ones. It doesn't show whether any row was removed.
+type Erasure struct {
+	Version  uint64   `json:"version" doc:"Of the catalog's change, or 0 if there has been none."`
+	Complete bool     `json:"complete" doc:"No node has the rows any more, and neither has the vault."`
+	Merging  bool     `json:"merging,omitempty" doc:"The old files are still needed: new ones are being written, or a job that was charged earlier has no answer yet."`
+	Nodes    []uint32 `json:"nodes,omitempty" doc:"After merging, the nodes that are silent or still have old files."`
+	Vault    bool     `json:"vault,omitempty" doc:"After merging, the vault is silent or still has old files."`
+	Repeat   bool     `json:"repeat,omitempty" doc:"Lost files were given up since, so later loads may have brought erased patients back. Erase them all again."`
+}

@@ -1,0 +1,109 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/store/segmentstore"
+)
+
+// A withdrawal is a load that only takes rows away. The node takes all of its steps, and no guard applies.
+type withdrawal struct {
+	steward  *catalog.User
+	dataset  uint32
+	kind     bucket.Kind
+	patients []uint64 // of an erasure
+	// days returns the days to cover, if the withdrawal directly follows a dataset's loads.
+	days func(*catalog.Dataset) day.Range
+}
+
+// Erase removes some patients from a dataset for good. It returns once no job can be charged for their rows.
+func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, patients []uint64) error {
+	if len(patients) == 0 || len(patients) > apitypes.MaxErasedPatients {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_request", "an erasure names 1 to %d patients", apitypes.MaxErasedPatients)
+	}
+	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Erase, patients, (*catalog.Dataset).LoadedDays})
+}
+
+func (s *Service) withdraw(ctx context.Context, w withdrawal) error {
+	load, err := s.decideWithdrawal(ctx, w)
+	if err != nil {
+		return explain(err)
+	}
+	s.catalog.Announce(ctx, load.Version)
+	return s.ledger.AwaitLoad(ctx, s.catalog.View().DatasetByID(w.dataset), load.Days, load.Version)
+}
+
+func (s *Service) decideWithdrawal(ctx context.Context, w withdrawal) (load catalog.Load, _ error) {
+	place, err := s.queue.wait(ctx, w.dataset)
+	if err != nil {
+		return load, err
+	}
+	defer place.leave()
+	for {
+		if place.holdDuring(func() { load, err = s.attempt(ctx, w) }); !isOvertaken(err) {
+			return load, err
+		}
+	}
+}
+
+// attempt makes a withdrawal into a new load, tries it, and commits it. The trial shows that every bucket can apply it.
+func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load, err error) {
+	if err := s.catalog.Confirm(ctx); err != nil {
+		return load, err
+	}
+	view := s.catalog.View()
+	dataset := view.DatasetByID(w.dataset)
+	if len(dataset.Loads) == 0 {
+		return load, apitypes.Errorf(http.StatusConflict, "nothing_loaded", "nothing is loaded into %s yet", dataset.Schema.Name)
+	}
+	if dataset.KeepsBlocks() {
+		return load, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, `the rows of %s have yet to migrate: see "ration status"`, dataset.Schema.Name)
+	}
+	var id [8]byte
+	rand.Read(id[:])
+	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind}}
+	if w.kind == bucket.Erase {
+		if load.Parcels, err = s.putErasure(ctx, dataset, load, w.patients); err == nil {
+			err = s.store.Confirm(ctx, dataset, load)
+		}
+	}
+	if err == nil {
+		_, err = s.store.Try(ctx, dataset, load)
+	}
+	if err == nil {
+		trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version}
+		if load.Version, err = s.catalog.CommitDelivery(ctx, w.steward.Name, dataset.Schema.Name, load, trial); !isOvertaken(err) {
+			return load, err
+		}
+	}
+	s.store.Discard(dataset, load) // it was never proposed, or its only proposal can never succeed
+	return load, cmp.Or(ctx.Err(), err)
+}
+
+// putErasure stores a parcel for every bucket, also for one that has none of the patients.
+func (s *Service) putErasure(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, patients []uint64) ([]catalog.Parcel, error) {
+	buckets := segmentstore.Buckets(dataset)
+	parcels := make([]catalog.Parcel, len(buckets))
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(parallelPuts)
+	for i, hashes := range buckets {
+		puts.Go(func() (err error) {
+			var salt [32]byte
+			rand.Read(salt[:])
+			parcel := catalog.Parcel{FirstHash: hashes.First, LastHash: hashes.Last, Days: load.Days}
+			parcels[i], err = s.store.Put(ctx, dataset, load, parcel, bucket.EncodeErasure(patients, hashes, salt))
+			return err
+		})
+	}
+	return parcels, puts.Wait()
+}

@@ -1,0 +1,102 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/store/segmentstore/segmentstorepb"
+)
+
+// Once the oldest checkpoint includes an erasure, only files that are not live can hold the erased rows.
+// Maintenance and the vault's cleaner delete those anyway. This file only finds out whether they have.
+
+// leftovers has the names of the files that were not live when a place was first examined after a withdrawal, and are still so.
+// Later loads leave such files all the time, and those don't make the withdrawal incomplete again.
+type leftovers struct {
+	mutex sync.Mutex
+	names map[leftoverKey]map[string]bool
+}
+
+type leftoverKey struct {
+	withdrawal uint64 // its version
+	isVault    bool
+}
+
+// remain takes the files that are in a place now and are not live, and reports whether any is a leftover.
+func (l *leftovers) remain(k leftoverKey, present map[string]bool) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.names == nil {
+		l.names = map[leftoverKey]map[string]bool{}
+	}
+	earlier, wasExamined := l.names[k]
+	l.names[k] = map[string]bool{}
+	for name := range present {
+		if !wasExamined || earlier[name] {
+			l.names[k][name] = true
+		}
+	}
+	return len(l.names[k]) > 0
+}
+
+// Purge says where the rows that were withdrawn from a dataset may still be.
+func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
+	view := s.view()
+	dataset := view.DatasetByID(id)
+	status := apitypes.Erasure{Version: dataset.Withdrawn, Complete: dataset.Withdrawn == 0, Repeat: dataset.MayHaveLostErasures()}
+	if status.Merging = !status.Complete && dataset.Storage.Oldest.Version < dataset.Withdrawn; status.Merging || status.Complete {
+		return status
+	}
+	nodes := slices.Sorted(maps.Keys(view.Peers()))
+	replies := s.askEach(ctx, nodes, &fileRequest{Verb: segmentstorepb.FileRequest_CONFIRM_PURGE, Dataset: id, CatalogVersion: dataset.Withdrawn})
+	for _, node := range nodes {
+		if replies[node] == nil {
+			status.Nodes = append(status.Nodes, uint32(node))
+		}
+	}
+	if view.Vault != nil {
+		names, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, id))
+		status.Vault = err != nil || s.hasLeftovers(dataset, leftoverKey{dataset.Withdrawn, true}, names, liveFile.vaultName)
+	}
+	status.Complete = status.Nodes == nil && !status.Vault
+	return status
+}
+
+var errNotPurged = errors.New("the node may still have withdrawn rows")
+
+func (s *Store) confirmPurge(id uint32, withdrawal uint64) error {
+	dataset := s.view().DatasetByID(id)
+	if dataset == nil || !dataset.OnSegments() || dataset.Storage.Oldest.Version < withdrawal {
+		return errNotPurged
+	}
+	names := map[string]bool{}
+	for _, c := range s.shelf.list() {
+		if c.key.dataset == id {
+			names[c.key.fileName()] = true
+		}
+	}
+	if s.hasLeftovers(dataset, leftoverKey{withdrawal, false}, names, liveFile.fileName) {
+		return errNotPurged
+	}
+	return nil
+}
+
+// hasLeftovers takes the names of all of a dataset's files in a place. It is also true if nobody can tell which are live.
+func (s *Store) hasLeftovers(dataset *catalog.Dataset, k leftoverKey, names map[string]bool, nameOf func(liveFile) string) bool {
+	for _, b := range bucketsOf(dataset) {
+		files, isComplete := s.liveFiles(dataset, b)
+		if !isComplete {
+			return true
+		}
+		for _, file := range files {
+			delete(names, nameOf(file))
+		}
+	}
+	return s.leftovers.remain(k, names)
+}

@@ -1,0 +1,57 @@
+# Erasing patients
+
+## The problem
+
+A patient may demand to be erased, and their hospital keeps sending their rows. An earlier design on day blocks rewrote 1.2 GB for one patient, and kept the patient's hash in the catalog's log for good.
+
+## The rule
+
+**An erasure is one more entry in the dataset's order of loads.** Its parcels list patients in place of rows. It covers every loaded day, creates no day, and folds nothing.
+So pins, trials, checkpoints, repair and the vault treat it as they treat a load, and [the store's argument](segment-store.md) holds unchanged.
+
+| Claim | Reason |
+|---|---|
+| No job that is charged after the confirmation counts the patients. | Every loaded day gets the erasure's version. It is confirmed once each shard that can be a job's home has logged it, and a home pins its newest version. |
+| One draw of noise never meets two contents. | A job that was charged earlier keeps its pin, and the old files stay until its answer is stored. |
+| No spend falls, and no stored answer changes. | The ledger only notes a version. |
+| No fold is needed. | The bucket lists the patients, and stores no row of theirs again. So none of their places is used twice. Their kept days stay counted. |
+| Nothing shows whether they had rows. | The entry has no counts. Every bucket gets a parcel, every day a version, and every bucket a new manifest. The reply is that version. |
+| The catalog can't tell who was erased. | It has only the parcels' hashes. Each parcel starts with 32 random bytes, since otherwise one could try every ID against the hash of a list of one. |
+| A scan's layout can't tell either. | A rewritten segment keeps the revision and the bound on numbers that it had. |
+| It never blocks jobs for want of a file. | It commits only after a trial in every bucket. |
+
+Time is not hidden. An erasure takes longer if there are rows to remove, and a rewritten segment is read from the disk once more.
+
+## What is rewritten
+
+| Option | Verdict |
+|---|---|
+| Rewrite every segment | Ten years for one patient |
+| Filter every scan by a list, and rewrite slowly | Plain scans would have to read the patients' numbers, and their sorted copies have none. |
+| **Rewrite only the segments that hold one of their rows** | Chosen |
+
+One patient is in one bucket, and the other buckets only add nothing to their lists. Under `days_per_year`, the record of kept days says which days to read. The keepers write the new segments during the trial, while jobs go on, and the next checkpoint names them.
+
+## Reuse and shared tables
+
+A released answer is not taken back. A purchase of a shared table names the last load *of its table*, and an erasure is of no table. So shared tables stay in use and none is bought again, and a free answer from them still includes the patients, under its noise.
+Reuse goes by the days' version, so it ends. Keeping it would need a second version in the ledger, and a steward who checks an erasure by asking again would get the old count.
+
+## When it is complete
+
+1. The oldest checkpoint includes the erasure. No live file then has a stored row of the patients.
+2. Each node that is not removed, and the vault, has deleted the files that it held then and that were not live. That includes the parcels of abandoned loads, which stay for a lease of six hours. A silent node counts as not done.
+
+A later load's parcels hold what the source sent, erased patients too, until the next checkpoint. Filtering them sooner would give the list to every node, or to the source.
+
+## What a source learns
+
+A source sees no counts, but it sees whether a guard stops its load. If erased rows simply vanished, a file with 300 rows of one patient on one day would pass only if that patient was erased.
+So a named source's losses and sizes are counted by a second trial, as if nobody was on the list. That trial runs only if the load has such rows.
+
+A source can still find out that a row which it sent itself is gone, since sending it again is no repeat. That takes [the slow and recorded bit](loads-that-do-not-collide.md#what-a-sources-token-learns). Hiding it would mean keeping the row.
+
+## If the list is lost
+
+Without the list, an append could give an erased patient's places to new rows, with no fold. So a bucket that loses every copy of it marks all of its days as lost, and only loads that fold can bring them back.
+The erasure's status tells the steward to erase again whenever files were given up after it.
