@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
+	"strconv"
 	"time"
 
 	"ration/internal/apitypes"
@@ -24,4 +26,20 @@ func (c *Client) Erase(ctx context.Context, dataset string, patients []uint64) (
 // Erasure says whether all erased and retired rows have left every node and the vault.
 func (c *Client) Erasure(ctx context.Context, dataset string) (Erasure, error) {
 	return call[Erasure](ctx, c, request{method: http.MethodGet, path: "/v1/datasets/" + dataset + "/erasure"})
+}
+
+// RetireDays removes for good the rows of all days up to and including one. Their spend stays.
+func (c *Client) RetireDays(ctx context.Context, dataset string, through Day) (Erasure, error) {
+	body := apitypes.RetireRequest{Through: &through}
+	return call[Erasure](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/retirement", body: body, timeout: withdrawalTimeout})
+}
+
+// DeleteDataset deletes a dataset on which nothing was charged, and frees its name.
+func (c *Client) DeleteDataset(ctx context.Context, dataset string) error {
+	now, err := call[apitypes.Catalog](ctx, c, request{method: http.MethodGet, path: "/v1/catalog"})
+	if err == nil {
+		query := url.Values{"existed_at": {strconv.FormatUint(now.Version, 10)}}
+		_, err = call[struct{}](ctx, c, request{method: http.MethodDelete, path: "/v1/datasets/" + dataset, query: query, timeout: withdrawalTimeout})
+	}
+	return err
 }

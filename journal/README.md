@@ -44,7 +44,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The store for segments](segment-store.md)
-- [Erasing patients](erasure.md)
+- [Erasing patients, days and datasets](erasure.md)
 - [The vault, checked on real processes](vault-check.md)
 
 ## Queries and scans

@@ -1,4 +1,4 @@
-# Erasing patients
+# Erasing patients, days and datasets
 
 ## The problem
 
@@ -55,3 +55,23 @@ A source can still find out that a row which it sent itself is gone, since sendi
 
 Without the list, an append could give an erased patient's places to new rows, with no fold. So a bucket that loses every copy of it marks all of its days as lost, and only loads that fold can bring them back.
 The erasure's status tells the steward to erase again whenever files were given up after it.
+
+## Retiring days
+
+A retirement is the same kind of entry, over all days up to one, with no parcels. Each bucket drops those days' segments and keeps their record of kept days.
+
+- The catalog refuses every later load of those days. So they get no new rows and no new budget, and need no fold.
+- A home that has logged the retirement cancels every job on those days, waiting or arriving, in the step that would otherwise charge it. The retirement is confirmed once all homes have logged it.
+- A job that was charged earlier keeps its pin, and is answered from the old files.
+
+## Deleting a dataset
+
+A new dataset of the same name has a fresh cap, so the old one must have released nothing. Reading its spend and then deleting it would race with a charge.
+
+1. Refuse if anything is spent or held. This only spares the rows of a dataset that is plainly in use.
+2. Retire every day, and wait until all homes have logged that. No charge is possible from then on.
+3. Read the settled spend again. It is now final. If it is not 0, refuse, and leave the days retired.
+4. The catalog deletes the dataset, unless a load has come since that retirement.
+
+A restore writes budget off, which counts as spend. After a rollback of the catalog a name's spend may be under another number, so a dataset from before one can't be deleted.
+Its number is never used again, so its waiting jobs and its receipts can't be taken for its successor's. Both verifiers forget its loads, and so reject any answer about it.

@@ -668,7 +668,9 @@ class Ledger:
             self.rotate(bytes.fromhex(change["public_key"]), base64.b64decode(change["endorsement"]))
         elif ours and kind == "create_dataset":
             self.create(change["schema"]["cap"], change["schema"]["unit"])
-        elif ours and kind in ("load", "append", "erase"):
+        elif ours and kind == "delete_dataset":  # it released nothing, so no answer may name its loads
+            self.unit, self.loads, self.loaded = "", {}, range(0)
+        elif ours and kind in ("load", "append", "erase", "retire"):
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":
                 self.folds.add(change["version"], days, change.get("spares", ()))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/day"
 )
 
 func init() { register(groupSteward, newEraseCommand) }
@@ -51,6 +53,44 @@ func newEraseCommand() *cobra.Command {
 			}
 			printErasure(w, args[0], status)
 		})
+	})
+}
+
+var errNeedsYes = errors.New("this can't be undone: give --yes if you are sure")
+
+func newDatasetRetire() *cobra.Command {
+	command := &cobra.Command{Use: "retire DATASET --through DATE", Short: "Remove the rows of old days for good. Their spend stays", Args: cobra.ExactArgs(1)}
+	through := command.Flags().String("through", "", "the last `date` to retire")
+	isSure := command.Flags().Bool("yes", false, "confirm that these days can never be read or loaded again")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		last, err := day.Parse(*through)
+		if err != nil {
+			return errors.New("give --through with the last day to retire, such as 2016-12-31")
+		} else if !*isSure {
+			return errNeedsYes
+		}
+		status, err := cluster.RetireDays(command.Context(), args[0], last)
+		if err != nil {
+			return err
+		}
+		return printResult(command, status, func(w io.Writer) {
+			fmt.Fprintf(w, "The days up to %s are retired.\n", last)
+			printErasure(w, args[0], status)
+		})
+	})
+}
+
+func newDatasetDelete() *cobra.Command {
+	command := &cobra.Command{Use: "delete DATASET", Short: "Delete a dataset on which nothing was charged, and free its name", Args: cobra.ExactArgs(1)}
+	isSure := command.Flags().Bool("yes", false, "confirm that all of its rows go")
+	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
+		if !*isSure {
+			return errNeedsYes
+		}
+		if err := cluster.DeleteDataset(command.Context(), args[0]); err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"deleted": args[0]}, func(w io.Writer) { fmt.Fprintf(w, "%s is deleted, and its name is free.\n", args[0]) })
 	})
 }
 

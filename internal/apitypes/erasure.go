@@ -1,5 +1,7 @@
 package apitypes
 
+import "ration/internal/day"
+
 // MaxErasedPatients is the most patients that one erasure can name.
 const MaxErasedPatients = 1_000_000
 
@@ -16,4 +18,9 @@ type Erasure struct {
 	Nodes    []uint32 `json:"nodes,omitempty" doc:"After merging, the nodes that are silent or still have old files."`
 	Vault    bool     `json:"vault,omitempty" doc:"After merging, the vault is silent or still has old files."`
 	Repeat   bool     `json:"repeat,omitempty" doc:"Lost files were given up since, so later loads may have brought erased patients back. Erase them all again."`
+}
+
+// RetireRequest names the days to retire.
+type RetireRequest struct {
+	Through *day.Day `json:"through" doc:"The last of them. It is required."`
 }

@@ -84,7 +84,9 @@ func (v *verifier) change(text []byte) error {
 			return fmt.Errorf("its limit on a patient's days is out of range")
 		}
 		return v.checkCap(v.schema.Cap)
-	case ours && (change.Kind == "load" || change.Kind == "append" || change.Kind == "erase"):
+	case ours && change.Kind == "delete_dataset": // it released nothing, so no answer may name its loads
+		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
+	case ours && (change.Kind == "load" || change.Kind == "append" || change.Kind == "erase" || change.Kind == "retire"):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
 		}

@@ -9,8 +9,8 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/schema"
 	"ration/internal/format"
+	"ration/internal/schema"
 )
 
 func patientsFrom(first, count int) (patients []uint64) {

@@ -9,8 +9,8 @@ import (
 	"ration/internal/trim"
 )
 
-// Dataset is a dataset as of one version of the catalog. No change alters its cap
-// or deletes it, so its spend is never reset.
+// Dataset is a dataset as of one version of the catalog. No change alters its cap,
+// or deletes it once it has spend, so its spend is never reset.
 type Dataset struct {
 	ID              uint32 // counts from 1
 	Schema          *schema.Dataset
@@ -31,6 +31,10 @@ type Dataset struct {
 	IDFormVersion uint64
 	// Withdrawn is the version of the last erasure or retirement, and erased that of the last erasure.
 	Withdrawn, erased uint64
+	// Retired is the last of the days that can never be read or loaded again, or nil.
+	Retired *day.Day
+	// These are versions of the catalog. Deleted is 0 while the dataset exists.
+	Created, Deleted uint64
 
 	earlier       []revision // in order of version
 	days          pages[dayPage]
@@ -79,9 +83,12 @@ type EarlyUnlock struct {
 const wholeCap = 1_000_000
 
 // Dataset returns the dataset with this name, or nil.
-func (v *View) Dataset(name string) *Dataset {
+func (v *View) Dataset(name string) *Dataset { return v.datasetAt(name, v.Version) }
+
+// datasetAt returns the first dataset with this name that was not deleted by a version, or nil.
+func (v *View) datasetAt(name string, version uint64) *Dataset {
 	for _, dataset := range v.datasets {
-		if dataset.Schema.Name == name {
+		if dataset.Schema.Name == name && (!dataset.IsDeleted() || version < dataset.Deleted) {
 			return dataset
 		}
 	}
@@ -96,5 +103,13 @@ func (v *View) DatasetByID(id uint32) *Dataset {
 	return v.datasets[id-1]
 }
 
-// Datasets returns every dataset, in order of ID.
-func (v *View) Datasets() []*Dataset { return slices.Clip(v.datasets) }
+// Datasets returns the datasets that exist, in order of ID.
+func (v *View) Datasets() []*Dataset {
+	if !slices.ContainsFunc(v.datasets, (*Dataset).IsDeleted) {
+		return v.AllDatasets()
+	}
+	return slices.DeleteFunc(slices.Clone(v.datasets), (*Dataset).IsDeleted)
+}
+
+// AllDatasets also returns the deleted ones.
+func (v *View) AllDatasets() []*Dataset { return slices.Clip(v.datasets) }

@@ -46,7 +46,7 @@ func (c *Catalog) Announce(ctx context.Context, version uint64) {
 func (v *View) checkTrial(d *Dataset, change *catalogpb.CommitLoad) error {
 	if d.OnSegments() && d.KeepsBlocks() || change.Begun >= v.Version || d.LoadedSince(change.Begun) || d.History(change.Begun) != change.History ||
 		d.SourceNumber(change.Delivery.SourceName) != change.Delivery.Source || !v.StillHasCopiesOf(change.Counted) ||
-		d.Revision > change.Begun || d.OnSegments() && d.Storage.gaveUp > change.Begun {
+		max(d.Created, d.Revision) > change.Begun || d.OnSegments() && d.Storage.gaveUp > change.Begun {
 		return refuse(CodeOvertaken, "the catalog has changed since this load was tried")
 	}
 	return nil

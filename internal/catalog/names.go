@@ -11,7 +11,7 @@ import (
 // Each name in turn narrows the choice, unless it would leave none: the planner then says what that dataset lacks.
 // If several remain, one that has the name of one of the tables wins.
 func (v *View) DatasetsWith(names ...string) []*Dataset {
-	candidates, found := v.datasets, false
+	candidates, found := v.Datasets(), false
 	for _, name := range names {
 		var holders []*Dataset
 		for _, dataset := range candidates {

@@ -75,12 +75,14 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 			r.Kind = kind
 		} else if appends(load) {
 			r.Kind = "append"
-		} else if dataset := c.View().Dataset(load.Dataset); dataset != nil {
+		} else if dataset := c.View().datasetAt(load.Dataset, entry.Version); dataset != nil {
 			r.Spares = dataset.ColumnsSparedBy(int(load.Delivery.GetTable()), entry.Version)
 		}
 		if name := load.Delivery.GetSourceName(); name != "" {
 			r.Sources = []string{name}
 		}
+	case *catalogpb.Entry_DeleteDataset:
+		r.Kind, r.Dataset = "delete_dataset", change.DeleteDataset.Dataset
 	case *catalogpb.Entry_StopLoad:
 		r.Kind = "stop_load"
 	case *catalogpb.Entry_ExpectSources:
@@ -131,10 +133,13 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 	return r
 }
 
-// Loaded returns the runs of consecutive days that are loaded.
+// Loaded returns the runs of consecutive days that are loaded, and not retired.
 func (d *Dataset) Loaded() []apitypes.Span {
 	loaded := []apitypes.Span{}
 	for _, span := range d.Spans() {
+		if span.Load.Retires() {
+			continue
+		}
 		if last := len(loaded) - 1; last >= 0 && loaded[last].To+1 == span.Days.First {
 			loaded[last].To = span.Days.Last
 		} else {

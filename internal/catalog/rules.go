@@ -29,7 +29,7 @@ func (d *Dataset) VisibleTo(user *User) *schema.Dataset { return d.Schema.Withou
 
 // HidesAnyFrom reports whether any rule of any dataset leaves a user out.
 func (v *View) HidesAnyFrom(user *User) bool {
-	return slices.ContainsFunc(v.datasets, func(d *Dataset) bool { return d.HiddenFrom(user) != nil })
+	return slices.ContainsFunc(v.Datasets(), func(d *Dataset) bool { return d.HiddenFrom(user) != nil })
 }
 
 func (u *User) isIn(group string) bool { return isListed(u.Groups, group) }

@@ -195,7 +195,7 @@ func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
 	for {
 		view, entry := c.View(), new(catalogpb.Entry)
 		dataset := other.DatasetByID(uint32(len(view.datasets) + 1))
-		for _, lost := range other.datasets {
+		for _, lost := range other.Datasets() {
 			if dataset == nil && len(lost.Loads) > 0 && view.Dataset(lost.Schema.Name) == nil {
 				dataset = lost
 			}
@@ -249,7 +249,7 @@ func sharedNumbers(view, other *View) (fork *catalogpb.Fork, said string) {
 			fork.ClosedDatasets = append(fork.ClosedDatasets, heir.ID)
 			said += fmt.Sprintf(". %s is closed for good, as the ledger may give it that higher cap", heir.Schema.Name)
 		}
-		if namesake != heir && len(lost.Loads) > 0 {
+		if namesake != heir && len(lost.Loads) > 0 && !lost.IsDeleted() {
 			fork.ClosedDatasets = append(fork.ClosedDatasets, namesake.ID)
 			said += fmt.Sprintf(". %s is closed for good, as it lacks that spend: don't load its old days under a fresh cap", namesake.Schema.Name)
 		}

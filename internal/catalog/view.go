@@ -102,6 +102,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:
 		err = next.commitLoad(entry)
+	case *catalogpb.Entry_DeleteDataset:
+		err = next.deleteDataset(change.DeleteDataset)
 	case *catalogpb.Entry_StopLoad:
 		err = next.noteStop(entry)
 	case *catalogpb.Entry_ExpectSources:
@@ -271,7 +273,7 @@ func unknownUser(name string) error {
 }
 
 func (v *View) createDataset(change *catalogpb.CreateDataset) error {
-	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Dataset), HashKey: change.HashKey}
+	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Dataset), HashKey: change.HashKey, Created: v.Version}
 	if err := json.Unmarshal(change.SchemaJson, dataset.Schema); err != nil {
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}

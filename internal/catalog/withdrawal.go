@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/bucket"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -16,7 +17,32 @@ var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retir
 func (d *Dataset) noteWithdrawal(load Load) {
 	if d.Withdrawn = load.Version; load.Kind == bucket.Erase {
 		d.erased = load.Version
+	} else {
+		d.Retired = &load.Days.Last
 	}
+}
+
+// Retires reports whether a load is a retirement. Each one covers all days of the one before.
+func (l *Load) Retires() bool { return l.Kind == bucket.Retire }
+
+// IsRetired reports whether a day can never be read or loaded again.
+func (d *Dataset) IsRetired(of day.Day) bool { return d.Retired != nil && of <= *d.Retired }
+
+// UnretiredDays is LoadedDays without the retired ones.
+func (d *Dataset) UnretiredDays() day.Range {
+	days := d.LoadedDays()
+	if d.Retired != nil {
+		days.First = *d.Retired + 1
+	}
+	return days
+}
+
+// CheckNotRetired returns the refusal of a load of some days, or nil.
+func (d *Dataset) CheckNotRetired(days day.Range) error {
+	if d.IsRetired(days.First) {
+		return refuse(CodeInvalid, "the days of %s up to %s are retired, and can't be loaded again: give a later --from", d.Schema.Name, d.Retired)
+	}
+	return nil
 }
 
 // MayHaveLostErasures reports whether lost files were given up since the last erasure. A list of erased patients may have been among them.

@@ -43,8 +43,8 @@ func (c *clinic) fails(want string, args ...string) {
 }
 
 // stored returns the reply that a retry of a job gets.
-func (c *clinic) stored(job *client.Job) []byte {
-	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Node(1).URL+"/v1/jobs/"+job.ID+"?wait=60", nil)
+func (c *clinic) stored(id string) []byte {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Node(1).URL+"/v1/jobs/"+id+"?wait=60", nil)
 	clustertest.Must(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.AdminToken)
 	reply, err := http.DefaultClient.Do(request)
@@ -55,11 +55,20 @@ func (c *clinic) stored(job *client.Job) []byte {
 	return body
 }
 
+func (c *clinic) spent() (amounts []string) {
+	budget, err := c.Admin.Budget(c.t.Context(), "clinic", quarter)
+	clustertest.Must(c.t, err)
+	for _, block := range budget.Blocks {
+		amounts = append(amounts, block.Spent.String())
+	}
+	return amounts
+}
+
 // passesAudit gives an export and some answers to both verifiers.
 func (c *clinic) passesAudit(jobs ...*client.Job) {
 	export, answers := filepath.Join(c.t.TempDir(), "export"), ""
 	for _, job := range jobs {
-		answers += string(bytes.TrimSpace(c.stored(job))) + "\n"
+		answers += string(bytes.TrimSpace(c.stored(job.ID))) + "\n"
 	}
 	c.Run("audit", "export", "clinic", "--out", export)
 	c.Run("audit", "verify", export, "--answers", c.file(answers))
@@ -73,7 +82,7 @@ func TestAnErasedPatientLeavesEveryCopyAndStaysOut(t *testing.T) {
 	apart := day.Range{First: quarter.Last + 100, Last: quarter.Last + 100}
 	c.Run(c.load(dailyVisits(apart), apart)...)
 	before := c.expect(countByCode, quarter, "[[A 90] [B 90] [<nil> 90]]")
-	answer := c.stored(before)
+	answer := c.stored(before.ID)
 	c.AwaitMerged(3)
 	oldFiles := c.RowFiles(3, "*.segment")
 	c.Stop(3)
@@ -99,7 +108,7 @@ func TestAnErasedPatientLeavesEveryCopyAndStaysOut(t *testing.T) {
 
 	c.Run(c.load(dailyVisits(quarter)+"P77,2024-01-01,B\nP78,2024-01-01,A\n", quarter)...)
 	c.expect(countByCode, quarter, "[[A 91] [B 0] [<nil> 90]]")
-	if again := c.stored(before); !bytes.Equal(again, answer) {
+	if again := c.stored(before.ID); !bytes.Equal(again, answer) {
 		t.Errorf("the answer was %s\nand is now %s", answer, again)
 	}
 	c.passesAudit(before, after)
@@ -109,16 +118,67 @@ func TestAnErasureKeepsSharedTablesAndTellsASourceNothing(t *testing.T) {
 	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
 	c.Run("dataset", "shared-tables", "clinic", "--declare", "count by code", "--rho", "5000", "--days", "2")
 	clustertest.Await(t, func() error {
-		if job, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1")); err != nil || !bytes.Contains(c.stored(job), []byte("shared tables")) {
+		if job, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1")); err != nil || !bytes.Contains(c.stored(job.ID), []byte("shared tables")) {
 			return fmt.Errorf("no answer from shared tables yet: %w", err)
 		}
 		return nil
 	})
+	spent := c.spent()
 	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
-	c.passesAudit(c.expect(countByCode, last(2, quarter), "[[A 2] [B 2] [<nil> 2]]"))
+	free, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1"))
+	if clustertest.Must(t, err); !bytes.Contains(c.stored(free.ID), []byte("shared tables")) {
+		t.Errorf("after the erasure the job got %s", c.stored(free.ID))
+	}
+	if now := c.spent(); !slices.Equal(now, spent) {
+		t.Errorf("the days had spent %v, and now %v", spent, now)
+	}
+	c.passesAudit(free)
 
 	for _, patient := range []string{"P02", "P09"} {
 		flood := "id,date,code\n" + string(bytes.Repeat([]byte(patient+",2024-03-30,A\n"), 1000))
-		c.fails("max", c.load(flood, last(1, quarter), "--source", "north")...)
+		c.fails("max", c.load(flood, last(1, quarter), "--source", "north", "--append", "--repeats", "keep", "--allow-bad-values")...)
 	}
+}
+
+func TestARetiredDayIsNotADayWithoutVisits(t *testing.T) {
+	c := startQuarter(t, "paced", clustertest.Options{Nodes: 1, Shards: 2})
+	answered := c.expect(countByCode, quarter, "[[A 90] [B 90] [<nil> 90]]")
+	answer, spent, waiting := c.stored(answered.ID), c.spent(), c.request(countByCode, quarter, "700000")
+	submit(t, c.Admin, "waits", waiting, http.StatusAccepted)
+	c.fails("give --yes", "dataset", "retire", "clinic", "--through", "2024-01-31")
+	c.Run("dataset", "retire", "clinic", "--through", "2024-01-31", "--yes")
+	if ended := c.stored("waits"); !bytes.Contains(ended, []byte("were retired. Nothing was charged")) {
+		t.Errorf("the waiting job got %s", ended)
+	}
+	submit(t, c.Admin, "new", c.request(countByCode, quarter, "2"), http.StatusUnprocessableEntity)
+	c.fails("are retired", c.load(dailyVisits(quarter), quarter)...)
+	c.fails("has spend", "dataset", "delete", "clinic", "--yes")
+	c.Run("erase", "clinic", "--patients", c.file("id\nP01\n"), "--wait")
+	c.Stop(1)
+	c.Restart(1)
+	c.AwaitServing(1)
+	again := submit(t, c.Admin, answered.ID, c.request(countByCode, quarter, "1000"), http.StatusOK)
+	if now := c.spent(); !slices.Equal(now, spent) || !bytes.Equal(again.Body, answer) {
+		t.Errorf("the spend is now %v, and the answer %s", now, again.Body)
+	}
+	c.passesAudit(answered, c.expect(countByCode, last(59, quarter), "[[A 0] [B 59] [<nil> 59]]"))
+}
+
+func TestADatasetIsDeletedOnlyIfNothingWasCharged(t *testing.T) {
+	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1, Shards: 2, Vault: "file://" + t.TempDir()})
+	c.AwaitMerged(1)
+	c.Run("dataset", "delete", "clinic", "--yes")
+	if datasets, err := c.Admin.Datasets(t.Context()); err != nil || len(datasets) > 0 {
+		t.Errorf("got %v, %v", datasets, err)
+	}
+	clustertest.Await(t, func() error {
+		if files := c.RowFiles(1, "1_*"); len(files) > 0 {
+			return fmt.Errorf("%d files are left", len(files))
+		}
+		return nil
+	})
+	c.Run("dataset", "create", c.file(schemaOf("immediate", "code: {type: category, values: [C]}")))
+	c.Run(c.load("id,date,code\n1,2024-03-30,C\n", last(1, quarter))...)
+	c.passesAudit(c.expect(countByCode, last(1, quarter), "[[C 1]]"))
+	c.AwaitHealthy()
 }

@@ -73,6 +73,7 @@ type Entry struct {
 	//	*Entry_Checkpoint
 	//	*Entry_ExpectSources
 	//	*Entry_StopLoad
+	//	*Entry_DeleteDataset
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -439,6 +440,15 @@ func (x *Entry) GetStopLoad() *StopLoad {
 	return nil
 }
 
+func (x *Entry) GetDeleteDataset() *DeleteDataset {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_DeleteDataset); ok {
+			return x.DeleteDataset
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -559,6 +569,10 @@ type Entry_StopLoad struct {
 	StopLoad *StopLoad `protobuf:"bytes,74,opt,name=stop_load,json=stopLoad,proto3,oneof"`
 }
 
+type Entry_DeleteDataset struct {
+	DeleteDataset *DeleteDataset `protobuf:"bytes,75,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -616,6 +630,8 @@ func (*Entry_Checkpoint) isEntry_Change() {}
 func (*Entry_ExpectSources) isEntry_Change() {}
 
 func (*Entry_StopLoad) isEntry_Change() {}
+
+func (*Entry_DeleteDataset) isEntry_Change() {}
 
 // UpdateDataset replaces a dataset's schema with one that only adds to it.
 type UpdateDataset struct {
@@ -679,6 +695,68 @@ func (x *UpdateDataset) GetBaseRevision() uint64 {
 	return 0
 }
 
+// DeleteDataset frees the name of a dataset on which nothing was charged.
+type DeleteDataset struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// The dataset's ID, and the history of its loads, when its spend was read. The change is refused if either differs.
+	Id            uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	History       uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDataset) Reset() {
+	*x = DeleteDataset{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDataset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDataset) ProtoMessage() {}
+
+func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
+func (*DeleteDataset) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DeleteDataset) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *DeleteDataset) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DeleteDataset) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // Found is the first entry, and only the first.
 type Found struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -694,7 +772,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +784,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +797,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Found) GetShards() uint32 {
@@ -770,7 +848,7 @@ type AttachVault struct {
 
 func (x *AttachVault) Reset() {
 	*x = AttachVault{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +860,7 @@ func (x *AttachVault) String() string {
 func (*AttachVault) ProtoMessage() {}
 
 func (x *AttachVault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +873,7 @@ func (x *AttachVault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachVault.ProtoReflect.Descriptor instead.
 func (*AttachVault) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AttachVault) GetUrl() string {
@@ -830,7 +908,7 @@ type Backfill struct {
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +920,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +933,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Backfill) GetEnded() uint64 {
@@ -876,7 +954,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +966,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +979,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -930,7 +1008,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1020,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1033,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Token) GetHash() []byte {
@@ -989,7 +1067,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1079,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1092,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddUser) GetName() string {
@@ -1077,7 +1155,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1167,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1180,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Identity) GetIssuer() string {
@@ -1131,7 +1209,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1221,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1234,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Membership) GetGroups() []string {
@@ -1190,7 +1268,7 @@ type SetUser struct {
 
 func (x *SetUser) Reset() {
 	*x = SetUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1280,7 @@ func (x *SetUser) String() string {
 func (*SetUser) ProtoMessage() {}
 
 func (x *SetUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1293,7 @@ func (x *SetUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUser.ProtoReflect.Descriptor instead.
 func (*SetUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetUser) GetUser() string {
@@ -1276,7 +1354,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1366,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1379,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetAccess) GetDataset() string {
@@ -1366,7 +1444,7 @@ type SetProvider struct {
 
 func (x *SetProvider) Reset() {
 	*x = SetProvider{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1456,7 @@ func (x *SetProvider) String() string {
 func (*SetProvider) ProtoMessage() {}
 
 func (x *SetProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1469,7 @@ func (x *SetProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProvider.ProtoReflect.Descriptor instead.
 func (*SetProvider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetProvider) GetIssuer() string {
@@ -1474,7 +1552,7 @@ type GroupRoles struct {
 
 func (x *GroupRoles) Reset() {
 	*x = GroupRoles{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1564,7 @@ func (x *GroupRoles) String() string {
 func (*GroupRoles) ProtoMessage() {}
 
 func (x *GroupRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1577,7 @@ func (x *GroupRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoles.ProtoReflect.Descriptor instead.
 func (*GroupRoles) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupRoles) GetGroup() string {
@@ -1527,7 +1605,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1617,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1630,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetProviderKeys) GetKeys() []byte {
@@ -1578,7 +1656,7 @@ type StopLoad struct {
 
 func (x *StopLoad) Reset() {
 	*x = StopLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1668,7 @@ func (x *StopLoad) String() string {
 func (*StopLoad) ProtoMessage() {}
 
 func (x *StopLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1681,7 @@ func (x *StopLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLoad.ProtoReflect.Descriptor instead.
 func (*StopLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 type AddToken struct {
@@ -1618,7 +1696,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1708,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1721,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddToken) GetUser() string {
@@ -1678,7 +1756,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1768,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1781,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -1734,7 +1812,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1824,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1837,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -1806,7 +1884,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1896,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1909,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -1884,7 +1962,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1974,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1987,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -1988,7 +2066,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2078,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2091,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Configure) GetDataset() string {
@@ -2072,7 +2150,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2162,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2175,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -2237,7 +2315,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2327,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2340,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -2336,7 +2414,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2426,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2439,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -2421,7 +2499,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2511,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2524,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -2508,7 +2586,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2598,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2611,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -2604,7 +2682,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2694,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2707,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -2681,7 +2759,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2771,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2784,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -2768,7 +2846,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2858,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2871,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -2837,7 +2915,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2927,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2940,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -2892,7 +2970,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2982,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2995,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -2951,7 +3029,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3041,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3054,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -3005,7 +3083,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3095,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3108,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -3063,7 +3141,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3153,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3166,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -3132,7 +3210,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3222,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3235,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -3192,7 +3270,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3282,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3295,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -3240,7 +3318,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3330,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3343,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -3302,7 +3380,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3392,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3405,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Node) GetId() uint32 {
@@ -3375,7 +3453,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3465,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3478,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -3420,7 +3498,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3510,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3523,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -3469,7 +3547,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3559,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3572,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -3546,7 +3624,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3636,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3649,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -3620,7 +3698,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xb8\x10\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x80\x11\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3667,7 +3745,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"checkpoint\x18O \x01(\v2\x1a.ration.catalog.CheckpointH\x00R\n" +
 	"checkpoint\x12F\n" +
 	"\x0eexpect_sources\x18I \x01(\v2\x1d.ration.catalog.ExpectSourcesH\x00R\rexpectSources\x127\n" +
-	"\tstop_load\x18J \x01(\v2\x18.ration.catalog.StopLoadH\x00R\bstopLoadB\b\n" +
+	"\tstop_load\x18J \x01(\v2\x18.ration.catalog.StopLoadH\x00R\bstopLoad\x12F\n" +
+	"\x0edelete_dataset\x18K \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDatasetB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"o\n" +
@@ -3675,7 +3754,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1f\n" +
 	"\vschema_json\x18\x02 \x01(\fR\n" +
 	"schemaJson\x12#\n" +
-	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevision\"\xd0\x01\n" +
+	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevision\"S\n" +
+	"\rDeleteDataset\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\xd0\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
@@ -3929,108 +4012,110 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: ration.catalog.Entry
 	(*UpdateDataset)(nil),     // 1: ration.catalog.UpdateDataset
-	(*Found)(nil),             // 2: ration.catalog.Found
-	(*AttachVault)(nil),       // 3: ration.catalog.AttachVault
-	(*Backfill)(nil),          // 4: ration.catalog.Backfill
-	(*Allowance)(nil),         // 5: ration.catalog.Allowance
-	(*Token)(nil),             // 6: ration.catalog.Token
-	(*AddUser)(nil),           // 7: ration.catalog.AddUser
-	(*Identity)(nil),          // 8: ration.catalog.Identity
-	(*Membership)(nil),        // 9: ration.catalog.Membership
-	(*SetUser)(nil),           // 10: ration.catalog.SetUser
-	(*SetAccess)(nil),         // 11: ration.catalog.SetAccess
-	(*SetProvider)(nil),       // 12: ration.catalog.SetProvider
-	(*GroupRoles)(nil),        // 13: ration.catalog.GroupRoles
-	(*SetProviderKeys)(nil),   // 14: ration.catalog.SetProviderKeys
-	(*StopLoad)(nil),          // 15: ration.catalog.StopLoad
-	(*AddToken)(nil),          // 16: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 17: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 18: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 19: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 20: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 21: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 22: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 23: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 24: ration.catalog.ExpectSources
-	(*Parcel)(nil),            // 25: ration.catalog.Parcel
-	(*Tally)(nil),             // 26: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 27: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 28: ration.catalog.Arrange
-	(*Settle)(nil),            // 29: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 30: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 31: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 32: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 33: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 34: ration.catalog.Barrier
-	(*Restore)(nil),           // 35: ration.catalog.Restore
-	(*RotateKey)(nil),         // 36: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 37: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 38: ration.catalog.Node
-	(*Members)(nil),           // 39: ration.catalog.Members
-	(*Batch)(nil),             // 40: ration.catalog.Batch
-	(*Outcome)(nil),           // 41: ration.catalog.Outcome
-	(*Exchange)(nil),          // 42: ration.catalog.Exchange
-	nil,                       // 43: ration.catalog.Settle.DisksEntry
+	(*DeleteDataset)(nil),     // 2: ration.catalog.DeleteDataset
+	(*Found)(nil),             // 3: ration.catalog.Found
+	(*AttachVault)(nil),       // 4: ration.catalog.AttachVault
+	(*Backfill)(nil),          // 5: ration.catalog.Backfill
+	(*Allowance)(nil),         // 6: ration.catalog.Allowance
+	(*Token)(nil),             // 7: ration.catalog.Token
+	(*AddUser)(nil),           // 8: ration.catalog.AddUser
+	(*Identity)(nil),          // 9: ration.catalog.Identity
+	(*Membership)(nil),        // 10: ration.catalog.Membership
+	(*SetUser)(nil),           // 11: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 12: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 13: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 14: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 15: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 16: ration.catalog.StopLoad
+	(*AddToken)(nil),          // 17: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 18: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 19: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 20: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 21: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 22: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 23: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 24: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 25: ration.catalog.ExpectSources
+	(*Parcel)(nil),            // 26: ration.catalog.Parcel
+	(*Tally)(nil),             // 27: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 28: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 29: ration.catalog.Arrange
+	(*Settle)(nil),            // 30: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 31: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 32: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 33: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 34: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 35: ration.catalog.Barrier
+	(*Restore)(nil),           // 36: ration.catalog.Restore
+	(*RotateKey)(nil),         // 37: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 38: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 39: ration.catalog.Node
+	(*Members)(nil),           // 40: ration.catalog.Members
+	(*Batch)(nil),             // 41: ration.catalog.Batch
+	(*Outcome)(nil),           // 42: ration.catalog.Outcome
+	(*Exchange)(nil),          // 43: ration.catalog.Exchange
+	nil,                       // 44: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
-	2,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	7,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	16, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	17, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	18, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	21, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	22, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	27, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	28, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	33, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	34, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	36, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	37, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	29, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	30, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	32, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	35, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	11, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
-	10, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
-	12, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
-	14, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
-	3,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	5,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	4,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	3,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
+	8,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	17, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	18, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	19, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	22, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	23, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	28, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	29, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	34, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	35, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	37, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	38, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	30, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	31, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	33, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	36, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	12, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	11, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	13, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	15, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	4,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	6,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	5,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
 	1,  // 24: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	19, // 25: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	20, // 26: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	24, // 27: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	15, // 28: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	28, // 29: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	7,  // 30: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	3,  // 31: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	5,  // 32: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	6,  // 33: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	8,  // 34: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	9,  // 35: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	9,  // 36: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	13, // 37: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	6,  // 38: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	23, // 39: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	41, // 40: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	26, // 41: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	23, // 42: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	25, // 43: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	38, // 44: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	39, // 45: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	43, // 46: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	31, // 47: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 48: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	20, // 25: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	21, // 26: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	25, // 27: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	16, // 28: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	2,  // 29: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	29, // 30: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	8,  // 31: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	4,  // 32: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	6,  // 33: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	7,  // 34: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	9,  // 35: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	10, // 36: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	10, // 37: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	14, // 38: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	7,  // 39: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	24, // 40: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	42, // 41: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	27, // 42: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	24, // 43: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	26, // 44: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	39, // 45: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	40, // 46: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	44, // 47: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	32, // 48: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	0,  // 49: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -4068,16 +4153,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_Checkpoint)(nil),
 		(*Entry_ExpectSources)(nil),
 		(*Entry_StopLoad)(nil),
+		(*Entry_DeleteDataset)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[42].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

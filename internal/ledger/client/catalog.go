@@ -69,7 +69,7 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if after < view.Forks.Healed {
 		configure.Fork, after = &pb.Fork{After: view.Forks.Common, Through: view.Forks.Healed}, 0
 	}
-	for _, dataset := range view.Datasets() {
+	for _, dataset := range view.AllDatasets() {
 		change := &pb.DatasetChange{
 			Id: dataset.ID, Cap: int64(dataset.Schema.DayCap()), Newest: int32(dataset.Newest),
 			Settings: pb.EncodeOrdered(settingsOf(view, dataset)), SettingsVersion: dataset.SettingsVersion,
@@ -108,7 +108,8 @@ func tokensEnd(view *catalog.View, id uint32, version uint64) (millis int64) {
 func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
 	for _, load := range dataset.LoadsAfter(after) {
 		changes = append(changes, &pb.DayChange{
-			First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version, Appends: load.Appends, Withdraws: load.Kind.Withdraws(),
+			First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version, Appends: load.Appends,
+			Withdraws: load.Kind.Withdraws(), Retires: load.Retires(),
 			Spared: dataset.ColumnsSparedBy(load.Table, load.Version),
 		})
 	}

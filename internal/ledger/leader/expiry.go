@@ -2,6 +2,7 @@ package leader
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"ration/internal/ledger/internal/pb"
@@ -36,9 +37,9 @@ type expiry struct {
 	ticket uint64
 }
 
-// expiryOf makes a job due at once if its token is revoked or its access withdrawn. Ending it then cancels it.
+// expiryOf makes a job due at once if its token is revoked, its access withdrawn, or one of its days retired. Ending it then cancels it.
 func expiryOf(s *state.Shard, waiter *pb.Waiter) expiry {
-	if s.HasLostAccess(waiter.Claim, waiter.RevokedAt) {
+	if s.HasLostAccess(waiter.Claim, waiter.RevokedAt) || s.IsRetired(waiter.Claim) {
 		return expiry{0, waiter.Ticket}
 	}
 	return expiry{waiter.ExpiryMillis, waiter.Ticket}
@@ -68,7 +69,11 @@ func (l *leader) expireJobs() {
 	}
 }
 
-// sweepRevoked goes on through the queue after a revocation, and makes the jobs that it ends due.
+func retiresDays(change *pb.DatasetChange) bool {
+	return slices.ContainsFunc(change.Changes, (*pb.DayChange).GetRetires)
+}
+
+// sweepRevoked goes on through the queue after a revocation or a retirement, and makes the jobs that it ends due.
 func (l *leader) sweepRevoked() {
 	if l.unsweptTicket == 0 {
 		return
@@ -79,7 +84,7 @@ func (l *leader) sweepRevoked() {
 			l.unsweptTicket = waiter.Ticket
 			return
 		}
-		if l.HasLostAccess(waiter.Claim, waiter.RevokedAt) {
+		if l.HasLostAccess(waiter.Claim, waiter.RevokedAt) || l.IsRetired(waiter.Claim) {
 			heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
 		}
 		swept++

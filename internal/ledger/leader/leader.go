@@ -231,7 +231,7 @@ func (l *leader) followCatalog() {
 		if after == 0 {
 			l.expiries = allExpiries(l.Shard)
 		}
-		if len(configure.Revocations) > 0 {
+		if len(configure.Revocations) > 0 || slices.ContainsFunc(configure.Datasets, retiresDays) {
 			l.unsweptTicket = 1
 		}
 		l.wakeDormant()

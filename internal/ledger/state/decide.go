@@ -27,7 +27,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	switch {
 	case !arrives && (record.State != pb.State_STATE_WAITING || !bytes.Equal(record.Job.Request, job.Request)):
 		return Result{Record: stored}
-	case !arrives && (s.hasOutlivedToken(record.Job) || s.hasOutlivedToken(job) || s.HasLostAccess(job.Claim, record.Job.RevokedAt)):
+	case !arrives && (s.hasLapsed(record.Job) || s.hasLapsed(job) || s.HasLostAccess(job.Claim, record.Job.RevokedAt)):
 		return Result{Record: s.finishRevoked(record)}
 	case s.HasLostAccess(job.Claim, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
@@ -49,7 +49,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Status: pb.Status_STATUS_BEHIND}
 	case arrives && !s.listNewJob(job):
 		return Result{Status: pb.Status_STATUS_CONFLICT}
-	case arrives && s.hasOutlivedToken(job):
+	case arrives && s.hasLapsed(job):
 		return Result{Record: s.finishRevoked(&pb.Record{Job: job, SubmittedMillis: s.nowMillis})}
 	case arrives:
 		record = &pb.Record{Job: job, SubmittedMillis: s.nowMillis}
@@ -145,7 +145,7 @@ func (s *Shard) end(end *pb.End) []byte {
 		return s.finish(&pb.Record{Job: unsent, SubmittedMillis: s.nowMillis}, end.State)
 	case record == nil || record.State != pb.State_STATE_WAITING:
 		return stored
-	case s.HasLostAccess(record.Job.Claim, record.Job.RevokedAt) || s.hasOutlivedToken(record.Job):
+	case s.HasLostAccess(record.Job.Claim, record.Job.RevokedAt) || s.hasLapsed(record.Job):
 		return s.finishRevoked(record)
 	case s.format >= FormatV4 && record.Job.Searches == nil: // its old fingerprint may name an answer that an upgrade has mended
 	case end.State == pb.State_STATE_EXPIRED && s.reuse(record, nil):
@@ -157,9 +157,9 @@ func (s *Shard) end(end *pb.End) []byte {
 	return s.finish(record, end.State)
 }
 
-// hasOutlivedToken reports whether the token that sent a job has expired by the leader's clock.
-func (s *Shard) hasOutlivedToken(job *pb.Job) bool {
-	return job.UntilMillis != 0 && s.nowMillis >= job.UntilMillis
+// hasLapsed reports whether the token that sent a job has expired by the leader's clock, or one of its days is retired.
+func (s *Shard) hasLapsed(job *pb.Job) bool {
+	return job.UntilMillis != 0 && s.nowMillis >= job.UntilMillis || s.IsRetired(job.Claim)
 }
 
 func (s *Shard) finishRevoked(record *pb.Record) []byte {

@@ -12,8 +12,9 @@ import (
 // loadVersions has the versions of the last load and the last fold of each day. It covers every shard's days, since a home pins them all.
 // The store keeps a load only while some day has its version, so neither grows with the number of loads.
 type loadVersions struct {
-	runs map[day.Run]*runVersions
-	uses map[uint64]int // how many places in runs have each version
+	runs    map[day.Run]*runVersions
+	uses    map[uint64]int // how many places in runs have each version
+	retired *day.Day       // the last day that is retired
 }
 
 type runVersions struct{ loads, folds [day.RunDays]uint64 }
@@ -22,6 +23,9 @@ type runVersions struct{ loads, folds [day.RunDays]uint64 }
 func (l *loadVersions) add(load *pb.DayChange) (unused []uint64) {
 	if l.runs == nil {
 		l.runs, l.uses = map[day.Run]*runVersions{}, map[uint64]int{}
+	}
+	if load.Retires {
+		l.retired = new(day.Day(load.Last))
 	}
 	set := func(version *uint64) {
 		l.uses[load.Version]++
@@ -89,4 +93,10 @@ func (s *Shard) forgetLoads(dataset uint32) {
 func (s *Shard) DataVersion(claim *pb.Claim) uint64 {
 	version, _ := s.datasets[claim.Dataset].loads.newest(claim.Days())
 	return version
+}
+
+// IsRetired reports whether one of a claim's days is retired.
+func (s *Shard) IsRetired(claim *pb.Claim) bool {
+	d := s.datasets[claim.Dataset]
+	return d != nil && d.loads.retired != nil && claim.Days().First <= *d.loads.retired
 }

@@ -81,7 +81,7 @@ func (s *Shard) WaitingPage(read *pb.ReadShared) *pb.Reply {
 // So its ID, which names the shared table and the day, stays free for the next try.
 func (s *Shard) decidePurchase(decide *pb.Decide) Result {
 	job := decide.Job
-	if decide.Obstacle != nil || decide.Pin != nil || job.DataVersion != s.DataVersion(job.Claim) || job.Claim.First != job.Claim.Last ||
+	if decide.Obstacle != nil || decide.Pin != nil || job.DataVersion != s.DataVersion(job.Claim) || job.Claim.First != job.Claim.Last || s.IsRetired(job.Claim) ||
 		s.datasets[job.Claim.Dataset].book.Charge(job.Claim.Budget()) != nil {
 		return Result{Status: pb.Status_STATUS_NO_ROOM}
 	}
@@ -99,7 +99,7 @@ func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 		record.Job.Derived, record.Job.DataVersion, record.Obstacle = job.Derived, job.DataVersion, nil
 	case !s.listNewJob(job):
 		return Result{Status: pb.Status_STATUS_CONFLICT}
-	case s.hasOutlivedToken(job):
+	case s.hasLapsed(job):
 		job.Derived = nil
 		return Result{Record: s.finishRevoked(&pb.Record{Job: job, SubmittedMillis: s.nowMillis})}
 	default:

@@ -26,6 +26,9 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 	balances.EqualShare = book.ShareOn(budget.Analyst(user.ID), days)
 	own, available := book.Spend(budget.Analyst(user.ID), days), book.Available(budget.Analyst(user.ID), days)
 	for i, block := range book.Blocks(days) {
+		if dataset.IsRetired(block.Day) {
+			available[i] = 0
+		}
 		balances.Blocks = append(balances.Blocks, apitypes.Block{
 			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.AllSpent(), WrittenOff: block.WrittenOff,
 			Shared: block.Shared, Mine: own[i], Available: available[i],

@@ -87,6 +87,10 @@ var access = map[string]string{
 
 	"POST /v1/datasets/{name}/loads/{id}/trial": "steward",
 	"DELETE /v1/datasets/{name}/loads/{id}":     "steward",
+	"POST /v1/datasets/{name}/retirement":       "steward",
+	"DELETE /v1/datasets/{name}":                "steward",
+	"GET /v1/datasets/{name}/erasure":           "steward",
+	"POST /v1/datasets/{name}/erasure":          "steward",
 	"GET /v1/datasets/{name}/sources":           everyone,
 	"POST /v1/datasets/{name}/sources":          "steward",
 	"PUT /v1/datasets/{name}/schema":            "steward",

@@ -1,7 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
+	"strconv"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -22,6 +25,59 @@ func (s *Server) addWithdrawalRoutes() {
 	}, func(c *call, dataset *catalog.Dataset, request apitypes.EraseRequest) error {
 		return loads.Erase(c.context(), c.user, dataset, request.Patients)
 	})
+
+	handleWithdrawal(s, route{
+		name: "retireDays", method: http.MethodPost, path: "/v1/datasets/{name}/retirement", request: apitypes.RetireRequest{},
+		summary: "Remove the rows of all days up to one, for good. Their spend stays. Safe to repeat.",
+	}, func(c *call, dataset *catalog.Dataset, request apitypes.RetireRequest) error {
+		if request.Through == nil {
+			return badRequest("bad_date", "give through, the last day to retire")
+		}
+		return loads.Retire(c.context(), c.user, dataset, *request.Through)
+	})
+
+	s.handle(route{
+		name: "deleteDataset", method: http.MethodDelete, path: "/v1/datasets/{name}", roles: catalog.Steward, response: struct{}{},
+		summary: "Delete a dataset on which nothing was charged, and free its name.", wait: bulkWait, timeout: uploadTimeout,
+		query: []parameter{{"existed_at", "Required: a version from GET /v1/catalog. A late request then can't delete a newer dataset of the same name.", uint64(0)}},
+	}, func(c *call) error { return c.replyWith(struct{}{}, s.deleteDataset(c, loads)) })
+}
+
+// deleteDataset reads the spend twice. Only the second reading is final, since no job can be charged on retired days.
+func (s *Server) deleteDataset(c *call, loads *upload.Service) error {
+	dataset, err := s.dataset(c)
+	if err != nil {
+		return err
+	}
+	if version, _ := strconv.ParseUint(c.request.URL.Query().Get("existed_at"), 10, 64); version < dataset.Created {
+		return apitypes.Errorf(http.StatusConflict, catalog.CodeConflict, "this request may be older than the dataset: give existed_at, with the version from GET /v1/catalog")
+	}
+	if err := s.checkUncharged(c, dataset); err != nil {
+		return err
+	}
+	if len(dataset.Loads) > 0 {
+		if err := loads.Retire(c.context(), c.user, dataset, dataset.Newest); err != nil {
+			return err
+		}
+		retired := s.Catalog.View().DatasetByID(dataset.ID)
+		if retired.Newest != dataset.Newest {
+			return apitypes.Errorf(http.StatusConflict, catalog.CodeConflict, "a newer day was loaded meanwhile, so only the earlier days are retired")
+		}
+		if err := s.checkUncharged(c, retired); err != nil {
+			return err
+		}
+		dataset = retired
+	}
+	return s.Catalog.DeleteDataset(c.context(), c.user.Name, dataset)
+}
+
+func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {
+	budget, err := s.Accounts.Budget(c.context(), c.user, dataset, dataset.LoadedDays())
+	if slices.ContainsFunc(budget.Blocks, func(block apitypes.Block) bool { return block.Spent > 0 || block.Held > 0 || block.WrittenOff > 0 }) {
+		return apitypes.Errorf(http.StatusConflict, "dataset_charged",
+			`%s has spend, which deleting it would reset; "ration dataset retire" removes its rows`, dataset.Schema.Name)
+	}
+	return cmp.Or(err, s.Catalog.View().CheckDeletable(dataset))
 }
 
 // handleWithdrawal adds a steward's endpoint that takes a step, and then says how far the dataset's last withdrawal has come.

@@ -119,7 +119,7 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 	var dueAt time.Time
 	return func(view *catalog.View) error {
 		isChanged := func(dataset *catalog.Dataset) bool { return dataset.OnSegments() && dataset.Storage.Changed > tidied }
-		if !slices.ContainsFunc(view.Datasets(), isChanged) && time.Now().Before(dueAt) {
+		if !slices.ContainsFunc(view.AllDatasets(), isChanged) && time.Now().Before(dueAt) {
 			return nil
 		}
 		// A cluster that is fenced off would otherwise put back what the restored one has deleted.

@@ -78,7 +78,7 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 
 // plan returns a request's plan under a view of the catalog, with its dataset.
 func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
-	key := planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Allows(catalog.Release040), len(view.Datasets())}
+	key := planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Allows(catalog.Release040), len(view.AllDatasets())}
 	if kept := s.plans.find(key); kept != nil {
 		if dataset := view.Dataset(kept.schema.Name); dataset != nil && dataset.Schema == kept.schema && sharesPlans(dataset) {
 			return kept.plan, dataset, nil

@@ -31,7 +31,17 @@ func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *cat
 	if len(patients) == 0 || len(patients) > apitypes.MaxErasedPatients {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_request", "an erasure names 1 to %d patients", apitypes.MaxErasedPatients)
 	}
-	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Erase, patients, (*catalog.Dataset).LoadedDays})
+	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Erase, patients, (*catalog.Dataset).UnretiredDays})
+}
+
+// Retire removes the rows of all days up to one. It returns once no job can be charged on those days.
+func (s *Service) Retire(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, through day.Day) error {
+	if loaded := dataset.LoadedDays(); loaded.Len() > 0 && !loaded.Contains(through) {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is outside the loaded days, %s; check the date", through, loaded)
+	}
+	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Retire, nil, func(now *catalog.Dataset) day.Range {
+		return now.LoadedDays().Intersect(day.Range{First: now.Oldest, Last: max(through, now.UnretiredDays().First-1)})
+	}})
 }
 
 func (s *Service) withdraw(ctx context.Context, w withdrawal) error {
@@ -63,8 +73,8 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	}
 	view := s.catalog.View()
 	dataset := view.DatasetByID(w.dataset)
-	if len(dataset.Loads) == 0 {
-		return load, apitypes.Errorf(http.StatusConflict, "nothing_loaded", "nothing is loaded into %s yet", dataset.Schema.Name)
+	if w.days(dataset).Len() == 0 {
+		return load, apitypes.Errorf(http.StatusConflict, "nothing_loaded", "%s has no loaded day", dataset.Schema.Name)
 	}
 	if dataset.KeepsBlocks() {
 		return load, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, `the rows of %s have yet to migrate: see "ration status"`, dataset.Schema.Name)

@@ -241,6 +241,9 @@ func (s *Store) loadsThatMayCommit(view *catalog.View, copies []*fileCopy) map[l
 	isFresh := s.config.Catalog.Age() < s.limits.lease/4 && s.view() == view
 	loads := map[loadKey]bool{}
 	for _, c := range copies {
+		if dataset := view.DatasetByID(c.key.dataset); dataset != nil && dataset.IsDeleted() {
+			continue
+		}
 		if c.key.kind == parcelFile && (!isFresh || time.Since(*c.renewed.Load()) < s.limits.lease) {
 			loads[loadKey{c.key.dataset, c.key.owner}] = true
 		}

@@ -190,7 +190,7 @@ func (s *Store) search() (pause time.Duration) {
 		pause = min(pause, max(time.Since(before.since)/10, s.limits.round/50))
 		searches.Go(func() {
 			after, remains := doubt{since: before.since}, false
-			if dataset := view.DatasetByID(k.dataset); dataset != nil && dataset.OnSegments() && k.bucket.isOf(dataset) {
+			if dataset := view.DatasetByID(k.dataset); dataset != nil && dataset.OnSegments() && !dataset.IsDeleted() && k.bucket.isOf(dataset) {
 				after, remains = s.searchBucket(view, dataset, k.bucket, before)
 			}
 			if len(after.unfound) > 0 {

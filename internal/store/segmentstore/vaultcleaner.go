@@ -30,11 +30,15 @@ func (c *VaultCleaner) Clean(ctx context.Context) error {
 	var garbage []string
 	earlier := maps.Clone(c.uncommitted)
 	clear(c.uncommitted)
-	for _, dataset := range datasetsOf(s.view()) {
+	for _, dataset := range those(s.view().AllDatasets(), (*catalog.Dataset).OnSegments) {
 		names, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, dataset.ID))
 		if err != nil {
 			maps.Copy(c.uncommitted, earlier)
 			return err
+		}
+		if dataset.IsDeleted() {
+			garbage = slices.AppendSeq(garbage, maps.Keys(names))
+			continue
 		}
 		isSure := true
 		for _, b := range bucketsOf(dataset) {

@@ -3514,7 +3514,9 @@ type DayChange struct {
 	// The columns whose counters the fold leaves alone: those of the other tables.
 	Spared []uint32 `protobuf:"varint,41,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	// The load only takes rows away. It gives the days a version, and opens none that is not loaded.
-	Withdraws     bool `protobuf:"varint,70,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
+	Withdraws bool `protobuf:"varint,70,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
+	// No job on a day up to the last is ever charged again.
+	Retires       bool `protobuf:"varint,71,opt,name=retires,proto3" json:"retires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3594,6 +3596,13 @@ func (x *DayChange) GetSpared() []uint32 {
 func (x *DayChange) GetWithdraws() bool {
 	if x != nil {
 		return x.Withdraws
+	}
+	return false
+}
+
+func (x *DayChange) GetRetires() bool {
+	if x != nil {
+		return x.Retires
 	}
 	return false
 }
@@ -4264,7 +4273,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\x11R\x06newest\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
-	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"\xcb\x01\n" +
+	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"\xe5\x01\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +
@@ -4272,7 +4281,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x11parts_per_million\x18\x04 \x01(\rR\x0fpartsPerMillion\x12\x18\n" +
 	"\aappends\x18( \x01(\bR\aappends\x12\x16\n" +
 	"\x06spared\x18) \x03(\rR\x06spared\x12\x1c\n" +
-	"\twithdraws\x18F \x01(\bR\twithdraws\"r\n" +
+	"\twithdraws\x18F \x01(\bR\twithdraws\x12\x18\n" +
+	"\aretires\x18G \x01(\bR\aretires\"r\n" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +
