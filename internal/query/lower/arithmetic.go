@@ -16,7 +16,7 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.Smaller:   inCommonUnits(unlessNull(cohort.Least)),
 	expr.Larger:    inCommonUnits(unlessNull(cohort.Greatest)),
 	expr.Quotient:  inCommonUnits(applying(cohort.Divide)),
-	expr.Times:     func(_ compiler, args []value) value { return multiply(args[0], args[1]) },
+	expr.Times:     func(c compiler, args []value) value { return c.multiplyBeforeCutting(args[0], args[1]) },
 	expr.Over:      func(c compiler, args []value) value { return c.divide(args[0], args[1]) },
 	expr.ToFloat:   func(_ compiler, args []value) value { return args[0] },
 	expr.ToNumeric: func(_ compiler, args []value) value { return args[0] },
@@ -68,17 +68,39 @@ func multiply(a, b value) value {
 	return value{times(a.number, b.number.Value/common), result}
 }
 
+// multiplyBeforeCutting computes a / b * c as a * c / b unless that could overflow, so that 1 / 3.0 * 12 is 4.
+func (c compiler) multiplyBeforeCutting(quotient, factor value) value {
+	if !quotient.cut {
+		quotient, factor = factor, quotient
+	}
+	if !quotient.cut || quotient.number.Kind != cohort.Divide {
+		return multiply(factor, quotient)
+	}
+	dividend, divisor := value{quotient.number.Args[0], quotient.encoding}, quotient.number.Args[1]
+	if c.largest(dividend)*c.largest(factor) >= cohort.MaxValue/4 {
+		return multiply(factor, quotient)
+	}
+	result := multiply(dividend, factor)
+	result.number = cohort.Apply(cohort.Divide, result.number, divisor)
+	return result
+}
+
+// largest bounds the size of a value's integer.
+func (c compiler) largest(v value) float64 {
+	low, high := c.domainOf(v).Ends()
+	return float64(max(-low, high))
+}
+
 // divide keeps nine decimal places of a quotient, or as many as cannot overflow. So a quotient that ends within them, as 4 / 5.0 does, is exact.
 func (c compiler) divide(a, b value) value {
 	if divisor := b.number.Value; isNumber(b.number) && divisor > 0 {
 		return multiply(a, value{cohort.Number(b.scale), encoding{scale: divisor, cut: b.cut}})
 	}
 	const coarsestScale = 100_000
-	low, high := c.domainOf(a).Ends()
 	for scale := int64(finestScale); scale >= coarsestScale; scale /= 10 {
 		factor := product(b.scale, scale)
 		common := expr.GCD(factor, a.scale)
-		if float64(max(-low, high))*float64(factor/common) < cohort.MaxValue/4 {
+		if c.largest(a)*float64(factor/common) < cohort.MaxValue/4 {
 			number := cohort.Apply(cohort.Divide, times(a.number, factor/common), times(b.number, a.scale/common))
 			return value{number, encoding{scale: scale, cut: true, grows: a.grows}}
 		}

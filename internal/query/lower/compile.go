@@ -128,13 +128,15 @@ func (c compiler) unmeasured(n *expr.Node) value {
 		number, exact := e.encode(n.Value)
 		if !exact && n.Type != expr.Float {
 			refuseDigits(n.Offset)
+		} else if !exact { // it is cut as a quotient would be
+			number = int64(n.Value.Float() * float64(e.scale))
 		}
 		return value{cohort.Number(number), e}
 	case n.Op == expr.Variable:
 		return c.column(c.columns[n.Reads])
 	case n.Reads >= 0 && n.Op != expr.IsNull && !isArithmetic(n):
 		variable := c.column(c.columns[n.Reads])
-		if splits := variable.texts != nil && (n.Op == expr.And || n.Op == expr.Or); variable.role == tree.Plain && !splits {
+		if splits := variable.texts != nil && (n.Op == expr.And || n.Op == expr.Or); variable.role == tree.Plain && !splits && !variable.cut { // see cutAlike
 			if v, fits := c.tabulated(n, variable); fits {
 				return v
 			}
@@ -146,9 +148,7 @@ func (c compiler) unmeasured(n *expr.Node) value {
 func (c compiler) byOperation(n *expr.Node) value {
 	switch {
 	case isEquality(n):
-		sides := c.nodes(n.Args[0].Args...)
-		c.alike(sides, false, n.Offset)
-		return value{equal(sides[0].number, sides[1].number), whole}
+		return value{c.equality(n.Offset, c.nodes(n.Args[0].Args...)...), whole}
 	case n.Op == expr.And:
 		return value{all(numbersOf(c.nodes(n.Args...))...), whole}
 	case n.Op == expr.Or:
@@ -170,6 +170,11 @@ func (c compiler) byOperation(n *expr.Node) value {
 		return operation(c, c.nodes(n.Args...))
 	}
 	return c.ofOneArgument(n)
+}
+
+func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
+	c.alike(sides, false, offset)
+	return equal(sides[0].number, sides[1].number)
 }
 
 // isEquality recognises a = b, which the binder writes as a <= b AND b <= a.
@@ -224,6 +229,13 @@ func (c compiler) ofOneArgument(n *expr.Node) value {
 	}
 	if len(varying) > 1 {
 		syntax.Refuse(syntax.Unsupported, n.Offset, "in a join or a subquery, two columns can be compared, chosen between and used in arithmetic, but not put through this: apply it to one column at a time")
+	}
+	if n.Op == expr.In && arguments[0].cut {
+		var tests []*cohort.Expr
+		for _, member := range n.Set {
+			tests = append(tests, c.equality(n.Offset, arguments[0], c.node(expr.NewConstant(member, varying[0].Type, n.Offset))))
+		}
+		return value{either(tests...), whole}
 	}
 	function := n.Rewrite(func(part *expr.Node) *expr.Node {
 		if part == varying[0] {

@@ -146,6 +146,7 @@ func leastMultiple(a, b int64) int64 { return product(a/expr.GCD(a, b), b) }
 // unify gives some values of one type the same encoding, in place. domainOf returns the domain of the value at an index.
 // If sorted is set, the integers of texts also come to be in the order of the texts.
 func (l *lowering) unify(values []value, sorted bool, domainOf func(int) bounding.Domain, offset int) encoding {
+	cutAlike(values)
 	common, isFirst, merges := values[0].encoding, true, false
 	for _, v := range values {
 		switch {
@@ -166,6 +167,24 @@ func (l *lowering) unify(values []value, sorted bool, domainOf func(int) boundin
 		values[i] = value{times(v.number, common.scale/v.scale), common}
 	}
 	return common
+}
+
+// cutAlike drops from each value, in place, the digits that the shortest cut one among them has lost.
+// So numbers that were equal stay equal: a patient's 2 visits of 3 are not less than the constant 2.0 / 3.
+func cutAlike(values []value) {
+	var scale int64
+	for _, v := range values {
+		if v.cut && (scale == 0 || v.scale < scale) {
+			scale = v.scale
+		}
+	}
+	for i := range values {
+		if v := &values[i]; scale%v.scale != 0 {
+			common := expr.GCD(scale, v.scale)
+			v.number = cohort.Apply(cohort.Divide, times(v.number, scale/common), cohort.Number(v.scale/common))
+			v.scale, v.cut = scale, true
+		}
+	}
 }
 
 // mergeTexts makes the numbers of some values into positions in one sorted dictionary, which it returns.
