@@ -14,6 +14,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/query/syntax"
 )
 
 func init() {
@@ -55,9 +56,6 @@ func (f *jobFlags) request(command *cobra.Command, sql string) (client.JobReques
 		sql = strings.TrimPrefix(string(text), "\uFEFF")
 	}
 	request := client.JobRequest{SQL: sql, Rho: json.Number(f.rho), Epsilon: json.Number(f.epsilon), Error: json.Number(f.error)}
-	if request.Rho+request.Epsilon+request.Error == "" {
-		return request, errors.New("say what the answer may cost with --rho or --epsilon, or how exact it must be with --error")
-	}
 	request.From, request.To, request.MinGroupSize, request.Reuse = f.from.day, f.to.day, f.minGroupSize, &f.reuse
 	request.MaxRowsPerDay, request.MaxDays, request.MaxGroups = f.rows, f.days, f.groups
 	return request, nil
@@ -159,6 +157,9 @@ func withHints(err error, sql string) error {
 	refusal, ok := errors.AsType[*client.Error](err)
 	if !ok {
 		return err
+	}
+	if refusal.Code == syntax.BadCost {
+		return fmt.Errorf("%w\nSay what the answer may cost with --rho or --epsilon, or how exact it must be with --error", err)
 	}
 	return fmt.Errorf("%w%s", err, strings.TrimSuffix("\n"+pointAt(sql, refusal.Position)+describeOffer(refusal.Offer), "\n"))
 }

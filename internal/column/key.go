@@ -88,7 +88,7 @@ func (d domains) slotBits(k *Key) int {
 }
 
 func fitsSideBySide(slotBits, cells, measures int) bool {
-	return slotBits < bits.Len(uint(max(cheapSlots/measures, min(sparseSlots*cells, MaxCells))))
+	return slotBits < bits.Len(uint(max(cheapSlots/measures, min(sparseSlots*cells, MaxCells030))))
 }
 
 // slots makes the first digit the most significant.

@@ -19,7 +19,7 @@ type listBatch struct {
 }
 
 const (
-	tagBits    = 23 // a group below MaxCells, above the bit that says whether the row counts
+	tagBits    = 24 // a group below MaxCells, above the bit that says whether the row counts
 	memberBits = 32 - tagBits
 
 	leastBatchEntries = 1 << 16

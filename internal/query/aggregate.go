@@ -50,7 +50,7 @@ var aggregateForms = map[string]aggregateForm{
 // lookUpAggregate also refuses the well-known functions that Ration cannot have.
 func lookUpAggregate(call *syntax.Expr) (aggregateForm, bool) {
 	switch call.Text {
-	case "mode", "array_agg", "string_agg", "json_agg", "any_value":
+	case "mode", "json_agg", "any_value":
 		syntax.Refuse(syntax.RawRows, call.Offset, "this would show rows' own values: GROUP BY the column and ORDER BY COUNT(*) DESC")
 	case "bool_or", "bool_and", "every":
 		syntax.Refuse(syntax.Unsupported, call.Offset, "one row can decide this: count the rows instead, with COUNT(*) FILTER (WHERE ...)")

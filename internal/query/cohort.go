@@ -185,7 +185,7 @@ func (d *derivedRows) note() {
 	countsRows := func(s statistic) bool { return !p.countsPatients(s) }
 	if d.reach.Rows.PerDay > float64(d.dataset.Unit.RowsPerDay) && slices.ContainsFunc(bounding.Nodes(p.Program.Root), makesPairs) && slices.ContainsFunc(p.statistics, countsRows) {
 		p.note("A join repeats a row for each match, so one patient can have %.0f rows here, and the noise is in proportion. "+
-			"To count each row once, with far less noise, write WHERE EXISTS (...) in place of the join.", d.reach.Rows.Total)
+			"To count each row once, with far less noise, write WHERE EXISTS (...) in place of the join, or join to one row of each patient, as SELECT DISTINCT ON gives.", d.reach.Rows.Total)
 	}
 	var limits []string
 	add := func(limit int, name string) {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"slices"
 
 	"ration/internal/day"
 	"ration/internal/query/expr"
@@ -25,6 +26,16 @@ func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err err
 		return s.days(dataset, 1)
 	}
 	return first, last, err
+}
+
+// DayColumns returns the names of the day columns of the tables that the statement names, each once.
+func (s *Statement) DayColumns(dataset *schema.Dataset) (names []string) {
+	for _, source := range s.tree.Tables {
+		if table := dataset.Table(source.Table); table != nil && !slices.Contains(names, table.Day.Column) {
+			names = append(names, table.Day.Column)
+		}
+	}
+	return names
 }
 
 func (s *Statement) days(dataset *schema.Dataset, sampler uint32) (first, last *day.Day, err error) {

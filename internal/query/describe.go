@@ -19,12 +19,12 @@ type Column struct {
 // Describe returns the names and types of a statement's result. Prepare may still refuse the statement.
 func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
+	if s.ReadsOnlyLookups(dataset) {
+		return columnsOf(s.bindPublic(dataset)), nil
+	}
 	bound := s.bind(dataset)
 	if bound.Outer != nil {
-		for _, c := range bound.outline().Columns {
-			columns = append(columns, Column{c.Name, c.Value.Type, c.Noisy && c.Value.Type.IsNumber()})
-		}
-		return columns, nil
+		return columnsOf(bound.outline()), nil
 	}
 	p := bound.planner(day.Range{})
 	p.unchecked = true
@@ -34,6 +34,13 @@ func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err err
 		columns = append(columns, Column{o.name, o.value.Type, o.noisy && o.value.Type.IsNumber()})
 	}
 	return columns, nil
+}
+
+func columnsOf(program *tree.Program) (columns []Column) {
+	for _, c := range program.Columns {
+		columns = append(columns, Column{c.Name, c.Value.Type, c.Noisy && c.Value.Type.IsNumber()})
+	}
+	return columns
 }
 
 // ColumnsOf returns the columns of one of a dataset's lookups or tables. A table's are the unit, the day, and then the declared ones.

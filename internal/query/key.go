@@ -61,8 +61,8 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 			return
 		}
 		if !ok {
-			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value that WHERE allows gets a row, which here makes more than %d: "+
-				"group by fewer columns, or by bands such as FLOOR(cost / 1000). With a LIMIT, several keys can make up to %d groups", MaxGroups, column.MaxCells)
+			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value that WHERE allows gets a row, which here makes too many. The limit is %d, or %d for several keys with a LIMIT: "+
+				"group by fewer columns, or by bands such as FLOOR(cost / 1000)", MaxGroups, column.MaxCells)
 		}
 		if d.slots = slots; key.Reads == dayVariable {
 			cutPeriods() // its notes have their place among those of the keys

@@ -100,7 +100,7 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 			}
 		}
 	}
-	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > column.MaxCells || p.resultSteps > maxResultSteps*(p.mostGroups()/MaxGroups) && !p.accepted {
+	if p.resultSteps = groups * p.stepsPerGroup(keys); p.Cells > max(column.MaxCells030, p.mostGroups()) || p.resultSteps > maxResultSteps*(p.mostGroups()/MaxGroups) && !p.accepted {
 		syntax.Refuse(syntax.TooLarge, syntax.Nowhere, "%d groups are too many for these columns: group more coarsely, or ask for fewer aggregates; percentiles weigh most", groups)
 	}
 }

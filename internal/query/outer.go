@@ -132,7 +132,7 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 	s, first := statement.bound, parts[0]
 	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, unitText: first.unitText, digest: s.digest, normalForm: s.normalForm, parts: parts, query: s.Query}
 	p.rules.Sampler = first.rules.Sampler
-	p.outer = s.Compile(func(a *tree.Aggregate) int { return p.partFor(a).Scan.Groups() }, s.pauser.count)
+	outer := s.Compile(func(a *tree.Aggregate) int { return p.partFor(a).Scan.Groups() }, s.pauser.count)
 	for _, part := range parts {
 		hash := part.Hash()
 		p.digest = sha256.Sum256(append(p.digest[:], hash[:]...))
@@ -144,14 +144,19 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 			}
 		}
 	}
-	if p.outer.ReadsAcrossRows {
+	if outer.ReadsAcrossRows {
 		p.Notes = append(p.Notes, acrossRowsNote)
 	}
-	for _, c := range p.outer.Columns {
+	p.setOuter(outer)
+	return p
+}
+
+func (p *Plan) setOuter(outer *tree.Program) {
+	p.outer = outer
+	for _, c := range outer.Columns {
 		p.outputs = append(p.outputs, output{c.Name, c.Value, c.Noisy})
 	}
 	p.weighParts()
-	return p
 }
 
 func (p *Plan) partFor(a *tree.Aggregate) *Plan { return p.parts[slices.Index(p.query.Aggregates, a)] }
@@ -182,13 +187,17 @@ func (p *Plan) checkOuter(ask privacy.Ask) {
 	if len(p.Noises) > maxMeasures {
 		refuseMeasures(syntax.Nowhere)
 	}
-	p.checkResultCells(p.outer.MostRows)
-	checkAnswerBytes(p.Work.AnswerBytes, p.outer.MostRows)
+	p.checkOuterSize()
 	for _, c := range p.outer.Columns {
 		if ask.Error != "" && c.Noisy && c.Shows == nil {
 			syntax.Refuse(syntax.ErrorTarget, c.Value.Offset, "an error cannot be promised for what an outer query computes: select the aggregates themselves, or give the cost as rho or epsilon")
 		}
 	}
+}
+
+func (p *Plan) checkOuterSize() {
+	p.checkResultCells(p.outer.MostRows)
+	checkAnswerBytes(p.Work.AnswerBytes, p.outer.MostRows)
 }
 
 // errorOfParts returns the widest error of the aggregates that an output shows as they are, or nil.

@@ -174,3 +174,12 @@ func BenchmarkPlanningWithLookups(b *testing.B) {
 		})
 	}
 }
+
+func TestTheTopPairsOfRegionAndDiagnosisCanBeAskedFor(t *testing.T) {
+	for _, count := range []string{"COUNT(*)", "COUNT(DISTINCT patient_id)"} {
+		statement := must(Parse("SELECT region, diagnosis, " + count + " FROM visits GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"))
+		if _, err := Prepare(statement, synth.HealthSchema(), threeYears, privacy.Ask{Rho: "0.001"}); err != nil {
+			t.Errorf("%s: %v", count, err)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func (p *planner) joinPasses() {
 	for _, m := range j.measures {
 		cells += p.Scan.Groups() * m.BucketCount()
 	}
-	if len(j.measures) >= len(j.old) || cells > column.MaxCells {
+	if len(j.measures) >= len(j.old) || cells > column.MaxCells030 {
 		return
 	}
 	p.Scan.Measures, p.Cells = j.measures, cells

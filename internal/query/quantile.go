@@ -98,7 +98,7 @@ func (p *planner) bucketsPerTree() int {
 			trees++
 		}
 	}
-	return min(max(min(maxTreeCells, column.MaxCells/4*3/trees)/p.Scan.Groups(), minBuckets), maxBuckets)
+	return min(max(min(maxTreeCells, column.MaxCells030/4*3/trees)/p.Scan.Groups(), minBuckets), maxBuckets)
 }
 
 // bandedKey divides codes into at most most buckets, whose widths are powers of

@@ -83,6 +83,9 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
 		return bound
 	}
+	if s.ReadsOnlyLookups(dataset) {
+		syntax.Refuse(syntax.OnlyPublic, syntax.Nowhere, "a query of lookups alone is exact and free, so it has no quote or dry run: run it with \"ration query\" or psql")
+	}
 	bound.Query = tree.Bind(s.tree, dataset, bound.pauser.count)
 	bound.normalForm = sha256.Sum256(fmt.Append(nil, bound.flat, bound.Query)) // a flat statement lists more groups
 	for _, lookup := range bound.Lookups {

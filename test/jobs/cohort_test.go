@@ -75,3 +75,29 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 	cluster.Run("audit", "export", "health", "--out", export)
 	cluster.Run("audit", "verify", export, "--answers", answer)
 }
+
+func TestARetryKeepsItsBytesWhenALaterDatasetHasItsTablesName(t *testing.T) {
+	t.Parallel()
+	cluster, folder := clustertest.Start(t, clustertest.Options{Nodes: 1}), t.TempDir()
+	write := func(name, text string) string {
+		clustertest.Must(t, os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600))
+		return filepath.Join(folder, name)
+	}
+	create := func(name, dayColumn string) {
+		cluster.Run("dataset", "create", write("schema.yaml", fmt.Sprintf("{name: %s, cap: {rho: 1}, unlock: immediate, unit: {column: patient_id, protect: day}, "+
+			"tables: {stays: {day: {column: %s}, rows_per_day: 1, columns: {urgent: {type: boolean}}}}}", name, dayColumn)))
+	}
+	create("north", "admitted")
+	cluster.Run("load", "north", write("stays.csv", "patient_id,admitted,urgent\n17,2026-01-01,true\n"), "--from", "2026-01-01", "--to", "2026-01-01")
+	request := client.JobRequest{SQL: "SELECT COUNT(*) FROM stays WHERE admitted = '2026-01-01'", From: client.FromWhere, To: client.FromWhere, Rho: "0.1"}
+	first, other := submit(t, cluster.Admin, "first", request, http.StatusOK), request
+	other.Rho = "0.2"
+	for _, name := range []string{"south", "stays"} { // one makes the name ambiguous, and the other takes it over
+		create(name, "day")
+		if retry := submit(t, cluster.Admin, "first", request, http.StatusOK); string(retry.Body) != string(first.Body) {
+			t.Errorf("got %s, and beside %s, %s", first.Body, name, retry.Body)
+		}
+		submit(t, cluster.Admin, "first", other, http.StatusBadRequest)
+		submit(t, cluster.Admin, "second", request, http.StatusBadRequest)
+	}
+}

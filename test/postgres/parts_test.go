@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"ration/internal/schema"
@@ -19,4 +21,37 @@ func TestAllLevelsOfARollupAreOneCharge(t *testing.T) {
 		}
 		f.expectSpent("200")
 	}
+}
+
+func TestASessionCanSetTheRange(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 100; SET ration.from = '2024-01-01'")
+	const patients = "SELECT COUNT(DISTINCT patient_id) FROM visits"
+	f.expect(c, patients, "42000")
+	f.expect(c, "SET ration.to = 'soon'", "22023")
+	f.expect(c, "SET ration.to TO '2024-01-02'", "")
+	if got, want := f.number(c, patients), f.number(f.connect(1, "SET ration.rho = 100"), patients+" WHERE visit_date IN ('2024-01-01', '2024-01-02')"); got != want {
+		t.Errorf("got %d patients, want %d", got, want)
+	}
+}
+
+func TestLookupsAreFreeToBrowse(t *testing.T) {
+	t.Parallel()
+	f, folder := start(t, clustertest.Options{Nodes: 1}, schema.Immediate), t.TempDir()
+	f.Run("synth", "health", "--from", "2025-01-01", "--days", "1", "--patients", "10", "--out", folder)
+	f.Run("dataset", "create", filepath.Join(folder, "health.yaml"))
+	c := f.connect(1, "SET ration.intervals = on")
+	if got := f.number(c, "SELECT COUNT(*) FROM codes a JOIN public.codes b USING (code) WHERE a.chapter = 'E'"); got != 3700 {
+		t.Errorf("chapter E has %d codes", got)
+	}
+	f.expect(c, "SELECT * FROM codes a, codes b", "42000")
+	const last = "SELECT * FROM codes ORDER BY code DESC LIMIT 1"
+	for _, flags := range [][]string{nil, {"--from", "2025-01-01", "--to", "2025-01-01", "--rho", "1"}} {
+		if got := f.Run(append([]string{"query", "--csv", last}, flags...)...); !strings.Contains(got, "code,chapter,is_chronic\nT99.36,T,true\n") {
+			t.Errorf("with %q, the command printed %s", flags, got)
+		}
+	}
+	f.Run("dataset", "access", "health", "--table", "codes", "--nobody")
+	f.expect(c, last, "42501")
 }

@@ -79,6 +79,18 @@ var (
 	toChar     = &Function{apply: formatDate, monotone: formatAscends, Periodic: true}
 )
 
+// These are the two steps of make_date.
+var (
+	firstOfMonth = &Function{apply: func(year, month Value) Value {
+		exists := 1 <= year.Int() && year.Int() <= 9999 && 1 <= month.Int() && month.Int() <= 12
+		return pick(exists, Whole(int64(day.Date(int(year.Int()), time.Month(month.Int()), 1))), Null)
+	}}
+	withinMonth = &Function{apply: func(first, number Value) Value {
+		days := int64(first.Day().Time().AddDate(0, 1, -1).Day())
+		return pick(1 <= number.Int() && number.Int() <= days, Whole(first.Int()+number.Int()-1), Null)
+	}}
+)
+
 // AddsDays reports whether n is a date plus a number of days.
 func (n *Node) AddsDays() bool { return n.Function == addDays }
 

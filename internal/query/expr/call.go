@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"ration/internal/day"
 	"ration/internal/query/syntax"
 )
 
@@ -56,6 +58,11 @@ var builtins040 = map[string]builtin{
 	"strpos":      {2, 2, ofTexts(position, Integer)},
 	"trim":        {1, 1, ofTexts(trimmed, Text)},
 	"split_part":  {3, 3, splitPart},
+	"position":    {2, 2, ofTexts(position, Integer)},
+	"char_length": {1, 1, ofTexts(length, Integer)},
+	"replace":     {3, 3, replace},
+	"make_date":   {3, 3, makeDate},
+	"to_date":     {2, 2, toDate},
 }
 
 func (b Binder) call(e *syntax.Expr) *Node {
@@ -68,6 +75,8 @@ func (b Binder) call(e *syntax.Expr) *Node {
 		f, known = builtins040[e.Text]
 	}
 	switch {
+	case e.Text == "age":
+		refuseAge(e.Offset)
 	case !known && !isSimple:
 		names := slices.AppendSeq(slices.Collect(maps.Keys(builtins)), maps.Keys(ofOneNumber))
 		names = slices.AppendSeq(names, maps.Keys(builtins040))
@@ -199,7 +208,7 @@ func datePart(parts map[string]*Function, t Type, args []*Node) *Node {
 func (b Binder) yearsOfAge(e *syntax.Expr) *Node {
 	dates := b.all(e.Args[1].Args)
 	if len(dates) != 2 || strings.TrimSuffix(strings.ToLower(e.Args[0].Text), "s") != "year" {
-		syntax.Refuse(syntax.Unsupported, e.Offset, "only the whole years between two dates can be taken from AGE: write EXTRACT(year FROM AGE(day, birth_date)), or subtract the dates")
+		refuseAge(e.Offset)
 	}
 	difference := arithmetic("-", apply(dateDigits, Integer, Coerce(dates[0], Date)), apply(dateDigits, Integer, Coerce(dates[1], Date)))
 	years := arithmetic("/", difference, integer(10_000, e.Offset))
@@ -207,6 +216,27 @@ func (b Binder) yearsOfAge(e *syntax.Expr) *Node {
 		return convert(years, Numeric)
 	}
 	return convert(years, Float)
+}
+
+func refuseAge(offset int) {
+	syntax.Refuse(syntax.Unsupported, offset, "only the whole years between two dates can be taken from AGE: write EXTRACT(year FROM AGE(day, birth_date)), or subtract the dates")
+}
+
+// makeDate gives NULL for a month or a day that the calendar lacks.
+func makeDate(args []*Node) *Node {
+	first := apply(firstOfMonth, Date, Coerce(args[0], Integer), Coerce(args[1], Integer))
+	return apply(withinMonth, Date, first, Coerce(args[2], Integer))
+}
+
+var dateLayouts = map[string]string{"YYYYMMDD": "20060102", "YYYY-MM-DD": "2006-1-2", "MM/DD/YYYY": "1/2/2006", "DD/MM/YYYY": "2/1/2006"}
+
+func toDate(args []*Node) *Node {
+	text, layout := Coerce(args[0], Text), dateLayouts[strings.ToUpper(pattern(args[1]).Value.text)]
+	parsed, err := time.Parse(layout, text.Value.text)
+	if text.Op != Constant || layout == "" || err != nil {
+		syntax.Refuse(syntax.Unsupported, text.Offset, "to_date needs a quoted date in one of the formats %s: write it so, or use a cast", strings.Join(slices.Sorted(maps.Keys(dateLayouts)), ", "))
+	}
+	return NewConstant(date(int64(day.Of(parsed))), Date, text.Offset)
 }
 
 func formatted(args []*Node) *Node {

@@ -3,6 +3,7 @@ package expr
 import (
 	"regexp"
 	grammar "regexp/syntax"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -40,6 +41,17 @@ func splitPart(args []*Node) *Node {
 		return String(part)
 	}, nil)
 	f.name = string(number.Value.Append([]byte("split_part"))) + separator
+	return apply(f, Text, Coerce(args[0], Text))
+}
+
+// replace never lengthens a text, so that the text's width still bounds the result.
+func replace(args []*Node) *Node {
+	from, to := pattern(args[1]).Value, pattern(args[2]).Value
+	if from.text == "" || to.IsNull() || len(to.text) > len(from.text) || TextWidth(to.text) > TextWidth(from.text) {
+		syntax.Refuse(syntax.Unsupported, args[1].Offset, "replace cannot lengthen a text: give it constants as in replace(diagnosis, '.', ''), or use CASE")
+	}
+	f := unary(func(v Value) Value { return String(strings.ReplaceAll(v.text, from.text, to.text)) }, nil)
+	f.name = "replace" + strconv.Quote(from.text) + to.text
 	return apply(f, Text, Coerce(args[0], Text))
 }
 

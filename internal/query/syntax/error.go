@@ -11,6 +11,7 @@ const (
 	BadSyntax       = "sql_syntax"
 	Unsupported     = "sql_unsupported"
 	RawRows         = "raw_rows"
+	OnlyPublic      = "only_public"
 	Subquery        = "subquery_unsupported"
 	CrossesPatients = "crosses_patients"
 	NeedsBound      = "needs_bound"

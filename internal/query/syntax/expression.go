@@ -161,7 +161,7 @@ func (p *parser) membership(left *Expr, t token) *Expr {
 		p.expect("and")
 		e.Text, e.Args = "and", []*Expr{p.node(Operator, t.offset, ">=", left, low), p.node(Operator, t.offset, "<=", left, p.expr(membership+1))}
 	case "similar":
-		Refuse(Unsupported, t.offset, "SIMILAR TO is not supported: use LIKE, or a regular expression as in code ~ '^(E10|E11)'")
+		return p.similar(left, t.offset)
 	default:
 		if e.Args = append(e.Args, p.expr(membership+1)); p.peek().is("escape") {
 			Refuse(Unsupported, p.peek().offset, `ESCAPE is not supported: put a backslash before %% or _, as in 'urgent\_%%'`)
@@ -192,7 +192,9 @@ func (p *parser) prefix() *Expr {
 		if p.accept(",") {
 			e, p.flat = p.node(Operator, t.offset, "row", p.list([]*Expr{e})...), false
 		}
-		p.expect(")")
+		if p.expect(")"); p.peek().is("overlaps") && p.second().is("(") {
+			return p.overlaps(e)
+		}
 		return e
 	case p.accept("not"):
 		return p.node(Operator, t.offset, "not", p.expr(negation))
@@ -215,7 +217,7 @@ func (p *parser) prefix() *Expr {
 		p.flat = false
 		return p.node(Star, t.offset, "")
 	case t.is("any") || t.is("all") || t.is("some") || t.is("array"):
-		Refuse(Unsupported, t.offset, "an array can stand only in ANY or ALL, as in code LIKE ANY (ARRAY['J1%%', 'J2%%']): write one call for each percentile")
+		Refuse(Unsupported, t.offset, "an array can stand only in ANY, ALL or unnest, as in code LIKE ANY (ARRAY['J1%%', 'J2%%']): elsewhere, write a term for each value")
 	}
 	p.expected("a value, a column or a function; a column that is named like a keyword needs double quotes")
 	return nil
@@ -246,17 +248,14 @@ func (p *parser) quantified(left *Expr, operator token, negated bool) *Expr {
 		}
 		return p.notIf(all, p.nested(operator.offset, operator.text, left))
 	}
-	if !p.accept("(") || !p.accept("array") || !p.accept("[") {
-		Refuse(Unsupported, p.peek().offset, "list the values here, as in ANY (ARRAY['J10', 'J11']), or use IN (...)")
-	}
+	p.expect("(")
 	e := p.node(Operator, operator.offset, "or")
 	if all {
 		e.Text = "and"
 	}
-	for _, element := range p.list(nil) {
+	for _, element := range p.array() {
 		e.Args = append(e.Args, p.notIf(negated, p.node(Operator, operator.offset, operator.text, left, element)))
 	}
-	p.expect("]")
 	p.expect(")")
 	return e
 }
@@ -302,6 +301,10 @@ func (p *parser) castTo(value *Expr) *Expr {
 		p.expect("precision")
 	} else if e.Text == "character" && p.accept("varying") {
 		e.Text, p.needs040 = "varchar", true
+	} else if e.Text == "timestamp" && p.second().is("time") && p.accept("without") {
+		p.expect("time")
+		p.expect("zone")
+		p.needs040 = true
 	}
 	if name, ok := typeNames[e.Text]; ok {
 		e.Text = name
@@ -309,6 +312,9 @@ func (p *parser) castTo(value *Expr) *Expr {
 	if p.accept("(") {
 		e.Args = p.list(e.Args)
 		p.expect(")")
+	}
+	if e.Text == "interval" {
+		return p.interval(e)
 	}
 	return e
 }
@@ -347,6 +353,14 @@ func (p *parser) call() *Expr {
 		field := p.take()
 		p.expect("from")
 		e.Args = []*Expr{p.node(String, field.offset, field.text), p.expr(lowest)}
+	case t.is("make_interval"):
+		return p.makeInterval()
+	case t.is("position"):
+		sought := p.expr(membership + 1)
+		p.expect("in")
+		e.Args = []*Expr{p.expr(lowest), sought}
+	case t.is("array_agg") || t.is("string_agg"):
+		Refuse(RawRows, t.offset, "a list of rows' values cannot be made: for a patient's last value, write SELECT DISTINCT ON (patient_id) ... ORDER BY patient_id, day DESC")
 	case p.accept("*"):
 		clauses.Star = true
 	case !p.peek().is(")"):

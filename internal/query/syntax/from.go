@@ -50,16 +50,22 @@ func (p *parser) source() *Source {
 		}
 		p.expect(")")
 		p.depth--
+	case p.atUnnest():
+		return p.unnest()
 	case p.peek().isName() && p.second().is("("):
 		source.Call, p.flat = p.call(), false
 		source.Alias = source.Call.Text
 	default:
 		p.table(source)
 	}
+	p.alias(source)
+	return source
+}
+
+func (p *parser) alias(source *Source) {
 	if p.accept("as") || p.peek().isName() {
 		source.Alias, source.Columns = p.name("an alias for the table"), p.names()
 	}
-	return source
 }
 
 // table reads the name of a table, a lookup or a WITH query.
@@ -73,6 +79,9 @@ func (p *parser) table(source *Source) {
 			source.Common = common
 			return
 		}
+	}
+	if source.Dataset == "public" { // where PostgreSQL's tools see the tables of all datasets
+		source.Dataset = ""
 	}
 	source.Table, p.tables = source.Alias, append(p.tables, source)
 }

@@ -218,10 +218,12 @@ func (p *parser) selection() *Select {
 	}
 	if t := p.peek(); t.is("from") && p.depth > 0 && p.tokens[max(p.next-3, 0)].is("exists") {
 		s.Items = append(s.Items, Item{Expr: p.node(Null, t.offset, "")})
+	} else if p.atUnnest() { // which means SELECT * FROM unnest(...)
+		s.Items, s.From = append(s.Items, Item{Expr: p.node(Star, t.offset, "")}), p.unnest()
 	} else {
 		p.terms(func() { s.Items = append(s.Items, p.item()) })
 	}
-	if p.accept("from") {
+	if s.From == nil && p.accept("from") {
 		s.From = p.from()
 	} else if t := p.peek(); t.kind != end && t.kind != symbol && (t.kind != word || t.isName()) {
 		p.expected("a comma or FROM")

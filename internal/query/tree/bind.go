@@ -16,6 +16,8 @@ const (
 	maxTerms = 100_000
 	// maxSteps counts walks over expressions, and work on public rows. Each row of the longest lookup that is read adds stepsPerLookupRow.
 	maxSteps, stepsPerLookupRow = 1_000_000, 40
+	// maxPublicSteps takes the place of maxSteps in BindPublic, so that a whole lookup can be sorted.
+	maxPublicSteps = 4 * maxSteps
 )
 
 // binder is the state of one call of Bind.
@@ -28,6 +30,8 @@ type binder struct {
 	terms, steps       int // left
 	longest            int // see allowFor
 
+	showsPublic bool // see BindPublic
+
 	// defined has the scope in which each WITH query stands.
 	defined map[*syntax.Common]*scope
 	// replaced has what took the place of the columns of each operator that was simplified away.
@@ -36,10 +40,7 @@ type binder struct {
 
 // Bind gives a statement its meaning in a dataset. It tells spent of its work as it goes, in steps of about 40 ns.
 func Bind(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) *Query {
-	b := &binder{
-		dataset: dataset, query: &Query{}, spent: spent, terms: maxTerms, steps: maxSteps,
-		defined: map[*syntax.Common]*scope{}, replaced: map[*Column]*Expr{},
-	}
+	b := newBinder(dataset, spent)
 	result := b.selection(statement, nil)
 	switch offset := result.Items[0].Expr.Offset; {
 	case result.Input.has(Table):
@@ -52,6 +53,24 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, spent func(steps in
 	b.finish(result, statement)
 	b.query.Terms = maxTerms - b.terms
 	return b.query
+}
+
+// BindPublic is Bind for a statement that names no table of patients. It returns the program that gives its rows, and needs no Results.
+func BindPublic(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) *Program {
+	b := newBinder(dataset, spent)
+	b.showsPublic, b.steps = true, maxPublicSteps
+	b.query.Outer = b.selection(statement, nil)
+	b.compute(b.query.Outer)
+	program := b.query.Compile(nil, spent)
+	b.spend(syntax.Nowhere, program.Steps)
+	return program
+}
+
+func newBinder(dataset *schema.Dataset, spent func(steps int)) *binder {
+	return &binder{
+		dataset: dataset, query: &Query{}, spent: spent, terms: maxTerms, steps: maxSteps,
+		defined: map[*syntax.Common]*scope{}, replaced: map[*Column]*Expr{},
+	}
 }
 
 func refuseOnlyPublic(offset int) {
@@ -174,7 +193,7 @@ func refuseMixing(r *Relation) {
 
 // top sorts and cuts a relation. A sort alone matters only where it can reach the answer.
 func (b *binder) top(r *Relation, partition []*Expr, order []syntax.Order, limit, skip int) *Relation {
-	if partition == nil && limit == syntax.NoLimit && skip == 0 && (order == nil || !r.has(Noisy)) {
+	if partition == nil && limit == syntax.NoLimit && skip == 0 && (order == nil || !r.has(Noisy) && !b.showsPublic) {
 		return r
 	}
 	top := b.relation(Top, r.Offset, r)

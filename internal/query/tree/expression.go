@@ -46,6 +46,10 @@ func conjuncts(conditions ...*Expr) (parts []*Expr) {
 			parts = append(parts, conjuncts(e.Args...)...)
 		case e.Kind == syntax.Call && e.Text == "coalesce" && len(e.Args) == 2 && Same(e.Args[1], boolean(false, 0)):
 			parts = append(parts, conjuncts(e.Args[0])...)
+		case isOperator(e, "<", "<=") && isAbsolute(e.Args[0]) && e.Args[1].Kind == syntax.Number: // so that a join sees the days that it allows
+			distance, most := e.Args[0].Args[0], e.Args[1]
+			least := operator("-", &Expr{Kind: syntax.Number, Offset: most.Offset, Text: "0"}, most)
+			parts = append(parts, operator(e.Text, least, distance), operator(e.Text, distance, most))
 		case negated && isOperator(e.Args[0], "not"):
 			parts = append(parts, conjuncts(e.Args[0].Args[0])...)
 		case negated && isOperator(e.Args[0], "or"):
@@ -57,6 +61,10 @@ func conjuncts(conditions ...*Expr) (parts []*Expr) {
 		}
 	}
 	return parts
+}
+
+func isAbsolute(e *Expr) bool {
+	return e.Kind == syntax.Call && e.Text == "abs" && len(e.Args) == 1 && e.Clauses == nil
 }
 
 // Same reports whether two resolved expressions are written alike.

@@ -17,6 +17,9 @@ import (
 // MaxRequestBytes bounds a job as it is sent.
 const MaxRequestBytes = 256 << 10
 
+// CodeNoRange refuses a request whose days follow neither from its range nor from its query.
+const CodeNoRange = "no_range"
+
 // Checks decides whether a request may go on to the pipeline. It reads no rows.
 type Checks struct {
 	Admission *admission.Controller
@@ -51,7 +54,7 @@ func (c Checks) Complete(ctx context.Context, request apitypes.JobRequest) (apit
 			if err != nil || !lacksRange {
 				return err
 			}
-			return takeRangeFromWhere(&request, statement, dataset, user)
+			return takeRangeFromWhere(&request, statement, dataset)
 		})
 		if err != nil {
 			return request, err
@@ -63,7 +66,7 @@ func (c Checks) Complete(ctx context.Context, request apitypes.JobRequest) (apit
 // takeRangeFromWhere fills in the missing ends of a request's range. They depend
 // on the query and the schema alone, never on which days are loaded, so that a
 // retry is the same request.
-func takeRangeFromWhere(request *apitypes.JobRequest, statement *query.Statement, dataset *catalog.Dataset, user *catalog.User) error {
+func takeRangeFromWhere(request *apitypes.JobRequest, statement *query.Statement, dataset *catalog.Dataset) error {
 	first, last, err := statement.Days(dataset.Schema)
 	if err != nil {
 		return err
@@ -75,7 +78,8 @@ func takeRangeFromWhere(request *apitypes.JobRequest, statement *query.Statement
 		request.To = *last
 	}
 	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		return apitypes.Errorf(http.StatusBadRequest, "no_range", "say which days to read: give from and to, or bound %s on both sides in WHERE", dataset.VisibleTo(user).Tables[0].Day.Column)
+		return apitypes.Errorf(http.StatusBadRequest, CodeNoRange, "say which days to read: give from and to, or bound %s on both sides in WHERE",
+			strings.Join(statement.DayColumns(dataset.Schema), " and "))
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/door"
+	"ration/internal/server/pipeline"
 )
 
 const (
@@ -71,11 +72,18 @@ func (s *Server) submitJob(c *call) error {
 	if served || err != nil {
 		return err
 	}
+	var outcome pipeline.Outcome
 	request, err := s.jobRequest(c)
-	if err != nil {
-		return err
+	if err == nil {
+		outcome, err = s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
+	} else {
+		outcome, err = s.Jobs.RetryAtDoor(c.context(), c.user, id, request, c.wait, err)
 	}
-	return c.replyOutcome(s.Jobs.Submit(c.context(), c.user, id, request, c.wait))
+	if door.IsForBrowsing(err) {
+		outcome, err = s.checks().Browse(c.context(), request.SQL)
+		outcome.ID = id
+	}
+	return c.replyOutcome(outcome, err)
 }
 
 func (s *Server) getJob(c *call) error {

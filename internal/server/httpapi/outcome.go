@@ -36,7 +36,10 @@ func (c *call) replyAnswer(outcome pipeline.Outcome) error {
 
 func appendOpening(body []byte, outcome pipeline.Outcome) []byte {
 	body = canonical.AppendString(append(body, `{"id":`...), outcome.ID)
-	body = outcome.From.Append(append(body, `,"state":"answered","from":"`...))
+	if body = append(body, `,"state":"answered",`...); outcome.From == nil { // see door.Checks.Browse
+		return body
+	}
+	body = outcome.From.Append(append(body, `"from":"`...))
 	body = outcome.To.Append(append(body, `","to":"`...))
 	return append(body, `",`...)
 }

@@ -27,6 +27,7 @@ import (
 type Jobs interface {
 	SharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error)
 	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
+	RetryAtDoor(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration, refusal error) (pipeline.Outcome, error)
 	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)
 	Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error)
 	Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error)

@@ -51,6 +51,10 @@ func (j *recordingJobs) Submit(_ context.Context, user *catalog.User, id string,
 	return cannedOutcome, nil
 }
 
+func (j *recordingJobs) RetryAtDoor(_ context.Context, _ *catalog.User, _ string, _ apitypes.JobRequest, _ time.Duration, refusal error) (pipeline.Outcome, error) {
+	return pipeline.Outcome{}, refusal
+}
+
 func (j *recordingJobs) AnsweredJobPage(context.Context, *catalog.Dataset, int, string) (apitypes.AnsweredJobs, error) {
 	return apitypes.AnsweredJobs{}, j.err
 }

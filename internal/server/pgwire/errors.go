@@ -66,6 +66,9 @@ func (s *session) explain(err error) *refusal {
 	}
 	failure := door.Explain(err, s.Logger, "postgres")
 	detail := "Reason: " + failure.Code + "."
+	if failure.Code == door.CodeNoRange {
+		detail += " Give them as in SET ration.from = '2026-01-01'; SET ration.to = '2026-12-31'."
+	}
 	if failure.Retryable() {
 		detail += " Send the same query at the same cost again, to any node. It will not pay twice."
 	}

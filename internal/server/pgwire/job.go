@@ -13,6 +13,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/query"
+	"ration/internal/server/door"
 	"ration/internal/server/pipeline"
 )
 
@@ -40,6 +41,9 @@ func (s *session) jobCommand(q question) (command, error) {
 			return nil, nil
 		}
 		outcome, err := s.runJob(q)
+		if door.IsForBrowsing(err) {
+			outcome, err = s.Browse(s.request.ctx, q.sql)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -52,7 +56,7 @@ func (s *session) jobCommand(q question) (command, error) {
 func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 	get := s.settings.get
 	request := apitypes.JobRequest{
-		SQL: sql, From: apitypes.FromWhere, To: apitypes.FromWhere,
+		SQL: sql, From: endOfRange(get("ration.from")), To: endOfRange(get("ration.to")),
 		Rho: json.Number(get("ration.rho")), Epsilon: json.Number(get("ration.epsilon")), Error: json.Number(get("ration.error")),
 	}
 	if request.Error != "" {
@@ -185,6 +189,7 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q que
 		}
 	}
 	switch {
+	case outcome.From == nil: // it read only lookups
 	case outcome.Reused:
 		s.notice("Charged rho 0: job %s reuses an earlier answer.", outcome.ID)
 	case outcome.Repeated:

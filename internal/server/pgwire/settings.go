@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"ration/internal/apitypes"
+	"ration/internal/day"
 	"ration/internal/query/syntax"
 )
 
@@ -42,6 +44,16 @@ func isCount(value string) bool {
 	return err == nil
 }
 
+// endOfRange reads a date. Anything else leaves that end to the query.
+func endOfRange(value string) (end day.Day) {
+	if end.UnmarshalText([]byte(value)) != nil {
+		return apitypes.FromWhere
+	}
+	return end
+}
+
+func isDate(value string) bool { return endOfRange(value) != apitypes.FromWhere }
+
 // timeoutOf reads such as 500, which is in milliseconds, 30s and 2min.
 func timeoutOf(value string) (time.Duration, error) {
 	if isAmount(value) {
@@ -58,6 +70,7 @@ var (
 	knownSettings = map[string]setting{
 		"ration.rho": {"", isAmount}, "ration.epsilon": {"", isAmount}, "ration.error": {"", isAmount}, "ration.patience": {"", isAmount},
 		"ration.min_group_size": {"0", isCount}, "ration.max_rows_per_day": {"0", isCount}, "ration.max_days": {"0", isCount}, "ration.max_groups": {"0", isCount},
+		"ration.from": {"", isDate}, "ration.to": {"", isDate},
 		"ration.intervals":  {"off", func(value string) bool { return isOn(value) || isOff(value) }},
 		"statement_timeout": {"0", func(value string) bool { timeout, err := timeoutOf(value); return err == nil && timeout >= 0 }},
 
@@ -196,8 +209,11 @@ func (s *session) setCommand(sql tokens) (command, error) {
 	if zone, ok := sql.cut("time", "zone"); ok {
 		sql = append(tokens{word("timezone"), word("to")}, zone...)
 	}
-	at := slices.IndexFunc(sql, func(token syntax.Token) bool { return token.Is("=") || token.Is("to") })
-	if at < 1 || at == len(sql)-1 {
+	at := 1
+	for sql.at(at).Is(".") {
+		at += 2
+	}
+	if at >= len(sql)-1 || !sql[at].Is("=") && !sql[at].Is("to") {
 		return command{}, refuse(stateSyntax, "write SET name = value, as in SET ration.rho = 0.001")
 	}
 	name, given := settingName(sql[:at]), sql[at+1:]

@@ -93,9 +93,7 @@ func forPlanner(sql tokens) tokens {
 	plain := make(tokens, 0, len(sql))
 	for len(sql) > 0 {
 		first, previous := sql[0], plain.at(len(plain)-1)
-		if isName(first) && first.Text == "public" && sql.at(1).Is(".") && len(sql) > 2 && (previous.Is("from") || sql.at(3).Is(".")) {
-			plain, sql = append(plain, syntax.Token{Kind: sql[2].Kind, Spaced: true, Text: sql[2].Text}), sql[3:]
-		} else if count, ok := rowCount(previous, first); ok {
+		if count, ok := rowCount(previous, first); ok {
 			plain, sql = append(plain, count), sql[1:].afterCasts()
 		} else if list, rest := membership(sql); list != nil {
 			plain, sql = append(plain, list...), rest

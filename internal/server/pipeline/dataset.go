@@ -1,10 +1,16 @@
 package pipeline
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"net/http"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/ledger/client"
+	"ration/internal/query"
 	"ration/internal/query/syntax"
 )
 
@@ -21,4 +27,36 @@ func DatasetWith(view *catalog.View, names ...string) (*catalog.Dataset, *apityp
 	default:
 		return datasets[0], nil
 	}
+}
+
+// RetryAtDoor returns the refusal of a request that failed a door's checks, unless it is the retry of a stored job.
+// Such a job's query can stop making sense, because a later dataset has a table of the same name.
+func (s *Service) RetryAtDoor(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration, refusal error) (Outcome, error) {
+	_, ofQuery := errors.AsType[*query.Error](refusal)
+	if !ofQuery && !apitypes.HasCode(refusal, syntax.AmbiguousName) || len(s.Catalog.View().Datasets()) < 2 {
+		return Outcome{}, refusal
+	}
+	outcome, err := s.report(ctx, user, id, time.Now().Add(wait), func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
+		stored, err := s.Ledger.Find(ctx, user, id)
+		if err == nil && !isRetryOf(stored, request) {
+			return nil, client.ErrUnknownJob
+		}
+		return stored, err
+	})
+	if errors.Is(err, client.ErrUnknownJob) {
+		err = refusal
+	}
+	return outcome, err
+}
+
+// isRetryOf reports whether a request is a stored job's, apart from any ends of the range that it leaves to its query.
+func isRetryOf(stored *client.Job, request apitypes.JobRequest) bool {
+	first, _, _ := chargeOf(&stored.Request) // a request that cannot be read equals no other
+	if request.From == apitypes.FromWhere {
+		request.From = first.From
+	}
+	if request.To == apitypes.FromWhere {
+		request.To = first.To
+	}
+	return bytes.Equal(stored.Text, identityOf(request))
 }

@@ -1,16 +1,31 @@
 package pipeline
 
 import (
+	"cmp"
+	"errors"
 	"net/http"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
+	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/schema"
 )
 
 var errUpgrading = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
-	"Release 0.3.0 gives this query wrong intervals or wrong marks of partial periods, so it runs only once every node is upgraded. Retry with the same ID.")
+	"Release 0.3.0 could not answer this query rightly, so it runs only once every node is upgraded. Retry with the same ID.")
+
+// prepareWhileUpgrading plans a query beside nodes of release 0.3.0. It refuses one for good only if that refusal will still hold after the upgrade.
+func prepareWhileUpgrading(statement *query.Statement, dataset *schema.Dataset, days day.Range, ask privacy.Ask) (*query.Plan, error) {
+	plan, err := query.PrepareBeside030(statement, dataset, days, ask)
+	if _, refused := errors.AsType[*query.Error](err); !refused {
+		return plan, err
+	}
+	_, err = query.Prepare(statement, dataset, days, ask)
+	return nil, cmp.Or(err, error(errUpgrading))
+}
 
 var _ client.Replanner = worker{}
 

@@ -5,7 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/schema"
 )
 
 func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
@@ -26,5 +32,19 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	}
 	if !isSought(job.Fingerprint) || isSought(plan.Fingerprint[:]) {
 		t.Error("a repeat would miss the mended answer, or take the old one")
+	}
+}
+
+func TestOnlyAQueryThatWillRunAfterTheUpgradeIsToldToRetry(t *testing.T) {
+	for sql, code := range map[string]string{
+		"SELECT MAX(age) FROM visits":                             catalog.CodeUpgrading,
+		"SELECT COUNT(*) FROM (SELECT age FROM visits) v":         catalog.CodeUpgrading,
+		"SELECT COUNT(*) FROM visits WHERE starts_with(sex, 'F')": catalog.CodeUpgrading,
+		"SELECT COUNT(*) FROM (SELECT height FROM visits) v":      "unknown_column",
+	} {
+		statement, _ := query.Parse(sql)
+		if _, err := prepareWhileUpgrading(statement, schema.Of(synth.Schema()), day.Range{}, privacy.Ask{Rho: "0.01"}); !apitypes.HasCode(refusal(err), code) {
+			t.Errorf("%s: got %v, want %s", sql, err, code)
+		}
 	}
 }

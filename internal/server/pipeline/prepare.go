@@ -95,7 +95,7 @@ func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes
 		if dataset, refusal = DatasetWith(view, statement.Tables()...); refusal != nil {
 			return notInCatalog{version: view.Version, refusal: refusal}
 		}
-		prepare := query.PrepareBeside030
+		prepare := prepareWhileUpgrading
 		if key.upgraded {
 			prepare = query.Prepare
 		}

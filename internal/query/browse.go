@@ -1,0 +1,31 @@
+package query
+
+import (
+	"slices"
+
+	"ration/internal/privacy"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+	"ration/internal/schema"
+)
+
+// A query of lookups alone, such as SELECT * FROM codes, reads only the schema. It is no job: it has no days, cost, noise or receipt.
+
+// ReadsOnlyLookups reports whether the statement is one for Browse.
+func (s *Statement) ReadsOnlyLookups(dataset *schema.Dataset) bool {
+	return s.tree.Tables != nil && !slices.ContainsFunc(s.tree.Tables, func(source *syntax.Source) bool { return dataset.Lookup(source.Table) == nil })
+}
+
+// Browse plans a query of lookups alone. It returns a function that makes the answer in the form of Plan.Release, and that function's work.
+func (s *Statement) Browse(dataset *schema.Dataset) (answer func() []byte, work Work, err error) {
+	defer syntax.Catch(s.tree.SQL, &err)
+	p := &Plan{table: dataset.Tables[0], unitText: "none: lookups are public", query: &tree.Query{}}
+	p.rules.Sampler = Sampler
+	p.setOuter(s.bindPublic(dataset))
+	p.checkOuterSize()
+	return func() []byte { return p.releaseParts(nil, privacy.Seed{}, nil, nil) }, p.Work, nil
+}
+
+func (s *Statement) bindPublic(dataset *schema.Dataset) *tree.Program {
+	return tree.BindPublic(s.tree, dataset, (&pauser{sharer: s.sharer}).count)
+}
