@@ -93,7 +93,7 @@ func (a *applier) apply(before *State) error {
 		return err
 	}
 	// A correction may move a row to another day, so every day must know all of the load's keys.
-	if (a.load.Kind == Correct || a.load.Kind == Delete) && (a.tallies != nil || a.hasStoredRows()) {
+	if a.load.Kind.GoesByKey() && a.hasStoredRows() || a.searches() {
 		if err := a.eachRun(a.noteKeys); err != nil {
 			return err
 		}
@@ -126,6 +126,9 @@ func (a *applier) hasStoredRows() bool {
 
 func (a *applier) noteKeys(_ day.Run, _ day.Range, sent []DayRows) error {
 	for _, rows := range sent {
+		if !a.load.Kind.GoesByKey() && len(a.chooser.keys) > mostSearchedRows {
+			break
+		}
 		for row, key := range rows.Keys {
 			if number, found := a.state.numbers.find(rows.Patients[row]); found && key != 0 {
 				a.chooser.noteKey(number, key)

@@ -299,3 +299,28 @@ func TestAVisitThatIsSentAgainAfterAnUpdateIsNotTakenForANewOne(t *testing.T) {
 		}
 	}
 }
+
+func TestATrialFindsTheOldDayOfAMovedRowInMemoryAndInFiles(t *testing.T) {
+	t.Parallel()
+	files, table := newFiles(), newDataset(0, 0).Tables[1]
+	table.Key = "visit"
+	visit := func(of day.Day, patient, key uint64) Load {
+		rows := visitsOf(of, patient)
+		rows.Keys = []uint64{key}
+		return loadOf(table, Append, files, rows)
+	}
+	unmerged := must(Empty(allHashes).Apply(visit(3, 1, 7), files))
+	for _, s := range []*State{unmerged, restarted(unmerged, files)} {
+		s = must(s.Apply(visit(4, 2, 8), files))
+		for _, of := range []day.Day{5, 300} {
+			if _, tallies := try(t, s, visit(of, 2, 7), files); tallies[0].Unreached != nil {
+				t.Errorf("another patient's key was found: %+v", tallies[0].Unreached)
+			}
+			for old, moved := range map[day.Day]Load{3: visit(of, 1, 7), 4: visit(of, 2, 8)} {
+				if _, tallies := try(t, s, moved, files); tallies[0].Unreached == nil || tallies[0].Unreached.Day != old {
+					t.Errorf("the row of %s was found as %+v", old, tallies[0].Unreached)
+				}
+			}
+		}
+	}
+}

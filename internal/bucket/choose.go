@@ -18,7 +18,7 @@ type chooser struct {
 	// only from the patient file and the day, since that file may change between loads. ownColumns owe nothing to that file.
 	allColumns, visitColumns, ownColumns []int
 
-	keys          map[patientKey]bool // of the rows that Correct or Delete removes
+	keys          map[patientKey]bool // of the load's rows
 	foundKeys     map[patientKey]bool // those of keys for which it has found a row
 	keyedPatients RowSet              // the numbers in keys
 
@@ -63,10 +63,14 @@ func (c *chooser) noteKey(number uint32, key uint64) {
 	c.keyedPatients.Add(int(number))
 }
 
+// noteFoundKeys notes the keys of the stored rows that the load removes or repeats.
 func (c *chooser) noteFoundKeys(stored []row) {
+	if len(c.keys) == 0 {
+		return
+	}
 	for _, r := range stored {
-		if r.leaves {
-			c.foundKeys[patientKey{r.rows.Patients[r.position], r.key()}] = true
+		if key := (patientKey{r.rows.Patients[r.position], r.key()}); (r.leaves || r.paired) && c.keys[key] {
+			c.foundKeys[key] = true
 		}
 	}
 }
@@ -98,10 +102,10 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		}
 	}
 	after, stored := c.remove(before, visiting)
-	if c.load.Kind == Correct || c.load.Kind == Delete {
+	if c.load.Kind.GoesByKey() {
 		tally.Displaced = int64(before.len() - after.len())
-		c.noteFoundKeys(stored)
 	}
+	c.noteFoundKeys(stored)
 	for i, one := range stored {
 		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})
 	}
@@ -198,6 +202,7 @@ func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
 	c.staying = slices.DeleteFunc(c.staying, func(r row) bool { return !c.mayHaveSent(r) })
 	tally.MeetsUnnamed = tally.MeetsUnnamed || c.load.Kind == Replace && len(c.staying) > 0
 	tally.Repeated += int64(pairOff(c.staying, c.rivals, c.visitColumns))
+	c.noteFoundKeys(c.staying)
 	for _, r := range c.rivals {
 		if r.paired && r.key() == 0 && free > 0 {
 			tally.Repeats, free = tally.Repeats+1, free-1

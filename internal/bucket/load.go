@@ -38,6 +38,9 @@ func (k Kind) Withdraws() bool { return k == Erase || k == Retire }
 // Folds reports whether a load may free a patient's place on a day. The ledger must then fold all of the load's days.
 func (k Kind) Folds() bool { return k != Append && k != AppendRepeats && !k.Withdraws() }
 
+// GoesByKey reports whether the keys of a load's rows say which stored rows it removes.
+func (k Kind) GoesByKey() bool { return k == Correct || k == Delete }
+
 // A Seed is a load's secret randomness.
 type Seed = [16]byte
 

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 )
 
 // Merge writes all that the State holds only in memory, and returns the same State as files.
 // Each run that loads have changed becomes one new segment. Other files stay as they are.
 func (s *State) Merge(files Files) (_ *State, err error) {
 	next := s.clone()
+	next.keyPrints = new(sync.Map)
 	if err := next.mergeParts(s.partKeys(), files); err != nil {
 		return nil, err
 	}

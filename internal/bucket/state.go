@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"ration/internal/day"
@@ -38,6 +39,8 @@ type State struct {
 	erased     erasedPatients
 	// unread is set by Decode, which leaves the lists in numbers and erased on disk. It keeps what readPatients read.
 	unread *atomic.Pointer[State]
+	// keyPrints keeps, until the next merge, what printsOf has found in some segments' files.
+	keyPrints *sync.Map
 }
 
 type partKey struct {
@@ -49,7 +52,7 @@ type partKey struct {
 func Empty(hashes Range) *State {
 	return &State{
 		hashes: hashes, begins: math.MaxInt32, kept: map[day.Run]*keptRun{}, parts: map[partKey]*Part{},
-		unrecorded: map[day.Run]dayMask{}, firstNulls: map[int][]uint32{},
+		unrecorded: map[day.Run]dayMask{}, firstNulls: map[int][]uint32{}, keyPrints: new(sync.Map),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"regexp"
 	"strconv"
 
 	"ration/internal/day"
@@ -25,6 +26,12 @@ func (f *field) readID(text []byte, kind table.Kind) ([]byte, Problem) {
 	}
 	if isBlank(text) {
 		return nil, Empty
+	}
+	if len(text) > 4 && !allDigits(text[len(text)-4:]) && groupedNumber.Match(text) {
+		if bytes.Count(text, []byte(".")) == 1 && bytes.HasSuffix(text, []byte(".000")) {
+			return nil, Unreadable // 17.000 is 17, or 17000
+		}
+		text = notDigit.ReplaceAll(text, nil)
 	}
 	if text = cutZeroFraction(text); !allDigits(text) {
 		const uuidBytes = 36
@@ -50,6 +57,9 @@ func (f *field) readID(text []byte, kind table.Kind) ([]byte, Problem) {
 	}
 	return text, 0
 }
+
+// groupedNumber matches a number whose thousands a spreadsheet has set off, as in 20,001.
+var groupedNumber, notDigit = regexp.MustCompile(`^[1-9]\d{0,2}([,.'’\p{Zs}]\d{3})+$`), regexp.MustCompile(`\D`)
 
 // floatDigits has the length up to which a type of float holds every whole number.
 var floatDigits = map[table.Kind]int{table.Float16: 3, table.Float32: 7, table.Float64: 15}

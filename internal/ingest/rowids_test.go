@@ -12,7 +12,8 @@ func TestAnIDHasOneCodeInEverySpelling(t *testing.T) {
 	for _, spellings := range [][]string{
 		{"17", "0017", "17.0"}, {"0", "000"}, {"100000", "1e+05"}, {"1e5"}, {"V17"}, {"v17"}, {"4000000017", "4000000017.0"},
 		{"6f9619ff-8b86-d011-b42d-00c04fc964ff", "6F9619FF-8B86-D011-B42D-00C04FC964FF"},
-		{"", "none", "1.23457E+15"},
+		{"20001", `"20,001"`, "20.001", "20 001", "20\u202f001"}, {"20-001"},
+		{"", "none", "1.23457E+15", "17.000"},
 	} {
 		days, _, err := readDays(s, write(t, "id,date,visit\n1,20261201,"+strings.Join(spellings, "\n1,20261201,")), Options{Days: december})
 		if err != nil {

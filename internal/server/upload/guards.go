@@ -38,7 +38,7 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
 	_, formErr := t.newIDForm()
-	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkLostDays(), t.checkReach(), t.checkRepeats(), t.checkLosses())
+	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkReach(), t.checkLosses())
 }
 
 // checkIsNewest keeps a commit that was long on its way from undoing a load that was confirmed meanwhile.
@@ -127,8 +127,8 @@ func (t *trial) checkReach() error {
 			"It can't replace them, so a corrected row would count twice. If they came from %s, load their days without --source, and give --source only for later days. "+
 			"If they are all to stay, give --repeats skip", t.quote(lacked), t.Source)
 	case t.unreached != nil && t.unreached.IsOwn:
-		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay, as it is outside --from and --to; "+
-			"widen them, or give --repeats skip if these are two rows", t.unreached.Day)
+		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay; "+
+			"to change that row, have its day within --from and --to and don't give --append, or give --repeats skip if these are two rows", t.quoteDay(t.unreached.Day))
 	case t.unreached != nil:
 		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay, as only one of the two loads "+
 			"names a source; give --source only if the earlier load did, or --repeats skip if these are two rows", t.quoteDay(t.unreached.Day))

@@ -96,7 +96,7 @@ func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []b
 		if rows.Rows, body, err = ingest.CutDay(body); err == nil {
 			rows.Rows, rows.Keys, err = ingest.CheckUploaded(table, rows.Rows)
 		}
-		if err == nil && t.needsKeys() && slices.Contains(rows.Keys, 0) {
+		if err == nil && t.Kind.GoesByKey() && slices.Contains(rows.Keys, 0) {
 			err = errors.New("a row has no key")
 		}
 		if err != nil {

@@ -211,14 +211,22 @@ func TestACorrectionStopsIfItsRowIsOutOfItsReach(t *testing.T) {
 			c.stopsAsUnsure("only one of the two loads", err)
 			if to != first {
 				_, err = c.loadDay(to, false, []string{fmt.Sprintf("2,%s,3,own", to)})
-				c.stopsAsUnsure("2020-12-01, which would stay, as it is outside", err)
+				c.stopsAsUnsure("2020-12-01, which would stay; to change", err)
 			}
 		}
 		c.options.Source = ""
 		_, err := c.load(t.Context(), 1, false, "2,2020-12-01,3,own")
 		c.stopsAsUnsure("only one of the two loads", err)
 	}
+	c.options = load.Options{Source: "north"}
+	_, appended := c.load(t.Context(), 2, true, "2,2020-12-02,2,own")
+	_, replaced := c.loadDay(first+1, false, []string{"2,2020-12-02,2,own"})
+	c.stopsAsUnsure("2020-12-01, which would stay", appended)
+	c.stopsAsUnsure("2020-12-01, which would stay", replaced)
 	c.equal(len(c.dataset().Loads), 2)
+	for _, appends := range []bool{true, false} {
+		c.loaded(c.load(t.Context(), 2, appends, "2,2020-12-01,2,own", "2,2020-12-02,2,another"))
+	}
 
 	c.options = load.Options{Source: "south", Correct: true}
 	c.equal(c.loaded(c.load(t.Context(), 1, false, "2,2020-12-01,4,own")).Kept, int64(1))

@@ -131,7 +131,7 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 	case declared == nil || int(t.Table) >= len(declared.Tables) || t.Kind > bucket.ReplaceAll ||
 		t.Kind == bucket.ReplaceAll && t.Source != "" || t.Kind == bucket.Replace && t.Source == "":
 		return errUnknownLoad
-	case t.needsKeys() && t.table(dataset).Key == "":
+	case t.Kind.GoesByKey() && t.table(dataset).Key == "":
 		return apitypes.Errorf(http.StatusBadRequest, "no_key", "--correct and --delete find rows by their key, and the schema of %s declares none", t.table(dataset).Name)
 	case t.Kind == bucket.Delete && dataset.MissingDay(int(t.Table), t.Days) != nil:
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is not loaded, and --delete creates no day; check --from and --to", dataset.MissingDay(int(t.Table), t.Days))
@@ -142,8 +142,6 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 	}
 	return checkDays(t.Days)
 }
-
-func (t ticket) needsKeys() bool { return t.Kind == bucket.Correct || t.Kind == bucket.Delete }
 
 // table returns the load's table as it was declared when the load began.
 func (t ticket) table(dataset *catalog.Dataset) *schema.Schema {

@@ -67,7 +67,7 @@ func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidat
 // add includes one bucket's tally of the day at an index.
 func (t *trial) add(index int, tally bucket.Tally) {
 	guarded := *cmp.Or(tally.Unerased, &tally.Tally)
-	if t.needsKeys() {
+	if t.Kind.GoesByKey() {
 		guarded.Displaced = max(guarded.Displaced, int64(tally.Changed+tally.Removed))
 	}
 	t.tallies[index] = t.tallies[index].Plus(guarded)
