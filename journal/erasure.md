@@ -32,6 +32,9 @@ Time is not hidden. An erasure takes longer if there are rows to remove, and a r
 
 One patient is in one bucket, and the other buckets only add nothing to their lists. Under `days_per_year`, the record of kept days says which days to read. The keepers write the new segments during the trial, while jobs go on, and the next checkpoint names them.
 
+On three nodes with a vault, and 20,000 patients' three years in three tables, erasing one patient took 0.45 s and replaced 23 of 805 files. Erasing 3,000 took 1.3 s and replaced 601. Each was complete within 3 s more.
+These are single runs on a busy machine.
+
 ## Reuse and shared tables
 
 A released answer is not taken back. A purchase of a shared table names the last load *of its table*, and an erasure is of no table. So shared tables stay in use and none is bought again, and a free answer from them still includes the patients, under its noise.

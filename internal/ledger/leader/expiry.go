@@ -39,7 +39,10 @@ type expiry struct {
 
 // expiryOf makes a job due at once if its token is revoked, its access withdrawn, or one of its days retired. Ending it then cancels it.
 func expiryOf(s *state.Shard, waiter *pb.Waiter) expiry {
-	if s.HasLostAccess(waiter.Claim, waiter.RevokedAt) || s.IsRetired(waiter.Claim) {
+	if s.IsRetired(waiter.Claim) {
+		return expiry{0, waiter.Ticket}
+	}
+	if s.HasLostAccess(waiter.Claim, waiter.RevokedAt) {
 		return expiry{0, waiter.Ticket}
 	}
 	return expiry{waiter.ExpiryMillis, waiter.Ticket}

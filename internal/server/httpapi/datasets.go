@@ -124,7 +124,7 @@ func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Da
 				continue
 			}
 			spans := []apitypes.Span{}
-			for _, run := range dataset.TableDays(table.Position, allDays) {
+			for _, run := range dataset.TableDays(table.Position, dataset.UnretiredDays()) {
 				spans = append(spans, apitypes.Span{From: run.First, To: run.Last})
 			}
 			described.LoadedTables[table.Name] = spans

@@ -79,7 +79,7 @@ func (s *Service) isNewest(dataset *catalog.Dataset) bool {
 
 // buyAll takes the newest run of days first. One whose shard is down does not hold up the others.
 func (r *round) buyAll(ctx context.Context) (err error) {
-	days, orders := r.dataset.LoadedDays(), r.dataset.Settings.Orders()
+	days, orders := r.dataset.UnretiredDays(), r.dataset.Settings.Orders()
 	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.isNewest(r.dataset); run-- {
 		part := run.Days().Intersect(days)
 		if slices.ContainsFunc(orders, func(order *budget.Order) bool { return order.Covers(int(days.Last - part.Last)) }) {

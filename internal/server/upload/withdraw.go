@@ -50,7 +50,8 @@ func (s *Service) withdraw(ctx context.Context, w withdrawal) error {
 		return explain(err)
 	}
 	s.catalog.Announce(ctx, load.Version)
-	return s.ledger.AwaitLoad(ctx, s.catalog.View().DatasetByID(w.dataset), load.Days, load.Version)
+	dataset := s.catalog.View().DatasetByID(w.dataset)
+	return s.ledger.AwaitLoad(ctx, dataset, dataset.LoadedDays(), load.Version) // a home of retired days may not know yet that they are
 }
 
 func (s *Service) decideWithdrawal(ctx context.Context, w withdrawal) (load catalog.Load, _ error) {
