@@ -18,25 +18,25 @@ There are no rules that deny. So joining a group never takes anything away, and 
 |---|---|
 | Plan under a schema without the hidden columns | The same words would mean different things to two analysts (`*`, `NATURAL JOIN`, a name that falls through to an outer query). Reuse, kept plans and the finishing of a charged job on another node all assume one meaning. |
 | Note the columns that the planner reads | There are two binders, and they fail with messages about a column's type and values before they end. Each later change to them could open a hole. |
-| **Walk the parsed statement before any planning** | Chosen. It takes linear time and needs only names. |
+| Walk the parsed statement before any planning | Built first, and replaced. It was a third copy of SQL's rules of scope, and [gave a hidden column away](access-trial.md) where it differed from the binder. It also refused many harmless queries. |
+| Look for hidden columns in the bound tree | Binding under the whole schema can fail first, with a message about a hidden column. |
+| **Bind with the hidden columns and without them, and compare** | Chosen. It knows no syntax, so new syntax cannot open a hole. |
 
-**Claim.** A statement that passes the walk has no expression that depends on a hidden column.
+**Claim.** The answer to a statement that passes does not depend on anything hidden.
 
-A stored column gets into an expression only by its name (also in `USING`), or without a name: through `*`, `NATURAL`, or a list that renames columns by position.
-For each source in `FROM`, the walk knows the hidden names that the source offers. A table offers its own. A subquery offers those that its stars pass on. The walk refuses:
+The parser lists every table and lookup that a statement names, and a hidden one is refused. Then there are two cases.
 
-- a hidden table or lookup, wherever it is named;
-- a name that any source in scope offers as hidden, even if an inner source would win;
-- `NATURAL`, or a renaming list, on a source that offers a hidden name;
-- a star that passes on a hidden name, unless its query has no `DISTINCT`, no `GROUP BY` and no term by position, and stands in `FROM`, `WITH` or `EXISTS`.
+- A flat statement is one `SELECT` from one table, with no star. It reaches a column only by its name, so any hidden name in it is refused.
+- Any other statement must have the same normal form under the visible schema and under the whole one. The normal form names each stored column that the tree reads, and the first tree has no hidden one. Reuse already relies on equal forms meaning the same.
 
-So a hidden column keeps its name wherever it is passed, nothing compares it on the way, and that name is never used. The walk can refuse too much, and a table's name before the column mends that.
+The binder drops a join to bands if no declared value is in two of them. So the comparison alone would tell an analyst about a hidden column's values. The statement is therefore first compared under
+a schema in which each hidden column is an ID, which declares no values.
 
 The statement is then described under the schema without the hidden things. So a message that lists names lists only visible ones. A message about a column's values needs
 a query that names the column. An analyst who guesses a hidden name is told that it is denied, since a person needs to know whom to ask.
 
 Both doors call the check in `door`, before the pipeline. Reuse, answers from shared tables, quotes, offers and dry runs all start from a checked statement. An answer from a shared table
-that has a hidden column is a sum over that column. Reading an answered job by its ID walks the job's stored statement again.
+that has a hidden column is a sum over that column. Reading an answered job by its ID checks the job's stored statement again, under the revision of the schema that it was planned under.
 
 ## A withdrawal binds
 
@@ -61,6 +61,7 @@ new rule would then have cancelled nearly everybody's jobs on every dataset, and
   where tokens use SHA-256, so no text is a token for it. A name is chosen once, and starts with `sso:`. A local name cannot have a colon.
 - **Groups.** The catalog records the groups of the newest token that it has seen. A request has the groups that are both in its token and on record. So an old token cannot bring a group
   back, and a known user needs no majority: if the record cannot be changed, new groups wait and lost ones are lost at once. Standings follow the record.
+- **Expiry.** A provider's token lasts minutes, and a job may wait for days. So its end does not cancel a job, as the end of a local token does. Reading the answer needs a valid token.
 - **Keys** are in the catalog, so a node that restarts needs no provider. A node that meets an unknown key fetches the keys, uses them at once, and then tries to record them. go-oidc's own key set
   was not used, since it is only in memory and fetches again for every forged token.
 - **Addresses.** A node calls only the three addresses that were recorded when an operator named the issuer, and follows no redirect. It ignores `jku`, `x5u`, `jwk` and distributed claims.

@@ -79,7 +79,7 @@ func (p *planner) column(e *syntax.Expr) *expr.Node {
 	if i := p.table.Index(e.Text); i >= 0 {
 		return p.variable(i+1, e.Offset)
 	}
-	if p.itemNamed(e) != nil && p.itemNamed(e).Kind != syntax.Column {
+	if itemNamed(p.tree, e) != nil && itemNamed(p.tree, e).Kind != syntax.Column {
 		syntax.Refuse(syntax.UnknownColumn, e.Offset, "the result column %s can be named only on its own, in GROUP BY or ORDER BY: repeat its expression here", e.Text)
 	}
 	names := []string{p.table.Day.Column}
@@ -105,8 +105,8 @@ func (p *planner) variable(number, offset int) *expr.Node {
 }
 
 // itemNamed returns the selected expression that a bare name stands for, or nil.
-func (p *planner) itemNamed(e *syntax.Expr) *syntax.Expr {
-	for _, item := range p.tree.Items {
+func itemNamed(s *syntax.Select, e *syntax.Expr) *syntax.Expr {
+	for _, item := range s.Items {
 		if e.Kind == syntax.Column && e.Table == "" && e.Bound == nil && item.Name == e.Text {
 			return item.Expr
 		}
@@ -120,7 +120,7 @@ func (p *planner) referent(e *syntax.Expr) *syntax.Expr {
 	if e.Kind == syntax.Number {
 		return p.tree.Items[tree.ItemAt(e, len(p.tree.Items))].Expr
 	}
-	if item := p.itemNamed(e); item != nil {
+	if item := itemNamed(p.tree, e); item != nil {
 		return item
 	}
 	return e
@@ -132,7 +132,7 @@ func (p *planner) hidesAlias(e *syntax.Expr) bool {
 	if e.Kind != syntax.Column || !p.isColumn(e.Text) {
 		return false
 	}
-	item := p.itemNamed(e)
+	item := itemNamed(p.tree, e)
 	if e.Text == strings.ToLower(e.Text) || item == nil || item.Kind == syntax.Column && strings.EqualFold(item.Text, e.Text) {
 		return true
 	}

@@ -46,3 +46,16 @@ func (d *Dataset) Without(hidden Hidden) *Dataset {
 	}
 	return &visible
 }
+
+// WithStandIns returns the dataset with an ID in the place of each hidden column. An ID declares no values and no bounds.
+func (d *Dataset) WithStandIns(hidden Hidden) *Dataset {
+	blinded := d.clone()
+	for _, table := range blinded.Tables {
+		for i, c := range table.Columns {
+			if hidden.Covers(table.Name, c.Name) {
+				table.Columns[i] = Column{Name: c.Name, Number: c.Number, Type: ID}
+			}
+		}
+	}
+	return blinded
+}

@@ -44,20 +44,23 @@ const (
 // clinic is a cluster with one day of the dataset clinic.
 type clinic struct {
 	*clustertest.Cluster
-	t *testing.T
+	t      *testing.T
+	folder string
 }
 
 func start(t *testing.T, options clustertest.Options) *clinic {
-	c, folder := &clinic{clustertest.Start(t, options), t}, t.TempDir()
-	for name, text := range map[string]string{
-		"clinic.yaml": clinicSchema, "codes.csv": "code,meaning\nF,secret3\n",
-		"visits.csv": "patient,day,sex,diagnosis_secret\n1,2024-01-01,F,secret1\n2,2024-01-01,M,secret2\n",
-	} {
-		must(t, os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600))
-	}
-	c.Run("dataset", "create", filepath.Join(folder, "clinic.yaml"))
-	c.Run("load", "clinic", filepath.Join(folder, "visits.csv"), "--table", "visits", "--from", today.String(), "--to", today.String())
+	c := &clinic{clustertest.Start(t, options), t, t.TempDir()}
+	c.write("codes.csv", "code,meaning\nF,secret3\n")
+	c.Run("dataset", "create", c.write("clinic.yaml", clinicSchema))
+	visits := c.write("visits.csv", "patient,day,sex,diagnosis_secret\n1,2024-01-01,F,secret1\n2,2024-01-01,M,secret2\n")
+	c.Run("load", "clinic", visits, "--table", "visits", "--from", today.String(), "--to", today.String())
 	return c
+}
+
+func (c *clinic) write(name, text string) (path string) {
+	path = filepath.Join(c.folder, name)
+	must(c.t, os.WriteFile(path, []byte(text), 0o600))
+	return path
 }
 
 func (c *clinic) addUser(name, role string) (token string) {

@@ -90,7 +90,7 @@ func (c *clinic) expectInExport(texts ...string) {
 
 func TestAChangeOfRolesLeavesAnOperator(t *testing.T) {
 	t.Parallel()
-	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
+	c := &clinic{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t}
 	olga := c.Admin.WithToken(c.addUser("olga", "operator"))
 	demote := func(name string) error {
 		_, err := olga.ChangeUser(t.Context(), name, client.UserChange{Roles: []string{"auditor"}})

@@ -163,7 +163,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		scales = pb.NewScales(r.Scales)
 	}
 	return &pb.Job{
-		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.Standing(), UntilMillis: max(0, user.Until.UnixMilli()),
+		Id: r.ID, Claim: pb.NewClaim(r.Dataset, r.Claim), Request: r.Text, RevokedAt: user.Standing(), UntilMillis: untilMillis(user),
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
@@ -272,4 +272,13 @@ func jobIn(reply *pb.Reply, submitted *pb.Job) *Job {
 	job := JobOf(record, pb.Decode[pb.Record](reply.Source))
 	job.Created = reply.Created
 	return job
+}
+
+// untilMillis returns when a user's waiting job is to be cancelled, or 0 for never. An operator gives a local token
+// an end so that access ends. A provider's token lasts only minutes, and its end just asks its bearer to sign on again.
+func untilMillis(user *catalog.User) int64 {
+	if !user.IsLocal() {
+		return 0
+	}
+	return max(0, user.Until.UnixMilli())
 }

@@ -100,7 +100,7 @@ var plantedBugs = map[string][]patch{
 		{"ledger/state/decide.go", "case s.HasLostAccess(job.Claim, job.RevokedAt):", "case false:"},
 	},
 	"a revoked token spends after waiting": {
-		{"ledger/leader/expiry.go", "if s.HasLostAccess(waiter.Claim, waiter.RevokedAt) {", "if false {"},
+		{"ledger/leader/expiry.go", "s.HasLostAccess(waiter.Claim, waiter.RevokedAt)", "false"},
 		{"ledger/state/decide.go", " || s.HasLostAccess(job.Claim, record.Job.RevokedAt)", ""},
 		{"ledger/state/decide.go", "case s.HasLostAccess(job.Claim, job.RevokedAt):",
 			"case arrives && s.HasLostAccess(job.Claim, job.RevokedAt):"},

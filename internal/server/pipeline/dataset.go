@@ -31,14 +31,17 @@ func DatasetWith(view *catalog.View, names ...string) (*catalog.Dataset, *apityp
 
 // RetryAtDoor returns the refusal of a request that failed a door's checks, unless it is the retry of a stored job.
 // Such a job's query can stop making sense, because a later dataset has a table of the same name.
+// A later column can also make a name ambiguous, or bring something hidden into DISTINCT *.
 func (s *Service) RetryAtDoor(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration, refusal error) (Outcome, error) {
 	_, ofQuery := errors.AsType[*query.Error](refusal)
-	if !ofQuery && !apitypes.HasCode(refusal, syntax.AmbiguousName) || len(s.Catalog.View().Datasets()) < 2 {
+	isDenied, datasets := apitypes.HasCode(refusal, apitypes.CodeAccessDenied), s.Catalog.View().Datasets()
+	mayHaveChanged := len(datasets) > 1 || len(datasets) == 1 && datasets[0].Revision != 0
+	if !ofQuery && !isDenied && !apitypes.HasCode(refusal, syntax.AmbiguousName) || !mayHaveChanged {
 		return Outcome{}, refusal
 	}
 	outcome, err := s.report(ctx, user, id, time.Now().Add(wait), func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
 		stored, err := s.Ledger.Find(ctx, user, id)
-		if err == nil && !isRetryOf(stored, request) {
+		if err == nil && (!isRetryOf(stored, request) || isDenied && states[stored.State] != apitypes.Answered) {
 			return nil, client.ErrUnknownJob
 		}
 		return stored, err
