@@ -1,4 +1,4 @@
-// Rowtime measures how far one more row moves the mean time of a scan, and compares that
+// Rowtime measures how far one more patient's day moves the mean time of a scan, and compares that
 // with what the scan's price assumes. It times the scan alone, in this process, and so
 // resolves nanoseconds where a client resolves microseconds. bench/timing runs it.
 package main
@@ -91,8 +91,8 @@ func queries() [][2]string {
 	}
 }
 
-// dayRows returns a day. Its rows are all alike, or all drawn at random. The
-// added row has the least code in every column, so that it moves every other row along.
+// dayRows returns a day. Its rows are all alike, or all drawn at random. The added
+// patient has a whole day's rows, with the least code in every column, so that they move every other row along.
 func dayRows(count int, alike, added bool) column.Rows {
 	random, rows := rand.New(rand.NewPCG(2, 2)), column.Rows{Codes: make([][]uint32, len(visits.Columns))}
 	add := func(code func(size uint32) uint32) {
@@ -109,7 +109,10 @@ func dayRows(count int, alike, added bool) column.Rows {
 		}
 	}
 	if added {
-		add(func(uint32) uint32 { return 0 })
+		for row := range visits.Unit.RowsPerDay {
+			add(func(uint32) uint32 { return 0 })
+			rows.Patients[count+row] = rows.Patients[count]
+		}
 	}
 	return rows
 }

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ration/internal/catalog"
 )
 
@@ -88,6 +90,8 @@ type Controller struct {
 	Memory *Pool
 	// Patients is the bytes of the sets of distinct patients that this node gathers.
 	Patients *Pool
+	// large is the bytes of the scans that need more than Patients counts for one take.
+	large *semaphore.Weighted
 	// Serving is the bytes of the scans and checks of answers that this node runs for others.
 	// Jobs wait for those while they hold Memory, so it is apart from the rest.
 	Serving *Pool
@@ -114,6 +118,7 @@ func New(config Config) *Controller {
 		Memory:   NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
+	c.large = semaphore.NewWeighted(2 * c.MostScanBytes())
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
 	return c
 }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ration/internal/catalog"
 )
 
@@ -105,7 +107,8 @@ func (c *Controller) Stored(ctx context.Context, bytes int) {
 func (c *Controller) accountOf(user uint32) *account {
 	found, known := c.users.Load(user)
 	if !known {
-		found, _ = c.users.LoadOrStore(user, &account{share: &c.Cores.userOf(user).share, open: map[*Request]struct{}{}})
+		large := semaphore.NewWeighted(c.MostScanBytes())
+		found, _ = c.users.LoadOrStore(user, &account{share: &c.Cores.userOf(user).share, large: large, open: map[*Request]struct{}{}})
 	}
 	return found.(*account)
 }

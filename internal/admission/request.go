@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ration/internal/catalog"
 )
 
@@ -53,6 +55,7 @@ func callerOf(ctx context.Context) caller {
 // account is what a node remembers of one user.
 type account struct {
 	share *share
+	large *semaphore.Weighted // see TakeForScan
 
 	mutex         sync.Mutex
 	pace, storage allowance

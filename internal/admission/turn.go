@@ -67,6 +67,31 @@ func (c *Controller) Read(ctx context.Context) (end func(), err error) {
 // TryRead is Read for work that a reply can do without. It returns nil if it would have to wait.
 func (c *Controller) TryRead(ctx context.Context) *Hold { return c.reads.TryTake(ctx, 1) }
 
+// MostScanBytes returns the memory that a scan should keep within. Twice that is what the stored columns and the kernel leave.
+func (c *Controller) MostScanBytes() int64 { return c.config.MemoryBytes * 3 / 16 }
+
+// TakeForScan waits for the memory of a scan's patients and rows. A pool counts a large take as less than it is, so
+// large takes are also counted in full. Each user may have MostScanBytes of them, and all users twice that.
+func (c *Controller) TakeForScan(ctx context.Context, bytes int64) (release func(), err error) {
+	hold, err := c.Patients.Take(ctx, bytes)
+	if err != nil || bytes <= c.Patients.LargestTake() {
+		return hold.Release, err
+	}
+	own, ofOwn, ofAll := c.accountOf(UserOf(ctx)).large, min(bytes, c.MostScanBytes()), min(bytes, 2*c.MostScanBytes())
+	if own.Acquire(ctx, ofOwn) == nil {
+		if c.large.Acquire(ctx, ofAll) == nil {
+			return func() {
+				c.large.Release(ofAll)
+				own.Release(ofOwn)
+				hold.Release()
+			}, nil
+		}
+		own.Release(ofOwn)
+	}
+	hold.Release()
+	return nil, context.Cause(ctx)
+}
+
 // errLongPlanning ends a first try at planning, so that it holds no memory while it waits.
 var errLongPlanning = errors.New("planning needs a place")
 

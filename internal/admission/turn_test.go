@@ -64,3 +64,22 @@ func TestFewLongPlansAreMadeAtOnceAndShortOnesNeverWait(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeScansWaitForTheirWholeMemoryAndOneUserLeavesRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, running := newController(), make(chan func(), 4)
+		for i, user := range []uint32{1, 1, 2, 3} {
+			go func() {
+				if release, err := c.TakeForScan(as(t, user), c.MostScanBytes()); err == nil {
+					running <- release
+				}
+			}()
+			if synctest.Wait(); len(running) != 1+i/2 {
+				t.Fatalf("%d of %d scans run", len(running), i+1)
+			}
+		}
+		for range cap(running) {
+			(<-running)()
+		}
+	})
+}

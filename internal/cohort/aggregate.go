@@ -14,17 +14,17 @@ type stretches struct {
 // run, and the runs as stretches.
 func (m *memory) runs(patients []uint32, keys []vector) ([]uint32, stretches) {
 	run := m.positions.zeros(len(patients))
-	for i := 1; i < len(run); i++ {
-		run[i] = uint32(truth(patients[i] != patients[i-1]))
+	for i, patient := range paced(m.pacer, patients[min(1, len(run)):], loopTime) {
+		run[i+1] = uint32(truth(patient != patients[i]))
 	}
 	for _, key := range keys {
-		for i := 1; i < len(run); i++ {
-			run[i] |= uint32(truth(key[i] != key[i-1]))
+		for i, x := range paced(m.pacer, key[min(1, len(run)):], loopTime) {
+			run[i+1] |= uint32(truth(x != key[i]))
 		}
 	}
 	edges, last := m.positions.take(len(run)+1), uint32(0)
 	edges[0] = 0
-	for i, starts := range run {
+	for i, starts := range paced(m.pacer, run, loopTime) {
 		last += starts
 		run[i], edges[last+1] = last, uint32(i+1)
 	}
@@ -93,7 +93,7 @@ func (c *compiler) aggregate(a Aggregate, l layout) aggregate {
 		most := choose(a.Function == Exists, 1, MaxValue)
 		return aggregate{facts: f, of: func(m *memory, _ relation, _ []uint32, s stretches) vector {
 			out := m.values.take(len(s.from))
-			for i, from := range s.from {
+			for i, from := range paced(m.pacer, s.from, loopTime) {
 				out[i] = min(int64(s.to[i]-from), most)
 			}
 			return out
@@ -135,12 +135,12 @@ func (m *memory) totals(function Function, v vector, s stretches) vector {
 	counts, sums := m.positions.take(len(v)+1), m.values.take(len(v)+1)
 	count, sum := uint32(0), int64(0)
 	counts[0], sums[0] = 0, 0
-	for i, x := range v {
+	for i, x := range paced(m.pacer, v, loopTime) {
 		count, sum = count+uint32(truth(x != Null)), sum+choose(x != Null, x, 0)
 		counts[i+1], sums[i+1] = count, sum
 	}
 	out, most := m.values.take(len(s.from)), choose(function == Exists, 1, MaxValue)
-	for i, from := range s.from {
+	for i, from := range paced(m.pacer, s.from, loopTime) {
 		if out[i] = min(int64(counts[s.to[i]]-counts[from]), most); function == Sum {
 			out[i] = choose(out[i] == 0, Null, sums[s.to[i]]-sums[from])
 		}
@@ -154,7 +154,7 @@ func (m *memory) ends(v vector, s stretches, last bool) vector {
 		v = vector{Null}
 	}
 	out := m.values.take(len(s.from))
-	for i, from := range s.from {
+	for i, from := range paced(m.pacer, s.from, loopTime) {
 		empty := from == s.to[i]
 		out[i] = choose(empty, Null, v[choose(empty, 0, choose(last, int64(s.to[i])-1, int64(from)))])
 	}
@@ -164,7 +164,7 @@ func (m *memory) ends(v vector, s stretches, last bool) vector {
 // runningExtremes gives each row the extreme of its run up to that row, or from that row on.
 func (m *memory) runningExtremes(v vector, run []uint32, sign int64, forwards bool) vector {
 	out, best, current := m.values.take(len(v)), Null, uint32(0)
-	for step := range v {
+	for step := range paced(m.pacer, v, loopTime) {
 		i := choose(forwards, int64(step), int64(len(v)-1-step))
 		best, current = max(choose(run[i] == current, best, Null), v[i]*sign), run[i]
 		out[i] = best * sign
@@ -176,17 +176,17 @@ func (m *memory) runningExtremes(v vector, run []uint32, sign int64, forwards bo
 // two of those cover a stretch that is less than twice as long.
 func (m *memory) extremes(v vector, s stretches, sign, longest int64) vector {
 	out, best := m.values.filled(len(s.from), Null), m.values.take(len(v)+1)
-	for i, x := range v {
+	for i, x := range paced(m.pacer, v, loopTime) {
 		best[i] = x * sign
 	}
 	for level := range min(halvings(longest), 32) {
 		width := int64(1) << level
-		for i, from := range s.from {
+		for i, from := range paced(m.pacer, s.from, loopTime) {
 			fits := int64(bits.Len32(s.to[i]-from)) == level+1
 			out[i] = choose(fits, max(best[from], best[choose(fits, int64(s.to[i])-width, 0)])*sign, out[i])
 		}
-		for i := range int64(len(v)) - width {
-			best[i] = max(best[i], best[i+width])
+		for i, later := range paced(m.pacer, best[min(int(width), len(v)):len(v)], loopTime) {
+			best[i] = max(best[i], later)
 		}
 	}
 	return out
@@ -204,13 +204,13 @@ func (c *compiler) countDistinct(arg value, sorted bool, rows amount) reducer {
 	return func(m *memory, v vector, run []uint32, s stretches) vector {
 		if !sorted {
 			runs := m.values.take(len(v))
-			for i := range runs {
+			for i := range paced(m.pacer, runs, loopTime) {
 				runs[i] = int64(run[i])
 			}
 			v = m.pick(v, byValue.order(m, byValue.pack(m, m.positions.zeros(len(v)), []vector{runs, v})))
 		}
 		firsts := m.values.take(len(v))
-		for i, x := range v {
+		for i, x := range paced(m.pacer, v, loopTime) {
 			before := max(i-1, 0)
 			firsts[i] = choose(truth(i > 0)&truth(x == v[before])&truth(run[i] == run[before]) == 1, Null, x)
 		}

@@ -22,6 +22,7 @@ func (r relation) with(columns ...vector) relation {
 
 // arena hands out slices, and takes them back all at once. What it hands out is not zeroed.
 type arena[Item any] struct {
+	pacer *pacer
 	slabs [][]Item
 	place
 }
@@ -50,28 +51,38 @@ func (a *arena[Item]) take(count int) []Item {
 func (a *arena[Item]) emptied() arena[Item] {
 	const fewSlabs = 3
 	kept := slices.Clone(a.slabs[:min(max(a.slab+1, fewSlabs), len(a.slabs))])
-	return arena[Item]{slabs: slices.DeleteFunc(kept, func(slab []Item) bool { return len(slab) > 4*slabItems })}
+	return arena[Item]{pacer: a.pacer, slabs: slices.DeleteFunc(kept, func(slab []Item) bool { return len(slab) > 4*slabItems })}
 }
 
 func (a *arena[Item]) filled(count int, item Item) []Item {
 	items := a.take(count)
-	for done := copy(items, []Item{item}); done < count; done *= 2 {
-		copy(items[done:], items[:done])
+	for from, to := range a.pacer.parts(count, loopTime) {
+		part := items[from:to]
+		for done := copy(part, []Item{item}); done < len(part); done *= 2 {
+			copy(part[done:], part[:done])
+		}
 	}
 	return items
 }
 
 func (a *arena[Item]) zeros(count int) []Item {
 	items := a.take(count)
-	clear(items)
+	for from, to := range a.pacer.parts(count, loopTime) {
+		clear(items[from:to])
+	}
 	return items
 }
 
 // memory has an arena for values, one for positions of rows, and one for flags of patients.
 type memory struct {
+	*pacer
 	values    arena[int64]
 	positions arena[uint32]
 	flags     arena[uint8] // these are not released
+}
+
+func newMemory(p *pacer) memory {
+	return memory{p, arena[int64]{pacer: p}, arena[uint32]{pacer: p}, arena[uint8]{pacer: p}}
 }
 
 func (m *memory) mark() [2]place { return [2]place{m.values.place, m.positions.place} }
@@ -81,7 +92,7 @@ func (m *memory) release(mark [2]place) { m.values.place, m.positions.place = ma
 
 func pick[Item any](a *arena[Item], items []Item, rows []uint32) []Item {
 	picked := a.take(len(rows))
-	for i, row := range rows {
+	for i, row := range paced(a.pacer, rows, loopTime) {
 		picked[i] = items[row]
 	}
 	return picked
@@ -97,7 +108,7 @@ func (m *memory) pickRows(r relation, rows []uint32) relation {
 // trueRows lists the rows in which a test is true.
 func (m *memory) trueRows(test vector) []uint32 {
 	rows, count := m.positions.take(len(test)), int64(0)
-	for i, value := range test {
+	for i, value := range paced(m.pacer, test, loopTime) {
 		rows[count] = uint32(i)
 		count += truth(isTrue(value))
 	}
@@ -107,7 +118,7 @@ func (m *memory) trueRows(test vector) []uint32 {
 // counting returns the numbers from 0 to count-1.
 func (m *memory) counting(count int) []uint32 {
 	rows := m.positions.take(count)
-	for i := range rows {
+	for i := range paced(m.pacer, rows, loopTime) {
 		rows[i] = uint32(i)
 	}
 	return rows

@@ -13,6 +13,8 @@ import (
 const (
 	// mostBatchWords bounds the memory that one patient can make a batch need, in words of 8 bytes.
 	mostBatchWords = 1 << 26
+	// mostStateBytes bounds the arrays of state for the largest bucket.
+	mostStateBytes = 1 << 30
 	// A batch has up to mostBatchRows shelved rows before its last patient, and fewer if they could need over usualBatchWords.
 	mostBatchRows, usualBatchWords = 2048, 1 << 21
 )
@@ -55,6 +57,9 @@ func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
 	}
 	if c.err == nil && (c.words.total > mostBatchWords || c.nanoseconds.total == countless) {
 		c.err = fmt.Errorf("%w: its joins could give one patient too many rows; use EXISTS, or limit the days between the joined rows", ErrTooLarge)
+	}
+	if placeBytes(c.readings)*int64(MostNumbers(tables)) > mostStateBytes {
+		return nil, fmt.Errorf("%w: it keeps too many totals for each patient", ErrTooLarge)
 	}
 	if c.err != nil {
 		return nil, c.err
@@ -114,28 +119,50 @@ func (c *Checked) Readings() []*Reading { return c.readings }
 // MostRows bounds one patient's rows in the derived table, before the Limits.
 func (c *Checked) MostRows() int64 { return c.output.rows.rows.total }
 
-// Shift bounds what a patient can add to the time of Add, for each day on which they have rows that it reads. It follows
+// Shift bounds what a patient can add to the time of Add, for a privacy.Exposure with so many days. It follows
 // from the program and the schema, and is the same on every processor.
-func (c *Checked) Shift() time.Duration {
-	return time.Duration(c.nanoseconds.perDay * marginPercent / 100)
+func (c *Checked) Shift(days int) time.Duration { return time.Duration(c.shift(days)) }
+
+// batchWords returns the memory of a batch or chunk that ends with the worst patient, if each row and patient before them takes rowWords.
+func (c *Checked) batchWords(rowWords int64) int64 {
+	others := c.batchRows*truth(len(c.shelved) > 0) + shelfPatients
+	return c.words.total + others*rowWords + 2*c.vectors + mostChunkRows
 }
 
-// Bytes bounds the memory of one Add, with its partial. The bucket has so many patients, and rows gives its rows in
-// a reading's table and days, whether or not they pass the filter.
-func (c *Checked) Bytes(patients int, rows func(*Reading) int64) int64 {
-	const slabBytes = (8 + 4 + 1) * slabItems
-	places := int64(wholeShelves(patients))
-	bytes := places + 8*(c.words.total+c.batchRows*c.words.perDay+shelfPatients*min(c.words.perDay, c.words.total)+2*c.vectors)
-	for _, r := range c.readings {
-		bytes += places
+// roomBits returns the size of a worker's room for batches, as a power of two. It takes the rows of a day to share that day's words.
+func (c *Checked) roomBits() int64 {
+	rowWords := c.vectors
+	for _, r := range c.shelved {
+		rowWords = max(rowWords, c.words.perDay/r.rows().perDay)
+	}
+	return min(max(halvings(c.batchWords(rowWords)), leastRoomBits), mostRoomBits)
+}
+
+// placeBytes returns the memory that each number of a patient takes in the arrays of state.
+func placeBytes(readings []*Reading) int64 {
+	bytes := 1 + len(readings)
+	for _, r := range readings {
 		for _, f := range r.folds {
-			bytes += places * int64(1+8*len(f.parts))
-		}
-		if width := int64(1 + len(r.Columns)); r.shelved {
-			bytes += (4*width+1)*(rows(r)+places) + (4+8*width)*min(rows(r), shelfPatients*r.rows().total)
+			bytes += int(truth(f.filtered))
+			for _, part := range f.parts {
+				bytes += int(choose(part.arg.of != nil, 8, 4*truth(part.function == Count)))
+			}
 		}
 	}
-	return 2*bytes + 2*slabBytes + c.tableBytes + c.output.bytes
+	return int64(bytes)
+}
+
+// Bytes bounds the memory of one of so many rounds, with its partial. The bucket has so many patients, and rows bounds its rows in
+// a reading's table and days, whether or not they pass the filter. Patients' numbers are random, so rounds get about equal parts.
+func (c *Checked) Bytes(patients, rounds int, rows func(*Reading) int64) int64 {
+	const wordBytes, slabBytes = 8 + 4, (8 + 4 + 1) * slabItems
+	places := int64(wholeShelves(patients))
+	bytes := wordBytes*max(1<<c.roomBits(), c.batchWords(c.words.perDay)) + (places+min(places, slabItems))*placeBytes(c.readings)
+	for _, r := range c.shelved {
+		width := int64(1 + len(r.Columns))
+		bytes += (4*width+1)*(rows(r)/int64(rounds)+places) + (5+10*width)*min(rows(r), shelfPatients*r.rows().total)/int64(rounds)
+	}
+	return bytes + 3*slabBytes + c.tableBytes + c.output.bytes
 }
 
 // Time estimates how long one Add takes, for Bytes' arguments. It supposes that a filter passes a tenth of the rows.

@@ -45,14 +45,14 @@ func (c *compiler) fold(n *Node, list []Aggregate, neverEmpty bool) *fold {
 		if a.Value != nil || a.Function > Count {
 			part.arg = c.value(a.Value, f.rows.shape)
 			arg = part.arg.facts
-			c.time(f.reading.days(), stateTime(c.tables))
+			c.time(f.reading.days(), c.stateTime(1))
 			c.time(f.rows.rows, 2*loopTime)
 		}
 		part.facts = c.aggregateFacts(a.Function, arg, layout{longest: f.rows.rows.total, neverEmpty: neverEmpty})
 		f.parts = append(f.parts, part)
 	}
 	if f.filtered {
-		c.time(f.reading.days(), stateTime(c.tables))
+		c.time(f.reading.days(), c.stateTime(1))
 		c.time(f.rows.rows, 2*loopTime)
 	}
 	c.words = words.plus(amount{0, (c.words.perDay - words.perDay) / f.rows.rows.perDay * mostChunkRows})

@@ -53,7 +53,7 @@ func (tables Memory) read(r *Reading, choice int, use func(*Chunk) bool) error {
 	sizes := append(codes{int64(r.Days.Len())}, each(r.Table.Columns, func(c schema.Column) int64 { return int64(c.Size()) })...)
 	c := &compiler{}
 	test := c.value(sizes.filter(r.Where), shape{columns: each(sizes, func(size int64) facts { return between(0, size, false) })})
-	w := spareWorkers.Get().(*worker)
+	w := newWorker(leastRoomBits, func() bool { return true })
 	defer w.retire()
 	for some := range slices.Chunk(rows, mostChunkRows) {
 		coded := relation{make([]uint32, len(some)), []vector{each(some, func(row Row) int64 { return int64(row.Day - r.Days.First) })}}

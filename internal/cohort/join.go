@@ -32,7 +32,7 @@ func (c *compiler) pricePairs(left, pairs amount, columns int) {
 func (m *memory) pairUp(s stretches) (lefts, rights []uint32, pairs stretches) {
 	edges := m.positions.take(len(s.from) + 1)
 	edges[0] = 0
-	for i, from := range s.from {
+	for i, from := range paced(m.pacer, s.from, loopTime) {
 		edges[i+1] = edges[i] + s.to[i] - from
 	}
 	count := int(edges[len(s.from)])
@@ -41,6 +41,7 @@ func (m *memory) pairUp(s stretches) (lefts, rights []uint32, pairs stretches) {
 		for at := edges[i]; at < edges[i+1]; at++ {
 			lefts[at], rights[at] = uint32(i), from+at-edges[i]
 		}
+		m.count(branchTime + int(s.to[i]-from)*loopTime)
 	}
 	return lefts, rights, stretches{edges[:len(s.from)], edges[1:]}
 }
@@ -54,16 +55,18 @@ func (m *memory) pairRows(left relation, right []vector, lefts, rights []uint32)
 func (m *memory) outerRows(left relation, right []vector, lefts, rights []uint32) relation {
 	all, places, pair := m.positions.take(left.len() + len(lefts))[:0], m.positions.take(len(lefts)), 0
 	for row := range uint32(left.len()) {
+		before := len(all)
 		if pair == len(lefts) || lefts[pair] != row {
 			all = append(all, row)
 		}
 		for ; pair < len(lefts) && lefts[pair] == row; pair++ {
 			places[pair], all = uint32(len(all)), append(all, row)
 		}
+		m.count(branchTime + (len(all)-before)*loopTime)
 	}
 	return m.pickRows(left, all).with(each(right, func(v vector) vector {
 		out := m.values.filled(len(all), Null)
-		for pair, at := range places {
+		for pair, at := range paced(m.pacer, places, loopTime) {
 			out[at] = v[rights[pair]]
 		}
 		return out
@@ -141,14 +144,15 @@ func (c *compiler) expand(n *Node, in *step) *step {
 	bytes := 8 * count * int64(len(public))
 	c.tableBytes += bytes
 	c.loops(in.rows, 2)
-	c.time(in.rows, int64(len(keys))*halvings(count)*(2*searchTime+accessTime(bytes)))
-	c.time(pairs.rows, int64(len(public))*accessTime(bytes))
+	steps := int64(len(keys)) * halvings(count)
+	c.time(in.rows, steps*2*searchTime+c.accesses(steps, bytes))
+	c.time(pairs.rows, c.accesses(int64(len(public)), bytes))
 	c.pricePairs(in.rows, pairs.rows, 0)
 	out, rows := c.joined(in.shape, pairs, n.Op == LeftExpand)
 	return in.then(out, func(m *memory, r relation) relation {
 		s := stretches{m.positions.zeros(r.len()), m.positions.filled(r.len(), uint32(count))}
 		for i, key := range keys {
-			(&narrowing{limit: limit{kind: Equal}, bound: key}).narrow(s, nil, key.of(m, r), public[i])
+			(&narrowing{limit: limit{kind: Equal}, bound: key}).narrow(m, s, nil, key.of(m, r), public[i])
 		}
 		lefts, rights, _ := m.pairUp(s)
 		return rows(m, r, public, lefts, rights)

@@ -22,7 +22,7 @@ func (c *compiler) limit(o *output, l Limits) {
 	o.rows = c.project(c.sorted(o.rows, ascending(c.values(fields(0, width), o.rows.shape))), fields(0, width+1))
 	o.bytes += 8 * int64(o.groups)
 	c.loops(rows, 3+width)
-	c.time(rows, 2*branchTime+accessTime(o.bytes))
+	c.time(rows, 2*branchTime+c.accesses(1, o.bytes))
 }
 
 // limiter applies Limits to sorted rows.
@@ -50,7 +50,7 @@ func (o *output) newLimiter(state *memory) *limiter {
 func (l *limiter) keep(m *memory, r relation, firstStamp uint32) []uint32 {
 	kept, days, groups := m.positions.take(r.len())[:0], r.columns[0], r.columns[len(r.columns)-1]
 	var used Limits
-	for row, patient := range r.patients {
+	for row, patient := range paced(m.pacer, r.patients, 2*branchTime+sharedCacheTime) {
 		if row == 0 || patient != r.patients[row-1] {
 			used = Limits{Days: 1}
 		} else if days[row] != days[row-1] {

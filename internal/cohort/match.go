@@ -53,10 +53,10 @@ func (c *compiler) matcher(d *condition, left shape, right *step) *matcher {
 	x := &matcher{right: right, find: func(m *memory, l, r relation) stretches {
 		s := m.samePatient(l, r)
 		for _, n := range narrowings {
-			n.narrow(s, l.patients, n.bound.of(m, l), r.columns[n.column])
+			n.narrow(m, s, l.patients, n.bound.of(m, l), r.columns[n.column])
 		}
 		if test.of != nil {
-			for i, passed := range test.of(m, l) {
+			for i, passed := range paced(m.pacer, test.of(m, l), loopTime) {
 				s.to[i] = uint32(choose(isTrue(passed), int64(s.to[i]), int64(s.from[i])))
 			}
 		}
@@ -93,11 +93,12 @@ func (x *matcher) bound(narrowings []narrowing, left shape) {
 // samePatient gives each left row the stretch of all its patient's right rows.
 func (m *memory) samePatient(left, right relation) stretches {
 	var from, to [shelfPatients]uint32
-	for i, patient := range right.patients {
+	for i, patient := range paced(m.pacer, right.patients, loopTime) {
 		to[patient] = uint32(i + 1)
 	}
-	for i, patient := range slices.Backward(right.patients) {
-		from[patient] = uint32(i)
+	for later := range paced(m.pacer, right.patients, loopTime) {
+		i := right.len() - 1 - later
+		from[right.patients[i]] = uint32(i)
 	}
 	return stretches{pick(&m.positions, from[:], left.patients), pick(&m.positions, to[:], left.patients)}
 }
@@ -113,11 +114,11 @@ func (c *compiler) priceNarrowing(n narrowing, left, right amount) {
 }
 
 // narrow shortens each stretch to the keys that are within its left row's limit.
-func (n *narrowing) narrow(s stretches, patients []uint32, bounds, keys vector) {
-	move := search
+func (n *narrowing) narrow(m *memory, s stretches, patients []uint32, bounds, keys vector) {
+	move := m.search
 	if n.inStep {
 		move = func(ends []uint32, s stretches, bounds, keys vector, past int64) {
-			walk(ends, s, patients, bounds, keys, past)
+			m.walk(ends, s, patients, bounds, keys, past)
 		}
 	}
 	if n.kind != AtMost || n.lower {
@@ -127,15 +128,15 @@ func (n *narrowing) narrow(s stretches, patients []uint32, bounds, keys vector) 
 		move(s.to, s, bounds, keys, 1)
 	}
 	if n.bound.nullable && n.kind != Same {
-		for i, bound := range bounds {
+		for i, bound := range paced(m.pacer, bounds, loopTime) {
 			s.to[i] = uint32(choose(bound == Null, int64(s.from[i]), int64(s.to[i])))
 		}
 	}
 }
 
 // search sets ends[i] to the first row of stretch i whose key is at least bounds[i] + past.
-func search(ends []uint32, s stretches, bounds, keys vector, past int64) {
-	for i, bound := range bounds {
+func (m *memory) search(ends []uint32, s stretches, bounds, keys vector, past int64) {
+	for i, bound := range paced(m.pacer, bounds, branchTime+int(halvings(int64(len(keys))))*searchTime) {
 		at := int64(s.from[i])
 		for count := int64(s.to[i]) - at; count > 0; count >>= 1 {
 			at += (count + 1) >> 1 & -truth(keys[at+count>>1] < bound+past)
@@ -145,13 +146,15 @@ func search(ends []uint32, s stretches, bounds, keys vector, past int64) {
 }
 
 // walk is search for bounds that rise within each patient. It passes each right row once.
-func walk(ends []uint32, s stretches, patients []uint32, bounds, keys vector, past int64) {
+func (m *memory) walk(ends []uint32, s stretches, patients []uint32, bounds, keys vector, past int64) {
 	at, current := uint32(0), uint32(0)
-	for i, bound := range bounds {
+	for i, bound := range paced(m.pacer, bounds, branchTime) {
 		at = max(uint32(choose(patients[i] == current, int64(at), 0)), s.from[i])
 		to := s.to[i]
 		for at < to && keys[at] < bound+past {
-			at++
+			if at++; at%pauseTime == 0 {
+				m.pause()
+			}
 		}
 		ends[i], current = min(at, to), patients[i]
 	}

@@ -50,7 +50,7 @@ func (c *compiler) coded(p *Program) (*step, codes) {
 		for i, col := range p.Columns {
 			coded, size := m.values.take(r.len()), int64(col.Size)
 			below, above := -truth(col.Listed), choose(col.Listed, -1, size-1)
-			for row, x := range r.columns[1+i] {
+			for row, x := range paced(m.pacer, r.columns[1+i], loopTime) {
 				coded[row] = choose(x == Null, size, choose(x >= size, above, max(x, below)))
 			}
 			columns[1+i] = coded
@@ -82,7 +82,7 @@ func (c *compiler) output(p *Program) (*output, error) {
 		o.measures = append(o.measures, c.measure(m, sizes, rows.shape))
 		o.bytes += int64(o.groups) * int64(16*m.BucketCount()+4)
 	}
-	c.time(rows.rows, int64(len(o.measures))*(2*loopTime+accessTime(o.bytes)))
+	c.time(rows.rows, int64(len(o.measures))*2*loopTime+c.accesses(int64(len(o.measures)), o.bytes))
 	var err error
 	o.result, err = column.Check(derivedTable(p), &counted)
 	return o, err
@@ -123,14 +123,19 @@ func (o *output) start(state *memory, partial *column.Partial) func(w *worker, r
 			r = w.pickRows(r, limiter.keep(&w.memory, r, stamp))
 		}
 		for i, m := range o.measures {
-			at := m.cell.of(&w.memory, r)
-			switch m.kind {
-			case column.Distinct:
-				addPatients(cells[i], at, r.patients, lastPatients[i], stamp)
-			case column.Sum, column.SumOfSquares:
-				addCodes(cells[i], at, m.code.of(&w.memory, r), m.kind == column.SumOfSquares)
-			default:
-				addRows(cells[i], at)
+			at, codes := m.cell.of(&w.memory, r), vector(nil)
+			if m.code.of != nil {
+				codes = m.code.of(&w.memory, r)
+			}
+			for from, to := range w.parts(len(at), sharedCacheTime) {
+				switch m.kind {
+				case column.Distinct:
+					addPatients(cells[i], at[from:to], r.patients[from:to], lastPatients[i], stamp)
+				case column.Sum, column.SumOfSquares:
+					addCodes(cells[i], at[from:to], codes[from:to], m.kind == column.SumOfSquares)
+				default:
+					addRows(cells[i], at[from:to])
+				}
 			}
 		}
 	}

@@ -54,10 +54,10 @@ func (c *compiler) finish(p *Pass) (err error) {
 	c.time(first.days(), int64(filters.Shift(first.Table)))
 	for _, r := range p.readings {
 		c.tableBytes += int64(2+len(r.Columns)) * 2 * 4 * mostChunkRows
-		c.time(r.days(), stateTime(c.tables))
+		c.time(r.days(), c.stateTime(1))
 		c.time(r.rows(), int64(2+2*len(r.Columns))*loopTime)
 		if r.shelved {
-			c.time(r.days(), 3*stateTime(c.tables))
+			c.time(r.days(), c.stateTime(3))
 			c.time(r.rows(), int64(8+4*len(r.Columns))*loopTime)
 		}
 	}

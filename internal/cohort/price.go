@@ -1,6 +1,7 @@
 package cohort
 
 import (
+	"math"
 	"math/bits"
 
 	"ration/internal/schema"
@@ -20,13 +21,24 @@ const (
 	digitTime = 3
 )
 
+// What a patient can add once, by being the only one whose rows get past the filters. Other patients have then left
+// nothing in the caches, and have taught the processor that every loop is empty.
+const (
+	// coldTime is one read of memory, with the reads of the page tables that find it.
+	coldTime = 500
+	// firstLoopTime is for each loop: a branch that was not foreseen, and a vector's first line of the cache.
+	firstLoopTime = 40
+	// firstRunTime is for fetching the code of the loops.
+	firstRunTime = 3000
+)
+
 // marginPercent is what jobs pay for each 100 ns of those, since a busy machine is slower.
 const marginPercent = 150
 
-// accessTime returns the time to reach any one place in a table that the job has just written. Up to some size the
-// table is still in the core's own cache, and then in the cache that the cores share.
+// accessTime returns the time to reach any one place in a table. A tiny one is soon in the core's own cache. A larger one
+// is in the cache that the cores share, or else several rows wait for memory at once.
 func accessTime(tableBytes int64) int64 {
-	const ownCacheBytes, sharedCacheBytes = 256 << 10, 8 << 20
+	const ownCacheBytes, sharedCacheBytes = 16 << 10, 8 << 20
 	switch {
 	case tableBytes <= ownCacheBytes:
 		return 3
@@ -48,8 +60,10 @@ func MostNumbers(tables []*schema.Schema) uint32 {
 	return 750_000
 }
 
-// stateTime returns the time to reach one patient's place in an array of a bucket's patients.
-func stateTime(tables []*schema.Schema) int64 { return accessTime(4 * int64(MostNumbers(tables))) }
+// stateTime returns the time to reach one patient's place in so many arrays of a bucket's patients.
+func (c *compiler) stateTime(arrays int64) int64 {
+	return c.accesses(arrays, 4*int64(MostNumbers(c.tables)))
+}
 
 // halvings returns the steps of a binary search among so many items.
 func halvings(items int64) int64 { return int64(bits.Len64(uint64(items))) }
@@ -60,6 +74,24 @@ type price struct {
 	words       amount // of 8 bytes, in a batch
 	// vectors counts the loops themselves, which take a little time and memory even in a batch with no rows.
 	vectors int64
+	// coldReads counts the reads of tables that a patient's first row may have to make from memory.
+	coldReads int64
+}
+
+// accesses returns a row's time to reach so many places in a table.
+func (p *price) accesses(count, tableBytes int64) int64 {
+	p.coldReads += count
+	return count * accessTime(tableBytes)
+}
+
+// shift returns the nanoseconds that a job pays for on each day, if a patient can have n days in it.
+//
+// With a shift of d, each day is charged for n·d², so a patient with k days has paid for a time of √(n·k)·d.
+// They take at most first + k·perDay. If that is paid for at k = 1 and at k = n, it is at every k between.
+func (p *price) shift(n int) int64 {
+	first := float64(firstRunTime + p.vectors*firstLoopTime + p.coldReads*coldTime)
+	perDay, days := float64(p.nanoseconds.perDay), float64(max(1, n))
+	return int64(math.Ceil(max((first+perDay)/math.Sqrt(days), first/days+perDay) * marginPercent / 100))
 }
 
 // loops adds loops over rows, each of which may fill a vector.

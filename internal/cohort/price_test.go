@@ -106,11 +106,11 @@ func TestOnlyPairsCostMoreThanTheirRows(t *testing.T) {
 	const rowsPerDay = 2
 	for name, p := range methodPrograms() {
 		pairs := map[string]time.Duration{"near pairs": 30 * rowsPerDay, "all pairs": 1000 * rowsPerDay}[name]
-		perRow := mustCheck(t, append(eventTables(rowsPerDay), eventTables(1)...), p).Shift() / rowsPerDay
+		perRow := mustCheck(t, append(eventTables(rowsPerDay), eventTables(1)...), p).Shift(1000) / rowsPerDay
 		if perRow < 10+5*pairs || perRow > 500+30*pairs {
 			t.Errorf("%s costs %v for each row", name, perRow)
 		}
-		if alone := mustCheck(t, eventTables(rowsPerDay), p).Shift() / rowsPerDay; alone <= perRow {
+		if alone := mustCheck(t, eventTables(rowsPerDay), p).Shift(1000) / rowsPerDay; alone <= perRow {
 			t.Errorf("%s costs only %v for each row in the large buckets of a dataset of one table", name, alone)
 		}
 	}
@@ -128,7 +128,7 @@ func TestSegmentsGiveTheSameResultWithinTheMemoryBound(t *testing.T) {
 		if !slices.Equal(got, mustAdd(t, checked, plain).Cells(0)) || slices.Equal(got, make([]column.Cell, len(got))) {
 			t.Errorf("%s counts nothing, or differs between segments and plain rows", name)
 		}
-		if most := checked.Bytes(1024, func(*Reading) int64 { return int64(len(plain[0])) }); int64(after.TotalAlloc-before.TotalAlloc) > most {
+		if most := checked.Bytes(1024, 1, func(*Reading) int64 { return int64(len(plain[0])) }); int64(after.TotalAlloc-before.TotalAlloc) > most {
 			t.Errorf("%s took %d bytes, and promised %d", name, after.TotalAlloc-before.TotalAlloc, most)
 		}
 	}
@@ -178,7 +178,7 @@ func BenchmarkWorstPatient(b *testing.B) {
 				}
 				slices.Sort(added)
 				b.ReportMetric(float64(added[len(added)/2])/8/1000, "ns/day")
-				b.ReportMetric(float64(checked.Shift()), "ns/shift")
+				b.ReportMetric(float64(checked.Shift(1000)), "ns/shift")
 			})
 		}
 	}

@@ -121,13 +121,31 @@ func (w *worker) turnPage(s *shelf, width int) {
 	s.page, s.used = w.state.positions.take(rows*width), 0
 }
 
+// makeRoomToUnshelve gives each shelved reading room for its fullest shelf. A random
+// number of further rows keeps any one row from deciding how much memory that takes.
+func (w *worker) makeRoomToUnshelve() {
+	w.rooms = each(w.shelved, func(r *Reading) relation {
+		width, rows := 1+len(r.Columns), 0
+		for _, s := range w.shelves[r.index] {
+			rows = max(rows, (len(s.full)+1)*pageRows)
+		}
+		rows += 1 + rand.IntN(shelfPatients+rows/4)
+		room := relation{make([]uint32, rows), make([]vector, width)}
+		for c := range room.columns {
+			room.columns[c] = make(vector, rows)
+			w.count(rows * loopTime)
+		}
+		return room
+	})
+}
+
 // unshelve returns the wanted patients' rows on the worker's shelf: their days, and then the reading's columns.
 // The sort is by counting, so each patient's rows stay in the order of their days.
-func (w *worker) unshelve(r *Reading) relation {
+func (w *worker) unshelve(r *Reading, room relation) relation {
 	s, width := &w.shelves[r.index][w.firstPatient>>shelfBits], 1+len(r.Columns)
 	s.full = append(s.full, s.page[:s.used])
 	var next [shelfPatients]uint32
-	for _, page := range s.full {
+	for _, page := range paced(w.pacer, s.full, pageRows*loopTime) {
 		for at := 0; at < len(page); at += width {
 			next[page[at]%shelfPatients]++
 		}
@@ -139,15 +157,13 @@ func (w *worker) unshelve(r *Reading) relation {
 		rows += count & mask
 		w.patientRows[patient] += count & mask
 	}
-	patients, columns := w.positions.take(int(rows)+1), make([]vector, 1+len(r.Columns))
+	patients, columns := room.patients[:rows+1], room.columns
 	sizes := w.values.take(len(columns))
-	for c := range columns {
-		if columns[c] = w.values.take(len(patients)); c > 0 {
-			sizes[c] = int64(r.Table.Columns[r.Columns[c-1]].Size())
-		}
+	for c, stored := range r.Columns {
+		sizes[1+c] = int64(r.Table.Columns[stored].Size())
 	}
 	days, firstDay := columns[0], int64(r.Days.First)
-	for _, page := range s.full {
+	for _, page := range paced(w.pacer, s.full, pageRows*2*width*loopTime) {
 		for ; len(page) > 0; page = page[len(columns):] {
 			patient := page[0] % shelfPatients
 			at := next[patient]

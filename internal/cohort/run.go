@@ -26,10 +26,9 @@ const mostChunkRows = column.BatchRows
 // worker is the state of one run of a program on one bucket.
 type worker struct {
 	*Checked
-	memory         // for a chunk, or for a shelf and its batch
-	state   memory // for the whole run
-	proceed func() bool
-	stopped bool
+	memory        // for a chunk or a batch
+	state  memory // for the whole run
+	home   *sync.Pool
 
 	// wanted is 1 for each patient who may still yield a row, and 0 for the others.
 	wanted  []uint8
@@ -40,32 +39,41 @@ type worker struct {
 
 	firstPatient int                   // of the shelf
 	unshelved    []relation            // by reading
-	patientRows  [shelfPatients]uint32 // in all of those
+	rooms        []relation            // for those of the shelved readings, in their order
+	patientRows  [shelfPatients]uint32 // in all readings
 	from, to     int                   // the batch's patients on the shelf
 	results      []relation            // by step
 	done         []bool
 }
 
-// spareWorkers keeps arenas, so that a job need not allocate and zero its own.
-var spareWorkers = sync.Pool{New: func() any { return new(worker) }}
-
 // Add runs the program on a bucket, on the caller's core, and adds the result to a partial that came from Result.
 // It calls proceed between short steps. If that returns false, Add returns column.ErrStopped.
 // After any error the partial is useless. No row can cause an error.
 func (c *Checked) Add(partial *column.Partial, bucket Bucket, proceed func() bool) error {
+	return c.AddRound(partial, bucket, 0, 1, proceed)
+}
+
+// AddRound is Add for the patients whose numbers leave round when they are divided by rounds.
+// Each round reads the whole bucket, and holds only its own patients' rows.
+func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds int, proceed func() bool) error {
 	for _, prepare := range c.preparations {
 		prepare()
 	}
-	w := spareWorkers.Get().(*worker)
+	w := newWorker(c.roomBits(), proceed)
 	defer w.retire()
-	w.Checked, w.proceed = c, proceed
-	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), 1)
+	w.Checked = c
+	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), uint8(truth(rounds == 1)))
+	for patient := round; rounds > 1 && patient < len(w.wanted); patient += rounds {
+		w.wanted[patient] = 1
+	}
 	readings := len(c.readings)
 	w.seen, w.shelves, w.unshelved = make([][]uint8, readings), make([][]shelf, readings), make([]relation, readings)
 	w.folded, w.results, w.done = make([]foldState, c.folds), make([]relation, c.steps), make([]bool, c.steps)
+	w.state.positions.take(rand.IntN(slabItems)) // so that no one row is sure to need a further slab for the shelves
 	if err := w.readAll(bucket); err != nil {
 		return err
 	}
+	w.makeRoomToUnshelve()
 	tally := c.output.start(&w.state, partial)
 	for w.firstPatient = 0; w.firstPatient < len(w.wanted) && !w.stopped; w.firstPatient += shelfPatients {
 		w.runShelf(tally)
@@ -80,18 +88,33 @@ func wholeShelves(patients int) int {
 	return (patients + shelfPatients - 1) / shelfPatients * shelfPatients
 }
 
-func (w *worker) retire() {
-	keep := func(m memory) memory {
-		return memory{m.values.emptied(), m.positions.emptied(), m.flags.emptied()}
+// Getting fresh memory takes long, cannot pause and may start a collection. So a worker has room for the largest
+// batch before it reads a row. Only a program that is too slow for any real cap needs more than 1<<mostRoomBits words.
+const leastRoomBits, mostRoomBits = 16, 23
+
+// spareWorkers keeps workers by the size of that room, so that a job need not make its own.
+var spareWorkers [mostRoomBits + 1]sync.Pool
+
+func newWorker(bits int64, proceed func() bool) *worker {
+	if w, found := spareWorkers[bits].Get().(*worker); found {
+		w.proceed = proceed
+		return w
 	}
-	*w = worker{memory: keep(w.memory), state: keep(w.state)}
-	spareWorkers.Put(w)
+	p := &pacer{proceed: proceed}
+	w := &worker{memory: newMemory(p), state: newMemory(p), home: &spareWorkers[bits]}
+	w.values.zeros(1 << bits)
+	w.positions.zeros(1 << bits)
+	w.release([2]place{})
+	return w
 }
 
-// pause lets the caller give way to other work, and reports whether to go on.
-func (w *worker) pause() bool {
-	w.stopped = w.stopped || !w.proceed()
-	return !w.stopped
+func (w *worker) retire() {
+	*w.pacer = pacer{}
+	w.release([2]place{})
+	w.values.slabs, w.positions.slabs = [][]int64{w.values.slabs[0]}, [][]uint32{w.positions.slabs[0]}
+	state := memory{w.pacer, w.state.values.emptied(), w.state.positions.emptied(), w.state.flags.emptied()}
+	*w = worker{memory: w.memory, state: state, home: w.home}
+	w.home.Put(w)
 }
 
 // readAll makes the passes. After each, it stops wanting the patients who lack a row that they need, so that later passes shelve nothing of theirs.
@@ -161,11 +184,11 @@ func (w *worker) startReading(r *Reading) {
 func (w *worker) runShelf(tally func(*worker, relation)) {
 	var rows int64
 	clear(w.patientRows[:])
-	for _, r := range w.shelved {
-		w.unshelved[r.index] = w.unshelve(r)
+	for i, r := range w.shelved {
+		w.unshelved[r.index] = w.unshelve(r, w.rooms[i])
 		rows += int64(w.unshelved[r.index].len())
 	}
-	mark, taken := w.mark(), int64(0)
+	taken := int64(0)
 	w.to = 0
 	for full := 1 + rand.Int64N(w.batchRows); w.to < shelfPatients && w.pause(); full += ((taken-full)/w.batchRows + 1) * w.batchRows {
 		if w.from = w.to; rows < full {
@@ -176,7 +199,6 @@ func (w *worker) runShelf(tally func(*worker, relation)) {
 		}
 		clear(w.done)
 		tally(w, w.output.rows.run(w))
-		w.release(mark)
+		w.release([2]place{})
 	}
-	w.release([2]place{})
 }

@@ -18,8 +18,10 @@ func always() bool { return true }
 func agreesWithNaive(t *testing.T, tables []*schema.Schema, p *Program, checked *Checked, bucket Memory) (counted bool) {
 	t.Helper()
 	partial := checked.Result().NewPartial()
-	if err := checked.Add(partial, bucket, always); err != nil {
-		t.Fatal(err)
+	for round, rounds := 0, 1+bucket.Patients()%3; round < rounds; round++ {
+		if err := checked.AddRound(partial, bucket, round, rounds, always); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for measure, cells := range naiveRun(tables, p, bucket) {
 		for i, got := range partial.Cells(measure) {

@@ -54,7 +54,7 @@ func (c *compiler) sorter(keys []sortKey, in shape) *sorter {
 // pack returns words that compare as the rows should, given the values of the keys.
 func (s *sorter) pack(m *memory, patients []uint32, keys []vector) []vector {
 	words := each(s.words, func(int) vector { return m.values.zeros(len(patients)) })
-	for i, patient := range patients {
+	for i, patient := range paced(m.pacer, patients, loopTime) {
 		words[0][i] = int64(patient)
 	}
 	for k, key := range s.keys {
@@ -63,7 +63,7 @@ func (s *sorter) pack(m *memory, patients []uint32, keys []vector) []vector {
 		origin, sign := choose(key.descending, key.most, key.least), choose(key.descending, -1, 1)
 		null, first := choose(key.nullsLast, mask, 0), truth(key.nullable && !key.nullsLast)
 		word := words[key.word][:len(keys[k])]
-		for i, x := range keys[k] {
+		for i, x := range paced(m.pacer, keys[k], loopTime) {
 			word[i] = word[i]<<width | choose(x == Null, null, (x-origin)*sign+first)&mask
 		}
 	}
@@ -87,7 +87,7 @@ func (c *compiler) priceOrder(s *sorter, rows amount) {
 func (s *sorter) order(m *memory, words []vector) []uint32 {
 	rows := m.counting(len(words[0]))
 	if s.displaced < mostInserted {
-		for i := range rows {
+		for i := range paced(m.pacer, rows, 2*branchTime+int(s.displaced)*len(words)*loopTime) {
 			at := i
 			for ; at > 0 && precedes(words, uint32(i), rows[at-1]); at-- {
 				rows[at] = rows[at-1]
@@ -99,7 +99,7 @@ func (s *sorter) order(m *memory, words []vector) []uint32 {
 	spare := m.positions.take(len(rows))
 	for w, word := range slices.Backward(words) {
 		for shift := 0; shift < s.words[w]; shift += 8 {
-			sortByByte(spare, rows, word, uint(shift))
+			m.sortByByte(spare, rows, word, uint(shift))
 			rows, spare = spare, rows
 		}
 	}
@@ -115,17 +115,17 @@ func precedes(words []vector, a, b uint32) bool {
 	return false
 }
 
-func sortByByte(to, from []uint32, word vector, shift uint) {
+func (m *memory) sortByByte(to, from []uint32, word vector, shift uint) {
 	var next [256]uint32
 	shift &= 63
-	for _, x := range word {
+	for _, x := range paced(m.pacer, word, loopTime) {
 		next[uint8(x>>shift)]++
 	}
 	var start uint32
 	for digit, count := range &next {
 		next[digit], start = start, start+count
 	}
-	for _, row := range from {
+	for _, row := range paced(m.pacer, from, digitTime) {
 		digit := uint8(word[row] >> shift)
 		to[next[digit]] = row
 		next[digit]++

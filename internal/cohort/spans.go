@@ -32,11 +32,14 @@ func (c *compiler) lookUp(e *Expr, arg value, rows amount) value {
 	f := factsOf(results...)
 	f.nullable, f.distinct = f.nullable || arg.nullable, min(f.distinct, arg.distinct)
 	c.loops(rows, 1)
-	find := c.finder(spans, rows)
+	find, rowTime := c.finder(spans)
+	c.time(rows, rowTime+c.accesses(truth(len(spans) > fewSpans), 8*int64(len(results))))
 	return value{f, func(m *memory, r relation) vector {
 		in, out, found := arg.of(m, r), m.values.take(r.len()), m.positions.zeros(r.len())
-		find(found, in)
-		for i, x := range in {
+		for from, to := range m.parts(len(in), loopTime+int(rowTime)) {
+			find(found[from:to], in[from:to])
+		}
+		for i, x := range paced(m.pacer, in, loopTime) {
 			out[i] = unlessNull(x, x, results[found[i]])
 		}
 		return out
@@ -44,31 +47,30 @@ func (c *compiler) lookUp(e *Expr, arg value, rows amount) value {
 }
 
 // finder returns a function that sets found to the span of each value, counting from 1. It is given zeros.
-func (c *compiler) finder(spans []Span, rows amount) func(found []uint32, values vector) {
+// finder also returns the time for each value.
+func (c *compiler) finder(spans []Span) (find func(found []uint32, values vector), rowTime int64) {
 	if len(spans) <= fewSpans {
-		c.time(rows, int64(len(spans))*loopTime)
 		return func(found []uint32, values vector) {
 			for number, span := range spans {
 				for i, x := range values {
 					found[i] |= uint32(int64(number+1) & -truth(uint64(x-span.First) <= uint64(span.Last-span.First)))
 				}
 			}
-		}
+		}, int64(len(spans)) * loopTime
 	}
 	first := spans[0].First
 	entries := spans[len(spans)-1].Last - first + 1
 	if entries > mostEntries || c.tableBytes+4*entries > mostTableBytes {
 		const spanBytes = 24
-		c.time(rows, halvings(int64(len(spans)))*(branchTime+accessTime(int64(len(spans))*spanBytes)))
+		steps := halvings(int64(len(spans)))
 		return func(found []uint32, values vector) {
 			for i, x := range values {
 				if at := sort.Search(len(spans), func(at int) bool { return spans[at].Last >= x }); at < len(spans) && spans[at].First <= x {
 					found[i] = uint32(at + 1)
 				}
 			}
-		}
+		}, steps*branchTime + c.accesses(steps, int64(len(spans))*spanBytes)
 	}
-	c.time(rows, accessTime(4*entries))
 	table := prepared(c, 4*entries, func() []uint32 {
 		table := make([]uint32, entries+1)
 		for number, span := range spans {
@@ -83,7 +85,7 @@ func (c *compiler) finder(spans []Span, rows amount) func(found []uint32, values
 		for i, x := range values {
 			found[i] = table[choose(uint64(x-first) < uint64(entries), x-first, entries)]
 		}
-	}
+	}, c.accesses(1, 4*entries)
 }
 
 // prepared puts off building a table until the program first runs, since pricing it needs none.

@@ -44,9 +44,6 @@ func (c *compiler) step(n *Node) *step {
 	c.steps[n] = &step{s.shape, s.needs, func(w *worker) relation {
 		if !w.done[index] {
 			w.results[index], w.done[index] = s.run(w), true
-			if w.results[index].len() > 2*mostBatchRows { // as after a join of one patient's many rows
-				w.pause()
-			}
 		}
 		return w.results[index]
 	}}

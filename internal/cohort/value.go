@@ -87,7 +87,7 @@ func either(test, yes, no value) value {
 	return value{yes.or(no.facts), func(m *memory, r relation) vector {
 		out := m.values.take(r.len())
 		tests, x, y := test.of(m, r)[:len(out)], yes.of(m, r)[:len(out)], no.of(m, r)[:len(out)]
-		for i := range out {
+		for i := range paced(m.pacer, out, loopTime) {
 			out[i] = choose(isTrue(tests[i]), x[i], y[i])
 		}
 		return out
@@ -127,16 +127,16 @@ func (c *compiler) unary(kind Kind, arg value, rows amount) value {
 		in, out := arg.of(m, r), m.values.take(r.len())
 		switch kind {
 		case IsNull:
-			for i, x := range in {
+			for i, x := range paced(m.pacer, in, loopTime) {
 				out[i] = truth(x == Null)
 			}
 		case MonthOf, FirstDayOf:
-			for i, x := range in {
+			for i, x := range paced(m.pacer, in, calendarTime) {
 				out[i] = unlessNull(x, x, calendar(kind, max(x, arg.least)))
 			}
 		default: // Not, or And or Or of one test
 			flip := truth(kind == Not)
-			for i, x := range in {
+			for i, x := range paced(m.pacer, in, loopTime) {
 				out[i] = unlessNull(x, x, truth(x != 0)^flip)
 			}
 		}
@@ -145,13 +145,13 @@ func (c *compiler) unary(kind Kind, arg value, rows amount) value {
 }
 
 func (c *compiler) binary(kind Kind, a, b value, rows amount) value {
-	loop, f := compare, between(0, 1, (a.nullable || b.nullable) && kind != Same)
+	loop, rowTime, f := compare, loopTime, between(0, 1, (a.nullable || b.nullable) && kind != Same)
 	switch kind {
 	case Add, Subtract, Multiply:
 		loop, f = calculate, arithmeticFacts(kind, a.facts, b.facts)
 	case Divide, FloorDivide, Remainder:
 		c.time(rows, divideTime)
-		loop, f = divide, divisionFacts(kind, a.facts, b.facts)
+		loop, rowTime, f = divide, divideTime, divisionFacts(kind, a.facts, b.facts)
 	case Coalesce, Least, Greatest:
 		loop, f = prefer, preferenceFacts(kind, a.facts, b.facts)
 	case And, Or:
@@ -159,8 +159,10 @@ func (c *compiler) binary(kind Kind, a, b value, rows amount) value {
 	default:
 	}
 	return value{f, func(m *memory, r relation) vector {
-		out := m.values.take(r.len())
-		loop(kind, out, a.of(m, r), b.of(m, r))
+		out, x, y := m.values.take(r.len()), a.of(m, r), b.of(m, r)
+		for from, to := range m.parts(len(out), rowTime) {
+			loop(kind, out[from:to], x[from:to], y[from:to])
+		}
 		return out
 	}}
 }

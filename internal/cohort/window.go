@@ -110,7 +110,7 @@ func (c *compiler) window(n *Node, in *step) *step {
 
 func (m *memory) ranks(function Function, partitions, peers division) vector {
 	out := m.values.take(len(partitions.run))
-	for i, partition := range partitions.run {
+	for i, partition := range paced(m.pacer, partitions.run, 3*loopTime) {
 		switch first := partitions.from[partition]; function {
 		case RowNumber:
 			out[i] = int64(uint32(i)-first) + 1
@@ -130,7 +130,7 @@ func (m *memory) frames(f Frame, partitions, peers division) stretches {
 		from = min(max(int64(at)+int64(f.From), int64(first)), int64(end))
 		return from, min(max(int64(at)+int64(f.To)+1, from), int64(end))
 	}
-	for i, partition := range partitions.run {
+	for i, partition := range paced(m.pacer, partitions.run, 3*loopTime) {
 		at, first, end := uint32(i), partitions.from[partition], partitions.to[partition]
 		if f.Peers {
 			at, first, end = peers.run[at], peers.run[first], peers.run[end-1]+1
@@ -140,7 +140,7 @@ func (m *memory) frames(f Frame, partitions, peers division) stretches {
 	}
 	if f.Peers {
 		edges := peers.from[:len(peers.from)+1] // runs leaves the end of the last run there
-		for i := range s.from {
+		for i := range paced(m.pacer, s.from, loopTime) {
 			s.from[i], s.to[i] = edges[s.from[i]], edges[s.to[i]]
 		}
 	}
@@ -173,15 +173,12 @@ func (c *compiler) firstRow(n *Node, in *step) *step {
 	c.loops(out.rows, 2+len(in.columns))
 	return in.then(out, func(m *memory, r relation) relation {
 		words := s.pack(m, r.patients, each(keys, func(k sortKey) vector { return k.of(m, r) }))
-		_, patients := m.runs(r.patients, nil)
-		firsts := m.positions.take(len(patients.from))
-		for i, best := range patients.from {
-			for row := best + 1; row < patients.to[i]; row++ {
-				if precedes(words, row, best) {
-					best = row
-				}
+		run, patients := m.runs(r.patients, nil)
+		firsts := patients.from
+		for row, patient := range paced(m.pacer, run, branchTime+len(words)*loopTime) {
+			if precedes(words, uint32(row), firsts[patient]) {
+				firsts[patient] = uint32(row)
 			}
-			firsts[i] = best
 		}
 		return m.pickRows(r, firsts)
 	})

@@ -62,6 +62,9 @@ func (c *compiler) newDistinct(t *tally, s slots) counter {
 
 func (d *distinctCounter) add(w *worker, t *totals) {
 	state := w.distinct[d.measure]
+	if state == nil { // another round takes this measure
+		return
+	}
 	state.keepWarm()
 	if w.warm && len(d.cells) > 1 {
 		t.keepWarm(unsafe.Slice((*uint64)(unsafe.Pointer(&d.cells[0])), len(d.cells)/2))

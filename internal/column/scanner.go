@@ -74,7 +74,8 @@ func (s *Scanner) suit(own compiled, p *Period) (compiled, error) {
 type Pass struct {
 	scanner  *Scanner
 	current  compiled
-	partial  *Partial
+	result   *Partial // which gets the Distinct measures
+	partial  *Partial // which gets the others. After round 0 it is thrown away.
 	patients uint32
 	distinct []distinctState // by measure
 	proceed  func() bool
@@ -86,26 +87,39 @@ type Pass struct {
 // A pass counts each of its patients once. So if the scan has a Distinct measure, one pass must
 // take all periods of a bucket, and no others. A partial result can take many passes in turn.
 func (s *Scanner) Start(partial *Partial, patients uint32, proceed func() bool) *Pass {
+	return s.StartRound(partial, patients, 0, 1, proceed)
+}
+
+// StartRound begins one of several passes over the same periods, which together do the work of one in less memory.
+// The rounds take the Distinct measures in turn, and round 0 also takes all others.
+func (s *Scanner) StartRound(partial *Partial, patients uint32, round, rounds int, proceed func() bool) *Pass {
 	partial.Settle()
 	clear(partial.patients)
 	measures := s.checked.scan.Measures
-	pass := &Pass{scanner: s, partial: partial, patients: patients, distinct: make([]distinctState, len(measures)), proceed: proceed}
-	for m := range measures {
-		if measures[m].Kind == Distinct {
+	pass := &Pass{scanner: s, result: partial, partial: partial, patients: patients, distinct: make([]distinctState, len(measures)), proceed: proceed}
+	if round > 0 {
+		pass.partial = s.checked.NewPartial()
+	}
+	for i, m := range s.distinctMeasures() {
+		if i%rounds == round {
 			pass.distinct[m] = newDistinctState(s.checked.groups, patients)
 		}
 	}
 	return pass
 }
 
-// PassBytes returns the memory that a pass over so many rows takes for its Distinct measures.
-func (s *Scanner) PassBytes(patients uint32, rows int64) (bytes int64) {
-	for _, m := range s.checked.scan.Measures {
+func (s *Scanner) distinctMeasures() (positions []int) {
+	for at, m := range s.checked.scan.Measures {
 		if m.Kind == Distinct {
-			bytes += distinctBytes(s.checked.groups, patients, rows)
+			positions = append(positions, at)
 		}
 	}
-	return bytes
+	return positions
+}
+
+// PassBytes returns the memory that one of some rounds over so many rows takes for its Distinct measures.
+func (s *Scanner) PassBytes(patients uint32, rounds int, rows int64) int64 {
+	return int64(ceilingDivide(len(s.distinctMeasures()), rounds)) * distinctBytes(s.checked.groups, patients, rows)
 }
 
 // Add adds a period's rows. Days outside the scan's range add nothing. The sections are not read once Add has returned.
@@ -133,7 +147,7 @@ func (p *Pass) Add(period *Period, sections Sections) error {
 func (p *Pass) Finish() error {
 	p.partial.Settle()
 	for m, state := range p.distinct {
-		if state != nil && !state.finish(p.partial.cells[m], p.proceed) {
+		if state != nil && !state.finish(p.result.cells[m], p.proceed) {
 			return ErrStopped
 		}
 	}

@@ -157,11 +157,12 @@ func (d *derivedRows) check() {
 }
 
 func (d *derivedRows) exposure() privacy.Exposure {
-	shift, days := d.checked.Shift(), d.plan.Days
+	days := mergedDays(d.dataset.Unit, d.plan.Days, nil)
+	shift := d.checked.Shift(days)
 	if !d.dataset.Unit.ProtectsPatient() && !staysWithinDay(d.plan.Program) {
-		shift *= time.Duration(days.Len())
+		shift = d.checked.Shift(d.plan.Days.Len()) * time.Duration(d.plan.Days.Len())
 	}
-	return privacy.Exposure{Shift: shift, Days: mergedDays(d.dataset.Unit, days, nil)}
+	return privacy.Exposure{Shift: shift, Days: days}
 }
 
 // staysWithinDay reports whether each derived row follows from the stored rows of one day.

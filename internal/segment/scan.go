@@ -21,6 +21,11 @@ func (s *Scanner) Start(partial *column.Partial, patients uint32, proceed func()
 	return &Pass{s.Scanner.Start(partial, patients, proceed)}
 }
 
+// StartRound begins one of several passes: see [column.Scanner.StartRound].
+func (s *Scanner) StartRound(partial *column.Partial, patients uint32, round, rounds int, proceed func() bool) *Pass {
+	return &Pass{s.Scanner.StartRound(partial, patients, round, rounds, proceed)}
+}
+
 // Add adds a segment's rows on the scan's days. It fetches all the sections that it needs before it reads a row.
 func (p *Pass) Add(s *Segment) error { return p.Pass.Add(&s.period, scanned{s}) }
 

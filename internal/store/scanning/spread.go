@@ -86,7 +86,8 @@ func (s *Spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (t
 			s.Progress.Note()
 			// Work that has overrun its estimate is taken to need as much again.
 			err = turn.Yield((expected - worked).Abs())
-			start, slice = time.Now(), about(admission.Slice)
+			// Rows overrun a slice by more than a delay does. The next slice makes up for it, so that the pauses come equally often in both.
+			start, slice = time.Now(), about(admission.Slice)-min(took-slice, admission.Slice)
 		}
 		return err == nil
 	}

@@ -34,11 +34,12 @@ type section struct {
 	used atomic.Int64 // shelf.clock when a scan last asked for it
 }
 
-// A reading holds the sections that one piece of a scan has asked for. It is for one goroutine.
+// A reading holds the sections that one piece of a scan is using. It is for one goroutine, which reads one segment at a time.
 type reading struct {
 	shelf      *shelf
 	mostChecks int64 // see scanning.Reader.Read
-	held       []*section
+	current    *fileCopy
+	held       []*section // of the current file
 }
 
 // openFile returns one of a bucket's segments, and first fetches it if the node lacks it.
@@ -66,6 +67,10 @@ func (r *reading) openFile(files *bucketFiles, file bucket.File) (*segment.Segme
 // open returns a segment that reads through r.
 func (r *reading) open(c *fileCopy) (*segment.Segment, error) {
 	source := func(offset, length int, check func([]byte) error) ([]byte, error) {
+		if r.current != c {
+			r.release()
+			r.current = c
+		}
 		read, err := r.shelf.section(span{c, offset, length}, r.mostChecks, check)
 		if err != nil {
 			return nil, err

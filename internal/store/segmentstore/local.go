@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"ration/internal/catalog"
@@ -24,8 +23,6 @@ const (
 	helpersBytes = 16 << 20
 	// partialCopies is how many results a scan is expected to have at once beside those: its total, and other nodes'.
 	partialCopies = 3
-	// blurBytes is the least spread of the random margin on memory that follows the number of rows.
-	blurBytes = 1 << 20
 )
 
 // ScanBytes estimates the memory of a scan's results. The store itself reserves what a scan needs for each patient or row.
@@ -68,7 +65,7 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 		return nil, err
 	}
 	p, left := s.placementOf(view, dataset), batch{node: s.self}
-	local := &localScan{gather: g, dayRows: typicalDayRows << (2 * at.base.SizeClass) / int64(len(at.base.Manifests))}
+	local := &localScan{gather: g, rounds: 1, dayRows: typicalDayRows << (2 * at.base.SizeClass) / int64(len(at.base.Manifests))}
 	for _, b := range own.buckets {
 		if !b.isOf(dataset) || !g.isLastResort && !g.isReady(dataset, p, at, b) || local.addBucket(ctx, dataset, at, b) != nil {
 			left.buckets = append(left.buckets, b)
@@ -116,6 +113,7 @@ type localScan struct {
 	*gather
 	dayRows int64 // that a bucket's table is taken to have
 	pieces  []piece
+	rounds  int              // in which each piece is read
 	time    time.Duration    // estimated, of all pieces
 	scanner *segment.Scanner // of a plain scan
 }
@@ -183,25 +181,6 @@ func (l *localScan) bucketTime(patientNumbers uint32) time.Duration {
 	return max(time.Duration(rowsOn(l.days))*leastRowTime, l.cost.Time(rowsOn(l.days)))
 }
 
-// patientBytes returns the memory that one core needs for the largest piece's patients. It has a
-// random margin, so that no row decides whether the scan waits for memory or gets another core.
-func (l *localScan) patientBytes() (most int64) {
-	for _, p := range l.pieces {
-		rowsOn := func(table int, days day.Range) (rows int64) {
-			for _, opened := range p.tables[table] {
-				rows += int64(opened.Len(days))
-			}
-			return rows
-		}
-		if l.program != nil {
-			most = max(most, l.cohort.Bytes(p.tables.Patients(), func(r *cohort.Reading) int64 { return rowsOn(r.Table.Position, r.Days) }))
-		} else {
-			most = max(most, l.scanner.PassBytes(uint32(p.tables.Patients()), rowsOn(l.table, l.days)))
-		}
-	}
-	return most + 1 + rand.Int64N(blurBytes+most/8) + rand.Int64N(blurBytes+most/8)
-}
-
 // A worker is what one core has added up.
 type worker struct {
 	partial *column.Partial
@@ -227,13 +206,15 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 		l.scanner = segment.NewScanner(l.result)
 	}
 	if l.followsPatients() {
-		each := l.patientBytes()
+		each := l.fitMemory(shared.MostScanBytes())
+		// A patient's rows are read in every round, so they can move the time that many times as far.
+		work.Jitter, work.Typical = work.Jitter*time.Duration(l.rounds), work.Typical*time.Duration(l.rounds)
 		work.MostTotals = max(1, min(work.MostTotals, len(l.pieces), int(shared.Patients.LargestTake()/each)))
-		memory, err := shared.Patients.Take(ctx, each*int64(work.MostTotals))
+		release, err := shared.TakeForScan(ctx, each*int64(work.MostTotals))
 		if err != nil {
 			return nil, 0, err
 		}
-		defer memory.Release()
+		defer release()
 	}
 	if l.isServed {
 		memory, err := shared.Serving.Take(ctx, s.ScanBytes(l.cost))
@@ -259,20 +240,19 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 func (l *localScan) do(w *worker, index int, proceed func() bool) {
 	p := l.pieces[index]
 	defer p.reading.release()
-	if w.err != nil {
-		return
-	}
-	if l.program != nil {
-		w.err = l.cohort.Add(w.partial, p.tables, proceed)
-		return
-	}
-	if w.pass == nil {
-		w.pass = l.scanner.Start(w.partial, uint32(p.tables.Patients()), proceed)
-	}
-	for segments := p.tables[l.table]; len(segments) > 0 && w.err == nil; segments = segments[1:] {
-		w.err = w.pass.Add(segments[0])
-	}
-	if l.followsPatients() {
-		w.finish()
+	for round := 0; round < l.rounds && w.err == nil; round++ {
+		if l.program != nil {
+			w.err = l.cohort.AddRound(w.partial, p.tables, round, l.rounds, proceed)
+			continue
+		}
+		if w.pass == nil {
+			w.pass = l.scanner.StartRound(w.partial, uint32(p.tables.Patients()), round, l.rounds, proceed)
+		}
+		for segments := p.tables[l.table]; len(segments) > 0 && w.err == nil; segments = segments[1:] {
+			w.err = w.pass.Add(segments[0])
+		}
+		if l.followsPatients() {
+			w.finish()
+		}
 	}
 }

@@ -1,0 +1,82 @@
+package cohort
+
+import (
+	"errors"
+	"math"
+	"runtime"
+	"testing"
+)
+
+// pauseCounter is a Bucket that counts the pauses after its last read.
+type pauseCounter struct {
+	Segments
+	pauses int64
+}
+
+func (c *pauseCounter) Read(p *Pass, use func(*Chunk) bool) error {
+	defer func() { c.pauses = 0 }()
+	return c.Segments.Read(p, use)
+}
+
+func TestOnePatientsWorkPausesAsOftenAsADelay(t *testing.T) {
+	t.Parallel()
+	tables, programs := append(eventTables(2), eventTables(1)...), methodPrograms()
+	delete(programs, "fold") // which does its work while it reads
+	segments, _ := busyPatients(t, tables[0], 1)
+	for name, p := range programs {
+		checked, counter := mustCheck(t, tables, p), &pauseCounter{Segments: segments}
+		err := checked.Add(checked.Result().NewPartial(), counter, func() bool { counter.pauses++; return true })
+		// The price also covers reading the rows, and more pairs than this patient has.
+		if err != nil || counter.pauses < checked.nanoseconds.total/(6*pauseTime) {
+			t.Errorf("%s paused %d times in %d ns of work: %v", name, counter.pauses, checked.nanoseconds.total, err)
+		}
+	}
+}
+
+func TestNoPatientMakesABatchGetFreshMemory(t *testing.T) {
+	tables := eventTables(16)
+	with, plain := busyPatients(t, tables[0], 1)
+	without, _ := busyPatients(t, tables[0], 0)
+	p := methodPrograms()["read"]
+	for i := range int64(40) {
+		p.Columns[0].Value = Apply(Add, p.Columns[0].Value, Number(i))
+	}
+	checked := mustCheck(t, tables, p)
+	allocated := func(bucket Bucket) int {
+		var before, after runtime.MemStats
+		runtime.GC() // two collections leave no spare worker
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		mustAdd(t, checked, bucket)
+		runtime.ReadMemStats(&after)
+		return int(after.TotalAlloc - before.TotalAlloc)
+	}
+	const rowBytes, chanceBytes = 64, 2 * 4 * slabItems
+	if more := allocated(with) - allocated(without); more > rowBytes*len(plain[0])+chanceBytes {
+		t.Errorf("the patient took %d more bytes", more)
+	}
+}
+
+func TestTheShiftPaysForAFirstRowWhateverDaysThePatientHas(t *testing.T) {
+	t.Parallel()
+	p := price{nanoseconds: amount{perDay: 200}, vectors: 50, coldReads: 30}
+	for _, n := range []int{1, 20, 1000} {
+		for k := 1; k <= n; k++ {
+			takes := firstRunTime + 50*firstLoopTime + 30*coldTime + 200*k
+			if paid := math.Sqrt(float64(n*k)) * float64(p.shift(n)); paid < float64(takes) {
+				t.Fatalf("%d of %d days take %d ns, and pay for %.0f", k, n, takes, paid)
+			}
+		}
+	}
+}
+
+func TestTooManyTotalsForEachPatientAreRefused(t *testing.T) {
+	t.Parallel()
+	p := methodPrograms()["fold"]
+	for i := range int64(40) {
+		p.Root.Aggregates = append(p.Root.Aggregates, Aggregate{Function: Max, Value: Apply(Add, At(1), Number(i))})
+	}
+	if _, err := Check(eventTables(2), p); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("got %v", err)
+	}
+}
