@@ -75,6 +75,7 @@ func TestARestoreEndsOverAVaultSoSlowThatEachWriteIsAnOutage(t *testing.T) {
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
 	cluster, w := start(t, clustertest.Options{Nodes: 1, Vault: vaulttest.URL(proxy.Address, "")})
 	w.mustAnswer(cluster, loaded, smallCost)
+	cluster.AwaitHealthy() // on a slow machine the answer may have left in an outage, and is safe only once that has ended
 	loseDisks(t, cluster, 1)
 	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.OutageAfter * 3 / 2})
 	cluster.Run("restore", "--config", cluster.ConfigDir(1), "--all", "--yes", "--wait", clustertest.Patience.String())
