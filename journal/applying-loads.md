@@ -45,7 +45,7 @@ A new patient takes a random free number in the newest *area*. Within an area, t
 a noisy threshold. If it passes, another area opens, whose size follows from a noisy count of the new patients. All of this noise is Laplace, with a scale of 512.
 
 One patient touches the closing of the area that was open when they first came (ε = 2/512), and, if that load closed it, the size (1/512) and the closing (2/512) of the next. That is ρ = 1.7 × 10⁻⁵ once in a patient's life, and
-10⁻⁵ more each time that their bucket is cut. It reaches an analyst only through the time of scans. **The ledger doesn't meter it.** It is about 0.001% of a cap of ε = 10.
+10⁻⁵ more each time that their bucket is cut. It reaches an analyst only through the time of scans. At first nothing paid for it. Now [a reserve in the cap](reserve-for-sizes.md) does, and the scale follows the cap.
 
 An area keeps 16,384 numbers spare, so that it overflows with a chance of 10⁻¹³. A bucket of 500,000 patients has 1.36 numbers for each.
 

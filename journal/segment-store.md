@@ -47,7 +47,7 @@ The number of buckets, the size class that sets the number of groups, and the ti
 
 - Buckets are cut for their patients by the bound on the patients' numbers, which [already follows from noisy counts](applying-loads.md).
 - The size class rises when the count of rows passes a threshold. The threshold has secret Laplace noise that is drawn once, and each comparison has fresh noise. That is the sparse vector technique. With a scale of *b* for both, one crossing costs ε = 2Δ/*b*.
-  Here *b* is 2% of 128 million, so a patient-day of 20 rows costs ρ = 1.3 × 10⁻¹⁰ over all classes. The ledger does not charge that.
+  Here *b* is 2% of 128 million, so a patient-day of 20 rows costs ρ = 1.3 × 10⁻¹⁰ over all classes. A whole patient costs far more, and [a reserve in the cap](reserve-for-sizes.md) now pays for it.
 - A checkpoint follows its load by the time of a merge, which grows with the rows. So does the time of the load's own commit, which was always public. A random wait of up to a second comes before each checkpoint, against some microseconds for one patient.
 
 ## How many patients in a bucket

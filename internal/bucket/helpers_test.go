@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 )
 
@@ -48,7 +49,7 @@ func newDataset(daysPerYear, burst int) *schema.Dataset {
 	dataset := &schema.Dataset{}
 	for position, name := range []string{"visits", "labs"} {
 		dataset.Tables = append(dataset.Tables, &schema.Schema{
-			Name: name, Position: position, Day: schema.Day{Column: "date"},
+			Name: name, Position: position, Day: schema.Day{Column: "date"}, Cap: privacy.Cap{Rho: privacy.MaxRho},
 			Unit: schema.Unit{RowsPerDay: 2 + position, DaysPerYear: daysPerYear, Burst: burst},
 			Columns: []schema.Column{
 				{Name: "code", Type: schema.Category, Values: []string{"a", "b"}},

@@ -17,6 +17,7 @@ import (
 // A scan's time depends on the size of those arrays, and on the addresses that it touches. So one patient must
 // change neither that size nor the numbers of others. The numbers are divided into areas. A new patient takes a random
 // free number in the newest area, and noisy counts decide when another area opens, and how large it is.
+// docs/privacy.md, under Sizes, says what those counts reveal, and how the cap pays for it.
 type numbering struct {
 	areas []area
 	taken RowSet // the numbers of the newest area that are in use, counted from its first
@@ -39,11 +40,9 @@ type area struct {
 }
 
 const (
-	// countScale is the scale of the Laplace noise on each count. journal/applying-loads.md says what the counts reveal.
-	countScale = 512
-	// spareNumbers are left over in each area. Noise passes this margin with a chance of 1e-13.
-	spareNumbers = 32 * countScale
-	levelRatio   = 4
+	// Each area has so many times the noise's scale to spare. Noise passes this margin with a chance of 1e-13.
+	spareScales = 32
+	levelRatio  = 4
 )
 
 func (n numbering) bound() uint32 {
@@ -127,7 +126,7 @@ func (n numbering) withRoomFor(patients int, random *draws) numbering {
 			return n
 		}
 	}
-	first := n.bound()
+	first, spareNumbers := n.bound(), spareScales*random.scale
 	room := max(spareNumbers, int(first)/3, (patients+random.noise())*5/4)
 	size := max(room+spareNumbers, patients)
 	size += -size & (pageNumbers - 1)
@@ -218,19 +217,20 @@ func (n numbering) withStoredArea(a area, files Files) (numbering, error) {
 type draws struct {
 	source *privacy.Source
 	key    [2]uint64
+	scale  int // of the Laplace noise on each count
 }
 
-func newDraws(seed Seed, hashes Range, step uint64) *draws {
+func newDraws(sizing privacy.Sizing, seed Seed, hashes Range, step uint64) *draws {
 	derive := func(purpose uint64) [sha256.Size]byte {
 		return sha256.Sum256(append(appendUint64s(nil, purpose, hashes.First, hashes.Last, step), seed[:]...))
 	}
 	key := derive(1)
-	return &draws{privacy.NewSource(derive(0)), [2]uint64{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}}
+	return &draws{privacy.NewSource(derive(0)), [2]uint64{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}, sizing.PatientScale()}
 }
 
 func (d *draws) noise() int {
 	var cell [1]privacy.Int128
-	privacy.Noise{Mechanism: privacy.Laplace, Sensitivity: 1, Scale: countScale}.Add(cell[:], d.source)
+	privacy.Noise{Mechanism: privacy.Laplace, Sensitivity: 1, Scale: float64(d.scale)}.Add(cell[:], d.source)
 	return int(cell[0].Low)
 }
 

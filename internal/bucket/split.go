@@ -20,7 +20,7 @@ func (s *State) Split(dataset *schema.Dataset, at uint64, files Files) (low, hig
 	if s, err = s.readPatients(files); err != nil {
 		return nil, nil, err
 	}
-	halves := []*half{s.newHalf(Range{s.hashes.First, at - 1}), s.newHalf(Range{at, s.hashes.Last})}
+	halves := []*half{s.newHalf(dataset, Range{s.hashes.First, at - 1}), s.newHalf(dataset, Range{at, s.hashes.Last})}
 	for _, run := range slices.Sorted(maps.Keys(s.kept)) {
 		days, err := s.kept[run].read(files)
 		if err != nil {
@@ -53,7 +53,7 @@ type half struct {
 
 const inOtherHalf = math.MaxUint32
 
-func (s *State) newHalf(hashes Range) *half {
+func (s *State) newHalf(dataset *schema.Dataset, hashes Range) *half {
 	h := &half{Empty(hashes), slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
 	h.begins, h.seed, h.firstNulls, h.unrecorded, h.erased = s.begins, s.seed, s.firstNulls, s.unrecorded, s.erased.with(nil, hashes)
 	patients := slices.DeleteFunc(s.numbers.list(0, s.Numbers()), func(one numbered) bool { return !hashes.Contains(one.patient) })
@@ -61,7 +61,7 @@ func (s *State) newHalf(hashes Range) *half {
 	for i, one := range patients {
 		visitors[i].patient = one.patient
 	}
-	h.numbers = h.numbers.assign(visitors, newDraws(s.seed, hashes, 0))
+	h.numbers = h.numbers.assign(visitors, newDraws(dataset.Tables[0].Sizing(), s.seed, hashes, 0))
 	for i, one := range patients {
 		h.renumbered[one.number] = visitors[i].number
 	}

@@ -57,7 +57,8 @@ func MostNumbers(tables []*schema.Schema) uint32 {
 	if len(tables) == 1 {
 		return 4_500_000
 	}
-	return 750_000
+	const scalesInBucket = 128 // twice what an empty bucket has, which is many under a small cap
+	return max(750_000, scalesInBucket*uint32(tables[0].Sizing().PatientScale()))
 }
 
 // stateTime returns the time to reach one patient's place in so many arrays of a bucket's patients.

@@ -3,6 +3,7 @@ package privacy
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -49,6 +50,8 @@ const (
 	scaleMargin = 1 + 4*roundingMargin
 )
 
+var errCapTooSmall = errors.New("a day's cap is so small that the sizes of this dataset's storage take all of it: ask a steward for a dataset with a larger cap")
+
 // amount returns the value of the one field that is set, if it is in range.
 func (a Ask) amount() (float64, error) {
 	name, text, low, high := "rho", a.Rho, Rho(1).Float64(), MaxRho.Float64()
@@ -78,6 +81,8 @@ func Calibrate(limit Cap, ask Ask, measures []Sensitivity, forTime TimePrice) (c
 		return 0, nil, err
 	}
 	switch {
+	case forTime.reserved >= 1:
+		return 0, nil, errCapTooSmall
 	case ask.Rho != "":
 		if cost, err = ParseRho(string(ask.Rho)); err != nil {
 			return 0, nil, err
@@ -85,16 +90,17 @@ func Calibrate(limit Cap, ask Ask, measures []Sensitivity, forTime TimePrice) (c
 		if cost <= forTime.least {
 			return 0, nil, TooLittle{"rho", roundedAbove((forTime.least + 1).Float64())}
 		}
-		noises = share(Gaussian, (cost - forTime.Part(cost)).Float64(), measures)
+		noises = share(Gaussian, forTime.usable(cost-forTime.Part(cost)), measures)
 	case ask.Epsilon != "":
 		cost = epsilonCost(limit, ask.Epsilon, amount, measures)
 		if cost <= forTime.least {
-			return 0, nil, TooLittle{"epsilon", roundedAbove(epsilonFor(limit, forTime.least+1, maxEpsilon, measures))}
+			return 0, nil, TooLittle{"epsilon", roundedAbove(TimePrice{}.epsilonFor(limit, forTime.least+1, maxEpsilon, measures))}
 		}
-		noises = share(Laplace, epsilonFor(limit, cost-forTime.Part(cost), amount, measures), measures)
+		noises = share(Laplace, forTime.epsilonFor(limit, cost-forTime.Part(cost), amount, measures), measures)
 	default:
-		cost, noises = cheapest(limit, ask.Error, amount, measures)
-		cost = forTime.added(cost)
+		var loss float64
+		loss, noises = cheapest(limit, ask.Error, amount, measures)
+		cost = forTime.added(forTime.chargeFor(loss))
 	}
 	if cost > MaxRho {
 		return 0, nil, fmt.Errorf("this would cost more than rho = %v, the largest cap there is: accept more noise", MaxRho)
@@ -143,7 +149,7 @@ func epsilonCost(limit Cap, text json.Number, epsilon float64, measures []Sensit
 
 // cheapest returns the cheaper of the widest Gaussian and the widest Laplace
 // noise that meet an error. Laplace wins only for errors of a few units.
-func cheapest(limit Cap, text json.Number, amount float64, measures []Sensitivity) (Rho, []Noise) {
+func cheapest(limit Cap, text json.Number, amount float64, measures []Sensitivity) (loss float64, _ []Noise) {
 	gaussian, laplace := make([]Noise, len(measures)), make([]Noise, len(measures))
 	var rho float64
 	for i, measure := range measures {
@@ -158,9 +164,9 @@ func cheapest(limit Cap, text json.Number, amount float64, measures []Sensitivit
 		rho += float64(max(1, measure.Days)) * ratio * ratio / 2
 	}
 	if pure := limit.laplaceCost(laplace); pure < rho {
-		return roundUp(pure * scaleMargin), laplace
+		return pure * scaleMargin, laplace
 	}
-	return roundUp(rho * scaleMargin), gaussian
+	return rho * scaleMargin, gaussian
 }
 
 // roundUp turns a computed cost into a charge of at least 1 that is not below

@@ -51,7 +51,20 @@ type TimePrice struct {
 	// Time gets one of so many parts of the charge, but no less than least and no more than most.
 	parts, least, most Rho
 	shortest           time.Duration // the jitter that most pays for
+	// reserved is the share of both parts that buys nothing. See Sizing.
+	reserved float64
 }
+
+// Reserving returns the price of a job that also leaves room in the cap for the sizes of a dataset's storage.
+func (p TimePrice) Reserving(sizing Sizing) TimePrice {
+	p.reserved = sizing.reservedShare()
+	return p
+}
+
+// usable returns the most that a patient-day may lose for an amount that is charged, and chargeFor is its inverse.
+func (p TimePrice) usable(charged Rho) float64 { return float64(charged.Float64() * (1 - p.reserved)) }
+
+func (p TimePrice) chargeFor(loss float64) Rho { return roundUp(loss / (1 - p.reserved)) }
 
 // BriefPrice returns a price that never pays for a jitter above 64 µs. Release 0.3.0 had no other.
 func (e Exposure) BriefPrice() TimePrice {
@@ -90,7 +103,7 @@ func (p TimePrice) added(forNoise Rho) Rho {
 
 // Jitter returns the jitter that a cost's Part pays for.
 func (p TimePrice) Jitter(cost Rho) time.Duration {
-	shifts := math.Sqrt(float64(max(1, p.exposure.Days)) / (2 * p.Part(cost).Float64()))
+	shifts := math.Sqrt(float64(max(1, p.exposure.Days)) / (2 * p.usable(p.Part(cost))))
 	return max(p.shortest, time.Duration(math.Ceil(shifts*float64(p.exposure.Shift))))
 }
 
@@ -112,11 +125,11 @@ func roundedAbove(x float64) string {
 }
 
 // epsilonFor returns the largest ε up to most whose charge is within rho.
-func epsilonFor(limit Cap, rho Rho, most float64, measures []Sensitivity) float64 {
+func (p TimePrice) epsilonFor(limit Cap, rho Rho, most float64, measures []Sensitivity) float64 {
 	low, high := 0.0, most
 	for high-low > high*1e-12 {
 		middle := (low + high) / 2
-		if roundUp(limit.sharedCost(middle, measures)) <= rho {
+		if p.chargeFor(limit.sharedCost(middle, measures)) <= rho {
 			low = middle
 		} else {
 			high = middle

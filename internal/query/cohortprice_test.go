@@ -16,8 +16,13 @@ import (
 	"ration/internal/slicing"
 )
 
-// run returns a plan's exact result. A plain scan runs as a program that only reads its table.
+// run returns a plan's exact result.
 func run(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) *column.Partial {
+	return must(cohort.Run(dataset.Tables, programOf(plan), rows))
+}
+
+// programOf returns a plan's program. That of a plain scan only reads its table.
+func programOf(plan *Plan) *cohort.Program {
 	program := plan.Program
 	if program == nil {
 		read := &cohort.Node{Op: cohort.Read, Table: plan.table.Position, Days: plan.Scan.Days, Columns: []int{column.DayColumn}}
@@ -26,15 +31,18 @@ func run(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) *column.Partia
 			read.Columns, program.Columns = append(read.Columns, i), append(program.Columns, cohort.Column{Value: cohort.At(i + 1), Size: c.Size()})
 		}
 	}
-	return must(cohort.Run(dataset.Tables, program, rows))
+	return program
 }
 
-func runExactly(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) answer {
-	var results []*column.Partial
+func runParts(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) (results []*column.Partial) {
 	for _, part := range plan.Parts() {
 		results = append(results, run(part, dataset, rows))
 	}
-	return decodeAnswer(silenced(plan).release(results, privacy.NewSeed(), nil, plan.Notes))
+	return results
+}
+
+func runExactly(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) answer {
+	return decodeAnswer(silenced(plan).release(runParts(plan, dataset, rows), privacy.NewSeed(), nil, plan.Notes))
 }
 
 // lossOverCharge returns what one patient loses to a plan's noise, as a part of what the ledger has them pay for it.

@@ -34,7 +34,7 @@ func (p storedRows) exposure() privacy.Exposure {
 
 // timePrice returns the rule that gives the part of a charge that pays for the scan's time.
 func (p *planner) timePrice() privacy.TimePrice {
-	return p.source.exposure().Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice))
+	return p.source.exposure().Price(p.table.Cap, p.table.DayCap(), p.source.breadth(p.Slice)).Reserving(p.table.Sizing())
 }
 
 // timePrice030 returns the rule of release 0.3.0, which had only day blocks.

@@ -66,3 +66,6 @@ func (s *Schema) Index(name string) int {
 func (s *Schema) DayCap() privacy.Rho {
 	return s.Cap.Rho / privacy.Rho(max(1, s.Unit.DaysPerYear))
 }
+
+// Sizing gives the noise on the counts that size the dataset's storage.
+func (s *Schema) Sizing() privacy.Sizing { return privacy.Sizing{DayCap: s.DayCap()} }

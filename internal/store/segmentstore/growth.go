@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/cohort"
+	"ration/internal/schema"
 )
 
 const (
@@ -19,13 +20,15 @@ const (
 	classNoise = 0.02
 )
 
-// classRows returns about how many rows a dataset has when it leaves a size class.
-func (l limits) classRows(class int) float64 {
-	return l.firstClassRows * math.Pow(classRatio, float64(class))
+// classRows returns about how many rows a dataset has when it leaves a size class. Classes end later if the usual
+// noise on their ends would not hide a patient, as under a small cap or with many rows a day.
+func (l limits) classRows(dataset *schema.Dataset, class int) float64 {
+	later := max(1, dataset.Tables[0].Sizing().LeastRowScale(dataset.Unit.RowsPerDay)/(classNoise*standardLimits.firstClassRows))
+	return later * l.firstClassRows * math.Pow(classRatio, float64(class))
 }
 
 // growthOf returns the size class that the newest checkpoint should have, and whether its buckets should be cut.
-// Both are public, so they follow only from noisy counts: see journal/segment-store.md.
+// Both are public, so they follow only from noisy counts: see docs/privacy.md, under Sizes.
 func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 	newest := dataset.Storage.Newest
 	var rows float64
@@ -38,7 +41,7 @@ func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 	}
 	for class = newest.SizeClass; newest.Number > 0; class++ {
 		noise := secretNoise(dataset, class, 0) + secretNoise(dataset, class, newest.Version)
-		if rows < s.limits.classRows(class)*(1+classNoise*noise) {
+		if rows < s.limits.classRows(dataset.Schema, class)*(1+classNoise*noise) {
 			break
 		}
 	}

@@ -162,7 +162,7 @@ const (
 // everywhere returns the days whose segments every node holds, so that a job on them makes no call.
 func (s *Store) everywhere(dataset *catalog.Dataset) day.Range {
 	class, loaded := newestOf(dataset).SizeClass, dataset.LoadedDays()
-	if class > 0 && s.limits.classRows(class)*popularDays > mostPopularRows*float64(loaded.Len()) {
+	if class > 0 && s.limits.classRows(dataset.Schema, class)*popularDays > mostPopularRows*float64(loaded.Len()) {
 		return noDays
 	}
 	return day.Range{First: loaded.Last - popularDays + 1, Last: loaded.Last}

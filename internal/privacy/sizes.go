@@ -1,0 +1,38 @@
+package privacy
+
+import "math"
+
+// The store sizes its arrays and its buckets by noisy counts of patients and rows, and an analyst can tell those sizes from a job's speed.
+// No job makes these counts, so each day's cap has a reserve for them. Every job leaves the reserve's share of its charge unused.
+// docs/privacy.md, under Sizes, has the proof.
+
+const (
+	// The reserve is reserveUnits/scale², where scale is that of the noise on a count of patients.
+	reserveUnits = 64
+	// The scale is chosen so that the reserve is one part in reserveParts of a day's cap, but it stays within these two bounds. An array
+	// has room to spare in proportion to the scale. Below the first bound that room is too small to matter, and above the second too large.
+	reserveParts                  = 500
+	leastSizeScale, mostSizeScale = 512, 16384
+)
+
+// Sizing gives the noise on the counts that size a dataset's storage.
+type Sizing struct {
+	DayCap Rho
+}
+
+// PatientScale returns the scale of the Laplace noise on a count of patients.
+func (s Sizing) PatientScale() int {
+	return int(min(max(math.Ceil(math.Sqrt(reserveUnits*reserveParts/s.DayCap.Float64())), leastSizeScale), mostSizeScale))
+}
+
+// LeastRowScale returns the least scale of the Laplace noise on a count of rows, if a patient-day has so many in all tables together.
+func (s Sizing) LeastRowScale(rowsPerDay int) float64 {
+	const forEachRow = 64
+	return forEachRow * float64(rowsPerDay) * float64(s.PatientScale())
+}
+
+// reservedShare returns the reserve as a share of a day's cap. Under a tiny cap that is above 1.
+func (s Sizing) reservedShare() float64 {
+	scale := float64(s.PatientScale())
+	return reserveUnits / (scale * scale) / s.DayCap.Float64()
+}
