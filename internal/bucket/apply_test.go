@@ -9,8 +9,8 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
-	"ration/internal/privacy"
 	"ration/internal/format"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 )
 
