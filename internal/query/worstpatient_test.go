@@ -260,6 +260,7 @@ var awkward = map[string][]string{
 		"SELECT * FROM (<r>) @x WHERE <has>", "SELECT * FROM (<r>) @x WHERE <has>", "SELECT * FROM (<r>) @x WHERE <c>", "(<r>) <set> (<r>)", "(<r>) <set> (<r>)",
 		"WITH @y AS (<r>) SELECT * FROM @y @x WHERE <c> <set> SELECT * FROM @y",
 		"SELECT patient_id, <own> AS day, code, amount FROM (<r>) @x",
+		"SELECT DISTINCT patient_id, <own> AS day, 'a' AS code, 1 AS amount FROM (<r>) @x",
 		"SELECT @x.patient_id, <day> AS day, <rest> FROM (<r>) @x <join> (<r>) @y ON <on>",
 		"SELECT @x.patient_id, <day> AS day, <rest> FROM (<r>) @x <join> (<r>) @y ON <on> WHERE <near>",
 		"SELECT @y.patient_id, <day> AS day, <rest> FROM (<r>) @x RIGHT JOIN (<r>) @y ON <on>",
@@ -292,6 +293,7 @@ var awkward = map[string][]string{
 		"SELECT <day>, COUNT(*) FROM (<r>) @x <join> (<r>) @y ON <on> GROUP BY 1",
 		"SELECT @x.day, @y.day, COUNT(DISTINCT @x.patient_id) FROM (<r>) @x <join> (<r>) @y ON <on> GROUP BY 1, 2",
 		"SELECT @y.code, COUNT(DISTINCT @x.visit_id) FROM <t> @x <join> <t> @y ON @x.visit_id = @y.visit_id WHERE <c> GROUP BY 1",
+		"SELECT <day>, COUNT(DISTINCT @x.patient_id) FROM <t> @x <join> <t> @y ON <on> GROUP BY 1",
 		"<parts>",
 	},
 	"parts": {
