@@ -122,7 +122,7 @@ func jittersMoved(job *Plan, dataset *schema.Dataset) (jitters float64) {
 	for _, part := range job.Parts() {
 		shift := part.Scan.Shift(part.table)
 		if part.Program != nil {
-			shift = must(cohort.Check(dataset.Tables, part.Program)).Shift()
+			shift = must(cohort.Check(dataset.Tables, part.Program)).Shift(dataset.Unit.MostDays(part.Days.Len()))
 		}
 		jitters = math.Hypot(jitters, float64(shift)/float64(part.Scan.Jitter))
 	}
