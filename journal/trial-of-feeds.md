@@ -5,8 +5,9 @@
 A script played a steward and three sources on three real nodes. It sent random replacements, appends, corrections and deletions to two tables, under both kinds of limit.
 It added codes during loads, killed about a fifth of the loads and ran them again, and killed or paused a node every ten seconds or so. After each load it read every row back, and compared them with its own model.
 
-In 6,300 loads and 76 faults of nodes, no row was lost or invented, and no limit was passed. Once the rows had changed after a deletion that stopped. That fits a killed try which went through
+In 5,676 loads and 76 faults of nodes, no row was lost or invented, and no limit was passed. Once the rows had changed after a deletion that stopped. That fits a killed try which went through
 before its retry stopped. The script had not allowed for that, and had not recorded whether the try was killed.
+After the fixes below, 7,225 more loads under 47 faults all matched the model. Two of them were such killed tries, and no corrected row counted twice.
 
 These held too:
 
@@ -61,3 +62,5 @@ so one sender's file no longer replaces all senders' lost rows unasked.
 
 The [one bit](loads-that-do-not-collide.md#what-a-sources-token-learns) that a source's token learns is enough to ask about a patient, and only the hits are limited to ten a day. Noise on the bound would not hide it,
 since a file can name the same patient on thousands of days. The known issues list it.
+
+A small append to very large days is slow. One row for each of 64 days, which had 450,000 rows of 256 columns each, took 9 to 14 s and 65 s of processor time. A count was answered 18 s later.
