@@ -36,7 +36,11 @@ func (c *compiler) value(e *Expr, in shape) value {
 	}
 	before := c.price
 	args := c.values(e.Args, in)
-	c.loops(in.rows, max(1, len(args)-1))
+	loops := len(args) - 1
+	if e.Kind == Case { // one loop takes both a test and its value
+		loops /= 2
+	}
+	c.loops(in.rows, max(1, loops))
 	var v value
 	switch e.Kind {
 	case Constant:
