@@ -28,9 +28,6 @@ func ScanStride(rows int) int {
 	return strideInPage + PageBytes*ceilingDivide(max(0, ceilingDivide(rows, 8)+tailBytes-strideInPage), PageBytes)
 }
 
-// RowsWithin returns the most rows that have a ScanStride.
-func RowsWithin(stride int) int { return 8 * (stride - tailBytes) }
-
 // TightStride returns the stride of planes that no scan reads. It has one spare word, for Copy.
 func TightStride(rows int) int { return 8 * (rows/64 + 2) }
 

@@ -18,6 +18,8 @@ const (
 	// The proof holds at the order α if the jitter is at least leastMargin·(α + 3) times
 	// the most that a whole patient can move the time.
 	leastMargin = 20
+	// A delay loses 98.3% of its price at most. The rest pays for counts that a patient moves this many times less, beside their noise.
+	countMargin = 8
 )
 
 // Delay draws a delay. The generator is a cryptographic one, with a new secret seed each time.
@@ -31,6 +33,12 @@ func Delay(jitter time.Duration) time.Duration {
 
 // MeanDelay returns the mean of Delay.
 func MeanDelay(jitter time.Duration) time.Duration { return jitter * delayDraws / drawsPerJitter }
+
+// RowsNoise returns the noise for a count of the rows that a scan reads of one table, out of so many. The scan may count each table once.
+func RowsNoise(rowsPerDay, tables int, shift, jitter time.Duration) Noise {
+	scale := countMargin * float64(rowsPerDay) * math.Sqrt(float64(tables)) * float64(jitter) / float64(shift)
+	return Noise{Mechanism: Gaussian, Sensitivity: float64(rowsPerDay), Scale: max(1, scale)}
+}
 
 // provenJitter returns the least jitter for which the proof holds, if a whole patient can move the time by shift.
 func (c Cap) provenJitter(shift time.Duration) time.Duration {

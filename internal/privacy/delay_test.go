@@ -20,7 +20,7 @@ func overDelays(from float64, f func(y float64) (exponent, factor float64)) (sum
 
 // These are the two integrals of docs/privacy.md.
 func TestTheIntegralsOfTheProofAreWithinThePrice(t *testing.T) {
-	const power, z, priced = delayDraws - 1, float64(drawsPerJitter) / leastMargin, 1.0 / (drawsPerJitter * drawsPerJitter)
+	const power, z, priced = delayDraws - 1, float64(drawsPerJitter) / leastMargin, (1 - 1.0/(countMargin*countMargin)) / (drawsPerJitter * drawsPerJitter)
 	for name, weight := range map[string]func(float64) float64{
 		"the slope":     func(y float64) float64 { return (power/y - 1) * (power/y - 1) },
 		"the curvature": func(y float64) float64 { return power / (y * y) },

@@ -365,6 +365,13 @@ func TestTheWorstPatientThatASearchFindsLosesNoMoreThanWasPaid(t *testing.T) {
 			if paid := job.Parts()[i].Scan.Jitter; part.Scan.Jitter < paid {
 				t.Errorf("seed %d: %s\npays for a jitter of %v, and gets %v", seed, sql, paid, part.Scan.Jitter)
 			}
+			read := day.Range{First: searchDays.Last, Last: searchDays.First}
+			for _, reading := range must(cohort.Check(dataset.Tables, programOf(part))).Readings() {
+				read = day.Range{First: min(read.First, reading.Days.First), Last: max(read.Last, reading.Days.Last)}
+			}
+			if read != part.Days {
+				t.Errorf("seed %d: %s\npays for %v, and reads %v", seed, sql, part.Days, read)
+			}
 		}
 		worst, patient := searchWorstPatient(charged, dataset, random)
 		if worst > justOverOne {

@@ -94,9 +94,6 @@ func (s *Segment) Len(days day.Range) int {
 	return count
 }
 
-// Room returns how many rows the planes have room for. It follows from their number of pages, which is noisy.
-func (s *Segment) Room() int { return column.RowsWithin(s.patients.stride) }
-
 func (c *contents) rowsOf(days day.Range) (first, count int) {
 	if days = days.Intersect(c.period.Days); days.Len() == 0 {
 		return 0, 0

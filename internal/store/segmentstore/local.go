@@ -66,6 +66,7 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	}
 	p, left := s.placementOf(view, dataset), batch{node: s.self}
 	local := &localScan{gather: g, rounds: 1, dayRows: typicalDayRows << (2 * at.base.SizeClass) / int64(len(at.base.Manifests))}
+	local.bucketRows = int64(s.limits.classRows(dataset.Schema, at.base.SizeClass)) / int64(len(at.base.Manifests))
 	for _, b := range own.buckets {
 		if !b.isOf(dataset) || !g.isLastResort && !g.isReady(dataset, p, at, b) || local.addBucket(ctx, dataset, at, b) != nil {
 			left.buckets = append(left.buckets, b)
@@ -111,11 +112,12 @@ var errUnread = errors.New("a segment could not be read")
 // localScan is one node's work on a question.
 type localScan struct {
 	*gather
-	dayRows int64 // that a bucket's table is taken to have
-	pieces  []piece
-	rounds  int              // in which each piece is read
-	time    time.Duration    // estimated, of all pieces
-	scanner *segment.Scanner // of a plain scan
+	dayRows    int64 // that a bucket's table is taken to have
+	bucketRows int64 // that a bucket has when its size class ends
+	pieces     []piece
+	rounds     int              // in which each piece is read
+	time       time.Duration    // estimated, of all pieces
+	scanner    *segment.Scanner // of a plain scan
 }
 
 // A piece is what one core takes at a time: a whole bucket if the question follows patients, and otherwise one segment.

@@ -1,12 +1,14 @@
 package segmentstore
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -32,12 +34,12 @@ func TestAScanThatDoesNotFitGivesTheSameResultInRounds(t *testing.T) {
 		within := func(mostBytes int64) (*column.Partial, int64) {
 			l := &localScan{gather: &gather{question: q}, rounds: 1, scanner: segment.NewScanner(q.result)}
 			l.pieces = []piece{{cohort.Segments{{stored}}, new(reading)}}
-			l.fitMemory(mostBytes)
+			bytes := l.fitMemory(mostBytes)
 			w := &worker{partial: q.result.NewPartial()}
 			if l.do(w, 0, func() bool { return true }); w.err != nil {
 				t.Fatal(w.err)
 			}
-			return w.partial, l.patientBytes(l.rounds)
+			return w.partial, bytes
 		}
 		whole, wholeBytes := within(1 << 40)
 		inRounds, bytes := within(1 << 20)
@@ -46,5 +48,27 @@ func TestAScanThatDoesNotFitGivesTheSameResultInRounds(t *testing.T) {
 				t.Errorf("measure %d is %v in %d bytes, and %v in %d", m, whole.Cells(m)[0], wholeBytes, inRounds.Cells(m)[0], bytes)
 			}
 		}
+	}
+}
+
+func TestMemoryFollowsOnlyTheRowsThatWerePaidForAndHidesThem(t *testing.T) {
+	t.Parallel()
+	const rowsEachDay, draws = 50_000, 2000
+	table := &schema.Schema{Day: schema.Day{Column: "day"}, Unit: schema.Unit{RowsPerDay: 2}, OnSegments: true, Columns: []schema.Column{{Type: schema.Integer, Max: 999}}}
+	rows := segment.Rows{Values: [][]uint32{slices.Repeat([]uint32{1}, rowsEachDay)}}
+	for patient := range uint32(rowsEachDay) {
+		rows.Patients = append(rows.Patients, patient)
+	}
+	stored := must(segment.Build(table, segment.Header{Days: day.Range{Last: 1}, Patients: rowsEachDay}, map[day.Day]segment.Rows{0: rows, 1: rows}))
+	scan := &column.Scan{Keys: []column.Key{{Groups: 1000}}, Measures: []column.Measure{{Kind: column.Distinct}}}
+	scan.Jitter = 100 * scan.Shift(table)
+	l := &localScan{gather: &gather{question: must(plainQuestion(schema.Of(table), 0, scan))}, bucketRows: 1e6}
+	source, squares := privacy.NewSource(privacy.Seed{}), 0.0
+	for range draws {
+		squares += math.Pow(float64(l.noisyRows(piece{tables: cohort.Segments{{stored}}}, source)[0]-rowsEachDay-4*1600), 2)
+	}
+	// A patient-day moves the time by a hundredth of its noise, so its two rows may be an 800th of theirs.
+	if deviation := math.Sqrt(squares / draws); deviation < 1500 || deviation > 1700 {
+		t.Errorf("the counts are about %.0f from the first day's rows and their margin, and should be 1,600", deviation)
 	}
 }

@@ -30,6 +30,8 @@ type question struct {
 	// reads has the days that are read of each table, and days is the range that spans them all.
 	reads []day.Range
 	days  day.Range
+
+	counters []rowCounter // one for each of reads
 }
 
 func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *question, err error) {
@@ -41,6 +43,9 @@ func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *q
 		return nil, err
 	}
 	q.cost = scan.Cost(revision.Tables[table])
+	if q.followsPatients() {
+		q.addCounters(revision, scan.Shift(revision.Tables[table]))
+	}
 	return q, nil
 }
 
@@ -54,6 +59,7 @@ func cohortQuestion(revision *schema.Dataset, program *cohort.Program) (q *quest
 		table := reading.Table.Position
 		q.reads[table], q.days = spanning(q.reads[table], reading.Days), spanning(q.days, reading.Days)
 	}
+	q.addCounters(revision, q.cohort.Shift(revision.Unit.MostDays(q.days.Len())))
 	return q, nil
 }
 
