@@ -43,7 +43,11 @@ func TestTimeIsPaidForAndCostsNoMoreThanItDid(t *testing.T) {
 		if exposure.costAt(jitter+1) > part || part > exposure.BriefPrice().Part(cost) {
 			t.Fatalf("%v pays for a jitter of %v, which costs %v", part, jitter, exposure.costAt(jitter))
 		}
-		if jitter > max(longestJitter, price.Jitter(MaxRho)) {
+		longest := longJitter
+		if part >= limit.Rho/24/smallParts { // only a price that is not yet small is worth a longer wait
+			longest = longestJitter
+		}
+		if jitter > max(longest, price.Jitter(MaxRho)) {
 			t.Fatalf("an offer of %v buys a jitter of %v", cost, jitter)
 		}
 	})
