@@ -17,8 +17,8 @@ const (
 	// readBytes is the memory that a read is expected to need.
 	readBytes = 1 << 20
 
-	// planningLeft stands for the rest of a plan that has needed a pause.
-	planningLeft = 5 * time.Millisecond
+	// A plan that pauses is taken to need as long again as it has had, up to mostPlanningLeft.
+	mostPlanningLeft = 5 * time.Millisecond
 	// A long plan is expected to need plannerBytes. Even the smallest node has leastPlanners.
 	plannerBytes, leastPlanners = 64 << 20, 4
 )
@@ -117,6 +117,7 @@ func (c *Controller) Plan(ctx context.Context, work func(*Planning) error) error
 type Planning struct {
 	Turn
 	placed bool
+	had    time.Duration // in whole slices
 }
 
 // Pause returns once planning may go on for a slice.
@@ -124,7 +125,8 @@ func (p *Planning) Pause() error {
 	if !p.placed {
 		return errLongPlanning
 	}
-	return p.Yield(planningLeft)
+	p.had += Slice
+	return p.Yield(min(p.had, mostPlanningLeft))
 }
 
 // Compute runs a step that cannot pause.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestAWindowLetsAJobInOnlyWhenAnotherEnds(t *testing.T) {
@@ -80,6 +81,22 @@ func TestLargeScansWaitForTheirWholeMemoryAndOneUserLeavesRoom(t *testing.T) {
 		}
 		for range cap(running) {
 			(<-running)()
+		}
+	})
+}
+
+func TestAShortPlanDoesNotWaitOutAWideScansStint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, planned := newController(), new(atomic.Bool)
+		c.Cores = NewCores(1)
+		scan := c.Cores.Turn(as(t, 1))
+		defer scan.End()
+		_ = scan.Yield(time.Second)
+		go func() { planned.Store(c.Plan(as(t, 2), (*Planning).Pause) == nil) }()
+		time.Sleep(Slice)
+		_ = scan.Yield(time.Second)
+		if synctest.Wait(); !planned.Load() {
+			t.Error("the scan kept its core")
 		}
 	})
 }
