@@ -183,7 +183,7 @@ func (m *model) noteCharge(j *job, record *pb.Record) {
 func (m *model) addAnswer(j *job, pinned uint64) {
 	_, limit := m.limitsSince(m.boundSettings, j.claim.Analyst)
 	if j.isPurchase() {
-		limit = blockCap * int64(m.sharing.Percent) / 100
+		limit = m.sharedLimit()
 		m.count("job: shared table bought")
 	}
 	for i := range m.blocksOf(j.claim) {
@@ -224,6 +224,8 @@ func (m *model) sourceOf(j *job, record *pb.Record) *job {
 func (m *model) replied(q question, stored *client.Job, err error) {
 	unknown := errors.Is(err, client.ErrUnknownJob)
 	switch {
+	case m.fork == nil && errors.Is(err, client.ErrNoRoom) && q.logged:
+		failf("purchase %s is said not to fit after it was charged", q.about.text)
 	case m.fork != nil || err != nil && !unknown:
 	case q.tokenVoid:
 		failf("job %s is shown to a token whose revocation was confirmed", q.about.text)

@@ -34,6 +34,15 @@ func (w *world) buySharedTable() {
 	w.submit(j)
 }
 
+func (m *model) sharedLimit() int64 { return blockCap * int64(m.sharing.Percent) / 100 }
+
+// hasRoomFor reports whether a purchase is sure to fit, and so is to be sent until it is charged.
+// After a restore or a rollback the model does not know what a day has left.
+func (m *model) hasRoomFor(purchase *job) bool {
+	b := &m.blocksOf(purchase.claim)[0]
+	return m.fork == nil && purchase.claim.Cost <= min(blockCap-b.answered.spend(), m.sharedLimit()-b.answeredBy[slotOf(pb.Buyer)].spend())
+}
+
 // derive gives each try its own answer, as nodes that know of different purchases would.
 func derive(planned *client.Request, dataset *catalog.Dataset) *client.Derived {
 	return &client.Derived{Answer: fmt.Append(nil, planned.Sampler), Purchases: planned.Text, SettingsVersion: dataset.SettingsVersion}

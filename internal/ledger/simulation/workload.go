@@ -213,7 +213,7 @@ func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, 
 		case errors.Is(err, client.ErrConflict) && len(id.jobs) == 1:
 			failf("the ID of %v is said to name another request", id.jobs[0])
 		case errors.Is(err, catalog.ErrRevokedToken), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrUnknownJob),
-			errors.Is(err, client.ErrNoRoom) && id.analyst.id == pb.Buyer:
+			errors.Is(err, client.ErrNoRoom) && id.analyst.id == pb.Buyer && !w.model.hasRoomFor(id.jobs[0]):
 			w.count("reply: " + err.Error())
 			return nil
 		}

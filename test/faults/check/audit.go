@@ -22,18 +22,14 @@ func Folder(dir, binary string) (Report, error) {
 		*bufio.Writer
 	}
 	files, saved := map[string]answers{}, map[[2]string]bool{}
-	var dashboard string
 	save := func(event record.Event) error {
-		if event.Kind == record.Dataset || event.Kind == record.Night && dashboard == "" {
-			if event.Kind == record.Night {
-				dashboard = event.Dataset
-			}
+		if _, isOpen := files[event.Dataset]; event.Kind == record.Dataset || event.Kind == record.Night && !isOpen {
 			file, err := os.Create(filepath.Join(dir, event.Dataset+".answers"))
 			files[event.Dataset] = answers{file, bufio.NewWriter(file)}
 			return err
 		}
 		// A retry that differs is a violation already, so one copy of each answer is enough.
-		if key := [2]string{event.Analyst, event.ID}; (event.Kind == record.Job || event.Kind == record.Report) && event.Status == http.StatusOK && !saved[key] {
+		if key := [2]string{event.Analyst, event.ID}; (event.Kind == record.Job || event.Kind == record.Report || event.Kind == record.Purchase) && event.Status == http.StatusOK && !saved[key] {
 			var reply struct {
 				Receipt struct{ Release struct{ Dataset string } }
 			}
@@ -55,14 +51,14 @@ func Folder(dir, binary string) (Report, error) {
 	})
 	for dataset, to := range files {
 		if err = errors.Join(err, to.Flush(), to.file.Close()); err == nil {
-			report.audit(binary, dir, dataset, to.file.Name(), dataset != dashboard)
+			report.audit(binary, dir, dataset, to.file.Name())
 		}
 	}
 	return report, err
 }
 
-// audit also requires an answer for each charge if clients made them all, as they do not those of shared tables.
-func (r *Report) audit(binary, dir, dataset, answers string, byClients bool) {
+// audit also requires an answer for each charge.
+func (r *Report) audit(binary, dir, dataset, answers string) {
 	command := exec.Command(binary, "audit", "verify", record.Export(dir, dataset), "--json")
 	if file, err := os.Stat(answers); err != nil || file.Size() > 0 { // an empty file would be rejected
 		command.Args = append(command.Args, "--answers", answers)
@@ -79,7 +75,7 @@ func (r *Report) audit(binary, dir, dataset, answers string, byClients bool) {
 		Jobs    int
 		Answers struct{ Charged int }
 	}
-	if err != nil || json.Unmarshal(output, &verdict) != nil || !verdict.Valid || byClients && verdict.Jobs > verdict.Answers.Charged {
+	if err != nil || json.Unmarshal(output, &verdict) != nil || !verdict.Valid || verdict.Jobs > verdict.Answers.Charged {
 		r.violate("audit_failed", fmt.Sprintf("%s: %v, with %d charges that no client could get an answer for: %s", dataset, err, verdict.Jobs-verdict.Answers.Charged, &complaints))
 	}
 	r.Counts["charges audited"] += verdict.Answers.Charged

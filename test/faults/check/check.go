@@ -56,7 +56,7 @@ type dataset struct {
 func Events(events iter.Seq2[record.Event, error]) (Report, error) {
 	c := &checker{
 		report: newReport(), datasets: map[string]*dataset{}, jobs: map[[2]string]*job{}, calm: never,
-		revocations: map[string][]record.Event{}, dashboard: dashboard{tries: map[string][]record.Event{}},
+		revocations: map[string][]record.Event{}, dashboard: dashboard{tries: map[string][]record.Event{}, purchases: map[string]purchase{}},
 	}
 	for event, err := range events {
 		if err == nil {
@@ -97,7 +97,7 @@ func Events(events iter.Seq2[record.Event, error]) (Report, error) {
 }
 
 func (c *checker) take(event record.Event) error {
-	if event.Kind == record.Night || event.Kind == record.Report || event.Kind == record.SharedSpend {
+	if event.Kind == record.Night || event.Kind == record.Report || event.Kind == record.Purchase || event.Kind == record.SharedSpend {
 		return c.takeDashboard(event)
 	}
 	name := event.Dataset

@@ -6,7 +6,7 @@ import "ration/client"
 // answer them. Each night's append adds a day, and a row to that day and the LateDays before it.
 const (
 	LateDays = 2
-	// SharedCost makes a count exact even on a day that buys only a part of it, but for a chance of about e^-50.
+	// SharedCost makes a count exact. The cap is so much larger that every purchase costs just this.
 	SharedCost = 1000 * Unit
 )
 

@@ -58,6 +58,7 @@ const (
 	Night       Kind = "night"        // an append to Days, after so many Tries, and Ready
 	Report      Kind = "report"       // a PUT of job ID, for each of Days' counts
 	SharedSpend Kind = "shared-spend" // its closing balance
+	Purchase    Kind = "purchase"     // has in Body the receipt of a job that bought its shared table
 )
 
 // Event is something that lasted from Start to End, counted from the start of the run.

@@ -1,8 +1,10 @@
 package traffic
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -14,6 +16,7 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/audit"
 	"ration/test/faults/record"
 )
 
@@ -108,11 +111,37 @@ func (d *dashboard) report() (status int) {
 	return status
 }
 
-// settle waits until the shared table answers for the newest rows, and takes the closing balance and the export.
+// readPurchases records the receipt of every purchase. It fails while some day has yet to buy.
+func (d *dashboard) readPurchases(ctx context.Context) error {
+	list, err := d.Admin.SharedTables(ctx, d.dataset.Name)
+	if err == nil && list.SharedTables[0].Days != d.Days(d.dataset).Len() {
+		return fmt.Errorf("only %d of the dashboard's days have its shared table", list.SharedTables[0].Days)
+	}
+	var export bytes.Buffer
+	if err := errors.Join(err, d.Admin.ExportAudit(ctx, d.dataset.Name, &export)); err != nil {
+		return err
+	}
+	_, err = audit.ChargedJobs(&export, func(job audit.JobName) error {
+		receipt, err := d.Admin.AuditReceipt(ctx, job.Analyst, job.ID)
+		if err == nil {
+			d.log.Add(record.Event{
+				Kind: record.Purchase, Start: d.log.Now(), Dataset: d.dataset.Name, Analyst: job.Analyst, ID: job.ID,
+				Status: http.StatusOK, Body: fmt.Appendf(nil, `{"receipt":%s}`, receipt),
+			})
+		}
+		return err
+	})
+	return err
+}
+
+// settle waits until the shared table answers for the newest rows, and takes the purchases, the closing balance and the export.
 func (d *dashboard) settle(ctx context.Context) error {
 	return Persist(ctx, func() error {
 		if status := d.report(); status != http.StatusOK {
 			return fmt.Errorf("the dashboard's shared table does not answer: the status is %d", status)
+		}
+		if err := d.readPurchases(ctx); err != nil {
+			return err
 		}
 		if _, err := d.readBudget(record.SharedSpend, d.dataset.Name, d.Days(d.dataset)); err != nil {
 			return err
