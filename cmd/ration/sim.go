@@ -34,7 +34,7 @@ func simCommand() *cobra.Command {
 	settings.Sharing = &budget.Sharing{}
 	var outcomes, from string
 	var compare, reuse bool
-	var replacedDays uint16
+	var replacedDays, lateDays uint16
 	command := &cobra.Command{
 		Use:   "sim TRACE",
 		Short: "Replay a trace through the scheduler in virtual time",
@@ -58,6 +58,7 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 			if err != nil {
 				return err
 			}
+			workload.AppendNightly(int(lateDays))
 			if replacedDays > 0 {
 				workload.ReplaceNightly(int(replacedDays))
 			}
@@ -88,7 +89,8 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 	flags.Uint32Var(&settings.HorizonDays, "horizon", settings.HorizonDays, "the age in `days` up to which budget is paced")
 	flags.BoolVar(&reuse, "reuse", false, "answer a repeated query from its earlier release")
 	flags.Uint32Var(&settings.Sharing.Percent, "shared-percent", budget.MaxSharedPercent, "with --reuse, the most of each day's cap that shared tables may spend")
-	flags.Uint16Var(&replacedDays, "replace", 0, "have each night's load replace so many earlier `days`, which folds them (default: it appends)")
+	flags.Uint16Var(&replacedDays, "replace", 0, "have each night's load replace so many earlier `days`, which folds them")
+	flags.Uint16Var(&lateDays, "append", 0, "have each night's load add late rows to so many earlier `days`, which ends their shared tables")
 	flags.StringVar(&outcomes, "outcomes", "", "write when each job was granted to this `file`")
 	flags.StringVar(&from, "score", "", "score the outcomes in this `file`, as ration bench writes them, and simulate nothing")
 	flags.BoolVar(&compare, "compare", false, "run every policy at its best parameter, and bound what hindsight could do")

@@ -38,6 +38,7 @@ type Dataset struct {
 
 	earlier       []revision // in order of version
 	days          pages[dayPage]
+	nights        map[int][]night  // by table
 	daysAfter     []pages[dayPage] // for each of Loads, what days was just after it
 	hasForgotten  bool             // there were loads before Loads
 	feeds         []*feed

@@ -53,6 +53,7 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 	hash := sha256.Sum256(content)
 	load.History, load.expected = binary.BigEndian.Uint64(hash[:]), d.expected
 
+	d.noteNight(&load)
 	lasting, withdraws := load, load.Kind.Withdraws()
 	lasting.Parcels = nil
 	d.days = d.days.rewritten(load.Days, func(old *dayPage, within day.Range) *dayPage {

@@ -150,10 +150,11 @@ func (d *Dataset) addFeed(table int, source uint32) int {
 	return d.feedNumbers[name]
 }
 
-// withKey returns a copy of a map with one more key, since older Views share the original.
+// withKey returns a copy of a map with one key set, since older Views share the original.
 func withKey[K comparable, V any](original map[K]V, key K, value V) map[K]V {
-	larger := map[K]V{key: value}
+	larger := map[K]V{}
 	maps.Copy(larger, original)
+	larger[key] = value
 	return larger
 }
 

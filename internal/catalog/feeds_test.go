@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -28,6 +29,7 @@ type feedLog struct {
 	testing.TB
 	view    *View
 	entries [][]byte
+	now     time.Time // of the next entry, unless it is zero
 }
 
 var firstNight = day.Date(2020, 1, 1)
@@ -60,7 +62,7 @@ func (l *feedLog) equal(got, want any) {
 func (l *feedLog) dataset() *Dataset { return l.view.Dataset("health") }
 
 func (l *feedLog) apply(entry *catalogpb.Entry) {
-	entry.Version, entry.Actor, entry.UnixMillis = l.view.Version+1, "admin", time.Now().UnixMilli()
+	entry.Version, entry.Actor, entry.UnixMillis = l.view.Version+1, "admin", cmp.Or(l.now, time.Now()).UnixMilli()
 	if entry.Id == nil {
 		entry.Id = []byte(rand.Text())
 	}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"time"
 
 	"ration/internal/day"
@@ -23,32 +22,6 @@ func (d *Dataset) FirstLoadedAt(of day.Day) (at time.Time) {
 		at = time.UnixMilli(loaded.first.unixMillis)
 	}
 	return at
-}
-
-// Settling returns how many of the newest days are usually loaded again after they have all their expected sources.
-// It is 2 if each night's load also goes back over two earlier days, and 1 if only the newest day is loaded repeatedly.
-func (d *Dataset) Settling() int {
-	const nightsCompared, fewestNights = 7, 3
-	var nights []int // how far back each went; a night lasts until a newer day is loaded
-	var newest day.Day
-	for i := 1; i < len(d.Loads); i++ {
-		load := &d.Loads[i]
-		if load.Kind.Withdraws() {
-			continue
-		}
-		if nights == nil || load.Days.Last > newest {
-			nights, newest = append(nights, 0), max(d.Loads[0].Days.Last, load.Days.Last)
-		}
-		before := *d
-		if before.days = d.daysAfter[i-1]; before.HasExpectedSources(load.Table, load.Days.First) {
-			nights[len(nights)-1] = max(nights[len(nights)-1], int(newest-load.Days.First), 1)
-		}
-	}
-	if nights = nights[max(0, len(nights)-nightsCompared):]; len(nights) < fewestNights {
-		return 0
-	}
-	slices.Sort(nights)
-	return nights[len(nights)/2]
 }
 
 // ColumnsSparedBy returns the numbers of the other tables' columns, as of a version that loaded one table. That load changes none of their values.

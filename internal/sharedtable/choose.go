@@ -26,6 +26,11 @@ const (
 	mostFiner = 2
 	// A shared table is bought for as many days back as this part of the jobs that it answers reach.
 	reachCovered = 0.99
+	// An analyst's stake is mostShares equal shares, or their limit if that is less. It bounds what their requests can
+	// have any day spend. They justify only one of stakeParts of it, so that those who reach furthest back need not be all.
+	mostShares, stakeParts = 16, 2
+	// A day is taken to be asked about for as long as a job's range is, but for at most mostDaysAhead.
+	mostDaysAhead = 28
 	// mostCandidates and rounds bound the time of a choice.
 	mostCandidates, rounds = 256, 4
 )
@@ -42,7 +47,8 @@ type Request struct {
 type question struct {
 	Request
 	*query.Question
-	cells int // of the smallest that could
+	cells int     // of the smallest that could
+	stake float64 // its part of its analyst's, once it is answered
 }
 
 // candidate is a shared table that may be bought, with the requests that count for it.
@@ -52,7 +58,7 @@ type candidate struct {
 	cost               privacy.Rho // for each day
 }
 
-// Choose returns the shared tables that some requests call for, the most wanted first.
+// Choose returns the shared tables that some requests call for, the most wanted first. The settings must count the analysts.
 //
 // It starts with all the budget that they may have, divided by their requests. Each round then
 // finds the jobs that they would answer, drops those that answer too few, and lowers the budget to what the jobs justify.
@@ -70,6 +76,7 @@ func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Reque
 		divide(total, candidates)
 		findAnswered(candidates, declared)
 		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return analystsOf(c.answered) < budget.LeastSharers })
+		divideStakes(candidates, settings, dayCap)
 		total = min(most, justified(candidates, len(requests), dayCap))
 	}
 	divide(total, candidates)
@@ -86,7 +93,7 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests 
 	byName := map[string]*candidate{}
 	for _, request := range requests {
 		asked := request.Plan.Question(dataset)
-		if asked == nil {
+		if asked == nil || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
 			continue
 		}
 		own := asked.SharedTable()
@@ -96,7 +103,7 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests 
 		if byName[own.Name] == nil {
 			byName[own.Name] = &candidate{shared: own}
 		}
-		byName[own.Name].requests = append(byName[own.Name].requests, question{request, asked, own.Cells})
+		byName[own.Name].requests = append(byName[own.Name].requests, question{Request: request, Question: asked, cells: own.Cells})
 	}
 	candidates := mostWanted(slices.Collect(maps.Values(byName)), mostCandidates)
 	// Bands at 18 and 65 also answer those who ask about children alone.
@@ -169,28 +176,54 @@ func findAnswered(candidates []*candidate, declared []query.Purchase) {
 	}
 }
 
+func stakeOf(analyst budget.Analyst, settings *budget.Settings, dayCap privacy.Rho) float64 {
+	stake := mostShares * float64(dayCap) / float64(max(1, settings.GetAnalysts()))
+	if limit, isLimited := settings.Limit(analyst); isLimited {
+		return min(stake, float64(limit))
+	}
+	return stake
+}
+
+// divideStakes divides each analyst's stake among their answered requests.
+func divideStakes(candidates []*candidate, settings *budget.Settings, dayCap privacy.Rho) {
+	jobs := map[budget.Analyst]float64{}
+	for _, c := range candidates {
+		for _, q := range c.answered {
+			jobs[q.Analyst]++
+		}
+	}
+	for _, c := range candidates {
+		for i, q := range c.answered {
+			c.answered[i].stake = stakeOf(q.Analyst, settings, dayCap) / jobs[q.Analyst]
+		}
+	}
+}
+
 // justified returns what the jobs that are answered are worth, for each day. That is never more than they
-// would pay by themselves, so a cap that is ample for them is left alone.
+// would pay by themselves if they came every week, so a cap that is ample for them is left alone.
 func justified(candidates []*candidate, requests int, dayCap privacy.Rho) privacy.Rho {
-	var answered, wouldPay float64
+	var answered, wouldPay, stakes float64
 	for _, c := range candidates {
 		for _, q := range c.answered {
 			answered++
-			wouldPay += float64(q.Plan.Cost) * float64(q.Plan.Days.Len()) / DemandDays
+			wouldPay += float64(q.Plan.Cost) * float64(min(q.Plan.Days.Len(), mostDaysAhead)) / DemandDays
+			stakes += q.stake
 		}
 	}
-	return privacy.Rho(min(wouldPay, min(1, capPerJobs*answered/float64(max(1, requests)))*float64(dayCap)))
+	return privacy.Rho(min(wouldPay, stakes/stakeParts, min(1, capPerJobs*answered/float64(max(1, requests)))*float64(dayCap)))
 }
 
-// reach returns for how many days back a candidate is worth buying. No single analyst can lengthen that.
-func (c *candidate) reach() uint32 {
-	var ofJobs []int
-	ofAnalysts := map[budget.Analyst]int{}
-	for _, q := range c.answered {
-		reach := int(q.Newest-q.Plan.Days.First) + 1
-		ofJobs, ofAnalysts[q.Analyst] = append(ofJobs, reach), max(ofAnalysts[q.Analyst], reach)
+// reach returns for how many days back a candidate is worth buying. The jobs that reach so far
+// are more than a few, are of two analysts at least, and have the stakes to cover its cost.
+func (c *candidate) reach() (days uint32) {
+	reachOf := func(q question) int { return int(q.Newest-q.Plan.Days.First) + 1 }
+	slices.SortStableFunc(c.answered, func(a, b question) int { return reachOf(b) - reachOf(a) })
+	stakes, isOfSeveral := 0.0, false
+	for i, q := range c.answered {
+		days, stakes, isOfSeveral = uint32(reachOf(q)), stakes+q.stake, isOfSeveral || q.Analyst != c.answered[0].Analyst
+		if isOfSeveral && stakes >= float64(c.cost) && float64(i+1) >= (1-reachCovered)*float64(len(c.answered)) {
+			break
+		}
 	}
-	slices.Sort(ofJobs)
-	secondFurthest := slices.Sorted(maps.Values(ofAnalysts))[len(ofAnalysts)-2]
-	return uint32(min(ofJobs[int(reachCovered*float64(len(ofJobs)))], secondFurthest))
+	return days
 }

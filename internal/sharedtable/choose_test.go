@@ -1,6 +1,7 @@
 package sharedtable
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -39,6 +40,14 @@ func asking(analysts int, selected string, ask privacy.Ask) (requests []Request)
 	return requests
 }
 
+func chosen(settings *budget.Settings, requests []Request) string {
+	var orders []string
+	for _, order := range Choose(visits, settings, requests) {
+		orders = append(orders, fmt.Sprintf("%s: %.2f for %d days", order.Name, privacy.Rho(order.Cost).Float64(), order.Days))
+	}
+	return fmt.Sprint(orders)
+}
+
 func TestChoose(t *testing.T) {
 	usual := privacy.Ask{Rho: "0.02"}
 	women, patients := asking(40, "COUNT(*) FROM visits WHERE sex = 'F'", usual), asking(60, "COUNT(DISTINCT id) FROM visits", usual)
@@ -57,11 +66,34 @@ func TestChoose(t *testing.T) {
 		},
 		"counts beside sums": {slices.Concat(women, asking(60, "SUM(age) FROM visits WHERE sex = 'F'", privacy.Ask{Rho: "0.5"})), "[count by sex: 0.50 for 7 days]"},
 	} {
-		var got []string
-		for _, order := range Choose(visits, sharing, c.requests) {
-			got = append(got, fmt.Sprintf("%s: %.2f for %d days", order.Name, privacy.Rho(order.Cost).Float64(), order.Days))
+		if got := chosen(sharing, c.requests); got != c.want {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
 		}
-		if fmt.Sprint(got) != c.want {
+	}
+}
+
+func TestAFewAnalystsCannotDrainTheCap(t *testing.T) {
+	aboutYears := func(analysts, jobs int, rho json.Number) (requests []Request) {
+		plan := must(query.Prepare(must(query.Parse("SELECT COUNT(*) FROM visits")), visits, day.Range{Last: 699}, privacy.Ask{Rho: rho}))
+		for analyst := range analysts {
+			requests = append(requests, Request{budget.Analyst(1000 + analyst), plan, 699})
+		}
+		return slices.Repeat(requests, jobs)
+	}
+	crowd := asking(800, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.02"})
+	for name, c := range map[string]struct {
+		requests []Request
+		limit    *int64
+		want     string
+	}{
+		"five":                      {aboutYears(5, JobsPerAnalyst, "0.001"), nil, "[]"},
+		"five, about a week":        {slices.Repeat(asking(5, "COUNT(*) FROM visits", privacy.Ask{Rho: "0.005"}), JobsPerAnalyst), nil, "[count: 0.04 for 7 days]"},
+		"one wide job each":         {aboutYears(100, 1, "0.0001"), nil, "[]"},
+		"two, beside a crowd":       {slices.Concat(crowd, aboutYears(2, JobsPerAnalyst, "0.00001")), nil, "[count: 0.75 for 7 days]"},
+		"a crowd with no budget":    {crowd, new(int64(0)), "[]"},
+		"a crowd with small limits": {crowd, new(int64(visits.DayCap() / 1000)), "[count: 0.40 for 7 days]"},
+	} {
+		if got := chosen(&budget.Settings{Sharing: sharing.Sharing, Analysts: 900, DefaultLimit: c.limit}, c.requests); got != c.want {
 			t.Errorf("%s: got %v, want %s", name, got, c.want)
 		}
 	}
@@ -80,7 +112,9 @@ func TestLacks(t *testing.T) {
 		"loaded again":        {Day{Block: budget.Block{Spent: 640, Shared: 640}}, "[100 50]"},
 		"used by analysts":    {Day{Block: budget.Block{Spent: 580}}, "[200 100]"},
 		"spent":               {Day{Block: budget.Block{Spent: 950}}, "[]"},
-		"awaiting more loads": {Day{Settling: 2}, "[80 40]"},
+		"awaiting more loads": {Day{Settling: 2}, "[100 50]"},
+		"beside a whole one":  {Day{Block: budget.Block{Spent: 390, Shared: 390}, Purchases: counts, Settling: 2}, "[50]"},
+		"awaiting one more":   {Day{Block: budget.Block{Spent: 480, Shared: 480}, Age: 1, Settling: 2}, "[50 25]"},
 	} {
 		c.Cap = 1000
 		var got []int64

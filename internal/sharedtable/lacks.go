@@ -14,8 +14,9 @@ const (
 	topUpParts = 10
 	// A load ends its days' shared tables. So a day keeps one of reserveParts of its limit for buying them again.
 	reserveParts = 16
-	// earlyPart of each order is spent while more loads of a day are expected. See journal/late-rows.md.
-	earlyPart = 0.4
+	// A day that expects more loads divides what it has left: one part for each purchase that a load
+	// will end, and lastingParts for the one that will last. See journal/late-rows.md.
+	lastingParts = 3
 )
 
 func spendable(left privacy.Rho) privacy.Rho { return left - left/reserveParts }
@@ -29,7 +30,7 @@ type Lack struct {
 // Day is what a buyer knows of one day.
 type Day struct {
 	budget.Block
-	// Age is how many days older than the newest it is. Days younger than Settling are usually loaded again.
+	// Age is how many days older than the newest it is. Days younger than Settling may be loaded again.
 	Age, Settling int
 	// Purchases has those that are of its present rows.
 	Purchases []query.Purchase
@@ -43,14 +44,19 @@ func (d Day) Lacks(settings *budget.Settings, orders []*budget.Order) (lacks []L
 		spent[purchase.Shared.Name] += purchase.Cost
 		inUse += purchase.Cost
 	}
-	limit, due := settings.SharedLimit(d.Cap), 1.0
+	limit := settings.SharedLimit(d.Cap)
 	forAnalysts := (d.Cap - limit) / 2 // stays unspent, even if they have had the other half
-	if d.Age < d.Settling {
-		limit, due = privacy.Rho(earlyPart*float64(limit)), earlyPart/float64(d.Settling)
-	}
-	room := min(spendable(limit-d.WrittenOff-d.Shared+inUse), spendable(d.Cap-forAnalysts-d.Spent-d.Held+inUse)) - inUse
+	room := spendable(min(limit-d.WrittenOff-d.Shared, d.Cap-forAnalysts-d.Spent-d.Held) + inUse)
 
 	orders = slices.DeleteFunc(slices.Clone(orders), func(order *budget.Order) bool { return !order.Covers(d.Age) })
+	due := 1.0 // of each order
+	if loadsToCome := d.Settling - d.Age; loadsToCome > 0 {
+		var ordered float64
+		for _, order := range orders {
+			ordered += float64(order.Cost)
+		}
+		due = min(1, float64(room)/float64(loadsToCome+lastingParts)/ordered)
+	}
 	lack := func(order *budget.Order, part float64) privacy.Rho {
 		return max(0, privacy.Rho(part*float64(order.Cost))-spent[order.Name])
 	}
@@ -60,7 +66,7 @@ func (d Day) Lacks(settings *budget.Settings, orders []*budget.Order) (lacks []L
 		for _, order := range orders {
 			total += lack(order, due/steps*float64(step+1))
 		}
-		return total > room
+		return total > room-inUse
 	}))
 	for _, order := range orders {
 		if cost := lack(order, part); cost > (cost+spent[order.Name])/topUpParts {

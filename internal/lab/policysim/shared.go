@@ -64,10 +64,11 @@ func (r *replay) buySharedTables() {
 	}))
 	clear(s.today)
 	s.held = append(s.held, make([][]query.Purchase, r.newest+1-len(s.held))...)
-	clear(s.held[max(0, r.newest-r.replacedDays):])
+	settling := max(r.replacedDays, r.lateDays)
+	clear(s.held[max(0, r.newest-settling):])
 	orders := settings.Orders()
 	for _, block := range r.book.Blocks(r.book.Span()) {
-		of := sharedtable.Day{Block: block, Age: r.newest - int(block.Day), Settling: r.replacedDays, Purchases: s.held[block.Day]}
+		of := sharedtable.Day{Block: block, Age: r.newest - int(block.Day), Settling: settling, Purchases: s.held[block.Day]}
 		for _, lack := range of.Lacks(settings, orders) {
 			if s.byName[lack.Name] == nil {
 				s.byName[lack.Name], _ = query.ParseSharedTable(lack.Name, s.dataset) // Choose has named it

@@ -26,6 +26,7 @@ type Workload struct {
 	Jobs     []Job // in time order, without retries
 
 	dataset      *schema.Dataset // nil if jobs are not planned
+	lateDays     int             // see AppendNightly
 	replacedDays int             // see ReplaceNightly
 }
 
@@ -126,7 +127,10 @@ func (w *Workload) markModest() {
 	}
 }
 
-// ReplaceNightly makes each new day's load replace so many earlier days, which folds them. Until then, loads only append.
+// AppendNightly makes each new day's load add rows to so many earlier days, which ends their shared tables.
+func (w *Workload) AppendNightly(days int) { w.lateDays = days }
+
+// ReplaceNightly makes each new day's load replace so many earlier days, which folds them.
 func (w *Workload) ReplaceNightly(days int) {
 	w.replacedDays = days
 	w.markModest()

@@ -14,6 +14,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
@@ -73,18 +74,26 @@ func (s *Service) match(ctx context.Context, p prepared, question *query.Questio
 	return m
 }
 
-// expectsPurchase reports whether a job's last day has just been loaded, and has yet to get a shared
+// expectsPurchase reports whether one of a job's last days has just been loaded, and is about to get a shared
 // table that fits the job. A dashboard that is refreshed as a load ends would otherwise pay.
 func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
-	dataset, last := p.dataset, p.Days.Last
-	if _, loadedAt := dataset.LastLoadOf(question.Position(), last); time.Since(loadedAt).Abs() > freshWait || !dataset.HasExpectedSources(question.Position(), last) {
-		return false
+	dataset, table := p.dataset, question.Position()
+	fits := func(purchase query.Purchase) bool { return question.Fits(purchase.Shared) }
+	for of := p.Days.Last; of >= p.Days.First; of-- {
+		if _, loadedAt := dataset.LastLoadOf(table, of); time.Since(loadedAt).Abs() > freshWait || !dataset.HasExpectedSources(table, of) {
+			return false
+		}
+		has := s.stock.Days(dataset, day.Range{First: of, Last: of})[0]
+		if slices.ContainsFunc(has.Usable, fits) {
+			continue
+		}
+		isDue := dataset.Settings.Sharing.Percent > 0 && purchaseDue(dataset, table, dataset.RhythmOf(table), of, has).Before(time.Now())
+		return isDue && slices.ContainsFunc(dataset.Settings.Orders(), func(order *budget.Order) bool {
+			shared := s.stock.Parse(dataset.Schema, order.Name)
+			return shared != nil && question.Fits(shared) && order.Covers(int(dataset.Newest-p.Days.First))
+		})
 	}
-	has := s.stock.Days(dataset, p.Days)[p.Days.Len()-1]
-	return dataset.Settings.Sharing.Percent > 0 && slices.ContainsFunc(dataset.Settings.Orders(), func(order *budget.Order) bool {
-		shared := s.stock.Parse(dataset.Schema, order.Name)
-		return shared != nil && question.Fits(shared) && order.Covers(int(dataset.Newest-p.Days.First)) && has.Earlier(order.Name) == 0
-	})
+	return false
 }
 
 // derive answers a job from shared tables, or returns nil if it is to go on as any other job.

@@ -28,8 +28,7 @@ const (
 	buyerBeat = 100 * time.Millisecond
 	// The pause after a round that failed doubles between these.
 	shortestBuyerPause, longestBuyerPause = time.Second, time.Minute
-	// A day whose shared tables a load has ended buys them again once it has had no load for one of
-	// quietParts of a day, which is 15 minutes. So a string of late loads does not end one purchase after another.
+	// A string of loads is taken to be over after one of quietParts of a day without any, which is 15 minutes.
 	quietParts = 96
 	// listedWait is how long the buyer waits for a purchase's answer to be stored, and listedPoll how often it asks.
 	listedWait, listedPoll = 30 * time.Second, 20 * time.Millisecond
@@ -38,8 +37,7 @@ const (
 // round is one pass of the buyer over a version of a dataset.
 type round struct {
 	*Service
-	dataset  *catalog.Dataset
-	settling int
+	dataset *catalog.Dataset
 	// again is when another round is due though nothing has changed, or zero.
 	again time.Time
 	pause time.Duration // if it failed
@@ -56,7 +54,7 @@ func (s *Service) BuySharedTables(ctx context.Context, leads func() bool) {
 			if !isDue || len(dataset.Settings.Orders()) == 0 || !leads() {
 				continue
 			}
-			r := round{Service: s, dataset: dataset, settling: dataset.Settling()}
+			r := round{Service: s, dataset: dataset}
 			if err := errors.Join(r.buyAll(ctx), s.answerWaiting(ctx, dataset)); err != nil {
 				s.Logger.Debug("shared tables are put off", "dataset", dataset.Schema.Name, "error", err)
 				r.pause = min(max(2*last.pause, shortestBuyerPause), longestBuyerPause)
@@ -98,33 +96,50 @@ func (r *round) buyRun(ctx context.Context, days day.Range) error {
 	if err != nil {
 		return err
 	}
+	orders, rhythms, settling := r.orders()
 	var buys errgroup.Group
 	buys.SetLimit(budget.MaxOrders) // each mostly waits for its answer to be stored
 	for _, block := range slices.Backward(book.Blocks(days)) {
 		has := known[block.Day-days.First]
-		of := sharedtable.Day{Block: block, Age: int(r.dataset.Newest - block.Day), Settling: r.settling, Purchases: has.Usable}
-		for _, lack := range of.Lacks(r.dataset.Settings, r.readyOrders(block.Day, has)) {
-			buys.Go(func() error { return r.buy(ctx, block.Day, lack, has.Earlier(lack.Name)) })
+		of := sharedtable.Day{Block: block, Age: int(r.dataset.Newest - block.Day), Settling: settling, Purchases: has.Usable}
+		for _, lack := range of.Lacks(r.dataset.Settings, orders) { // so a table that is loaded first leaves room for the others
+			table := r.stock.Parse(r.dataset.Schema, lack.Name).Position()
+			switch due := purchaseDue(r.dataset, table, rhythms[table], block.Day, has); {
+			case !r.dataset.HasExpectedSources(table, block.Day):
+			case due.After(time.Now()):
+				r.repeatBy(due)
+			default:
+				buys.Go(func() error { return r.buy(ctx, block.Day, lack, has.Earlier(lack.Name)) })
+			}
 		}
 	}
 	return buys.Wait()
 }
 
-// readyOrders returns the orders whose rows a day has in full.
-func (r *round) readyOrders(of day.Day, has stock.Day) (ready []*budget.Order) {
+// orders returns those that can be bought, the rhythm of each of their tables, and the largest Settling among those.
+func (r *round) orders() (orders []*budget.Order, rhythms map[int]catalog.Rhythm, settling int) {
+	rhythms = map[int]catalog.Rhythm{}
 	for _, order := range r.dataset.Settings.Orders() {
-		shared := r.stock.Parse(r.dataset.Schema, order.Name) // new codes may have made it too large
-		if shared == nil || !r.dataset.HasExpectedSources(shared.Position(), of) {
-			continue
-		}
-		_, loadedAt := r.dataset.LastLoadOf(shared.Position(), of)
-		if quiet := dayOf(r.dataset) / quietParts; has.HasEnded() && time.Since(loadedAt).Abs() < quiet {
-			r.repeatBy(loadedAt.Add(quiet))
-		} else {
-			ready = append(ready, order)
+		if shared := r.stock.Parse(r.dataset.Schema, order.Name); shared != nil { // new codes may have made it too large
+			rhythm := r.dataset.RhythmOf(shared.Position())
+			orders, rhythms[shared.Position()], settling = append(orders, order), rhythm, max(settling, rhythm.Settling())
 		}
 	}
-	return ready
+	return orders, rhythms, settling
+}
+
+// purchaseDue returns when a day may buy a table's shared tables, so that a string of loads does not end one purchase after another.
+func purchaseDue(dataset *catalog.Dataset, table int, rhythm catalog.Rhythm, of day.Day, has stock.Day) time.Time {
+	var busyUntil time.Time
+	if int(dataset.Newest-of) < rhythm.Nightly {
+		busyUntil = rhythm.BusyUntil
+	} else if has.HasEnded() {
+		_, busyUntil = dataset.LastLoadOf(table, of)
+	}
+	if time.Until(busyUntil) > dataset.DayLength() { // some clock is wrong
+		return time.Time{}
+	}
+	return busyUntil.Add(dataset.DayLength() / quietParts)
 }
 
 // buy returns once the purchase is listed, so that the next round counts it.

@@ -38,7 +38,7 @@ func (s *Service) ChooseSharedTables(ctx context.Context, leads func() bool) {
 			if !dataset.Settings.FollowsDemand() || len(dataset.Loads) == 0 || !leads() {
 				continue
 			}
-			today := int64(time.Since(dataset.FirstLoadedAt(dataset.Oldest)) / dayOf(dataset))
+			today := int64(time.Since(dataset.FirstLoadedAt(dataset.Oldest)) / dataset.DayLength())
 			if today == chosenOn[dataset.ID] { // so nothing is chosen on day 0
 				continue
 			}
@@ -50,10 +50,6 @@ func (s *Service) ChooseSharedTables(ctx context.Context, leads func() bool) {
 	}
 }
 
-func dayOf(dataset *catalog.Dataset) time.Duration {
-	return time.Duration(dataset.Settings.DayMillis()) * time.Millisecond
-}
-
 var errSettingsChanged = errors.New("the settings changed meanwhile")
 
 func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) error {
@@ -61,7 +57,9 @@ func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) error
 	if err != nil {
 		return err
 	}
-	chosen := sharedtable.Choose(dataset.Schema, dataset.Settings, asks)
+	counted := proto.CloneOf(dataset.Settings)
+	counted.Analysts = uint32(min(s.Catalog.View().Analysts, mostAnalystsRead))
+	chosen := sharedtable.Choose(dataset.Schema, counted, asks)
 	if slices.EqualFunc(chosen, dataset.Settings.GetSharing().GetChosen(), func(a, b *budget.Order) bool { return proto.Equal(a, b) }) {
 		return nil
 	}
@@ -112,7 +110,7 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 // demandOf returns a request without a plan for a job that is no demand.
 func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, job *client.Job) sharedtable.Request {
 	submitted := time.UnixMilli(job.SubmittedMillis)
-	if !job.Reuse || job.Dataset != dataset.ID || time.Since(submitted) >= sharedtable.DemandDays*dayOf(dataset) || len(job.Text) > mostDemandBytes {
+	if !job.Reuse || job.Dataset != dataset.ID || time.Since(submitted) >= sharedtable.DemandDays*dataset.DayLength() || len(job.Text) > mostDemandBytes {
 		return sharedtable.Request{}
 	}
 	_, p := s.prepareAgain(ctx, job)

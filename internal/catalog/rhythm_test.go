@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"ration/internal/bucket"
+)
+
+func TestATablesRhythmFollowsItsRoutineNights(t *testing.T) {
+	type load struct {
+		minute, oldestAge, newestAge int
+		source                       string
+	}
+	for name, c := range map[string]struct {
+		loads                 []load
+		settling, busyMinutes int
+	}{
+		"only the new day":           {[]load{{}}, 0, 0},
+		"the last three days":        {[]load{{0, 2, 0, ""}}, 2, 0},
+		"the new day, then late":     {[]load{{}, {5, 2, 1, ""}}, 3, 5},
+		"late, then the new day":     {[]load{{0, 2, 1, ""}, {5, 0, 0, ""}}, 3, 5},
+		"senders that are not named": {[]load{{}, {minute: 60}, {minute: 240}}, 1, 240},
+		"expected sources":           {[]load{{source: "north"}, {minute: 240, source: "south"}}, 0, 0},
+		"those, with late rows":      {[]load{{0, 2, 0, "north"}, {240, 2, 0, "south"}}, 3, 240},
+	} {
+		l := newFeedLog(t)
+		if c.loads[0].source != "" {
+			l.expect(nights(100, 999), "north", "south")
+		}
+		l.load(0, "", bucket.Append, nights(0, 99))
+		l.load(0, "", bucket.Append, nights(80, 99))
+		midnight := time.Now().Truncate(time.Second)
+		for newest := 100; newest < 120; newest++ {
+			midnight = midnight.Add(24 * time.Hour)
+			for i, load := range c.loads {
+				if l.now = midnight.Add(time.Duration(load.minute) * time.Minute); newest == 110 {
+					load.oldestAge = 20 // an exception
+				}
+				l.load(0, load.source, bucket.Append, nights(newest-load.oldestAge, newest-load.newestAge))
+				var want time.Time
+				if c.busyMinutes > 0 {
+					want = midnight.Add(time.Duration(c.busyMinutes) * time.Minute)
+				}
+				got, hasSeenANight := l.dataset().RhythmOf(0), newest > 100 || i == len(c.loads)-1
+				if hasSeenANight && newest != 110 && (got.Settling() != c.settling || !got.BusyUntil.Equal(want)) {
+					t.Fatalf("%s, night %d: got %v, want %v", name, newest, got, want)
+				}
+			}
+			l.load(1, "", bucket.Append, nights(newest, newest))
+		}
+		l.equal(l.dataset().RhythmOf(1), Rhythm{})
+	}
+
+	l := newFeedLog(t)
+	l.load(0, "", bucket.Append, nights(0, 99))
+	l.now = time.Now().Add(24 * time.Hour)
+	l.load(0, "", bucket.Append, nights(80, 99)) // a correction, which brings no new day
+	l.equal(l.dataset().RhythmOf(0), Rhythm{})
+}
