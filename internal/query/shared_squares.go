@@ -150,9 +150,12 @@ type projection struct {
 	shared *SharedTable
 	sides  int // the subset whose columns it tells apart
 
-	parts   [][]float64 // by side and group: the part of its classes that are in the group; set once it has some weight
-	targets []int32     // the cell of the box that each of its own adds to; set for an answer
+	parts [][]float64 // by side and group: the part of its classes that are in the group; set once it has some weight
+	runs  []cellRun   // cover all its cells, in order; set for an answer
 }
+
+// A cellRun is so many consecutive cells of a shared table, which all add to one cell of the box.
+type cellRun struct{ cells, target int32 }
 
 // eachRange calls visit for each range of a shared table's classes that is in one group of a side. end is after the range.
 func (q *Question) eachRange(p *projection, i int, visit func(first, end, group int)) {
@@ -181,8 +184,8 @@ func (q *Question) findParts(p *projection) {
 	}
 }
 
-func (q *Question) findTargets(p *projection) {
-	p.targets = append(make([]int32, 0, p.shared.Cells), int32(q.box.cells-1))
+func (q *Question) findRuns(p *projection) {
+	p.runs = []cellRun{{1, int32(q.box.cells - 1)}}
 	for _, a := range slices.Backward(p.shared.axes) {
 		moves := make([]int32, len(a.starts)) // by class, from its side's last place
 		if i := slices.IndexFunc(q.box.sides, func(s side) bool { return s.column == a.column }); i >= 0 {
@@ -192,11 +195,15 @@ func (q *Question) findTargets(p *projection) {
 				}
 			})
 		}
-		inner := p.targets // of the axes after this one; the first class overwrites it last
-		p.targets = inner[:len(inner)*len(moves)]
-		for class, move := range slices.Backward(moves) {
-			for cell, target := range inner {
-				p.targets[class*len(inner)+cell] = target + move
+		inner := p.runs // of the axes after this one
+		p.runs = nil
+		for _, move := range moves {
+			for _, run := range inner {
+				if last := len(p.runs) - 1; last >= 0 && p.runs[last].target == run.target+move {
+					p.runs[last].cells += run.cells
+				} else {
+					p.runs = append(p.runs, cellRun{run.cells, run.target + move})
+				}
 			}
 		}
 	}
@@ -391,13 +398,13 @@ func (s *squares) addUp(totals []Totals, results [][]float64) {
 		}
 	}
 	for _, p := range s.used {
-		s.findTargets(p)
+		s.findRuns(p)
 	}
 	components, means := make([]float64, s.box.cells), make([]float64, s.box.cells)
 	for d, purchases := range s.days {
 		clear(means)
 		for i := range purchases {
-			s.split(purchases[i].targets, totals[i][0], components)
+			s.split(purchases[i].runs, totals[i][0], components)
 			for cell, component := range components {
 				means[cell] += float64(purchases[i].weights[subsets[cell]] * component)
 			}
@@ -415,13 +422,25 @@ func (s *squares) addUp(totals []Totals, results [][]float64) {
 }
 
 // split writes the components that one purchase's counts give, without their factors f.
-func (s *squares) split(targets []int32, counts, components []float64) {
+func (s *squares) split(runs []cellRun, counts, components []float64) {
 	clear(components)
-	for cell, target := range targets {
-		components[target] += counts[cell]
+	for _, run := range runs {
+		components[run.target] += sumOfCounts(counts[:run.cells])
+		counts = counts[run.cells:]
 	}
 	for i := range s.box.sides {
 		s.box.sides[i].pairs(components, func(_ int, own, last *float64) { *last += *own })
 		s.box.sides[i].pairs(components, func(group int, own, last *float64) { *own -= float64(s.parts[i][group] * *last) })
 	}
+}
+
+// sumOfCounts adds four at a time, so that each addition need not wait for the last. Whole numbers give one sum in any order.
+func sumOfCounts(counts []float64) (sum float64) {
+	for ; len(counts) >= 4; counts = counts[4:] {
+		sum += (counts[0] + counts[1]) + (counts[2] + counts[3])
+	}
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
 }
