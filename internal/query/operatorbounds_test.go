@@ -102,3 +102,35 @@ func TestNoPatientPassesABoundOfAnyOperator(t *testing.T) {
 		}
 	}
 }
+
+// The patients have the same days and the same IDs, so their rows tie in every order.
+func TestAResultIsTheSumOfEachPatientsOwn(t *testing.T) {
+	t.Parallel()
+	patients := variedPatients(ward)
+	for seed := *searchFrom; seed < *searchFrom+*searchQueries; seed++ {
+		random := rand.New(rand.NewPCG(uint64(seed), 2))
+		sql := awkwardQuery(random)
+		job, err := Prepare(must(Parse(sql)).Within(Limits{random.IntN(3), random.IntN(3), random.IntN(3)}), ward, searchDays, privacy.Ask{Rho: "0.01"})
+		if err != nil || job.Cells > 5000 {
+			continue
+		}
+		for _, part := range job.Parts() {
+			checked, everybody := must(cohort.Check(ward.Tables, programOf(part))), make(cohort.Memory, len(ward.Tables))
+			apart, together, spread := checked.Result().NewPartial(), checked.Result().NewPartial(), 1+seed%2*random.IntN(300)
+			for _, number := range random.Perm(30) {
+				patient := patients[random.IntN(len(patients))]
+				must(0, checked.Add(apart, patient, func() bool { return true }))
+				for table, rows := range patient {
+					for _, row := range rows {
+						row.Patient = uint32(number * spread)
+						everybody[table] = append(everybody[table], row)
+					}
+				}
+			}
+			must(0, checked.Add(together, everybody, func() bool { return true }))
+			if !slices.Equal(must(apart.MarshalBinary()), must(together.MarshalBinary())) {
+				t.Fatalf("seed %d: one patient changes what another adds to %s", seed, sql)
+			}
+		}
+	}
+}
