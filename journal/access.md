@@ -74,10 +74,10 @@ Any replica finds that through its index. If a restore has forgotten the item, r
 
 ## What it costs
 
-`go test ./internal/server/httpapi -bench Submit` times the HTTP door and its client, with no job behind it. These are three runs on an overloaded machine. A whole job of the mixed workload takes about 5,000 µs of processor time.
+`go test ./internal/server/httpapi -bench Submit` times the HTTP door and its client, with no job behind it. These are three runs on a busy machine, with a flat query. Any other is bound three more times if its tables have hidden columns. A whole job of the mixed workload takes about 5,000 µs of processor time.
 
 | Analyst | Processor µs a request | Allocations |
 |---|---|---|
-| With nothing hidden | 147 to 165 | 125 |
-| With a provider's token | 164 to 184 | 123 |
-| With a hidden column, so that the query is parsed and described once more | 222 to 243 | 200 |
+| With nothing hidden | 68 to 71 | 122 |
+| With a provider's token | 70 | 121 |
+| With a hidden column, so that the query is parsed and described once more | 100 to 102 | 189 |

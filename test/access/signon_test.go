@@ -41,6 +41,7 @@ func TestBadTokensAreRefusedAndMakeNoNodeCallAnotherAddress(t *testing.T) {
 		"not yet valid":         with("nbf", time.Now().Add(time.Hour).Unix()),
 		"from the future":       with("iat", time.Now().Add(time.Hour).Unix()),
 		"for another client":    with("aud", "payroll"),
+		"issued to another":     provider.Token(good, oidctest.Claims{"aud": []string{"payroll", oidctest.ClientID}, "azp": "payroll"}),
 		"for nobody":            with("aud", []string{}),
 		"of another issuer":     with("iss", bait.URL),
 		"without a subject":     with("sub", ""),

@@ -13,8 +13,10 @@ import (
 
 func TestEveryAnsweredJobIsListedInPages(t *testing.T) {
 	c := newCluster(t, 1, immediate())
-	c.wantState(c.submit(newJob("paid", 0, 6, 1)), pb.State_STATE_ANSWERED)
-	var want, got []string
+	paid := c.submit(newJob("paid", 0, 6, 1))
+	c.wantState(paid, pb.State_STATE_ANSWERED)
+	c.notifyStored(newJob("paid", 0, 6, 1), paid.Release.Nonce)
+	want, got := []string{"paid"}, []string(nil)
 	for i := range 30 {
 		job := newJob(strconv.Itoa(i), 0, 6, 1)
 		job.Fingerprint, job.Reuse, job.Request = []byte("paid"), true, []byte(strings.Repeat("x", 200_000))
@@ -26,8 +28,8 @@ func TestEveryAnsweredJobIsListedInPages(t *testing.T) {
 		read := &pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, AnsweredJobs: &pb.ReadAnsweredJobs{Dataset: 1, From: cursor}}
 		page := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: read}}).AnsweredJobs
 		for _, job := range page.Jobs {
-			if job.Free {
-				got = append(got, job.Id)
+			if got = append(got, job.Id); job.Free == (job.Id == "paid") {
+				t.Errorf("job %s is listed as free: %t", job.Id, job.Free)
 			}
 		}
 		if cursor = page.Next; !page.More {

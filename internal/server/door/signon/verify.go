@@ -52,6 +52,8 @@ func verify(ctx context.Context, provider *catalog.Provider, keys keySet, text s
 		return nil, catalog.ErrSignOnExpired
 	case err != nil:
 		return nil, badToken(err.Error())
+	case claims["azp"] != nil && claims["azp"] != provider.ClientID: // that client could otherwise act as the person here
+		return nil, badToken("it was issued to another client")
 	case token.Subject == "" || len(token.Subject) > mostSubjectBytes:
 		return nil, badToken("it has no usable sub")
 	case token.IssuedAt.Unix() <= 0 || time.Until(token.IssuedAt) > mostClockSkew:
