@@ -66,7 +66,7 @@ func (b *builder) build(days map[day.Day]Rows, earlier []*Segment) (*Segment, er
 			return nil, err
 		}
 	}
-	s := &Segment{Header: b.header, contents: layOut(&b.header, b.period, b.widths)}
+	s := &Segment{Header: b.header, contents: layOut(&b.header, b.period, b.widths, spareRange(b.table.Unit, b.header.Days))}
 	s.data = make([]byte, s.size)
 	for _, p := range b.pieces {
 		if p.from == nil {

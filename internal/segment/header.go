@@ -36,7 +36,8 @@ type fixedHeader struct {
 	Version             uint64
 	Seed                [16]byte
 	Days                day.Range
-	Table, Patients     uint32
+	Table, SpareRange   uint16
+	Patients            uint32
 	Widths              [labels]uint32
 	Columns             uint32
 }
@@ -51,16 +52,27 @@ func (h *Header) check() error {
 	if h.Days.Len() == 0 || h.Days.Len() > MaxDays || h.Days.Last == math.MaxInt32 {
 		return fmt.Errorf("a segment must have 1 to %d days", MaxDays)
 	}
-	if h.Table < 0 || h.Table > math.MaxUint32 {
+	if h.Table < 0 || h.Table > math.MaxUint16 {
 		return errors.New("no table has that position")
 	}
 	return nil
 }
 
+// spareRange returns the range of the draws of spareRows: a hundred times the rows that the protected unit can have in a segment.
+func spareRange(unit schema.Unit, days day.Range) uint16 {
+	const forEachRow = 100
+	rows := unit.RowsPerDay
+	if unit.ProtectsPatient() {
+		rows *= unit.MostDays(days.Len())
+	}
+	return uint16(min(forEachRow*rows, math.MaxUint16))
+}
+
 // spareRows returns how many more rows the planes have room for. It is the sum of two uniform
-// draws, so one row changes the chance of any stride by less than 1 in 3,000.
-func (h *Header) spareRows() int {
-	const mostOfEach = 3072
+// draws, so one row changes the chance of any stride by at most 1 in their range.
+func (h *Header) spareRows(spareRange uint16) int {
+	const leastRange = 3072
+	mostOfEach := uint32(max(leastRange, spareRange))
 	drawn := sha256.Sum256(fmt.Append(h.Seed[:], h.Table, h.Bucket.First, int32(h.Days.First)))
 	return int(binary.LittleEndian.Uint32(drawn[:])%mostOfEach + binary.LittleEndian.Uint32(drawn[4:])%mostOfEach)
 }
@@ -69,7 +81,7 @@ func (h *Header) spareRows() int {
 func (s *Segment) seal() error {
 	fixed := fixedHeader{
 		Format: Format, HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Version: s.Version, Seed: s.Seed, Days: s.Days,
-		Table: uint32(s.Table), Patients: s.Patients, Columns: uint32(len(s.period.Shape)),
+		Table: uint16(s.Table), SpareRange: s.spareRange, Patients: s.Patients, Columns: uint32(len(s.period.Shape)),
 	}
 	for label, width := range s.widths {
 		fixed.Widths[label] = uint32(width)
@@ -159,7 +171,7 @@ func parseHeader(data []byte) (*Segment, error) {
 	for label, width := range fixed.Widths {
 		widths[label] = int(width)
 	}
-	c := layOut(&h, period, widths)
+	c := layOut(&h, period, widths, fixed.SpareRange)
 	if c.headerBytes() != len(data) {
 		return nil, errHeader
 	}

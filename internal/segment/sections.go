@@ -11,8 +11,9 @@ import (
 
 // contents places the sections of a file. It follows from a few numbers in the header.
 type contents struct {
-	period column.Period
-	widths [labels]int // in planes
+	period     column.Period
+	widths     [labels]int // in planes
+	spareRange uint16
 
 	sections  []*section   // in the order of the file
 	columns   [][]*section // by order and column; nil where the order lacks the column
@@ -39,9 +40,9 @@ type section struct {
 	runs           int // of each day, if it holds their starts
 }
 
-func layOut(h *Header, period column.Period, widths [labels]int) *contents {
+func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint16) *contents {
 	period.Orders = period.Shape.Orders()
-	c := &contents{period: period, widths: widths}
+	c := &contents{period: period, widths: widths, spareRange: spareRange}
 	add := func(s section) *section {
 		s.length = wholePages(s.planes * s.stride)
 		if s.runs > 0 {
@@ -51,7 +52,7 @@ func layOut(h *Header, period column.Period, widths [labels]int) *contents {
 		return &s
 	}
 	_, rows := c.rowsOf(period.Days)
-	stride := column.ScanStride(rows + h.spareRows())
+	stride := column.ScanStride(rows + h.spareRows(spareRange))
 	for _, order := range period.Orders {
 		c.runStarts = append(c.runStarts, add(section{runs: order.Runs()}))
 		columns := make([]*section, len(period.Shape))

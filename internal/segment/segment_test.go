@@ -128,7 +128,7 @@ func TestNoKnownRowMakesAFileGrow(t *testing.T) {
 	for rows := 0; rows < 9000; rows += 512 {
 		grown := 0
 		for seed := range seeds {
-			spare := (&Header{Seed: [16]byte{byte(seed), byte(seed >> 8)}}).spareRows()
+			spare := (&Header{Seed: [16]byte{byte(seed), byte(seed >> 8)}}).spareRows(0)
 			if column.ScanStride(rows+1+spare) != column.ScanStride(rows+spare) {
 				grown++
 			}
@@ -255,7 +255,7 @@ func FuzzOpen(f *testing.F) {
 		f.Add(uint32(section.offset), bytes.Repeat([]byte{0xff}, section.length))
 	}
 	f.Fuzz(func(t *testing.T, at uint32, change []byte) {
-		forged := &Segment{Header: week, contents: layOut(&week, built.period, built.widths), data: slices.Clone(built.data)}
+		forged := &Segment{Header: week, contents: layOut(&week, built.period, built.widths, built.spareRange), data: slices.Clone(built.data)}
 		copy(forged.data[int(at)%len(forged.data):], change)
 		if err := forged.seal(); err != nil {
 			t.Fatal(err)
