@@ -56,11 +56,13 @@ func (c *Checked) Add(partial *column.Partial, bucket Bucket, proceed func() boo
 // AddRound is Add for the patients whose numbers leave round when they are divided by rounds.
 // Each round reads the whole bucket, and holds only its own patients' rows.
 func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds int, proceed func() bool) error {
-	for _, prepare := range c.preparations {
-		prepare()
-	}
 	w := newWorker(c.roomBits(), proceed)
 	defer w.retire()
+	for _, prepare := range c.preparations {
+		if prepare(); !w.pause() {
+			return column.ErrStopped
+		}
+	}
 	w.Checked = c
 	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), uint8(truth(rounds == 1)))
 	for patient := round; rounds > 1 && patient < len(w.wanted); patient += rounds {

@@ -86,11 +86,22 @@ func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, table int, s
 
 // Run is Scan for a program.
 func (s *Store) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
-	q, err := cohortQuestion(dataset.Schema, program)
+	encoded, err := program.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	q, err := s.compile(ctx, dataset.Schema, program, len(encoded))
 	if err != nil {
 		return nil, err
 	}
 	return s.answer(ctx, dataset, q)
+}
+
+// compile is cohortQuestion in the time of the context's user. A program with long lists of codes takes milliseconds.
+func (s *Store) compile(ctx context.Context, revision *schema.Dataset, program *cohort.Program, encodedBytes int) (q *question, err error) {
+	const byteTime = 30 * time.Nanosecond
+	ended := s.config.Admission.Cores.Compute(ctx, time.Duration(encodedBytes)*byteTime, func() { q, err = cohortQuestion(revision, program) })
+	return q, errors.Join(ended, err)
 }
 
 func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question) (*column.Partial, error) {
@@ -123,11 +134,11 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if request.OnlyProgress {
 		return proto.Marshal(&segmentstorepb.ScanReply{IdleMillis: s.progress.Idle().Milliseconds(), IsWaiting: s.peers.AnyFlying()})
 	}
+	ctx = admission.For(ctx, request.User)
 	g, err := s.gatherFor(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	ctx = admission.For(ctx, request.User)
 	skipped, err := g.run(ctx, decodeBatches(request.Batches), 1)
 	if err != nil {
 		return nil, err
@@ -160,7 +171,7 @@ func (s *Store) gatherFor(ctx context.Context, request *segmentstorepb.ScanReque
 	}
 	if scan, program := new(column.Scan), new(cohort.Program); len(request.Program) > 0 {
 		if err = program.UnmarshalBinary(request.Program); err == nil {
-			g.question, err = cohortQuestion(revision, program)
+			g.question, err = s.compile(ctx, revision, program, len(request.Program))
 		}
 	} else if err = scan.UnmarshalBinary(request.Scan); err == nil {
 		g.question, err = plainQuestion(revision, int(request.Table), scan)
