@@ -46,6 +46,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Rows and answers in the vault](vault-files.md)
 - [The store for segments](segment-store.md)
 - [Erasing patients, days and datasets](erasure.md)
+- [A trial of erasing, retiring and deleting](trial-of-erasure.md)
 - [The vault, checked on real processes](vault-check.md)
 
 ## Queries and scans

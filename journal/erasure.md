@@ -20,6 +20,8 @@ So pins, trials, checkpoints, repair and the vault treat it as they treat a load
 | A scan's layout can't tell either. | A rewritten segment keeps the revision and the bound on numbers that it had. |
 | It never blocks jobs for want of a file. | It commits only after a trial in every bucket. |
 
+If no day has rows to lose, the entry names the day after the newest, or 2 January 1970 before the first load. It creates that day no more than any other.
+
 Time is not hidden. An erasure takes longer if there are rows to remove, and a rewritten segment is read from the disk once more.
 
 ## What is rewritten
@@ -43,7 +45,7 @@ Reuse goes by the days' version, so it ends. Keeping it would need a second vers
 ## When it is complete
 
 1. The oldest checkpoint includes the erasure. No live file then has a stored row of the patients.
-2. Each node that is not removed, and the vault, has deleted the files that it held then and that were not live. That includes the parcels of abandoned loads, which stay for a lease of six hours. A silent node counts as not done.
+2. Each node that is not removed, and the vault, has deleted the files that it held then and that were not live. A node first waits for its running trials and merges, and then lists its folder, so day blocks count too. So do the parcels of killed loads, which stay for a lease of six hours. A silent node counts as not done.
 
 A later load's parcels hold what the source sent, erased patients too, until the next checkpoint. Filtering them sooner would give the list to every node, or to the source.
 
@@ -71,10 +73,13 @@ A retirement is the same kind of entry, over all days up to one, with no parcels
 
 A new dataset of the same name has a fresh cap, so the old one must have released nothing. Reading its spend and then deleting it would race with a charge.
 
-1. Refuse if anything is spent or held. This only spares the rows of a dataset that is plainly in use.
-2. Retire every day, and wait until all homes have logged that. No charge is possible from then on.
-3. Read the settled spend again. It is now final. If it is not 0, refuse, and leave the days retired.
-4. The catalog deletes the dataset, unless a load has come since that retirement.
+1. Refuse if anything is spent or held. This only spares the jobs of a dataset that is plainly in use.
+2. The catalog *closes* the dataset. A home that has logged this cancels the dataset's jobs, in the step that would otherwise charge them. Wait until all homes have.
+3. Read the settled spend again. It is final for as long as the dataset stays closed. If it is not 0, open the dataset again, and refuse.
+4. The catalog deletes the dataset, but only if it has been closed ever since the version that step 2 waited for. The same entry revokes its sources' tokens, which name the dataset by its name.
+
+Any load opens the dataset again, since its new days may have a home that step 2 did not wait for. So a deletion that was cut off half-way stops jobs only until the next load, or until it is repeated.
+Step 2 first retired every day instead. That needed no new state, but a deletion that lost a race with a charge or a load then failed with all rows gone. It also could not delete a dataset with lost files.
 
 A restore writes budget off, which counts as spend. After a rollback of the catalog a name's spend may be under another number, so a dataset from before one can't be deleted.
 Its number is never used again, so its waiting jobs and its receipts can't be taken for its successor's. Both verifiers forget its loads, and so reject any answer about it.

@@ -674,8 +674,9 @@ class Ledger:
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":
                 self.folds.add(change["version"], days, change.get("spares", ()))
-            before = self.loaded or days
-            self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
+            if kind != "erase":  # which creates no day
+                before = self.loaded or days
+                self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
 
     def rotate(self, key: bytes, endorsement: bytes) -> None:
         decode_point(key)

@@ -12,9 +12,11 @@ import (
 
 // EraseOptions say how to read a list of patients. They mean what a load's do.
 type EraseOptions struct {
-	Encoding string
-	IDForm   string
-	TrustIDs bool
+	Encoding  string
+	IDForm    string
+	TrustIDs  bool
+	Multiline bool
+	Quotes    Quotes
 }
 
 // Erase removes for good the patients whom a CSV or Parquet file lists under the unit's column, and keeps them out of later loads.
@@ -26,20 +28,22 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 	}
 	// A ticket has what is needed to hash IDs, and the cluster stores nothing for it.
 	table := described.Schema.Tables[0]
-	today := table.Day.Today()
-	ticket, err := cluster.BeginLoad(ctx, dataset, client.LoadRequest{Table: table.Name, From: &today, To: &today, SendsAllRows: true, IDRules: schema.OneFormIDRules})
+	tomorrow := table.Day.Today() + 1 // today may be retired
+	ticket, err := cluster.BeginLoad(ctx, dataset, client.LoadRequest{Table: table.Name, From: &tomorrow, To: &tomorrow, SendsAllRows: true, IDRules: schema.OneFormIDRules})
 	if err != nil {
 		return none, err
 	}
-	reading := ingest.Options{Encoding: options.Encoding, NewIDForm: options.IDForm, TrustIDs: options.TrustIDs}
-	if len(ticket.IDForm) > 0 {
-		if err := json.Unmarshal(ticket.IDForm, &reading.IDForm); err != nil {
-			return none, err
-		}
+	reading := ingest.Options{Encoding: options.Encoding, NewIDForm: options.IDForm, TrustIDs: options.TrustIDs, Multiline: options.Multiline, Quotes: options.Quotes}
+	if reading.IDForm, err = storedForm(ticket); err != nil {
+		return none, err
 	}
-	patients, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
+	patients, form, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
+	request := client.EraseRequest{Patients: patients, Load: ticket.ID}
+	if err == nil && form.Form != reading.IDForm.Form {
+		request.IDForm, err = json.Marshal(form)
+	}
 	if err != nil {
 		return none, fmt.Errorf("%s: %w", path, err)
 	}
-	return cluster.Erase(ctx, dataset, patients)
+	return cluster.Erase(ctx, dataset, request)
 }

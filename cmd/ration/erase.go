@@ -31,6 +31,8 @@ func newEraseCommand() *cobra.Command {
 	flags.StringVar(&options.Encoding, "encoding", "", "the file's encoding, if it is not UTF-8")
 	flags.StringVar(&options.IDForm, "id-form", "", "the form of the IDs, as for a load")
 	flags.BoolVar(&options.TrustIDs, "trust-ids", false, "take IDs that look rounded as they are")
+	flags.BoolVar(&options.Multiline, "multiline", false, "quoted fields hold line breaks")
+	flags.StringVar((*string)(&options.Quotes), "quotes", "", "backslash or none, as for a load")
 	command.MarkFlagsOneRequired("patients", "status")
 	command.MarkFlagsMutuallyExclusive("patients", "status")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) (err error) {
@@ -41,6 +43,9 @@ func newEraseCommand() *cobra.Command {
 			status, err = load.Erase(ctx, cluster, args[0], *patients, options)
 		}
 		for err == nil && *wait && !status.Complete {
+			if status.Repeat {
+				return errors.New("lost files were given up since the last erasure, so waiting cannot help: erase all of its patients, and earlier ones, again")
+			}
 			time.Sleep(time.Second / 2)
 			status, err = cluster.Erasure(ctx, args[0])
 		}

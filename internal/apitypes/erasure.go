@@ -1,13 +1,19 @@
 package apitypes
 
-import "ration/internal/day"
+import (
+	"encoding/json"
+
+	"ration/internal/day"
+)
 
 // MaxErasedPatients is the most patients that one erasure can name.
 const MaxErasedPatients = 1_000_000
 
 // EraseRequest names the patients to erase.
 type EraseRequest struct {
-	Patients []uint64 `json:"patients" doc:"The keyed hashes of their IDs, as the ration command and the Go client make them."`
+	Patients []uint64        `json:"patients" doc:"The keyed hashes of their IDs, as the ration command and the Go client make them."`
+	Load     string          `json:"load" doc:"The ID of a load that was begun to get the key and the form for those hashes."`
+	IDForm   json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this list changes it."`
 }
 
 // Erasure says how far a dataset's last erasure or retirement has come, and so all earlier ones. It doesn't show whether any row was removed.

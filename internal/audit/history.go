@@ -91,11 +91,14 @@ func (v *verifier) change(text []byte) error {
 			return fmt.Errorf("it loads no days")
 		}
 		days := day.Range{First: *change.From, Last: *change.To}
-		if len(v.loads) == 0 {
-			v.loaded = days
-		}
 		if v.loads[change.Version] = days; change.Kind == "load" {
 			v.folds.add(change.Version, days, change.Spares...)
+		}
+		if change.Kind == "erase" { // which creates no day
+			return nil
+		}
+		if v.loaded.Len() == 0 {
+			v.loaded = days
 		}
 		v.loaded = day.Range{First: min(v.loaded.First, days.First), Last: max(v.loaded.Last, days.Last)}
 	}

@@ -22,7 +22,7 @@ type Dataset struct {
 	Loads           []Load        // in order of version: all on day blocks, and the recent ones on segments
 	EarlyUnlocks    []EarlyUnlock // in order of version
 	Storage         *Storage      // nil while its rows are in day blocks
-	Oldest, Newest  day.Day       // meaningless while Loads is empty
+	Oldest, Newest  day.Day       // meaningless unless HasDays
 	// Rules say who may query what, in order of table and column.
 	Rules []Rule
 	// Sources has the names of the sources, in order of number.
@@ -35,12 +35,15 @@ type Dataset struct {
 	Retired *day.Day
 	// These are versions of the catalog. Deleted is 0 while the dataset exists.
 	Created, Deleted uint64
+	// Closed is the version that stopped all charges so that the dataset could be deleted, or 0. Any load opens it again.
+	Closed uint64
 
 	earlier       []revision // in order of version
 	days          pages[dayPage]
 	nights        map[int][]night  // by table
 	daysAfter     []pages[dayPage] // for each of Loads, what days was just after it
-	hasForgotten  bool             // there were loads before Loads
+	hasDays       bool
+	hasForgotten  bool // there were loads before Loads
 	feeds         []*feed
 	expected      *expectations // nil if nothing ever was
 	feedNumbers   map[feedName]int

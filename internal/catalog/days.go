@@ -79,10 +79,12 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 		}
 		return page
 	})
-	if len(d.Loads) == 0 {
-		d.Oldest, d.Newest = load.Days.First, load.Days.Last
+	if !withdraws {
+		if !d.hasDays {
+			d.Oldest, d.Newest, d.hasDays = load.Days.First, load.Days.Last, true
+		}
+		d.Oldest, d.Newest = min(d.Oldest, load.Days.First), max(d.Newest, load.Days.Last)
 	}
-	d.Oldest, d.Newest = min(d.Oldest, load.Days.First), max(d.Newest, load.Days.Last)
 	d.Loads, d.daysAfter = append(d.Loads, load), append(d.daysAfter, d.days) // in place: see View
 }
 
@@ -137,11 +139,14 @@ func (d *Dataset) eachDay(days day.Range) iter.Seq2[day.Day, *loadedDay] {
 
 // LoadedDays returns the range from the first loaded day to the last, which is empty before the first load.
 func (d *Dataset) LoadedDays() day.Range {
-	if len(d.Loads) == 0 {
+	if !d.hasDays {
 		return day.Range{First: 1}
 	}
 	return day.Range{First: d.Oldest, Last: d.Newest}
 }
+
+// HasDays reports whether any day was ever loaded. An erasure may come before that.
+func (d *Dataset) HasDays() bool { return d.hasDays }
 
 // FirstLoaded returns when each loaded day came to exist.
 func (d *Dataset) FirstLoaded() map[day.Day]time.Time {
@@ -279,7 +284,8 @@ func (d *Dataset) AsOf(version uint64) *Dataset {
 	}
 	earlier := *d
 	earlier.Loads, earlier.daysAfter, earlier.days = d.Loads[:count:count], d.daysAfter[:count:count], pages[dayPage]{}
-	if count > 0 {
+	earlier.hasDays = d.hasDays && (d.hasForgotten || slices.ContainsFunc(earlier.Loads, func(load Load) bool { return !load.Kind.Withdraws() }))
+	if earlier.hasDays {
 		earlier.days = d.daysAfter[count-1]
 		for earlier.Oldest = range earlier.eachDay(earlier.days.extent()) {
 			break

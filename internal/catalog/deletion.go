@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -21,18 +22,46 @@ func (v *View) CheckDeletable(d *Dataset) error {
 	return nil
 }
 
-// DeleteDataset frees a dataset's name, unless it has had a load since this Dataset value. The caller has
-// retired all of its days, and has then found that nothing was charged. journal/erasure.md has the argument.
-func (c *Catalog) DeleteDataset(ctx context.Context, actor string, d *Dataset) error {
-	change := &catalogpb.DeleteDataset{Dataset: d.Schema.Name, Id: d.ID, History: d.History(math.MaxUint64)}
-	_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_DeleteDataset{DeleteDataset: change}})
-	return err
+// deletionNames has the kinds under which auditors see the steps of a deletion.
+var deletionNames = map[catalogpb.DeleteDataset_Step]string{
+	catalogpb.DeleteDataset_CLOSE: "close_dataset", catalogpb.DeleteDataset_REOPEN: "reopen_dataset", catalogpb.DeleteDataset_DELETE: "delete_dataset",
+}
+
+// DeleteDataset closes a dataset, calls check with the closed one, and then frees its name. If any of that fails, it opens the dataset again.
+// check must wait until the ledger knows of the closing, and then find that nothing was charged. journal/erasure.md has the argument.
+func (c *Catalog) DeleteDataset(ctx context.Context, actor string, d *Dataset, check func(closed *Dataset) error) error {
+	take := func(ctx context.Context, step catalogpb.DeleteDataset_Step) error {
+		change := &catalogpb.DeleteDataset{Dataset: d.Schema.Name, Id: d.ID, Step: step, Closed: d.Closed}
+		_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_DeleteDataset{DeleteDataset: change}})
+		return err
+	}
+	lasting := context.WithoutCancel(ctx) // a caller who leaves should not leave the dataset closed
+	if err := take(lasting, catalogpb.DeleteDataset_CLOSE); err != nil {
+		return err
+	}
+	d = c.View().DatasetByID(d.ID)
+	err := check(d)
+	if err == nil {
+		err = take(ctx, catalogpb.DeleteDataset_DELETE)
+	}
+	if err == nil || c.View().DatasetByID(d.ID).IsDeleted() {
+		return nil
+	}
+	return cmp.Or(take(lasting, catalogpb.DeleteDataset_REOPEN), err)
 }
 
 func (v *View) deleteDataset(change *catalogpb.DeleteDataset) error {
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {
-		if d.ID != change.Id || d.History(v.Version) != change.History || d.UnretiredDays().Len() > 0 {
-			return refuse(CodeConflict, "%s was loaded while it was being deleted: stop its loads, and run this again", change.Dataset)
+		closes := change.Step == catalogpb.DeleteDataset_CLOSE
+		switch {
+		case d.ID != change.Id || !closes && (d.Closed == 0 || d.Closed != change.Closed):
+			return refuse(CodeConflict, "%s was loaded or changed just now, so it was not deleted: stop its loads, and run this again", change.Dataset)
+		case closes:
+			d.Closed = cmp.Or(d.Closed, v.Version)
+			return v.CheckDeletable(d)
+		case change.Step == catalogpb.DeleteDataset_REOPEN:
+			d.Closed = 0
+			return nil
 		}
 		if err := v.CheckDeletable(d); err != nil {
 			return err
@@ -40,6 +69,11 @@ func (v *View) deleteDataset(change *catalogpb.DeleteDataset) error {
 		// This checkpoint follows every other, and names no file. So the nodes delete them all.
 		final := &Checkpoint{Number: math.MaxInt64, Version: v.Version, Manifests: newStorage().Newest.Manifests}
 		d.Deleted, d.Storage = v.Version, &Storage{Oldest: final, Newest: final, Changed: v.Version}
+		for _, user := range v.users {
+			if user.Source.Dataset == change.Dataset && user.Roles == Source { // or else they could load the next dataset of this name
+				v.setTokens(user, nil, v.Version)
+			}
+		}
 		return nil
 	})
 }

@@ -142,6 +142,7 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 
 // commitLoad records a load that has passed every check.
 func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uint32) {
+	d.Closed = 0
 	if len(change.IdForm) > 0 {
 		d.IDForm, d.IDFormVersion = change.IdForm, load.Version
 	}

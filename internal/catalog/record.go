@@ -82,7 +82,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 			r.Sources = []string{name}
 		}
 	case *catalogpb.Entry_DeleteDataset:
-		r.Kind, r.Dataset = "delete_dataset", change.DeleteDataset.Dataset
+		r.Kind, r.Dataset = deletionNames[change.DeleteDataset.Step], change.DeleteDataset.Dataset
 	case *catalogpb.Entry_StopLoad:
 		r.Kind = "stop_load"
 	case *catalogpb.Entry_ExpectSources:

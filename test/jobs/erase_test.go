@@ -2,9 +2,12 @@ package jobs
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -89,7 +92,8 @@ func TestAnErasedPatientLeavesEveryCopyAndStaysOut(t *testing.T) {
 
 	c.fails("have the form", "erase", "clinic", "--patients", c.file("id\nPatient/P02\n"))
 	c.fails("id", "erase", "clinic", "--patients", c.file("P01\nP02\n"))
-	c.Run("erase", "clinic", "--patients", c.file("id\np2\nP77\n"))
+	c.fails("line 2 has no id", "erase", "clinic", "--patients", c.file("name,id\nAnn,\nBo,P01\n"))
+	c.Run("erase", "clinic", "--multiline", "--patients", c.file("id,why\np2,\"by\nletter\"\n,\n\nP77,\n"))
 	after := c.expect(countByCode, quarter, "[[A 90] [B 0] [<nil> 90]]")
 	c.expect(countByCode, apart, "[[A 1] [B 0] [<nil> 1]]")
 	submit(t, c.Admin, "gap", c.request(countByCode, day.Range{First: quarter.Last, Last: apart.Last}, "1"), http.StatusUnprocessableEntity)
@@ -165,9 +169,16 @@ func TestARetiredDayIsNotADayWithoutVisits(t *testing.T) {
 }
 
 func TestADatasetIsDeletedOnlyIfNothingWasCharged(t *testing.T) {
-	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1, Shards: 2, Vault: "file://" + t.TempDir()})
+	c := startQuarter(t, "paced", clustertest.Options{Nodes: 1, Shards: 2, Vault: "file://" + t.TempDir()})
 	c.AwaitMerged(1)
+	var feed struct{ Token string }
+	added, err := c.Command("user", "add", "feed", "--role", "source", "--dataset", "clinic", "--source", "north", "--json").Output()
+	clustertest.Must(t, errors.Join(err, json.Unmarshal(added, &feed)))
+	submit(t, c.Admin, "waits", c.request(countByCode, quarter, "700000"), http.StatusAccepted)
 	c.Run("dataset", "delete", "clinic", "--yes")
+	if ended := c.stored("waits"); !bytes.Contains(ended, []byte("Nothing was charged")) {
+		t.Errorf("the waiting job got %s", ended)
+	}
 	if datasets, err := c.Admin.Datasets(t.Context()); err != nil || len(datasets) > 0 {
 		t.Errorf("got %v, %v", datasets, err)
 	}
@@ -178,7 +189,69 @@ func TestADatasetIsDeletedOnlyIfNothingWasCharged(t *testing.T) {
 		return nil
 	})
 	c.Run("dataset", "create", c.file(schemaOf("immediate", "code: {type: category, values: [C]}")))
+	asFeed := c.Command(c.load("id,date,code\n2,2024-03-30,C\n", last(1, quarter))...)
+	if asFeed.Env = append(asFeed.Env, "RATION_TOKEN="+feed.Token); asFeed.Run() == nil {
+		t.Fatal("the deleted dataset's source has loaded the new one")
+	}
 	c.Run(c.load("id,date,code\n1,2024-03-30,C\n", last(1, quarter))...)
+	c.fails("thousands", "erase", "clinic", "--patients", c.file("id\n1.000\n"))
 	c.passesAudit(c.expect(countByCode, last(1, quarter), "[[C 1]]"))
 	c.AwaitHealthy()
+}
+
+func TestPatientsCanBeErasedWhileNoDayIsLoaded(t *testing.T) {
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1, Shards: 2, Vault: "file://" + t.TempDir()}), t}
+	c.Run("dataset", "create", c.file(schemaOf("immediate", firstColumns)))
+	c.Run("erase", "clinic", "--patients", c.file("id\np2\n"), "--wait")
+	c.AwaitHealthy()
+	c.fails("have the form", c.load("id,date,code\n2,2024-03-30,B\n", last(1, quarter))...)
+	c.Run(c.load(dailyVisits(quarter), quarter)...)
+	first := c.expect(countByCode, quarter, "[[A 90] [B 0] [<nil> 90]]")
+
+	c.Run("dataset", "retire", "clinic", "--through", quarter.Last.String(), "--yes")
+	c.Run("erase", "clinic", "--patients", c.file("id\nP01\n"), "--wait")
+	next := day.Range{First: quarter.Last + 1, Last: quarter.Last + 2}
+	c.Run(c.load(dailyVisits(next), next)...)
+	c.passesAudit(first, c.expect(countByCode, next, "[[A 0] [B 0] [<nil> 2]]"))
+}
+
+// loseFiles deletes the only copy of each merged file whose size is in a range.
+func (c *clinic) loseFiles(leastBytes, mostBytes int64) {
+	c.Stop(1)
+	for _, path := range c.RowFiles(1, "*.segment") {
+		if info, err := os.Stat(path); err == nil && info.Size() >= leastBytes && info.Size() <= mostBytes {
+			clustertest.Must(c.t, os.Remove(path))
+		}
+	}
+	c.Restart(1)
+	clustertest.Await(c.t, func() error {
+		if output, _ := c.Command("status").CombinedOutput(); !bytes.Contains(output, []byte(quarter.First.String())) {
+			return fmt.Errorf("the status names no lost day: %s", output)
+		}
+		return nil
+	})
+}
+
+func TestErasingBesideLostFiles(t *testing.T) {
+	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
+	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
+	c.loseFiles(4096, 1<<30)
+	for _, patient := range []string{"P01", "P77"} { // of whom only the first has rows
+		c.fails("nobody was erased", "erase", "clinic", "--patients", c.file("id\n"+patient+"\n"))
+	}
+	c.Run(c.load(dailyVisits(quarter), quarter)...)
+	c.expect(countByCode, quarter, "[[A 90] [B 0] [<nil> 90]]")
+	c.fails("waiting cannot help", "erase", "clinic", "--status", "--wait")
+	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
+}
+
+func TestKnownErasedPatientsReturnIfTheirListIsLost(t *testing.T) {
+	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
+	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
+	const listBytes = 16
+	c.loseFiles(listBytes, listBytes)
+	c.Run(c.load(dailyVisits(quarter), quarter, "--allow-fewer")...)
+	c.expect(countByCode, quarter, "[[A 90] [B 90] [<nil> 90]]") // once this fails, take the bug out of docs/known-issues.md
+	t.Skip("KNOWN BUG: a load has brought an erased patient back")
 }

@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DeleteDataset_Step int32
+
+const (
+	DeleteDataset_DELETE DeleteDataset_Step = 0
+	// CLOSE stops all charges, so that the spend can be read.
+	DeleteDataset_CLOSE  DeleteDataset_Step = 1
+	DeleteDataset_REOPEN DeleteDataset_Step = 2
+)
+
+// Enum value maps for DeleteDataset_Step.
+var (
+	DeleteDataset_Step_name = map[int32]string{
+		0: "DELETE",
+		1: "CLOSE",
+		2: "REOPEN",
+	}
+	DeleteDataset_Step_value = map[string]int32{
+		"DELETE": 0,
+		"CLOSE":  1,
+		"REOPEN": 2,
+	}
+)
+
+func (x DeleteDataset_Step) Enum() *DeleteDataset_Step {
+	p := new(DeleteDataset_Step)
+	*p = x
+	return p
+}
+
+func (x DeleteDataset_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeleteDataset_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_catalog_catalogpb_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (DeleteDataset_Step) Type() protoreflect.EnumType {
+	return &file_internal_catalog_catalogpb_catalog_proto_enumTypes[0]
+}
+
+func (x DeleteDataset_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeleteDataset_Step.Descriptor instead.
+func (DeleteDataset_Step) EnumDescriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // Entry is one change to the catalog. It is stored on every node.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -699,9 +749,11 @@ func (x *UpdateDataset) GetBaseRevision() uint64 {
 type DeleteDataset struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	// The dataset's ID, and the history of its loads, when its spend was read. The change is refused if either differs.
-	Id            uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	History       uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
+	// The change is refused if the name now belongs to another dataset.
+	Id   uint32             `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Step DeleteDataset_Step `protobuf:"varint,4,opt,name=step,proto3,enum=ration.catalog.DeleteDataset_Step" json:"step,omitempty"`
+	// For DELETE and REOPEN, the version that closed the dataset.
+	Closed        uint64 `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,9 +802,16 @@ func (x *DeleteDataset) GetId() uint32 {
 	return 0
 }
 
-func (x *DeleteDataset) GetHistory() uint64 {
+func (x *DeleteDataset) GetStep() DeleteDataset_Step {
 	if x != nil {
-		return x.History
+		return x.Step
+	}
+	return DeleteDataset_DELETE
+}
+
+func (x *DeleteDataset) GetClosed() uint64 {
+	if x != nil {
+		return x.Closed
 	}
 	return 0
 }
@@ -3754,11 +3813,18 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1f\n" +
 	"\vschema_json\x18\x02 \x01(\fR\n" +
 	"schemaJson\x12#\n" +
-	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevision\"S\n" +
+	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevision\"\xba\x01\n" +
 	"\rDeleteDataset\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\rR\x02id\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\xd0\x01\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x126\n" +
+	"\x04step\x18\x04 \x01(\x0e2\".ration.catalog.DeleteDataset.StepR\x04step\x12\x16\n" +
+	"\x06closed\x18\x05 \x01(\x04R\x06closed\")\n" +
+	"\x04Step\x12\n" +
+	"\n" +
+	"\x06DELETE\x10\x00\x12\t\n" +
+	"\x05CLOSE\x10\x01\x12\n" +
+	"\n" +
+	"\x06REOPEN\x10\x02J\x04\b\x03\x10\x04\"\xd0\x01\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
@@ -4012,110 +4078,113 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_catalog_proto_rawDescData
 }
 
+var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
-	(*Entry)(nil),             // 0: ration.catalog.Entry
-	(*UpdateDataset)(nil),     // 1: ration.catalog.UpdateDataset
-	(*DeleteDataset)(nil),     // 2: ration.catalog.DeleteDataset
-	(*Found)(nil),             // 3: ration.catalog.Found
-	(*AttachVault)(nil),       // 4: ration.catalog.AttachVault
-	(*Backfill)(nil),          // 5: ration.catalog.Backfill
-	(*Allowance)(nil),         // 6: ration.catalog.Allowance
-	(*Token)(nil),             // 7: ration.catalog.Token
-	(*AddUser)(nil),           // 8: ration.catalog.AddUser
-	(*Identity)(nil),          // 9: ration.catalog.Identity
-	(*Membership)(nil),        // 10: ration.catalog.Membership
-	(*SetUser)(nil),           // 11: ration.catalog.SetUser
-	(*SetAccess)(nil),         // 12: ration.catalog.SetAccess
-	(*SetProvider)(nil),       // 13: ration.catalog.SetProvider
-	(*GroupRoles)(nil),        // 14: ration.catalog.GroupRoles
-	(*SetProviderKeys)(nil),   // 15: ration.catalog.SetProviderKeys
-	(*StopLoad)(nil),          // 16: ration.catalog.StopLoad
-	(*AddToken)(nil),          // 17: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 18: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 19: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 20: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 21: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 22: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 23: ration.catalog.CommitLoad
-	(*Delivery)(nil),          // 24: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 25: ration.catalog.ExpectSources
-	(*Parcel)(nil),            // 26: ration.catalog.Parcel
-	(*Tally)(nil),             // 27: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 28: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 29: ration.catalog.Arrange
-	(*Settle)(nil),            // 30: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 31: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 32: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 33: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 34: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 35: ration.catalog.Barrier
-	(*Restore)(nil),           // 36: ration.catalog.Restore
-	(*RotateKey)(nil),         // 37: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 38: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 39: ration.catalog.Node
-	(*Members)(nil),           // 40: ration.catalog.Members
-	(*Batch)(nil),             // 41: ration.catalog.Batch
-	(*Outcome)(nil),           // 42: ration.catalog.Outcome
-	(*Exchange)(nil),          // 43: ration.catalog.Exchange
-	nil,                       // 44: ration.catalog.Settle.DisksEntry
+	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
+	(*Entry)(nil),             // 1: ration.catalog.Entry
+	(*UpdateDataset)(nil),     // 2: ration.catalog.UpdateDataset
+	(*DeleteDataset)(nil),     // 3: ration.catalog.DeleteDataset
+	(*Found)(nil),             // 4: ration.catalog.Found
+	(*AttachVault)(nil),       // 5: ration.catalog.AttachVault
+	(*Backfill)(nil),          // 6: ration.catalog.Backfill
+	(*Allowance)(nil),         // 7: ration.catalog.Allowance
+	(*Token)(nil),             // 8: ration.catalog.Token
+	(*AddUser)(nil),           // 9: ration.catalog.AddUser
+	(*Identity)(nil),          // 10: ration.catalog.Identity
+	(*Membership)(nil),        // 11: ration.catalog.Membership
+	(*SetUser)(nil),           // 12: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 13: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 14: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 15: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 16: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 17: ration.catalog.StopLoad
+	(*AddToken)(nil),          // 18: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 19: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 20: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 21: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 22: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 23: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 24: ration.catalog.CommitLoad
+	(*Delivery)(nil),          // 25: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 26: ration.catalog.ExpectSources
+	(*Parcel)(nil),            // 27: ration.catalog.Parcel
+	(*Tally)(nil),             // 28: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 29: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 30: ration.catalog.Arrange
+	(*Settle)(nil),            // 31: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 32: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 33: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 34: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 35: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 36: ration.catalog.Barrier
+	(*Restore)(nil),           // 37: ration.catalog.Restore
+	(*RotateKey)(nil),         // 38: ration.catalog.RotateKey
+	(*RenewCertificate)(nil),  // 39: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 40: ration.catalog.Node
+	(*Members)(nil),           // 41: ration.catalog.Members
+	(*Batch)(nil),             // 42: ration.catalog.Batch
+	(*Outcome)(nil),           // 43: ration.catalog.Outcome
+	(*Exchange)(nil),          // 44: ration.catalog.Exchange
+	nil,                       // 45: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
-	3,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	8,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	17, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	18, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	19, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	22, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	23, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	28, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	29, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	34, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	35, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	37, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	38, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	30, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	31, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	33, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	36, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	12, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
-	11, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
-	13, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
-	15, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
-	4,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	6,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	5,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	1,  // 24: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	20, // 25: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	21, // 26: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	25, // 27: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	16, // 28: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	2,  // 29: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	29, // 30: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	8,  // 31: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	4,  // 32: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	6,  // 33: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	7,  // 34: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	9,  // 35: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	10, // 36: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	10, // 37: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	14, // 38: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	7,  // 39: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	24, // 40: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	42, // 41: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	27, // 42: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	24, // 43: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	26, // 44: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	39, // 45: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	40, // 46: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	44, // 47: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	32, // 48: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	0,  // 49: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	4,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
+	9,  // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	18, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	19, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	20, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	23, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	24, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	29, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	30, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	35, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	36, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	38, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	39, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	31, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	32, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	34, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	37, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	13, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	12, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	14, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	16, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	5,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	7,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	6,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	2,  // 24: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
+	21, // 25: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	22, // 26: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	26, // 27: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	17, // 28: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	3,  // 29: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	0,  // 30: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	30, // 31: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	9,  // 32: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	5,  // 33: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	7,  // 34: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	8,  // 35: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	10, // 36: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	11, // 37: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	11, // 38: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	15, // 39: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	8,  // 40: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	25, // 41: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	43, // 42: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	28, // 43: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	25, // 44: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	27, // 45: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	40, // 46: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	41, // 47: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	45, // 48: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	33, // 49: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	1,  // 50: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -4162,13 +4231,14 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_catalog_catalogpb_catalog_proto_goTypes,
 		DependencyIndexes: file_internal_catalog_catalogpb_catalog_proto_depIdxs,
+		EnumInfos:         file_internal_catalog_catalogpb_catalog_proto_enumTypes,
 		MessageInfos:      file_internal_catalog_catalogpb_catalog_proto_msgTypes,
 	}.Build()
 	File_internal_catalog_catalogpb_catalog_proto = out.File

@@ -72,7 +72,7 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	for _, dataset := range view.AllDatasets() {
 		change := &pb.DatasetChange{
 			Id: dataset.ID, Cap: int64(dataset.Schema.DayCap()), Newest: int32(dataset.Newest),
-			Settings: pb.EncodeOrdered(settingsOf(view, dataset)), SettingsVersion: dataset.SettingsVersion,
+			Settings: pb.EncodeOrdered(settingsOf(view, dataset)), SettingsVersion: dataset.SettingsVersion, Closed: dataset.Closed != 0,
 		}
 		if !slices.Contains(view.Forks.ClosedDatasets, dataset.ID) { // without a load, nothing is charged
 			change.Changes = dayChanges(dataset, after)

@@ -73,7 +73,7 @@ func (l *leader) expireJobs() {
 }
 
 func retiresDays(change *pb.DatasetChange) bool {
-	return slices.ContainsFunc(change.Changes, (*pb.DayChange).GetRetires)
+	return change.Closed || slices.ContainsFunc(change.Changes, (*pb.DayChange).GetRetires)
 }
 
 // sweepRevoked goes on through the queue after a revocation or a retirement, and makes the jobs that it ends due.

@@ -95,8 +95,8 @@ func (s *Shard) DataVersion(claim *pb.Claim) uint64 {
 	return version
 }
 
-// IsRetired reports whether one of a claim's days is retired.
+// IsRetired reports whether one of a claim's days is retired. All count as such while their dataset is closed.
 func (s *Shard) IsRetired(claim *pb.Claim) bool {
 	d := s.datasets[claim.Dataset]
-	return d != nil && d.loads.retired != nil && claim.Days().First <= *d.loads.retired
+	return d != nil && (d.isClosed || d.loads.retired != nil && claim.Days().First <= *d.loads.retired)
 }

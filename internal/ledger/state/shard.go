@@ -70,6 +70,7 @@ type Dataset struct {
 	charges         chargeLog
 	steppedMillis   int64
 	settingsVersion uint64
+	isClosed        bool     // as in a DatasetChange
 	restores        []uint64 // as in the DatasetHeader
 	loads           loadVersions
 	sharedUses      map[uint64]uint64 // see SharedUses
@@ -111,6 +112,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
+		d.isClosed = stored.Closed
 		d.restores = stored.Restores
 		for _, use := range stored.SharedUses {
 			d.sharedUses[use.Key] = use.Jobs
@@ -173,7 +175,7 @@ func (s *Shard) Checkpoint() {
 		d.charges.checkpoint()
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
-			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, SharedUses: d.SharedUses(),
+			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, SharedUses: d.SharedUses(), Closed: d.isClosed,
 		})
 	}
 	s.outcomes.checkpoint()

@@ -96,7 +96,7 @@ func (s *Server) listDatasets(c *call, _ none) (apitypes.DatasetList, error) {
 		return list, err
 	}
 	for _, dataset := range s.Catalog.View().Datasets() {
-		if (!onlyLoaded || len(dataset.Loads) > 0) && !c.hiddenIn(dataset).CoversAll(dataset.Schema) {
+		if (!onlyLoaded || dataset.HasDays()) && !c.hiddenIn(dataset).CoversAll(dataset.Schema) {
 			list.Datasets = append(list.Datasets, describeDataset(dataset, c.hiddenIn(dataset)))
 		}
 	}

@@ -23,7 +23,7 @@ func (s *Server) addWithdrawalRoutes() {
 		name: "erasePatients", method: http.MethodPost, path: "/v1/datasets/{name}/erasure", request: apitypes.EraseRequest{},
 		summary: "Erase patients from every table, and keep them out of later loads. Safe to repeat.",
 	}, func(c *call, dataset *catalog.Dataset, request apitypes.EraseRequest) error {
-		return loads.Erase(c.context(), c.user, dataset, request.Patients)
+		return loads.Erase(c.context(), c.user, dataset, request)
 	})
 
 	handleWithdrawal(s, route{
@@ -40,11 +40,11 @@ func (s *Server) addWithdrawalRoutes() {
 		name: "deleteDataset", method: http.MethodDelete, path: "/v1/datasets/{name}", roles: catalog.Steward, response: struct{}{},
 		summary: "Delete a dataset on which nothing was charged, and free its name.", wait: bulkWait, timeout: uploadTimeout,
 		query: []parameter{{"existed_at", "Required: a version from GET /v1/catalog. A late request then can't delete a newer dataset of the same name.", uint64(0)}},
-	}, func(c *call) error { return c.replyWith(struct{}{}, s.deleteDataset(c, loads)) })
+	}, func(c *call) error { return c.replyWith(struct{}{}, s.deleteDataset(c)) })
 }
 
-// deleteDataset reads the spend twice. Only the second reading is final, since no job can be charged on retired days.
-func (s *Server) deleteDataset(c *call, loads *upload.Service) error {
+// deleteDataset reads the spend twice. Only the second reading is final, since no job can be charged on a closed dataset.
+func (s *Server) deleteDataset(c *call) error {
 	dataset, err := s.dataset(c)
 	if err != nil {
 		return err
@@ -52,23 +52,19 @@ func (s *Server) deleteDataset(c *call, loads *upload.Service) error {
 	if version, _ := strconv.ParseUint(c.request.URL.Query().Get("existed_at"), 10, 64); version < dataset.Created {
 		return apitypes.Errorf(http.StatusConflict, catalog.CodeConflict, "this request may be older than the dataset: give existed_at, with the version from GET /v1/catalog")
 	}
-	if err := s.checkUncharged(c, dataset); err != nil {
-		return err
-	}
-	if len(dataset.Loads) > 0 {
-		if err := loads.Retire(c.context(), c.user, dataset, dataset.Newest); err != nil {
+	if dataset.Closed == 0 { // or else an earlier deletion was cut off, and this one must end it either way
+		if err := s.checkUncharged(c, dataset); err != nil {
 			return err
 		}
-		retired := s.Catalog.View().DatasetByID(dataset.ID)
-		if retired.Newest != dataset.Newest {
-			return apitypes.Errorf(http.StatusConflict, catalog.CodeConflict, "a newer day was loaded meanwhile, so only the earlier days are retired")
-		}
-		if err := s.checkUncharged(c, retired); err != nil {
-			return err
-		}
-		dataset = retired
 	}
-	return s.Catalog.DeleteDataset(c.context(), c.user.Name, dataset)
+	return s.Catalog.DeleteDataset(c.context(), c.user.Name, dataset, func(closed *catalog.Dataset) error {
+		if closed.Closed != 0 && closed.HasDays() {
+			if err := s.Accounts.AwaitLoad(c.context(), closed, closed.LoadedDays(), closed.Closed); err != nil {
+				return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, `nothing was deleted, since a ledger shard is silent: see "ration status"`)
+			}
+		}
+		return s.checkUncharged(c, closed)
+	})
 }
 
 func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {

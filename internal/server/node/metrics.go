@@ -102,7 +102,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 			gauge("source_late_days", "Recent days that an expected source has not loaded in time.", float64(dataset.Late(expected, time.Now()).Days),
 				prometheus.Labels{"dataset": dataset.Schema.Name, "table": dataset.Schema.Tables[expected.Table].Name, "source": expected.Source})
 		}
-		if len(dataset.Loads) > 0 {
+		if dataset.HasDays() {
 			gauge("newest_day_timestamp_seconds", "The start, in UTC, of the newest day that is loaded.",
 				float64(dataset.Newest.Time().Unix()), prometheus.Labels{"dataset": dataset.Schema.Name})
 		}

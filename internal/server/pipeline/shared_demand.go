@@ -35,7 +35,7 @@ func (s *Service) ChooseSharedTables(ctx context.Context, leads func() bool) {
 	chosenOn := map[uint32]int64{} // by dataset: the number of the scheduler's day
 	for admission.Sleep(ctx, buyerBeat) == nil {
 		for _, dataset := range s.Catalog.View().Datasets() {
-			if !dataset.Settings.FollowsDemand() || len(dataset.Loads) == 0 || !leads() {
+			if !dataset.Settings.FollowsDemand() || !dataset.HasDays() || !leads() {
 				continue
 			}
 			today := int64(time.Since(dataset.FirstLoadedAt(dataset.Oldest)) / dataset.DayLength())

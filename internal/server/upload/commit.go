@@ -64,6 +64,8 @@ func (s *Service) refuse(ctx context.Context, user *catalog.User, t ticket, why 
 	return 0, outcome
 }
 
+var errDeleted = apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, "the dataset was deleted meanwhile")
+
 // decide tries a load on top of all that are committed, and commits it unless a guard stops it.
 func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.LoadCommit, err error) {
 	if err := s.assemble(c); err != nil {
@@ -81,6 +83,9 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 	for {
 		view := s.catalog.View()
 		dataset := view.DatasetByID(c.Dataset)
+		if dataset.IsDeleted() { // the catalog would take the load for one of the next dataset of that name
+			return reply, errDeleted
+		}
 		if reply.Version = published(dataset, c.ticket); reply.Version != 0 {
 			return reply, nil
 		}

@@ -110,7 +110,7 @@ func (t *trial) checkLostDays() error {
 		}
 	}
 	for i, tally := range t.days {
-		of, sent := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Dropped
+		of, sent := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Dropped+int64(tally.erased)
 		if tally.wasLost && sent < t.dataset.StoredRows(t.load.Table, of) {
 			return stop(apitypes.CodeFewerRows, "the file has fewer rows on %s than the senders had loaded before that day was lost%s", of, advice)
 		}

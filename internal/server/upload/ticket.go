@@ -182,7 +182,7 @@ const mostDaysAhead, mostDaysAheadAtFirst = 31, 300
 func (t ticket) checkAhead(dataset *catalog.Dataset) error {
 	days, today := t.Days, t.table(dataset).Day.Today()
 	latest := today + mostDaysAheadAtFirst
-	if len(dataset.Loads) > 0 {
+	if dataset.HasDays() {
 		latest = max(today, dataset.Newest) + mostDaysAhead
 	}
 	if days.First > latest {

@@ -39,7 +39,7 @@ type trial struct {
 
 // A dayTally adds up what the buckets say of one day, beyond its trim.Tally.
 type dayTally struct {
-	unsure, changed, removed int
+	unsure, changed, removed, erased int
 	// goneOfNamed counts the changed and removed rows that were a named source's.
 	goneOfNamed int
 	isUnread    bool
@@ -73,6 +73,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	t.tallies[index] = t.tallies[index].Plus(guarded)
 	sum := &t.days[index]
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
+	sum.erased += tally.Erased
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed, t.unreached = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed, cmp.Or(t.unreached, tally.Unreached)

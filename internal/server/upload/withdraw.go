@@ -18,20 +18,32 @@ import (
 
 // A withdrawal is a load that only takes rows away. The node takes all of its steps, and no guard applies.
 type withdrawal struct {
-	steward  *catalog.User
-	dataset  uint32
-	kind     bucket.Kind
-	patients []uint64 // of an erasure
+	steward *catalog.User
+	dataset uint32
+	kind    bucket.Kind
+	// An erasure has patients. It may settle the form of their IDs, as the load whose ticket hashed them would.
+	patients []uint64
+	hashedBy *candidate
 	// days returns the days to cover, if the withdrawal directly follows a dataset's loads.
 	days func(*catalog.Dataset) day.Range
 }
 
 // Erase removes some patients from a dataset for good. It returns once no job can be charged for their rows.
-func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, patients []uint64) error {
-	if len(patients) == 0 || len(patients) > apitypes.MaxErasedPatients {
+func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, request apitypes.EraseRequest) error {
+	if len(request.Patients) == 0 || len(request.Patients) > apitypes.MaxErasedPatients {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_request", "an erasure names 1 to %d patients", apitypes.MaxErasedPatients)
 	}
-	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Erase, patients, (*catalog.Dataset).UnretiredDays})
+	_, t, err := s.open(ctx, steward, dataset, request.Load)
+	if err != nil {
+		return err
+	}
+	hashedBy := &candidate{ticket: t, user: steward, request: apitypes.CommitRequest{IDForm: request.IDForm}}
+	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Erase, request.Patients, hashedBy, func(now *catalog.Dataset) day.Range {
+		if days := now.UnretiredDays(); days.Len() > 0 {
+			return days
+		}
+		return day.Range{First: now.Newest + 1, Last: now.Newest + 1} // every load names a day, and this one creates none
+	}})
 }
 
 // Retire removes the rows of all days up to one. It returns once no job can be charged on those days.
@@ -39,7 +51,7 @@ func (s *Service) Retire(ctx context.Context, steward *catalog.User, dataset *ca
 	if loaded := dataset.LoadedDays(); loaded.Len() > 0 && !loaded.Contains(through) {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is outside the loaded days, %s; check the date", through, loaded)
 	}
-	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Retire, nil, func(now *catalog.Dataset) day.Range {
+	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Retire, nil, nil, func(now *catalog.Dataset) day.Range {
 		return now.LoadedDays().Intersect(day.Range{First: now.Oldest, Last: max(through, now.UnretiredDays().First-1)})
 	}})
 }
@@ -74,11 +86,20 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	}
 	view := s.catalog.View()
 	dataset := view.DatasetByID(w.dataset)
+	if dataset.IsDeleted() {
+		return load, errDeleted
+	}
 	if w.days(dataset).Len() == 0 {
 		return load, apitypes.Errorf(http.StatusConflict, "nothing_loaded", "%s has no loaded day", dataset.Schema.Name)
 	}
 	if dataset.KeepsBlocks() {
 		return load, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, `the rows of %s have yet to migrate: see "ration status"`, dataset.Schema.Name)
+	}
+	var form []byte
+	if w.hashedBy != nil {
+		if form, err = (&trial{candidate: w.hashedBy, dataset: dataset}).newIDForm(); err != nil {
+			return load, err
+		}
 	}
 	var id [8]byte
 	rand.Read(id[:])
@@ -92,7 +113,7 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 		_, err = s.store.Try(ctx, dataset, load)
 	}
 	if err == nil {
-		trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version}
+		trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version, IDForm: form}
 		if load.Version, err = s.catalog.CommitDelivery(ctx, w.steward.Name, dataset.Schema.Name, load, trial); !isOvertaken(err) {
 			return load, err
 		}

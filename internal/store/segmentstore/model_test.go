@@ -128,9 +128,12 @@ func (c *cluster) finish(through transport.NodeID, load catalog.Load) error {
 	}
 	rows, _ := c.model.rows.Load(load.ID)
 	unstored := int64(len(rows.([]row)))
+	erased := c.model.erased(dataset)
+	keptOut := len(those(rows.([]row), func(r row) bool { return erased[r.patient] }))
 	for _, trial := range trials {
 		for _, tally := range trial.Tallies {
 			unstored -= tally.Stored + int64(tally.Erased)
+			keptOut -= tally.Erased
 		}
 	}
 	if unstored != 0 && load.Kind != bucket.Erase {
@@ -142,10 +145,14 @@ func (c *cluster) finish(through transport.NodeID, load catalog.Load) error {
 			FirstHash: p.FirstHash, LastHash: p.LastHash, FirstDay: int32(p.Days.First), LastDay: int32(p.Days.Last), Name: p.Name[:],
 		})
 	}
-	return c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: &catalogpb.CommitLoad{
+	err = c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: &catalogpb.CommitLoad{
 		Dataset: "visits", LoadId: load.ID, FirstDay: int32(load.Days.First), LastDay: int32(load.Days.Last), Delivery: delivery,
 		Appends: !load.Kind.Folds(), Begun: view.Version, History: dataset.History(view.Version), Counted: view.Version,
 	}}})
+	if err == nil && keptOut != 0 && load.Kind != bucket.Erase { // an overtaken trial may have seen a later erasure
+		c.t.Errorf("a trial is wrong by %d rows of erased patients", keptOut)
+	}
+	return err
 }
 
 func (c *cluster) load(through transport.NodeID, days day.Range, kind bucket.Kind) error {

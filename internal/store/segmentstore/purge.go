@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -21,6 +23,8 @@ import (
 type leftovers struct {
 	mutex sync.Mutex
 	names map[leftoverKey]map[string]bool
+	// lastTasks maps a withdrawal to the last task that had begun when this node was first asked about it.
+	lastTasks sync.Map
 }
 
 type leftoverKey struct {
@@ -45,6 +49,12 @@ func (l *leftovers) remain(k leftoverKey, present map[string]bool) bool {
 	return len(l.names[k]) > 0
 }
 
+func (l *leftovers) forget(k leftoverKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.names, k)
+}
+
 // Purge says where the rows that were withdrawn from a dataset may still be.
 func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 	view := s.view()
@@ -62,11 +72,18 @@ func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 	}
 	if view.Vault != nil {
 		names, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, id))
-		status.Vault = err != nil || s.hasLeftovers(dataset, leftoverKey{dataset.Withdrawn, true}, names, liveFile.vaultName)
+		place := leftoverKey{dataset.Withdrawn, true}
+		if status.Nodes != nil { // which may yet ship old files
+			defer s.leftovers.forget(place)
+		}
+		status.Vault = err != nil || s.hasLeftovers(dataset, place, names, liveFile.vaultName)
 	}
-	status.Complete = status.Nodes == nil && !status.Vault
+	status.Complete = status.Nodes == nil && !status.Vault && !status.Repeat
 	return status
 }
+
+// taskPatience is how long a question about an erasure waits for earlier scans and trials.
+const taskPatience = time.Second
 
 var errNotPurged = errors.New("the node may still have withdrawn rows")
 
@@ -75,10 +92,22 @@ func (s *Store) confirmPurge(id uint32, withdrawal uint64) error {
 	if dataset == nil || !dataset.OnSegments() || dataset.Storage.Oldest.Version < withdrawal {
 		return errNotPurged
 	}
-	names := map[string]bool{}
-	for _, c := range s.shelf.list() {
-		if c.key.dataset == id {
-			names[c.key.fileName()] = true
+	// A task that began under an older catalog, such as a dry run's trial, may yet write the withdrawn rows.
+	last, _ := s.leftovers.lastTasks.LoadOrStore(withdrawal, s.shelf.begunTasks())
+	for deadline := time.Now().Add(taskPatience); s.shelf.endedTasks() < last.(uint64); {
+		if time.Now().After(deadline) || sleep(s.ctx, leastRoundPause) != nil {
+			return errNotPurged
+		}
+	}
+	// The folder has more than the shelf knows of: day blocks, unfinished files, and files that could not be deleted.
+	listed, err := s.config.Disk.List(s.config.Dir)
+	if err != nil {
+		return errNotPurged
+	}
+	names, prefix := map[string]bool{}, fmt.Sprintf("%d_", id)
+	for _, name := range listed {
+		if strings.HasPrefix(name, prefix) {
+			names[name] = true
 		}
 	}
 	if s.hasLeftovers(dataset, leftoverKey{withdrawal, false}, names, liveFile.fileName) {

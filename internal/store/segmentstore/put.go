@@ -133,10 +133,11 @@ func (s *Store) countCopies(ctx context.Context, dataset *catalog.Dataset, b buc
 	return fmt.Errorf("%w: some of its rows have fewer than %d reachable copies", ErrIncomplete, p.Quorum)
 }
 
-// Discard tells the nodes that a load will never be committed. One that doesn't hear deletes its parcels when their lease ends.
+// Discard tells the nodes that a load will never be committed, and deletes its parcels from the vault. A node that doesn't hear deletes its parcels when their lease ends.
 func (s *Store) Discard(dataset *catalog.Dataset, load catalog.Load) {
 	nodes := slices.Collect(maps.Keys(s.view().Peers()))
 	s.askEach(s.ctx, nodes, &fileRequest{Verb: segmentstorepb.FileRequest_DISCARD, Dataset: dataset.ID, Load: load.ID})
+	_ = s.discardFromVault(liveFile{key: key{dataset: dataset.ID, owner: load.ID, kind: parcelFile}, days: load.Days}) // or else the cleaner does, after the lease
 }
 
 func (s *Store) endLease(dataset uint32, load uint64) {

@@ -19,6 +19,12 @@ func (s *shelf) beginTask() (end func()) {
 	}
 }
 
+func (s *shelf) begunTasks() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.lastTask
+}
+
 // endedTasks returns a number up to which all tasks have ended.
 func (s *shelf) endedTasks() uint64 {
 	s.mutex.RLock()

@@ -140,7 +140,9 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err
 	}
-	defer s.shelf.beginTask()()
+	if request.Verb != segmentstorepb.FileRequest_CONFIRM_PURGE { // which waits for tasks
+		defer s.shelf.beginTask()()
+	}
 	keys := decodeKeys(request.Dataset, request.Keys)
 	var named []key
 	switch verb := request.Verb; {

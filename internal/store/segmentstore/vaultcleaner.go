@@ -103,3 +103,17 @@ func (c *VaultCleaner) refuse(ctx context.Context, dataset *catalog.Dataset, loa
 	refusal, isRefusal := errors.AsType[*catalog.Error](err)
 	return err == nil && version <= dataset.Storage.Oldest.Version || isRefusal && apitypes.LoadRefusals[refusal.Code] != 0
 }
+
+// discardFromVault deletes all parcels of the same load as one, once the load's refusal is shipped.
+func (s *Store) discardFromVault(parcel liveFile) error {
+	if s.view().Vault == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, transferTimeout)
+	defer cancel()
+	if _, err := s.config.Catalog.ConfirmShipped(ctx); err != nil {
+		return err
+	}
+	names, err := s.listVault(ctx, parcel.vaultFolder())
+	return errors.Join(err, forEachFile(s.ctx, slices.Collect(maps.Keys(names)), s.config.Vault.Delete))
+}

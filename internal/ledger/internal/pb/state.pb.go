@@ -2114,6 +2114,7 @@ type DatasetHeader struct {
 	// The length of the charge log at each restore.
 	Restores      []uint64     `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
 	SharedUses    []*SharedUse `protobuf:"bytes,45,rep,name=shared_uses,json=sharedUses,proto3" json:"shared_uses,omitempty"`
+	Closed        bool         `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2195,6 +2196,13 @@ func (x *DatasetHeader) GetSharedUses() []*SharedUse {
 		return x.SharedUses
 	}
 	return nil
+}
+
+func (x *DatasetHeader) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 // Batch is one log entry.
@@ -3426,8 +3434,10 @@ type DatasetChange struct {
 	// In the catalog's order.
 	Changes         []*DayChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	SettingsVersion uint64       `protobuf:"varint,6,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No job may be charged, since the dataset is deleted or is about to be.
+	Closed        bool `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DatasetChange) Reset() {
@@ -3500,6 +3510,13 @@ func (x *DatasetChange) GetSettingsVersion() uint64 {
 		return x.SettingsVersion
 	}
 	return 0
+}
+
+func (x *DatasetChange) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 // DayChange is a load or, with parts_per_million, an early unlock.
@@ -4165,7 +4182,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05epoch\x185 \x01(\x06R\x05epoch\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\x83\x02\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\x9b\x02\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
@@ -4174,7 +4191,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1a\n" +
 	"\brestores\x182 \x03(\x04R\brestores\x129\n" +
 	"\vshared_uses\x18- \x03(\v2\x18.ration.ledger.SharedUseR\n" +
-	"sharedUses\"\x95\x01\n" +
+	"sharedUses\x12\x16\n" +
+	"\x06closed\x18F \x01(\bR\x06closed\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -4266,14 +4284,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breissued\x18\x03 \x01(\bR\breissued\x12*\n" +
 	"\x11access_changed_at\x18Z \x01(\x04R\x0faccessChangedAt\x12!\n" +
-	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\xc4\x01\n" +
+	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\xdc\x01\n" +
 	"\rDatasetChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x1a\n" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\x11R\x06newest\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
-	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\"\xe5\x01\n" +
+	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\x12\x16\n" +
+	"\x06closed\x18F \x01(\bR\x06closed\"\xe5\x01\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +

@@ -1,0 +1,48 @@
+package segmentstore
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/bucket"
+)
+
+func (c *cluster) expectPurged(want bool, when string) {
+	c.t.Helper()
+	if s := c.node(1).store; s.Purge(s.ctx, 1).Complete != want {
+		c.t.Errorf("%s, the status is %+v", when, s.Purge(s.ctx, 1))
+	}
+}
+
+func TestAnErasureWaitsForDayBlocksAndEarlierTasks(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		n := c.node(2)
+		c.must(c.load(1, allDays, bucket.Erase))
+		c.settle()
+		end := n.store.shelf.beginTask()
+		c.expectPurged(false, "while a task may write old rows")
+		block := n.PathJoin(n.store.config.Dir, "1_0_0000000000000001.block")
+		c.must(must(n.Create(block, vfs.WriteCategoryUnspecified)).Close())
+		end()
+		c.expectPurged(false, "while a node has a day block")
+		c.must(n.Remove(block))
+		c.expectPurged(true, "at last")
+	})
+}
+
+func TestADiscardedLoadDoesNotHoldUpAnErasure(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.attachVault()
+		s := c.node(1).store
+		c.must(errors.Join(c.node(1).Await(s.ctx, c.view().Version), s.FillVault(s.ctx)))
+		s.Discard(c.dataset(), must(c.put(1, oldDays, bucket.Replace)))
+		c.must(c.load(1, allDays, bucket.Erase))
+		c.settle()
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
+		c.expectPurged(true, "after a dry run")
+	})
+}
