@@ -192,28 +192,25 @@ func TestBadParcelsAreRefused(t *testing.T) {
 	t.Parallel()
 	tables, header := newDataset(0, 0).Tables, ParcelHeader{Load: 3, Hashes: Range{5, 9}, Days: day.Range{First: 1, Last: 2}}
 	sound := must(EncodeParcel(tables[0], header, []DayRows{visitsOf(1, 5), visitsOf(2, 9)}))
-	if got, err := CheckParcel(tables[0], sound); err != nil || got != header {
+	if got, err := checkParcel(tables[0], sound); err != nil || got != header {
 		t.Fatalf("a sound parcel gives %+v, %v", got, err)
 	}
-	if _, err := CheckParcel(tables[1], sound); err == nil {
+	if _, err := checkParcel(tables[1], sound); err == nil {
 		t.Error("another table's parcel passed")
 	}
-	if _, err := CheckParcel(tables[0], append([]byte{parcelFormat + 1}, sound[1:]...)); !errors.Is(err, format.ErrNewer) {
+	if _, err := checkParcel(tables[0], append([]byte{parcelFormat + 1}, sound[1:]...)); !errors.Is(err, format.ErrNewer) {
 		t.Errorf("a later format gives %v", err)
 	}
 	for name, spoil := range map[string]func(*DayRows){
 		"an undeclared code": func(r *DayRows) { r.Codes[0][0] = 3 },
 		"a missing column":   func(r *DayRows) { r.Codes = r.Codes[:1] },
-		"another bucket":     func(r *DayRows) { r.Patients[0] = 10 },
 		"a day twice":        func(r *DayRows) { r.Day = 1 },
 		"another day":        func(r *DayRows) { r.Day = 3 },
 		"too many keys":      func(r *DayRows) { r.Keys = []uint64{1, 2} },
-		"a former patient":   func(r *DayRows) { r.Former = []uint64{6} },
-		"a doubted patient":  func(r *DayRows) { r.Doubted = []uint64{column.Everybody} },
 	} {
 		days := []DayRows{visitsOf(1, 5), visitsOf(2, 9)}
 		spoil(&days[1])
-		if _, err := CheckParcel(tables[0], must(EncodeParcel(tables[0], header, days))); err == nil {
+		if _, err := checkParcel(tables[0], must(EncodeParcel(tables[0], header, days))); err == nil {
 			t.Errorf("a parcel with %s passed", name)
 		}
 	}
@@ -222,7 +219,7 @@ func TestBadParcelsAreRefused(t *testing.T) {
 	for range 3000 {
 		files, data := newFiles(), slices.Clone(sound[:len(sound)-random.IntN(2)*random.IntN(len(sound))])
 		data[random.IntN(len(data))] = byte(random.Uint32())
-		if _, err := CheckParcel(tables[0], data); err == nil {
+		if _, err := checkParcel(tables[0], data); err == nil {
 			try(t, Empty(allHashes), Load{Table: tables[0], Days: header.Days, Parcels: []Parcel{{must(files.Write(data)), header.Days}}}, files)
 		}
 	}
@@ -326,4 +323,21 @@ func TestATrialFindsTheOldDayOfAMovedRowInMemoryAndInFiles(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkParcel reads a whole parcel. It also refuses the patients that a node never puts in one that it cuts from an upload.
+func checkParcel(table *schema.Schema, data []byte) (ParcelHeader, error) {
+	p, err := openParcel(table, data)
+	if err != nil {
+		return ParcelHeader{}, err
+	}
+	return p.ParcelHeader, p.eachDay(p.Days, func(rows DayRows) error {
+		switch {
+		case len(rows.Former)+len(rows.Doubted) > 0:
+			return errors.New("a load's parcel can hold only rows")
+		case slices.ContainsFunc(rows.Patients, func(patient uint64) bool { return !p.Hashes.Contains(patient) }):
+			return errors.New("the parcel has a patient of another bucket")
+		}
+		return nil
+	})
 }

@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -55,24 +54,6 @@ func nullCodes(table *schema.Schema) []uint32 {
 		codes[c] = table.Columns[c].Null()
 	}
 	return codes
-}
-
-// CheckParcel returns the header of an uploaded parcel, or an error unless Apply will accept all of it.
-// The parcel may have been made under an earlier revision of the table.
-func CheckParcel(table *schema.Schema, data []byte) (ParcelHeader, error) {
-	p, err := openParcel(table, data)
-	if err != nil {
-		return ParcelHeader{}, err
-	}
-	return p.ParcelHeader, p.eachDay(p.Days, func(rows DayRows) error {
-		switch {
-		case len(rows.Former)+len(rows.Doubted) > 0:
-			return errors.New("a load's parcel can hold only rows")
-		case slices.ContainsFunc(rows.Patients, func(patient uint64) bool { return !p.Hashes.Contains(patient) }):
-			return errors.New("the parcel has a patient of another bucket")
-		}
-		return nil
-	})
 }
 
 // A parcel is a parcel whose header has been read.

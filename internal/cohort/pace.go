@@ -30,11 +30,13 @@ func (p *pacer) count(nanoseconds int) {
 // parts divides some rows, each of which takes rowTime. It yields the first row of each part, and the row after its last.
 func (p *pacer) parts(rows, rowTime int) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
-		for from, to := 0, 0; from < rows; from = to {
-			if to = min(from+1+pauseTime/rowTime, rows); !yield(from, to) {
+		for from := 0; from < rows; {
+			to := min(from+1+pauseTime/rowTime, rows)
+			if !yield(from, to) {
 				return
 			}
 			p.count((to - from) * rowTime)
+			from = to
 		}
 	}
 }

@@ -2,7 +2,6 @@ package column
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 )
 
@@ -10,30 +9,10 @@ import (
 // of one 64-bit word for each. The empty filter holds everybody.
 type PatientFilter []byte
 
-// NewPatientFilter returns a filter of nobody, with room for so many patients. At two bytes
-// for each, about one other patient in a hundred will pass.
-func NewPatientFilter(patients int) PatientFilter { return make(PatientFilter, 8*(patients/4+1)) }
-
-// ShareOfPatients returns one of so many filters that have each patient once between them.
-func ShareOfPatients(share, shares int) PatientFilter {
-	if shares == 1 {
-		return nil
-	}
-	filter := make(PatientFilter, 8*shares)
-	binary.LittleEndian.PutUint64(filter[8*share:], math.MaxUint64)
-	return filter
-}
-
 // place returns a patient's word and bits. Hashes are keyed and uniform, so they serve as they are.
 func (f PatientFilter) place(patient uint64) (word []byte, mask uint64) {
 	at, _ := bits.Mul64(patient, uint64(len(f)/8))
 	return f[8*at : 8*at+8], 1<<(patient&63) | 1<<(patient>>6&63) | 1<<(patient>>12&63)
-}
-
-// Add puts a patient in the filter.
-func (f PatientFilter) Add(patient uint64) {
-	word, mask := f.place(patient)
-	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
 }
 
 func (f PatientFilter) has(patient uint64) bool {

@@ -46,7 +46,7 @@ func TestOnlyTheSpecDecidesTheRows(t *testing.T) {
 	write := func(seed uint64, cores int) []byte {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
 		var text bytes.Buffer
-		if err := generator(t, 3, 120_000, seed).WriteCSV(&text, nil); err != nil {
+		if err := generator(t, 3, 120_000, seed).output().writeCSV(&text, nil); err != nil {
 			t.Fatal(err)
 		}
 		return text.Bytes()

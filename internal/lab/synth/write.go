@@ -56,11 +56,6 @@ func (g *Generator) WriteFile(path string, progress func(rows int)) error {
 	return g.output().writeFile(path, progress)
 }
 
-// WriteCSV writes the visits as CSV with a header. See WriteFile for progress.
-func (g *Generator) WriteCSV(w io.Writer, progress func(rows int)) error {
-	return g.output().writeCSV(w, progress)
-}
-
 func (o output) writeFile(path string, progress func(rows int)) error {
 	var write func(io.Writer, func(int)) error
 	switch lower := strings.ToLower(path); {

@@ -50,7 +50,6 @@ const (
 	True Truths = 1 << iota
 	False
 	Unknown
-	AnyTruth = True | False | Unknown
 )
 
 // Truth returns the truth value of a boolean.

@@ -15,7 +15,7 @@ func (l *lowering) attachFirstRow(r rows, top *tree.Relation, kind tree.JoinKind
 		return r, false
 	}
 	columns := above.among(top.Visible())
-	m := l.match(r, top.Inputs[0], nil, need{distinct: true}.with(columns...).reading(sortKeys(top.Order)...))
+	m := l.match(r, top.Inputs[0], nil, need{distinct: true}.with(columns...).reading(tree.SortKeys(top.Order)...))
 
 	// A digit is 0 for a NULL that comes first, counts from 1 for the values, and has room after those for a NULL that comes last.
 	type digit struct{ low, base int64 }

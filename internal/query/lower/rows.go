@@ -160,7 +160,7 @@ func exprsOf(r, except *tree.Relation) []*tree.Expr {
 	if r == except {
 		return nil
 	}
-	exprs := slices.Concat(r.Conditions, r.Partition, sortKeys(r.Order), definitions(r.Columns), slices.Concat(r.Arms...))
+	exprs := slices.Concat(r.Conditions, r.Partition, tree.SortKeys(r.Order), definitions(r.Columns), slices.Concat(r.Arms...))
 	for _, input := range r.Inputs {
 		exprs = append(exprsOf(input, except), exprs...)
 	}

@@ -9,13 +9,6 @@ import (
 	"ration/internal/query/tree"
 )
 
-func sortKeys(order []syntax.Order) (keys []*tree.Expr) {
-	for _, term := range order {
-		keys = append(keys, term.Expr)
-	}
-	return keys
-}
-
 // sorted returns a Window or a Top over r. Constants, such as the patient, divide and sort nothing.
 func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, order []syntax.Order) rows {
 	c, node := l.on(r), &cohort.Node{Op: op}
@@ -43,7 +36,7 @@ func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, or
 
 func (l *lowering) top(relation *tree.Relation, above need) rows {
 	above.distinct = relation.Limit == 1 && relation.Skip == 0
-	r := l.input(relation.Inputs[0], above, slices.Concat(relation.Partition, sortKeys(relation.Order))...)
+	r := l.input(relation.Inputs[0], above, slices.Concat(relation.Partition, tree.SortKeys(relation.Order))...)
 	l.checkPartition(relation, r, relation.Partition)
 	skip, limit := min(relation.Skip, cohort.Unbounded), min(relation.Limit, cohort.Unbounded)
 	if skip == 0 && limit > 0 {

@@ -148,7 +148,7 @@ func (b *binder) absorb(outer *Result) bool {
 // Expressions returns all the expressions of an Aggregate's Select.
 func (a *Aggregate) Expressions() []*Expr {
 	s := a.Select
-	all := slices.Concat((&Result{Items: s.Items}).expressions(), []*Expr{s.Where, s.Having}, s.GroupBy, sortKeys(s.OrderBy))
+	all := slices.Concat((&Result{Items: s.Items}).expressions(), []*Expr{s.Where, s.Having}, s.GroupBy, SortKeys(s.OrderBy))
 	return slices.DeleteFunc(all, func(e *Expr) bool { return e == nil })
 }
 

@@ -59,10 +59,11 @@ func (p *printer) top(order []syntax.Order, limit, skip int) string {
 	if len(order) == 0 && limit == syntax.NoLimit && skip == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" order%s%s limit %d skip %d", p.list(sortKeys(order)), directions(order...), limit, skip)
+	return fmt.Sprintf(" order%s%s limit %d skip %d", p.list(SortKeys(order)), directions(order...), limit, skip)
 }
 
-func sortKeys(order []syntax.Order) (keys []*Expr) {
+// SortKeys returns the expressions that an ORDER BY sorts by.
+func SortKeys(order []syntax.Order) (keys []*Expr) {
 	for _, term := range order {
 		keys = append(keys, term.Expr)
 	}

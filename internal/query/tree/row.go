@@ -180,7 +180,7 @@ type keyedRow struct {
 }
 
 func (b *binder) newSorter(l *layout, partition []*Expr, order []syntax.Order) sorter {
-	return sorter{b.compile(l, slices.Concat(partition, sortKeys(order))...), len(partition), append(make([]syntax.Order, len(partition)), order...)}
+	return sorter{b.compile(l, slices.Concat(partition, SortKeys(order))...), len(partition), append(make([]syntax.Order, len(partition)), order...)}
 }
 
 // steps returns the work for each row.

@@ -35,12 +35,6 @@ func appendLabel(data []byte, k key) []byte {
 	return binary.LittleEndian.AppendUint32(data, fileFormatTrailer)
 }
 
-// seal returns the file for a block.
-func seal(k key, block []byte) []byte {
-	file := appendLabel(append(make([]byte, 0, len(block)+trailerBytes), block...), k)
-	return binary.LittleEndian.AppendUint32(file, crc32.Checksum(file, castagnoli))
-}
-
 // unseal checks a file and returns the block in it.
 func unseal(k key, file []byte) ([]byte, error) {
 	end, sumAt := len(file)-trailerBytes, len(file)-crc32.Size

@@ -33,12 +33,8 @@ const MaxBlockBytes = transport.MaxPayloadBytes - 1<<20
 var (
 	// ErrUnavailable means that too few of the nodes that are needed can be reached.
 	ErrUnavailable = errors.New("too few data nodes are reachable")
-	// ErrIncomplete means that a load must not be committed.
-	ErrIncomplete = errors.New("the load is incomplete, so run it again")
 	// ErrAltered means that a day of a load was put twice, with different bytes.
 	ErrAltered = errors.New("this load already has other rows for one of these days, so start a new one")
-	// ErrBlockTooLarge is for a steward's eyes only.
-	ErrBlockTooLarge = errors.New("one day's rows take more than 255 MiB: split the dataset, or declare fewer columns")
 )
 
 func unavailable(k key) error {
@@ -100,7 +96,6 @@ type Store struct {
 	oldestPin  func(context.Context, *catalog.Dataset, day.Range) (uint64, error)
 	superseded superseded
 	sightings  sightings
-	turnsAsked sync.Map // when, by the dataset's ID
 
 	// Only maintenance uses these.
 	soughtAt    time.Time // when it last looked for doubtful blocks
@@ -204,13 +199,6 @@ func (s *Store) Status() Status {
 // heap's limit, which is a metric, so it moves in large steps at places that are secret.
 func (s *Store) MemoryBytes() int64 {
 	return s.memory.RoughUse()
-}
-
-// Drained reports whether this node is out of service and every block that it
-// held, and that a job may read, is on all the nodes that now keep it.
-func (s *Store) Drained() bool {
-	view, last := s.catalog.View(), s.report.Load()
-	return !s.placementOf(view).IsActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0
 }
 
 func (s *Store) spared(node transport.NodeID) bool { return s.isSpared != nil && s.isSpared(node) }

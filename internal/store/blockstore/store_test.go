@@ -271,3 +271,10 @@ func TestDrainedOnlyOnceBlocksAreSafe(t *testing.T) {
 	c.eventually("node 4 is drained", c.stores[4].Drained)
 	c.settle(0)
 }
+
+// Drained reports whether this node is out of service and every block that it
+// held, and that a job may read, is on all the nodes that now keep it.
+func (s *Store) Drained() bool {
+	view, last := s.catalog.View(), s.report.Load()
+	return !s.placementOf(view).IsActive(s.self) && last.Version >= view.Arranged && last.Surplus == 0
+}

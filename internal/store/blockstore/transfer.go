@@ -132,7 +132,7 @@ func (s *Store) serveBlock(ctx context.Context, _ transport.NodeID, payload []by
 	case blockstorepb.BlockRequest_UNFOUND:
 		done = s.sightings.unfoundAmong(keys)
 	case blockstorepb.BlockRequest_TURN:
-		s.turnsAsked.Store(request.Keys.GetDataset(), time.Now())
+		// A node of 0.3.0 asks loaders of day blocks to wait. This node has none.
 	default:
 		return nil, fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 	}
