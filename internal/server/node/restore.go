@@ -6,18 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"ration/internal/catalog"
-	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/kv"
@@ -35,52 +29,6 @@ const (
 	// survivorWait is how long an order waits for silent nodes, which might know the vault to be out of date.
 	survivorWait = 10 * time.Second
 )
-
-// OpenRestoreSource opens the vault that a node's configuration folder names.
-func OpenRestoreSource(dir string) (restore.Source, error) {
-	identity, err := readIdentity(dir)
-	if err != nil {
-		return restore.Source{}, err
-	}
-	store, err := OpenVault(dir)
-	if err != nil {
-		return restore.Source{}, err
-	}
-	return restoreSource(dir, store, identity)
-}
-
-// claimantAt names the node that runs from a configuration folder on this machine, until the machine boots.
-// An old cluster may still reach the vault, and must not take an order that was meant for the new one.
-func claimantAt(dir string) []byte {
-	// What fails here fails alike for the node and the command. At worst no node takes the order.
-	host, _ := os.Hostname()
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	dir, _ = filepath.Abs(dir)
-	dir, _ = filepath.EvalSymlinks(dir)
-	return fmt.Appendf(nil, "%q %q %q", host, boot, dir)
-}
-
-// AwaitRunning fails unless something on this machine soon listens where the node of a configuration folder does.
-func AwaitRunning(dir string) error {
-	config, err := ReadConfig(dir)
-	if err != nil {
-		return err
-	}
-	for began := time.Now(); time.Since(began) < survivorWait; time.Sleep(restoreInterval) {
-		if connection, err := net.DialTimeout("tcp", config.PeerListen, time.Second); err == nil {
-			return connection.Close()
-		}
-	}
-	return fmt.Errorf("nothing was changed: run this on the machine of a running node, with that node's configuration folder. The node of %s is not running here", dir)
-}
-
-func restoreSource(dir string, store vault.Store, identity Identity) (restore.Source, error) {
-	source := restore.Source{Store: store, Founding: new(catalogpb.Entry), Claimant: claimantAt(dir)}
-	if err := proto.Unmarshal(identity.Founding, source.Founding); err != nil {
-		return source, fmt.Errorf("%s is damaged: %w", IdentityFile, err)
-	}
-	return source, nil
-}
 
 // catalogRestoreIsOrdered reports whether an operator has just ordered that, and so said that empty disks are lost ones.
 func (n *node) catalogRestoreIsOrdered(ctx context.Context) bool {

@@ -2,8 +2,6 @@ package segmentstore
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -12,7 +10,6 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
-	"ration/internal/day"
 	"ration/internal/segment"
 )
 
@@ -24,49 +21,6 @@ const (
 	// The state of a trial is kept while the other buckets may still be at theirs.
 	trialLife = 10 * time.Minute
 )
-
-var errOtherHistory = errors.New("the node's catalog does not have the loads that were named")
-
-// A point is a place in a dataset's order of loads: a checkpoint, and the later loads up to a version.
-type point struct {
-	base    *catalog.Checkpoint
-	version uint64
-}
-
-func (p point) isDerived() bool { return p.version > p.base.Version }
-
-// loads returns the loads between the checkpoint and the point.
-func (p point) loads(dataset *catalog.Dataset) []catalog.Load {
-	loads := dataset.LoadsAfter(p.base.Version)
-	return loads[:len(loads)-len(dataset.LoadsAfter(p.version))]
-}
-
-// headOf returns the point after all of a dataset's loads.
-func headOf(dataset *catalog.Dataset) point {
-	head := point{dataset.Storage.Newest, dataset.Storage.Newest.Version}
-	if count := len(dataset.Loads); count > 0 {
-		head.version = dataset.Loads[count-1].Version
-	}
-	return head
-}
-
-// pointFor returns a point at which some days have the rows that they had after the load with a
-// version. A load changes only its own days, so any point will do that is before their next load.
-func pointFor(dataset *catalog.Dataset, days day.Range, version uint64) (point, error) {
-	for _, base := range [...]*catalog.Checkpoint{dataset.Storage.Newest, dataset.Storage.Oldest} {
-		if version >= base.Version {
-			return point{base, version}, nil
-		}
-		last, _ := dataset.Version(days)
-		if last > base.Version {
-			last, _ = dataset.AsOf(base.Version).Version(days)
-		}
-		if last == version {
-			return point{base, base.Version}, nil
-		}
-	}
-	return point{}, errors.New("the rows were replaced, and the ledger had said that no job needs them")
-}
 
 // states has what this node has derived from checkpoints. All of it can be derived again.
 type states struct {
@@ -335,40 +289,4 @@ func (x *states) forget(of bucketKey) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	maps.DeleteFunc(x.lines, func(k lineKey, _ *line) bool { return k.bucketKey == of })
-}
-
-// bucketFiles is the bucket.Files of one task.
-type bucketFiles struct {
-	ctx     context.Context
-	store   *Store
-	dataset *catalog.Dataset
-	bucket  bucketID
-	base    *manifest
-	parcels []liveFile
-}
-
-func (s *Store) filesOf(ctx context.Context, dataset *catalog.Dataset, b bucketID, base *manifest, loads ...catalog.Load) *bucketFiles {
-	return &bucketFiles{ctx, s, dataset, b, base, parcelsOf(dataset.ID, b, loads...)}
-}
-
-func (f *bucketFiles) Read(name bucket.Name) ([]byte, error) {
-	if err := f.ctx.Err(); err != nil {
-		return nil, err
-	}
-	defer f.store.progress.Note() // for the scans that wait for this task
-	for _, files := range [][]liveFile{f.parcels, f.base.files} {
-		if i := slices.IndexFunc(files, func(file liveFile) bool { return file.name == name }); i >= 0 {
-			return f.store.obtain(f.ctx, f.dataset, f.bucket, files[i])
-		}
-	}
-	data, err := f.store.shelf.read(key{name: name, dataset: f.dataset.ID})
-	if err != nil {
-		f.store.states.forget(bucketKey{f.dataset.ID, f.bucket})
-	}
-	return data, err
-}
-
-func (f *bucketFiles) Write(data []byte) (bucket.Name, error) {
-	name := sha256.Sum256(data)
-	return name, errors.Join(f.ctx.Err(), f.store.shelf.write(key{name: name, dataset: f.dataset.ID}, data))
 }
