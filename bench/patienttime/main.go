@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -177,6 +178,7 @@ func report(name, sql string, days day.Range) (leaks bool) {
 	var longest [2][]float64
 	for range rounds {
 		buckets := [2]cohort.Segments{bucketOf(days, false), bucketOf(days, true)}
+		debug.FreeOSMemory() // as an idle node does, so that new memory has no pages
 		for began := time.Now(); time.Since(began) < *patience/rounds; {
 			var took [2]float64
 			for _, which := range rand.Perm(2) {

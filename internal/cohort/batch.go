@@ -65,9 +65,11 @@ func (a *arena[Item]) filled(count int, item Item) []Item {
 	return items
 }
 
-func (a *arena[Item]) zeros(count int) []Item {
-	items := a.take(count)
-	for from, to := range a.pacer.parts(count, loopTime) {
+func (a *arena[Item]) zeros(count int) []Item { return cleared(a.pacer, a.take(count)) }
+
+// cleared writes zeros to some items. Even new memory needs that, or else the first row to reach one of its pages would wait microseconds for the kernel.
+func cleared[Item any](p *pacer, items []Item) []Item {
+	for from, to := range p.parts(len(items), loopTime) {
 		clear(items[from:to])
 	}
 	return items

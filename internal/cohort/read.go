@@ -118,7 +118,7 @@ func (w *worker) turnPage(s *shelf, width int) {
 	} else {
 		s.full = append(s.full, s.page)
 	}
-	s.page, s.used = w.state.positions.take(rows*width), 0
+	s.page, s.used = w.state.positions.zeros(rows*width), 0
 }
 
 // makeRoomToUnshelve gives each shelved reading room for its fullest shelf. A random
@@ -130,10 +130,9 @@ func (w *worker) makeRoomToUnshelve() {
 			rows = max(rows, (len(s.full)+1)*pageRows)
 		}
 		rows += 1 + rand.IntN(shelfPatients+rows/4)
-		room := relation{make([]uint32, rows), make([]vector, width)}
+		room := relation{cleared(w.pacer, make([]uint32, rows)), make([]vector, width)}
 		for c := range room.columns {
-			room.columns[c] = make(vector, rows)
-			w.count(rows * loopTime)
+			room.columns[c] = cleared(w.pacer, make(vector, rows))
 		}
 		return room
 	})

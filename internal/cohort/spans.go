@@ -73,6 +73,7 @@ func (c *compiler) finder(spans []Span) (find func(found []uint32, values vector
 	}
 	table := prepared(c, 4*entries, func() []uint32 {
 		table := make([]uint32, entries+1)
+		clear(table) // see cleared
 		for number, span := range spans {
 			for x := span.First; x <= span.Last; x++ {
 				table[x-first] = uint32(number + 1)
