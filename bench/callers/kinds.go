@@ -42,6 +42,12 @@ func distinctJob(counts int) string {
 	return job("SELECT "+counted+" FROM visits", threeYearsStart, leastRho)
 }
 
+// cohortJob keeps and sorts nearly all rows once for each of its criteria.
+func cohortJob(criteria int) string {
+	tests := numbered("EXISTS (SELECT 1 FROM visits b WHERE b.patient_id = a.patient_id AND b.age <> %d AND b.cost BETWEEN a.cost AND a.cost + 9)", criteria)
+	return job("SELECT COUNT(DISTINCT patient_id) FROM visits a WHERE "+strings.ReplaceAll(tests, ",", " OR"), threeYearsStart, leastRho)
+}
+
 func constantJob(characters int) string {
 	sql := "SELECT '" + strings.Repeat("x", characters) + "', COUNT(*) FROM visits GROUP BY diagnosis, readmitted"
 	return job(sql, weekStart, leastRho)
@@ -108,8 +114,10 @@ func (c *crowd) burst(rate, seconds int) {
 //
 //nolint:mnd // the numbers of clients and terms are the workloads themselves
 var kinds = map[string]func(c *crowd){
-	"distinct-100": func(c *crowd) { c.flood(30, submitting(distinctJob(100))) },
-	"distinct-20":  func(c *crowd) { c.flood(30, submitting(distinctJob(20))) },
+	"distinct-100":  func(c *crowd) { c.flood(30, submitting(distinctJob(100))) },
+	"distinct-20":   func(c *crowd) { c.flood(30, submitting(distinctJob(20))) },
+	"cohorts":       func(c *crowd) { c.flood(30, submitting(cohortJob(3))) },
+	"cohort-quotes": func(c *crowd) { c.flood(600, post("/v1/quote", cohortJob(100))) },
 	"wide-scans": func(c *crowd) {
 		sums := numbered("SUM(cost) FILTER (WHERE age > %d)", 100)
 		c.flood(600, submitting(job("SELECT facility, "+sums+" FROM visits GROUP BY 1", threeYearsStart, leastRho)))
