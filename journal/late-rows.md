@@ -1,6 +1,6 @@
 # Late rows and shared tables
 
-This describes commit c547455. [Buying shared tables](buying-shared-tables.md) says what was kept of it.
+All but the last section describes commit c547455. [Buying shared tables](buying-shared-tables.md) says what was kept of it.
 
 ## The problem
 
@@ -38,3 +38,24 @@ The argument for privacy is in `docs/tables.md` at c547455.
 | Appends in quick succession | One increment spans them. | One for each: the ledger charges only for a day's newest load. |
 
 An increment that is not bought within 30 minutes, or before an erasure, ends its table. Subtracting across an erasure would release the erased rows a second time.
+
+## A night of several loads
+
+This section is about the buyer that replaced the one above, which has no increments. It knew how many days a night went back, from the median of three or more nights, but took each load for the night's last.
+
+A real node was loaded in six ways, with days of 16 seconds (64 for the last row) and one shared table of 70% of the cap. These are the half-widths of a free week's count, on nine nights (three for the last row).
+
+| Each night | Before | After |
+|---|---|---|
+| The new day | 4 | 4 |
+| One append to the last three days | None on the third night, 20 for four more, then 7 | 6 to 7 |
+| The new day, and then late rows | None on the third night, then 17 to 29 | 7 to 8 |
+| Late rows, and then the new day | 18 to 24 from the third night | 37 on the third night, 20 for four more, then 8 |
+| Eight senders, each for three days | No free answer after the first night | 7 to 11 |
+| 200 appends to the new day | 4, 6, 9 | 5, 5, 5 |
+
+The catalog now remembers each table's last 13 nights. The buyer goes by the furthest from the first night on, and by the second furthest from the seventh, because the two errors are unequal. A day that was too careful tops up later and loses nothing.
+A day that was too bold has 16 times the variance for good. That is what the fourth row still shows: its first late load came before any night had had one.
+
+Late rows still cost `reporting` about nine points, since three purchases share one limit. On seed 601 its fourth week falls from 62.2% to 53.7% with two earlier days, and to 51.6% with three. At 30,000 jobs a day it falls from 56.5% to 47.9%.
+With two replaced days, giving the lasting purchase 2, 3 or 5 parts answered 51.9%, 52.0% and 50.5% on seed 12, and the earlier fixed 40% answered 51.8%. The simulator has one load a night, so it cannot show the faults above.

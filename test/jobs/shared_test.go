@@ -244,3 +244,26 @@ func TestADayBuysItsSharedTablesOnceItsExpectedSourcesHaveArrived(t *testing.T) 
 		}
 	}
 }
+
+func TestDaysThatANightsLoadsCoverWaitForThemAndKeepBudgetForTheNext(t *testing.T) {
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
+	c.Run("dataset", "create", c.file(schemaOf("paced", firstColumns)))
+	dates := func(first, last int) day.Range {
+		return day.Range{First: day.Date(2024, 1, first), Last: day.Date(2024, 1, last)}
+	}
+	for i, days := range []day.Range{dates(1, 10), dates(11, 11), dates(9, 10)} { // history, a new day, and late rows
+		c.Run(c.load(fmt.Sprintf("id,date,code\nP0%d,%s,A\n", i, days.First), days, "--append")...)
+	}
+	c.Run("dataset", "shared-tables", "clinic", "--declare", "count", "--rho", "500000")
+	wantNewestSpent := func(free day.Range, want string) {
+		t.Helper()
+		awaitFree(t, c.Admin, c.request("SELECT COUNT(*) FROM clinic", free, "1"))
+		if budget, err := c.Admin.Budget(t.Context(), "clinic", dates(11, 11)); err != nil || budget.Blocks[0].Spent.String() != want {
+			t.Fatalf("got %+v, %v; want %s spent", budget, err, want)
+		}
+	}
+	wantNewestSpent(dates(1, 8), "0")
+	c.Run("dataset", "policy", "clinic", "--day-seconds", "10") // which shortens the 15 minutes
+	wantNewestSpent(dates(1, 11), "125000")                     // a sixth of 75% of the cap
+}
