@@ -92,6 +92,7 @@ func (r rows) Advanced() bool {
 func (n *node) rowsStatus() segmentstore.Status {
 	status, blocks := n.segments.Status(), n.store.Status()
 	status.Version, status.Missing = min(status.Version, blocks.Version), status.Missing+blocks.Missing
+	status.AwaitsMerge = status.AwaitsMerge && blocks.Missing == 0
 	status.Segments, status.Fetched = status.Segments+blocks.Blocks, status.Fetched+blocks.Fetched
 	status.Calls, status.Failures = status.Calls+blocks.Calls, status.Failures+blocks.Hedges
 	for _, lost := range blocks.Lost {

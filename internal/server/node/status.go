@@ -35,6 +35,9 @@ type report struct {
 	Lineage  uint64
 	// CatalogEpoch is as of Node.CatalogVersion.
 	CatalogEpoch shipping.Epoch
+	// RowsFault is why the node can't store rows. AwaitsMerge says that the files which it lacks are yet to be made.
+	RowsFault   string
+	AwaitsMerge bool
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
 	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
@@ -71,6 +74,9 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	r.Disk, r.CatalogEpoch = n.host.Disk(), view.EpochOf(catalog.Group)
 	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
 	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
+	if r.AwaitsMerge = blocks.AwaitsMerge; blocks.Fault != nil {
+		r.RowsFault = diskFault(blocks.Fault)
+	}
 	r.Node.AnswersMissing = r.Answers.Missing
 	r.OutOfTouch = !n.catalog.IsRecent()
 	r.Vault, r.Shipping, r.Lineage = n.reportVault(), n.host.Shipping(), n.host.Lineage()
@@ -225,6 +231,10 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 		found.add(blocks|replicas, "node %d is not ready: %s", node.ID, r.Node.NotReady)
 	case r.OutOfTouch && r.Node.CatalogVersion < view.Version:
 		found.add(blocks|replicas, "node %d is behind on the catalog", node.ID)
+	case r.RowsFault != "":
+		found.add(blocks, "node %d cannot store rows: %s", node.ID, r.RowsFault)
+	case r.AwaitsMerge:
+		found.add(blocks, "node %d is waiting for a large load to be merged, or for buckets to be cut", node.ID)
 	case r.Node.BlocksMissing > 0:
 		found.add(blocks, "node %d is fetching %d blocks", node.ID, r.Node.BlocksMissing)
 	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):

@@ -32,6 +32,7 @@ func TestSummarize(t *testing.T) {
 		},
 		"node 2 is behind on the catalog": func(r []report) { r[1].OutOfTouch = true },
 		"node 2 is down":                  func(r []report) { r[1].Node.Up = false },
+		"node 1 cannot store rows: full":  func(r []report) { r[0].RowsFault = "full" },
 		"node 1 is fetching 4 blocks":     func(r []report) { r[0].Node.BlocksMissing = 4 },
 		"node 1 has yet to check its blocks since the last load or change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
 	} {

@@ -34,6 +34,7 @@ type cluster struct {
 	limits      limits
 	memoryBytes int64
 	vault       *vault.Memory
+	isFenced    atomic.Bool // as by a restore, so that nothing is shipped
 	spared      atomic.Uint32
 	scanCalls   atomic.Int64
 	running     sync.WaitGroup
@@ -61,10 +62,11 @@ type simulatedNode struct {
 	view    atomic.Pointer[catalog.View]
 	servers sync.Map // by kind
 
-	isCutOff, diskHangs atomic.Bool
-	readBytes           atomic.Int64
-	watcher             func(*catalog.View)
-	onChange            atomic.Pointer[func(transport.NodeID, bool)]
+	isCutOff, diskHangs    atomic.Bool
+	writesHang, diskIsFull atomic.Bool
+	readBytes              atomic.Int64
+	watcher                func(*catalog.View)
+	onChange               atomic.Pointer[func(transport.NodeID, bool)]
 }
 
 func must[Value any](value Value, err error) Value {
@@ -315,7 +317,19 @@ func (n *simulatedNode) Call(ctx context.Context, to transport.NodeID, kind tran
 		c.beforeScan(serving, to)
 	}
 	serve, _ := peer.servers.Load(kind)
-	if reply, err = serve.(server)(serving, n.id, payload); err != nil {
+	var served []byte
+	ended := make(chan error, 1)
+	go func() {
+		var failure error
+		served, failure = serve.(server)(serving, n.id, payload)
+		ended <- failure
+	}()
+	select {
+	case <-ctx.Done(): // the caller leaves a server whose disk hangs
+		return nil, transport.ErrUnreachable
+	case err = <-ended:
+	}
+	if reply = served; err != nil {
 		err = transport.RemoteError(err.Error())
 	}
 	if !travels() {
@@ -351,7 +365,12 @@ func (n *simulatedNode) Age() time.Duration {
 	return 0
 }
 
-func (n *simulatedNode) ConfirmShipped(context.Context) (uint64, error) { return n.View().Version, nil }
+func (n *simulatedNode) ConfirmShipped(context.Context) (uint64, error) {
+	if n.cluster.isFenced.Load() {
+		return 0, errors.New("fenced")
+	}
+	return n.View().Version, nil
+}
 
 // CommitStorage is slow, and goes on if its proposer dies. So faults can come between a checkpoint's files and its commit.
 func (n *simulatedNode) CommitStorage(ctx context.Context, dataset *catalog.Dataset, next catalog.Storage, counted uint64) error {

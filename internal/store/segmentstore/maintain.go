@@ -59,12 +59,15 @@ func (s *Store) maintain() (pause time.Duration) {
 	}
 	s.steering.Store(&steering{view.Version, wanted})
 	last := s.report.Load()
-	status.Missing = s.countMissing(view, surveys, last.Missing > 0 || last.Version < view.Arranged)
+	status.Fault = last.Fault
+	status.Missing, status.AwaitsMerge = s.countMissing(view, surveys, last.Missing > 0 || last.Version < view.Arranged)
 	s.report.Store(new(status))
 
 	isDone := true
+	status.Fault = nil
 	for _, v := range surveys {
-		isDone = s.fetch(view, v) && isDone
+		hasAll, err := s.fetch(view, v)
+		isDone, status.Fault = isDone && hasAll, cmp.Or(status.Fault, err)
 	}
 	useful := s.usefulFiles(view, surveys)
 	for _, v := range surveys {
@@ -85,7 +88,7 @@ func (s *Store) maintain() (pause time.Duration) {
 			s.manifests.Delete(k)
 		}
 	}
-	status.Missing = s.countMissing(view, surveys, status.Missing > 0)
+	status.Missing, status.AwaitsMerge = s.countMissing(view, surveys, status.Missing > 0)
 	s.report.Store(&status)
 	if sleep(s.ctx, leastRoundPause) != nil || isDone && status.Missing+status.Surplus+condemned == 0 {
 		return s.limits.round
@@ -127,7 +130,7 @@ func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 
 // countMissing counts what keeps the node from being healthy: files to fetch, and large merges or cuts to wait for.
 // Copies that only add speed count only while the node is catching up with more than a routine checkpoint.
-func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp bool) (missing int) {
+func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp bool) (missing int, awaitsMerge bool) {
 	forSpeed := 0
 	for _, v := range surveys {
 		files := s.absentFiles(v)
@@ -138,15 +141,17 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp
 			forSpeed += absent
 		}
 	}
+	toFetch := missing
 	for _, dataset := range datasetsOf(view) {
 		if s.isGrowing(dataset) || slices.ContainsFunc(headOf(dataset).loads(dataset), isLarge) && !s.hasLostFiles(dataset) {
 			missing += len(bucketsOf(dataset))
 		}
 	}
+	awaitsMerge = toFetch == 0 && missing > 0
 	if missing > 0 || isCatchingUp {
 		missing += forSpeed
 	}
-	return missing
+	return missing, awaitsMerge
 }
 
 // absentFiles leaves out the lost ones, since waiting for those would never end.
@@ -155,8 +160,8 @@ func (s *Store) absentFiles(v *survey) []liveFile {
 	return those(v.wanted, func(file liveFile) bool { return s.shelf.lacks(file) && !lost[file.key] })
 }
 
-// fetch copies the files that a bucket lacks, the newest days first, and reports whether it now has them all.
-func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool) {
+// fetch copies the files that a bucket lacks, the newest days first, and reports whether it now has them all. Its error is the disk's.
+func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 	absent := s.absentFiles(v)
 	slices.SortStableFunc(absent, func(a, b liveFile) int { return cmp.Compare(b.days.Last, a.days.Last) })
 	nodes := s.locate(s.ctx, v.placement, v.bucket, keysOf(absent))
@@ -195,7 +200,7 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool) {
 		s.searching.ring()
 		s.applying.ring()
 	}
-	return err == nil && !unfound.Load() && v.isComplete
+	return err == nil && !unfound.Load() && v.isComplete, err
 }
 
 // usefulFiles returns the files on this node that must stay although the view may not name them.

@@ -251,6 +251,10 @@ type Status struct {
 	Version uint64
 	// Missing counts the files that the node has yet to fetch or to make. Lost ones are left out.
 	Missing int
+	// AwaitsMerge says that none of those can be fetched yet, since a large merge or a cut has to make them.
+	AwaitsMerge bool
+	// Fault is why the disk did not take the files that were last fetched.
+	Fault error
 	// Surplus counts the files that belong elsewhere, and are not yet safe there.
 	Surplus int
 	Lost    []LostDays

@@ -88,16 +88,41 @@ func decodeTrial(data []byte) (Trial, error) {
 	return reply.Trial, err
 }
 
-// tryBucket has one keeper try a load. All of them try a large one, so that none has to apply it after the commit while jobs wait.
+// tryBucket returns the first reply of a keeper. It asks the next one as soon as a keeper fails or is slow, since that one's disk may hang.
+// All of them try a large load at once, so that none has to apply it after the commit while jobs wait.
 func (s *Store) tryBucket(ctx context.Context, keepers []transport.NodeID, request *fileRequest, isLarge bool) (*fileReply, error) {
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := stragglerTime
 	if isLarge {
-		up := those(keepers, s.config.Network.Up)
-		for _, other := range up[min(1, len(up)):] {
-			go func() { _, _ = s.ask(s.ctx, other, request) }() // after a failure it applies the load later
+		asking, patience = s.ctx, 0
+	}
+	unasked := those(keepers, s.config.Network.Up)
+	replies := make(chan *fileReply, len(unasked)) // has nil for a failure
+	for left := len(unasked); left > 0; {
+		var isSlow <-chan time.Time
+		if len(unasked) > 0 {
+			go func(node transport.NodeID) {
+				reply, err := s.ask(asking, node, request)
+				if err != nil {
+					reply = nil
+				}
+				replies <- reply
+			}(unasked[0])
+			unasked, isSlow = unasked[1:], time.After(patience)
+		}
+		select {
+		case reply := <-replies:
+			if left--; reply != nil {
+				return reply, nil
+			}
+		case <-isSlow:
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 	// Any node can fetch what a trial needs, so this one tries if no keeper can.
-	return s.askInTurn(ctx, slices.Concat(keepers, []transport.NodeID{s.self}), request)
+	return s.askInTurn(ctx, []transport.NodeID{s.self}, request)
 }
 
 // serveTry puts a refusal into its reply, since the caller takes any error for an outage and asks again.

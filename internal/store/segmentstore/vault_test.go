@@ -1,0 +1,72 @@
+package segmentstore
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/bucket"
+	"ration/internal/vault"
+)
+
+func vaultIsDown(vault.Operation, string) (bool, error) { return false, errors.New("down") }
+
+func TestALoadIsConfirmedOnlyWithItsParcelsInTheVault(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		s, load, counted := c.node(1).store, must(c.put(1, oldDays, bucket.Replace)), c.view().Version
+		if c.attachVault(); c.view().StillHasCopiesOf(counted) {
+			c.t.Error("a count of copies from before the vault was attached still holds")
+		}
+		c.must(c.node(1).Await(s.ctx, c.view().Version))
+		c.vault.SetFault(vaultIsDown)
+		_, putting := c.put(1, oldDays, bucket.Replace)
+		for _, err := range []error{s.Confirm(s.ctx, c.dataset(), load), putting} {
+			if !apitypes.HasCode(err, apitypes.CodeVaultUnavailable) {
+				c.t.Errorf("in an outage: %v", err)
+			}
+		}
+		c.vault.SetFault(nil)
+		c.must(c.finish(1, load))
+		if live, lost, err := CheckVault(s.ctx, c.vault, c.view()); live != len(load.Parcels) || lost != nil || err != nil {
+			c.t.Errorf("of %d live files, the vault lacks %v: %v", live, lost, err)
+		}
+	})
+}
+
+func TestPinnedRowsComeBackFromTheVaultAndAreNotLostMeanwhile(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		pinned, _ := c.charge()
+		c.must(c.load(1, allDays, bucket.Replace))
+		c.eventually("the load was merged", func() bool { return !headOf(c.dataset()).isDerived() })
+		c.attachVault()
+		s := c.node(1).store
+		c.must(errors.Join(c.node(1).Await(s.ctx, c.view().Version), s.FillVault(s.ctx), s.NewVaultCleaner().Clean(s.ctx)))
+		c.vault.SetFault(vaultIsDown)
+		c.emptyEveryDisk()
+		time.Sleep(time.Minute)
+		if s = c.node(1).store; s.Lost(c.dataset(), allDays) || s.Reachable(c.dataset(), allDays) {
+			c.t.Error("rows that only a silent vault has count as lost, or as reachable")
+		}
+		c.vault.SetFault(nil)
+		c.eventually("both loads can be scanned", func() bool { return c.scan(1, pinned, allDays) == nil && c.scan(1, c.view(), allDays) == nil })
+	})
+}
+
+func TestTheVaultLosesAFileOnlyForAShippedReason(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		c.fill()
+		s := c.node(1).store
+		before := len(must(s.listVault(s.ctx, "")))
+		for _, isFenced := range []bool{true, false} {
+			c.isFenced.Store(isFenced)
+			err := s.NewVaultCleaner().Clean(s.ctx)
+			if after := len(must(s.listVault(s.ctx, ""))); (err != nil) != isFenced || (after == before) != isFenced {
+				c.t.Errorf("with isFenced %v, cleaning left %d of %d files: %v", isFenced, after, before, err)
+			}
+		}
+	})
+}
