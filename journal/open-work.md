@@ -4,19 +4,17 @@
 
 ## Next, in order
 
-1. **Segments and sources.** Not started. Read [what time needs of them](paying-once-for-size.md) first: at today's 490 ns a row, a ten-year count of patients under cohort limits is refused. Move the stores out of `server/`, and make
-   `catalog` and `ledger` import one way, before others branch from them.
-2. **The planner, and several tables.** Not started. Three of twelve dbplyr pipelines wait for its subqueries.
-3. **Shared tables.** [Built](buying-shared-tables.md), and `reporting` still misses its aim. The top ten, one row or another column order of a paid answer is not yet free.
-4. The open bugs below.
-5. Access by dataset, table and column; changing roles; single sign-on. [Built](access.md).
-6. Speed, and 200 machines. Not started.
+1. The open bugs below, and those with a test.
+2. A table of patients, and enrolment.
+3. A billion rows on one machine, and then the full target on 200.
+4. Speed: loads, failover, the cost of a job and cohorts.
+5. The manual and the final check.
 
 ## Known bugs
 
 | Aim | State |
 |---|---|
-| The named bugs that lose data, leave a patient unprotected, give a wrong answer or stop the main job | Mended, and tried by somebody new, but for what is listed here. Colliding appends and the walk over all loads wait for segments. |
+| The named bugs that lose data, leave a patient unprotected, give a wrong answer or stop the main job | Mended, and tried by somebody new, but for what is listed here. |
 | The older cases stay right | At a8082cb, 115 of 120 were right as written. One showed that the limit on a schema's size had tightened, which is mended. Two cannot set up their rollback, as at 0.3.0. `row-limit-favours-rare-values` needs `--max-loss 90%`, and `small-append-to-large-days-times-out` numeric IDs. The outside checker needs `disks: temporary` where it empties disks. |
 | The code for disks is halved | 2,532 lines to about 1,210. **Missed** if the new list of answers counts, which adds about 1,240. |
 | The code for IDs is halved | **Missed** after two tries: [975 lines to 617](one-form-of-id.md). |
@@ -51,7 +49,6 @@ Open:
 - A restored group lives on one disk for a moment. Losing that disk takes a second restore, and a second write-off.
 - Charges that are recovered after a rollback may count on top of a write-off. Not tested.
 - Packs of answers are never merged. Neither NFS nor a public S3 service was tried.
-- The simulation's model no longer wants rows kept for a job that a restart with no vault has forgotten, which failed sliced seed 1081. That change has had no second reader.
 
 ## What a cap buys
 
@@ -79,12 +76,34 @@ Open:
 - Three accounts together can take a day's whole advance.
 - No test in CI covers `on_base`. The fault test's `starved` misses a job that fits only by its slice.
 
+## Segments, feeds and a dataset's life
+
+| Aim | State |
+|---|---|
+| Sources, their tokens, corrections, expected sources; new codes, columns and tables; erasing, retiring and deleting | Built, and [each](trial-of-feeds.md) [tried](trial-of-erasure.md) by somebody new |
+| Folders of all three releases migrate; a running 0.3.0 upgrades with no failed job | Reached: 0 of 5,437 jobs failed. No load is taken meanwhile. |
+| The simulation runs the real store | Reached, but [a seed does not replay its run](segment-store.md) |
+| 200 sources load a night within a minute | Reached: 3.9 to 5.4 s |
+| A billion rows; the full target; 200 machines | Not measured |
+
+## Cohorts
+
+| Aim | State |
+|---|---|
+| 90% of the mix runs in a stranger's spellings; 25 of the 30 sample questions | Reached: [143 of 150 at the first try](trial-of-cohort-sql.md), and all 30 |
+| Agreement with PostgreSQL; neighbours; a second reader of the proof | [Reached](trial-of-privacy.md) |
+| 90% of the mix within 5% | Reached for dropped rows. With noise, 116 of 150. |
+| 5,000 counts of Zipf-distributed codes | Reached |
+| 8 times DuckDB, and no shape slower | **Missed:** about 3 times, and four shapes are slower |
+| A table of patients, and enrolment | Not built |
+
 ## PostgreSQL's protocol, and packages
 
 | Aim | State |
 |---|---|
 | psql, pgx, pandas and dbplyr in CI; no second charge when a node dies | Reached. dbplyr runs over ODBC. |
-| Ten of twelve dbplyr pipelines | **Missed:** nine |
+| Ten of twelve dbplyr pipelines | Reached: all twelve |
+| Access rules, roles and single sign-on | Reached, and [tried by somebody new](access-trial.md) |
 | At most a fifth slower than HTTP | 6.0 ms against 6.4, in one run on a busy machine. A repeated query takes 20 ms. |
 | A record of who was given which answer | `ration audit receipts` lists paid and free ones. |
 | A package, an image and manifests | Built, and run on loopback by their author. Never run under Docker, Kubernetes or a live systemd, and not tried by anybody new. |
