@@ -19,6 +19,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Means, variances and percentiles from noisy integers](derived-statistics.md)
 - [Intervals for rows that noise picks](picked-rows.md)
 - [Pricing questions about cohorts](cohort-planner.md)
+- [A table of patients, and enrolment](patients-and-enrolment.md)
 - [Binding a statement to a tree](binding.md)
 
 ## The ledger and the scheduler

@@ -1,0 +1,58 @@
+# A table of patients, and enrolment
+
+## The problem
+
+Every row had a day, because days pay. A steward had to give each patient's row a nominal day, and the planner then supposed one such row on each day of the range. So `visits JOIN patients` had 140 times the noise of `visits`.
+Rates had no denominators at all: a member with no event has no kept day, so no day's budget pays for counting them.
+
+## A table of patients
+
+It has at most one row for each patient, and no day. Nothing pays for that row by itself, so it may count only together with a row that has a day.
+
+| Claim | Reason |
+|---|---|
+| A patient with no kept row in the job's reads adds nothing to an answer. | The executor reads the table last, and only for patients who have a row in some read with days, or in the anchors of a sliced job. It refuses a program with no such read. |
+| The read yields at most one row for each kept day, and one in all. | Loading keeps one row. By the claim above, a patient who has it has at least one kept day in the range. So the rule is *r* = 1 and a total of 1, and a join to the table multiplies nothing. |
+| The read is no anchor, so its columns are never slices. | Its bound lists no anchor, and every other rule only passes anchors on. |
+| A load of the table folds nothing. | A fold is needed where a row can come to match other counters. This row is in no counter. A job that is sliced on visits is priced for the worst patient's row, whichever version it reads. |
+| A patient with no anchor adds no time to a job. | The table is not scanned. Each column is spread once into an array by the patients' numbers, whose length is padded and paid for. A job walks all numbers, and takes the values of anchored patients only. Its conditions run after that. |
+| A job's pin fixes the table's rows. | A load of the table becomes the last load of every day that exists, as an erasure does. It creates no day. |
+| The answer is PostgreSQL's. | The planner refuses a query in which a patient with no dated row could count, such as `patients LEFT JOIN visits`. Privacy does not rest on that refusal. |
+
+A patient who is only in this table has no kept day, and still takes a number in their bucket. They lose one [reserve](reserve-for-sizes.md), as a patient with one day does.
+Spreading a column takes time for each row, once for each time that a node opens the segment. Like a load's own work, that is paid for by no job.
+
+| Option | Why not |
+|---|---|
+| Slices on sex or region, with a fold of all days at each load | A feed sends this table every night, and each fold turns the counters into base. What is gained on two sexes is lost by the next morning. It also needs a second kind of fold in the ledger and in both verifiers. |
+| Scan the table, and keep the anchored rows, as the executor first did | Each patient then adds a few nanoseconds to jobs on days that they never had. That is tiny, but it adds up over all days of the dataset, and nothing pays for it. |
+| A version for the table, beside the days' | Earlier answers that don't read it would stay free after a load. But a pin, a receipt and both verifiers would need a second version. |
+
+## Enrolment
+
+A span of coverage is stored as an ordinary row on **1 January** of each year that it touches, with its own start and end. That day is an ordinary day of the ledger, and a kept day of the member. So it is an anchor, pays for time, can be sliced, folded, erased and retired, and no proof changes.
+
+| Claim | Reason |
+|---|---|
+| A patient has at most *R* rows of the table on each 1 January, and none on other days. | The bucket applies `rows_per_day` as always, and refuses a load with rows of this table on another day. So a read's total is *R* times the number of New Year's Days in its range. |
+| A job pays on each day whose rows it reads. | Its range must start on 1 January. It is refused otherwise, since a charged job is planned again from the days that it paid for, and so cannot reach back by itself. |
+| Each span is seen once. | A filter in the program keeps only the copy of the last year that the span and the range share. It is an ordinary filter, so the price does not rest on it. |
+
+What is left is that the limit on days must not drop a member's 1 January, or the busiest patients would lose a year of coverage. So in a dataset that is created with such a table, 1 January always passes, in every table, and uses up nothing.
+
+**The limit still holds.** Let the steward ask for *K* days a year and a burst of *B*. Other days are kept by that rule, so *L* days in a row hold at most *B* + (*L* − 1)(*K* − *B*)/364 of them. They also hold at most 1 + (*L* − 1)/365 New Year's Days.
+The sum is at most (*B* + 1) + (*L* − 1)(*K* − *B* + 1)/364, which is the limit for *K* + 2 days and a burst of *B* + 1. The dataset stores those two numbers as its `days_per_year` and `burst`. So a day's cap is ρ/(*K* + 2), and every price, receipt and verifier is right as it stands.
+
+A dataset that gains the table by an update has no such room. There 1 January is a day like any other, and the load's report counts the members who are at their limit then.
+
+A member's history, for the guarantee, starts on 1 January of their first year.
+
+| Option | Why not |
+|---|---|
+| An extra ledger day for each year, with a mask of months | It has the same ρ/(*K* + 2). But a claim would be a range and some extra days, in the ledger, the scheduler, receipts and both verifiers. A mask also loses the dates that measures of continuous enrolment test. |
+| A row for each month | It takes 12 of a member's days each year, which is half of the usual 24. |
+| Count 1 January against everybody's limit, and leave *K* as it is | It lowers the burst around New Year, which makes a false season. With a burst of 1 and 8 days a year, nobody would keep a visit for seven weeks on either side. |
+| Spans with no day, looked up like patients | A member with no event has no anchor, and they are the point. |
+| Cut spans at each New Year | `start_date <= '2025-07-01' AND end_date >= '2026-06-30'` would silently match nobody. |
+
+Neither table is allowed under a cap for one patient-day, which would promise nothing about their rows.
