@@ -1,0 +1,36 @@
+# Working an answer out from a paid one
+
+## The problem
+
+An analyst who had paid for the visits by diagnosis paid again for its top ten, for one of its rows, and for the same columns under other names.
+Reuse compared the words of two queries. In psql, printing the top rows with `ration.error` set and then collecting them paid twice.
+
+## The design
+
+A paid answer is *whole* if it shows every group, and every aggregate as it is. An *excerpt* is an answer that a node works out from one whole answer, which is its *source*.
+
+1. A home files each whole answer under a second fingerprint. That covers the days, the scan's conditions, its keys and its statistics, each in a fixed order, and nothing of how they are shown.
+2. A new job brings the fingerprints of the whole answers that would hold it: its own scan, and that scan with one condition such as `sex = 'F'` turned into a key.
+3. If the job cannot reuse an answer as it is, and a whole answer is as accurate as it asks, the home names that answer to the node, and logs nothing.
+4. The node reads the stored answer, plans its query, and compares the two plans. It works the excerpt out, and sends the job again with it. If any of that fails, it sends the job as an ordinary one.
+5. The home logs the job as reused, with the excerpt and its source, if the search of step 3 still finds that source.
+
+## Privacy
+
+**Nothing new is released.** An excerpt is computed from the bytes of an answer that was charged and stored, from that answer's request and noise scales, and from the new request. It reads no row and no seed, and draws no noise.
+So its content, its size and its time are functions of what was already paid for. Whether a job gets one follows from requests and settings, and from whether a stored answer could be read or was too large.
+
+**Who may have it.** Step 3 is the search that reuse uses, on other keys. So under `--reuse off`, with `--reuse=false` and with a limit of 0 it finds nothing. Under `own`, and for answers that were paid for under `own`, it finds only the analyst's own.
+The key covers the version of the data, so a load ends it. The log repeats the search in step 5, so a change of settings binds from the same entry as it does for reuse.
+
+**Access.** The new job's own SQL has passed the access rules. An excerpt holds only the values that this SQL asks for, and its notes are those of its own plan and data.
+The source's scan has the same conditions, keys and statistics, but for one key on a column that the job's own condition names. So it reads no column that the job does not.
+
+**The receipt** is that of a reuse, with one more field. It shows the source's cost, noise, slice, nonce, plan hash and request hash, and the hash of the source's answer. It names no analyst and no job but its own.
+The hashes let somebody test a guess at the source's words or numbers. Those numbers are ones that the same analyst may ask for free. As with reuse under `anyone`, a free answer shows that somebody has asked a like question.
+
+**The audit.** Both verifiers require that an excerpt has no charge of its own, that its seal is that of a whole charge in the export, and that this charge paid for the answer that the receipt names. They do not repeat the arithmetic.
+
+**In psql** a session may cut a top ten from the analyst's own whole answer, which it has just been given. That is arithmetic that the client could do, so no setting forbids it.
+
+**An offer of a coarser answer** tells the scales of answers that the same search would find at some lower accuracy. An analyst could learn them from quotes already.
