@@ -3,9 +3,11 @@ package query
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/segment"
 )
@@ -32,5 +34,16 @@ func TestTwoCodesThatAJobDoesNotKnowAreNotTakenToBeEqual(t *testing.T) {
 		if got := must(cohort.Run(ward.Tables, plan.Program, stored)).Cells(0)[0].Low; got != want {
 			t.Errorf("%s: got %d, want %d", sql, got, want)
 		}
+	}
+}
+
+func TestARowWithAnotherCodeIsFoundWithoutTestingAllPairs(t *testing.T) {
+	health := synth.HealthSchema()
+	shift := func(test string) time.Duration {
+		sql := "SELECT COUNT(DISTINCT patient_id) FROM labs a WHERE EXISTS (SELECT 1 FROM labs b WHERE b.patient_id = a.patient_id AND " + test + ")"
+		return must(cohort.Check(health.Tables, must(Prepare(must(Parse(sql)), health, threeYears, privacy.Ask{Rho: "0.01"})).Program)).Shift(272)
+	}
+	if codes, numbers := shift("b.test <> a.test"), shift("b.value <> a.value"); codes > 2*numbers {
+		t.Errorf("comparing codes has a shift of %v, and comparing numbers %v", codes, numbers)
 	}
 }
