@@ -30,9 +30,6 @@ func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
 	a := &applier{load: load, files: files, mostIdleRows: mostIdleRows, tallies: make([]Tally, load.Days.Len())}
 	err := a.apply(s)
 	if err == nil {
-		a.tallies[0].Unreached, err = a.findUnreached(s)
-	}
-	if err == nil {
 		err = s.tallyUnerased(load, files, a.tallies)
 	}
 	if err != nil {
@@ -93,7 +90,7 @@ func (a *applier) apply(before *State) error {
 		return err
 	}
 	// A correction may move a row to another day, so every day must know all of the load's keys.
-	if a.load.Kind.GoesByKey() && a.hasStoredRows() || a.searches() {
+	if a.load.Kind.GoesByKey() && a.hasStoredRows() {
 		if err := a.eachRun(a.noteKeys); err != nil {
 			return err
 		}
@@ -126,9 +123,6 @@ func (a *applier) hasStoredRows() bool {
 
 func (a *applier) noteKeys(_ day.Run, _ day.Range, sent []DayRows) error {
 	for _, rows := range sent {
-		if !a.load.Kind.GoesByKey() && len(a.chooser.keys) > mostSearchedRows {
-			break
-		}
 		for row, key := range rows.Keys {
 			if number, found := a.state.numbers.find(rows.Patients[row]); found && key != 0 {
 				a.chooser.noteKey(number, key)

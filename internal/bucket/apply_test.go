@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -313,14 +314,42 @@ func TestATrialFindsTheOldDayOfAMovedRowInMemoryAndInFiles(t *testing.T) {
 	for _, s := range []*State{unmerged, restarted(unmerged, files)} {
 		s = must(s.Apply(visit(4, 2, 8), files))
 		for _, of := range []day.Day{5, 300} {
-			if _, tallies := try(t, s, visit(of, 2, 7), files); tallies[0].Unreached != nil {
-				t.Errorf("another patient's key was found: %+v", tallies[0].Unreached)
-			}
-			for old, moved := range map[day.Day]Load{3: visit(of, 1, 7), 4: visit(of, 2, 8)} {
-				if _, tallies := try(t, s, moved, files); tallies[0].Unreached == nil || tallies[0].Unreached.Day != old {
-					t.Errorf("the row of %s was found as %+v", old, tallies[0].Unreached)
+			for _, c := range []struct {
+				patient, key uint64
+				want         *Unreached
+			}{{1, 7, &Unreached{3, of, true, false}}, {2, 8, &Unreached{4, of, true, false}}, {2, 7, &Unreached{3, of, true, true}}, {9, 8, &Unreached{4, of, true, true}}, {1, 9, nil}} {
+				if found := must(s.FindUnreached(visit(of, c.patient, c.key), files)); !reflect.DeepEqual(found, c.want) {
+					t.Errorf("key %d of patient %d was found as %+v", c.key, c.patient, found)
 				}
 			}
+		}
+	}
+}
+
+func TestATrialFindsEachKeyOfALargeFile(t *testing.T) {
+	t.Parallel()
+	files, table := newFiles(), newDataset(0, 0).Tables[1]
+	table.Key = "visit"
+	visits := func(of day.Day, patients ...uint64) Load {
+		rows := visitsOf(of, patients...)
+		for _, patient := range patients {
+			rows.Keys = append(rows.Keys, mix(patient, 0))
+		}
+		return loadOf(table, Append, files, rows)
+	}
+	var stored, others []uint64
+	for patient := range uint64(500) {
+		stored, others = append(stored, patient+1), append(others, patient+1001)
+	}
+	s := restarted(must(Empty(allHashes).Apply(visits(3, stored...), files)), files)
+	for i, moved := range stored {
+		if found := must(s.FindUnreached(visits(900, append(others[:i:i], moved)...), files)); found == nil {
+			t.Fatalf("among %d new keys, a stored one was missed", i)
+		}
+	}
+	for _, sound := range []Load{visits(900, others...), visits(3, stored...)} {
+		if found := must(s.FindUnreached(sound, files)); found != nil {
+			t.Errorf("found %+v", found)
 		}
 	}
 }

@@ -19,7 +19,6 @@ type chooser struct {
 	allColumns, visitColumns, ownColumns []int
 
 	keys          map[patientKey]bool // of the load's rows
-	foundKeys     map[patientKey]bool // those of keys for which it has found a row
 	keyedPatients RowSet              // the numbers in keys
 
 	staying, leaving, rivals []row // one patient's rows
@@ -44,7 +43,7 @@ func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) 
 func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
 
 func newChooser(load Load, firstNulls []uint32) *chooser {
-	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, foundKeys: map[patientKey]bool{}}
+	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}}
 	for position := range load.Table.Columns {
 		declared := &load.Table.Columns[position]
 		c.allColumns = append(c.allColumns, position)
@@ -61,18 +60,6 @@ func newChooser(load Load, firstNulls []uint32) *chooser {
 func (c *chooser) noteKey(number uint32, key uint64) {
 	c.keys[patientKey{number, key}] = true
 	c.keyedPatients.Add(int(number))
-}
-
-// noteFoundKeys notes the keys of the stored rows that the load removes or repeats.
-func (c *chooser) noteFoundKeys(stored []row) {
-	if len(c.keys) == 0 {
-		return
-	}
-	for _, r := range stored {
-		if key := (patientKey{r.rows.Patients[r.position], r.key()}); (r.leaves || r.paired) && c.keys[key] {
-			c.foundKeys[key] = true
-		}
-	}
 }
 
 // removes reports whether the load removes a stored row.
@@ -105,7 +92,6 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	if c.load.Kind.GoesByKey() {
 		tally.Displaced = int64(before.len() - after.len())
 	}
-	c.noteFoundKeys(stored)
 	for i, one := range stored {
 		order = append(order, placed{one.rows.Patients[one.position], int32(len(numbers) + i)})
 	}
@@ -199,10 +185,9 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 
 // leaveOutRepeats lets each stored row that stays cancel one equal rival.
 func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
-	c.staying = slices.DeleteFunc(c.staying, func(r row) bool { return !c.mayHaveSent(r) })
+	c.staying = slices.DeleteFunc(c.staying, func(r row) bool { return !c.mayHaveSent(r.source()) })
 	tally.MeetsUnnamed = tally.MeetsUnnamed || c.load.Kind == Replace && len(c.staying) > 0
 	tally.Repeated += int64(pairOff(c.staying, c.rivals, c.visitColumns))
-	c.noteFoundKeys(c.staying)
 	for _, r := range c.rivals {
 		if r.paired && r.key() == 0 && free > 0 {
 			tally.Repeats, free = tally.Repeats+1, free-1

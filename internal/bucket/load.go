@@ -114,8 +114,6 @@ type Tally struct {
 	// MeetsUnnamed says that the load has a row of the same patient as one of those.
 	Unnamed      int  `json:"unnamed,omitempty"`
 	MeetsUnnamed bool `json:"meets_unnamed,omitempty"`
-	// Unreached is about the whole load, and is set only in the tally of its first day.
-	Unreached *Unreached `json:"unreached,omitempty"`
 	// Changed and Removed count the stored rows that go, and that the load doesn't bring again.
 	// A row is changed if another row of its patient takes its place.
 	Changed int `json:"changed,omitempty"`

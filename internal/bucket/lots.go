@@ -35,10 +35,6 @@ func (c *chooser) drawLots(patient uint64, of day.Day, taken int) {
 // rank hashes a row. If it ever changed, a second load of the same file would swap rows that are stored.
 // So it hashes the codes that day blocks had, as of the table's first load, and a column that was added since counts only where it isn't NULL.
 func (c *chooser) rank(patient uint64, of day.Day, r row) uint64 {
-	mix := func(hash, word uint64) uint64 {
-		high, low := bits.Mul64(hash^word, 0x9e3779b97f4a7c15)
-		return high ^ low
-	}
 	hash := mix(patient, uint64(uint32(of)))
 	for column := range c.allColumns {
 		switch value := r.value(column); {
@@ -51,6 +47,11 @@ func (c *chooser) rank(patient uint64, of day.Day, r row) uint64 {
 		}
 	}
 	return mix(hash, r.key())
+}
+
+func mix(hash, word uint64) uint64 {
+	high, low := bits.Mul64(hash^word, 0x9e3779b97f4a7c15)
+	return high ^ low
 }
 
 // describe fills in the parts of a tally that follow from the load's rows alone.

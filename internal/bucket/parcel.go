@@ -63,6 +63,14 @@ type parcel struct {
 	body  decoder
 }
 
+func readParcel(table *schema.Schema, name Name, files Files) (*parcel, error) {
+	data, err := files.Read(name)
+	if err != nil {
+		return nil, err
+	}
+	return openParcel(table, data)
+}
+
 func openParcel(table *schema.Schema, data []byte) (*parcel, error) {
 	d, err := newDecoder("a parcel", data, parcelFormat)
 	if err != nil {
@@ -157,11 +165,8 @@ func (r *parcelReader) read(days day.Range) ([]DayRows, error) {
 		}
 		p := r.open[listed.Name]
 		if p == nil {
-			data, err := r.files.Read(listed.Name)
-			if err == nil {
-				p, err = openParcel(r.load.Table, data)
-			}
-			if err != nil {
+			var err error
+			if p, err = readParcel(r.load.Table, listed.Name, r.files); err != nil {
 				return nil, err
 			}
 		}

@@ -145,10 +145,12 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			d.report.EmptyDays++
 		}
 	}
-	if d.plan.options.NeedsKeys && !d.plan.options.OnlyKeys {
-		return d.checkKeysAreDistinct(ctx)
+	if d.plan.schema.Key != "" && !d.plan.options.OnlyKeys {
+		if err := d.checkKeysAreDistinct(ctx); err != nil {
+			return err
+		}
 	}
-	if d.plan.options.KeepRepeats || d.plan.options.OnlyKeys {
+	if d.plan.options.KeepRepeats || d.plan.options.NeedsKeys {
 		return nil
 	}
 	// With one row a day, a mere twin is dropped. But where two exports differ, the older row may win.

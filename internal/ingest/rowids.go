@@ -96,7 +96,7 @@ func (v *visitCoder) hashKeys() error {
 	return nil
 }
 
-// checkKeysAreDistinct refuses two corrections of one row, since both would be stored.
+// checkKeysAreDistinct refuses two rows with one key, such as a row and its correction, since both would be stored.
 func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 	return sortAcrossDays(ctx, d.spill.days, func(of day.Day) ([]uint64, []int64, error) {
 		rows, lines, err := d.spill.read(of)
@@ -104,14 +104,18 @@ func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 			return nil, nil, err
 		}
 		_, keys, err := CheckUploaded(d.plan.schema, rows)
-		for row := range keys {
-			keys[row] += 3 * rows.Patients[row] // so patient 1's visit 2 differs from patient 2's visit 1
+		var keyed int
+		for row, key := range keys {
+			if key != 0 {
+				keys[keyed], lines[keyed], keyed = key, lines[row], keyed+1
+			}
 		}
-		return keys, lines, err
+		return keys[:keyed], lines[:keyed], err
 	}, func(sorted []entry) error {
 		for same := range byPatient(sorted) {
 			if file := d.plan.visits.file; len(same) > 1 {
-				return fmt.Errorf("%s and %s have the same patient and %s; keep only the newer row", file.Where(same[0].number), file.Where(same[1].number), d.plan.schema.Key)
+				return fmt.Errorf("%s and %s have the same %s, and a key names one row; keep only the newer row, or export a key that differs between all rows",
+					file.Where(min(same[0].number, same[1].number)), file.Where(max(same[0].number, same[1].number)), d.plan.schema.Key)
 			}
 		}
 		return nil

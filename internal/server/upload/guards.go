@@ -121,14 +121,18 @@ func (t *trial) checkLostDays() error {
 // checkReach refuses a load that may be meant to change stored rows which it can't remove. They would count beside their corrections.
 func (t *trial) checkReach() error {
 	switch lacked := t.unnamed - t.load.Counts.Repeated; {
+	case t.unreached != nil && t.unreached.IsAnothers:
+		return stop(apitypes.CodeUnsureRepeats, "the key of a row of %s is on another patient's stored row of %s, and a key names one row of a source; "+
+			"to give that row to this patient, first remove it with --delete. If they are two rows, export a key that differs between patients, "+
+			"or give each sender its own --source", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
+	case t.unreached != nil && t.unreached.IsOwn:
+		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the patient and the key of a stored row of %s, which would stay; "+
+			"to change that row, have its day within --from and --to and don't give --append", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
 	case t.request.SkipRepeats:
 	case t.meetsUnnamed && lacked > 0:
 		return stop(apitypes.CodeUnsureRepeats, "the file has patients and days in common with rows that were loaded without --source, and lacks %s of those rows. "+
 			"It can't replace them, so a corrected row would count twice. If they came from %s, load their days without --source, and give --source only for later days. "+
 			"If they are all to stay, give --repeats skip", t.quote(lacked), t.Source)
-	case t.unreached != nil && t.unreached.IsOwn:
-		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay; "+
-			"to change that row, have its day within --from and --to and don't give --append, or give --repeats skip if these are two rows", t.quoteDay(t.unreached.Day))
 	case t.unreached != nil:
 		return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of a stored row of %s, which would stay, as only one of the two loads "+
 			"names a source; give --source only if the earlier load did, or --repeats skip if these are two rows", t.quoteDay(t.unreached.Day))
@@ -145,7 +149,7 @@ func (t *trial) checkRepeats() error {
 		switch of := t.quoteDay(t.Days.First + day.Day(i)); {
 		case tally.unsure > 0 && t.table(t.dataset).Key != "":
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have other values than the stored rows with their keys; "+
-				"give --correct in place of --append, or --repeats keep if they are further rows", t.quote(int64(tally.unsure)), of)
+				"give --correct in place of --append", t.quote(int64(tally.unsure)), of)
 		case tally.unsure > 0:
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s differ from stored ones only in a column that counts from a date "+
 				"in the patient file, or in codes or columns that were added to the schema, so they may be the same visits; "+

@@ -129,8 +129,8 @@ func TestAKeyCorrectsOrDeletesOneOfASourcesRows(t *testing.T) {
 	c.options.Source = "south"
 	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,9,A"))
 	c.options.Source = "north"
-	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,A", "1,2020-12-01,2,17", "2,2020-12-01,3,A"))
-	if _, err := c.load(t.Context(), 2, true, "2,2020-12-01,4,A"); err == nil || !strings.Contains(err.Error(), "--correct") {
+	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,A", "1,2020-12-01,2,17", "2,2020-12-01,3,C"))
+	if _, err := c.load(t.Context(), 2, true, "2,2020-12-01,4,C"); err == nil || !strings.Contains(err.Error(), "--correct") {
 		t.Errorf("appending a stored key gave %v", err)
 	}
 	c.options.Correct = true
@@ -141,7 +141,7 @@ func TestAKeyCorrectsOrDeletesOneOfASourcesRows(t *testing.T) {
 	if _, err := c.load(t.Context(), 2, false, "1,2020-12-02,4,"); err == nil || !strings.Contains(err.Error(), "line 2 has no readable visit") {
 		t.Errorf("a correction without a key gave %v", err)
 	}
-	if _, err := c.load(t.Context(), 2, false, "1,2020-12-02,6,A", "2,2020-12-02,6,A", "1,2020-12-01,7,A"); err == nil || !strings.Contains(err.Error(), "line 2 and line 4") {
+	if _, err := c.load(t.Context(), 2, false, "1,2020-12-02,6,A", "2,2020-12-02,6,C", "1,2020-12-01,7,A"); err == nil || !strings.Contains(err.Error(), "line 2 and line 4") {
 		t.Errorf("two corrections of one row gave %v", err)
 	}
 	c.header, c.options.Correct, c.options.Delete = "id,date,visit", false, true
@@ -232,9 +232,41 @@ func TestACorrectionStopsIfItsRowIsOutOfItsReach(t *testing.T) {
 	c.equal(c.loaded(c.load(t.Context(), 1, false, "2,2020-12-01,4,own")).Kept, int64(1))
 	c.options.Repeats = load.SkipRepeats
 	c.equal(c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,5,unnamed")).Kept, int64(1))
-	c.options.Repeats = "" // the source now has a row of its own with that key
 	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,6,unnamed"))
 	c.equal(fmt.Sprint(c.values(c.dataset(), first)), "[1 2 4 6]")
+}
+
+// Sixteen patients fall into several buckets, so some of these moves cross from one to another.
+func TestAKeyStaysWithOnePatientWhateverTheLoad(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	c.options.Source = "north"
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V"))
+	later := first + 400
+	for patient := 2; patient <= 17; patient++ {
+		c.options = []load.Options{{Correct: true}, {Repeats: load.SkipRepeats}, {Repeats: load.KeepRepeats}, {}}[patient%4]
+		c.options.Source = "north"
+		_, err := c.loadDay(later, c.options.Repeats != "", []string{fmt.Sprintf("%d,%s,2,V", patient, later)})
+		c.stopsAsUnsure("another patient's stored row of 2020-12-01", err)
+	}
+	c.options = load.Options{Source: "north", Repeats: load.KeepRepeats}
+	_, err := c.load(t.Context(), 1, true, "1,2020-12-01,1,V")
+	c.stopsAsUnsure("which would stay", err)
+	if _, err := c.load(t.Context(), 2, true, "1,2020-12-01,1,W", "3,2020-12-01,1,", "4,2020-12-01,1,", "2,2020-12-02,1,W"); err == nil || !strings.Contains(err.Error(), "line 2 and line 5") {
+		t.Errorf("a file with one key under two patients gave %v", err)
+	}
+	c.options = load.Options{Source: "north", Delete: true}
+	_, err = c.load(t.Context(), 1, false, "2,2020-12-01,1,V")
+	c.stopsAsUnsure("another patient's", err)
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V"))
+	for _, c.options = range []load.Options{{Source: "north", Correct: true}, {Source: "north", Correct: true, Repeats: load.SkipRepeats}, {Source: "north"}} {
+		c.loaded(c.load(t.Context(), 1, false, "2,2020-12-01,2,V"))
+		c.expect("[[2]]")
+	}
+	c.loaded(c.load(t.Context(), 1, false, "3,2020-12-01,3,V")) // a whole day needs no deletion
+	c.options = load.Options{}
+	c.loaded(c.load(t.Context(), 1, true, "4,2020-12-01,4,V")) // another sender's
+	c.expect("[[3 4]]")
 }
 
 // useSourcesToken has all later loads come from the source north's own user.
@@ -247,11 +279,11 @@ func (c *cluster) useSourcesToken() {
 func TestAStopTellsASourceNoDayOfAnothersVisit(t *testing.T) {
 	t.Parallel()
 	c := newKeyedCluster(t)
-	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,1", "2,2020-12-02,1,1"))
+	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,1", "2,2020-12-02,1,2"))
 	c.useSourcesToken()
 	for _, c.options.Correct = range []bool{false, true} {
 		_, ofA := c.load(t.Context(), 2, !c.options.Correct, "1,2020-12-01,2,1")
-		_, ofB := c.load(t.Context(), 2, !c.options.Correct, "2,2020-12-02,2,1")
+		_, ofB := c.load(t.Context(), 2, !c.options.Correct, "2,2020-12-02,2,2")
 		c.stopsAsUnsure(fmt.Sprint(ofA), ofB)
 	}
 }

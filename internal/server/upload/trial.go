@@ -60,6 +60,9 @@ func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidat
 			t.add(i, found.Tallies[i])
 		}
 	}
+	for _, found := range t.byBucket {
+		t.unreached = t.unreached.Or(found.Unreached)
+	}
 	t.excess = dataset.ExcessLoss(c.load, t.tallies, c.request.MaxLoss)
 	return t, nil
 }
@@ -76,7 +79,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.erased += tally.Erased
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
-	t.unnamed, t.meetsUnnamed, t.unreached = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed, cmp.Or(t.unreached, tally.Unreached)
+	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
 
 	counts := &t.load.Counts
 	counts.Stored += tally.Stored

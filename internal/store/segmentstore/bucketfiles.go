@@ -41,6 +41,33 @@ func (f *bucketFiles) Read(name bucket.Name) ([]byte, error) {
 	return data, err
 }
 
+// anyParcels also reads a load's parcels of other buckets, and keeps no copy of those.
+type anyParcels struct {
+	*bucketFiles
+	load *catalog.Load
+}
+
+func (f anyParcels) Read(name bucket.Name) ([]byte, error) {
+	i := slices.IndexFunc(f.load.Parcels, func(parcel catalog.Parcel) bool { return parcel.Name == name })
+	if i < 0 {
+		return f.bucketFiles.Read(name)
+	}
+	defer f.store.progress.Note()
+	file := parcelFileOf(f.dataset.ID, f.load, f.load.Parcels[i])
+	if data, err := f.store.shelf.read(file.key); err == nil {
+		return data, nil
+	}
+	return f.store.download(f.ctx, f.dataset, bucketWith(f.dataset, f.load.Parcels[i].FirstHash), file)
+}
+
+func withAllParcels(applied bucket.Load, load catalog.Load) bucket.Load {
+	applied.Parcels = nil
+	for _, parcel := range load.Parcels {
+		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
+	}
+	return applied
+}
+
 func (f *bucketFiles) Write(data []byte) (bucket.Name, error) {
 	name := sha256.Sum256(data)
 	return name, errors.Join(f.ctx.Err(), f.store.shelf.write(key{name: name, dataset: f.dataset.ID}, data))

@@ -22,6 +22,8 @@ import (
 type Trial struct {
 	Hashes  bucket.Range
 	Tallies []bucket.Tally // one for each of the load's days
+	// Unreached is set if one of the load's keys, from whichever bucket, would then have two rows.
+	Unreached *bucket.Unreached
 	// GivesUpFiles says that the trial ran as if GiveUpLostFiles had been called. No commit may rest on such a trial.
 	GivesUpFiles bool
 	// StillLost is the days that such a load would leave lost.
@@ -62,7 +64,9 @@ func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.
 					CatalogVersion: view.Version, Version: version, History: dataset.History(version), Keys: encodeKeys(lost[b]),
 				}
 				own := load
-				own.Parcels = parcelsWithin(&load, b.hashes())
+				if dataset.Schema.Tables[load.Table].Key == "" {
+					own.Parcels = parcelsWithin(&load, b.hashes())
+				}
 				if request.Data, err = json.Marshal(trialRequest{own, givesUp && lost[b] != nil}); err != nil {
 					return err
 				}
@@ -171,7 +175,10 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	var after *bucket.State
 	trial = Trial{Hashes: b.hashes(), GivesUpFiles: asked.GivesUpFiles}
 	err = s.work(ctx, isLarge(load), func() (err error) {
-		after, trial.Tallies, err = before.Try(applied, s.filesOf(ctx, dataset, b, base, load))
+		files := s.filesOf(ctx, dataset, b, base, load)
+		if after, trial.Tallies, err = before.Try(applied, files); err == nil {
+			trial.Unreached, err = before.FindUnreached(withAllParcels(applied, load), anyParcels{files, &load})
+		}
 		return err
 	})
 	if err != nil {
