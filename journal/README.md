@@ -72,6 +72,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Telling rounded IDs from sound ones](rounded-ids.md)
 - [Timestamps that stand for dates](midnights.md)
 - [Applying loads inside a bucket](applying-loads.md)
+- [A first history of five billion rows](first-history.md)
 - [When a load may take stored rows away](replacing-rows.md)
 - [Loads that do not collide](loads-that-do-not-collide.md)
 - [A catalog of 730,000 loads](many-loads.md)

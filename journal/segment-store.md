@@ -70,5 +70,5 @@ So a dataset of one table may have six times as many patients in a bucket. Their
 
 ## Not built
 
-- **Cutting buckets before a first, huge load.** A node could guess the load's size from its first parcel. But that multiplies one patient's rows by the number of parcels, thousands of times, and the noise on the threshold would no longer hide them. Until a steward can state the size, such a history must come in steps.
+- **Guessing the size of a first, huge load.** A node could guess the load's size from its first parcel. But that multiplies one patient's rows by the number of parcels, thousands of times, and the noise on the threshold would no longer hide them. So a steward [states the size](first-history.md) instead.
 - **A seed that replays a run.** The simulation runs the real store under `testing/synctest`, where Go's scheduler still orders the goroutines. Of seven planted bugs it found three, and the tests of single cases found two more. The last two, a hand-over without vouching and a cleaner that is behind, now have their own tests.

@@ -59,7 +59,7 @@ func (a *applier) admit(run day.Run, sent []DayRows) ([][]uint32, error) {
 			visitors = append(visitors, v)
 		}
 	}
-	a.state.numbers = a.state.numbers.assign(visitors, newDraws(a.load.Table.Sizing(), a.load.Seed, a.state.hashes, a.steps))
+	a.state.numbers = a.state.numbers.assign(visitors, a.load.StatedPatients, newDraws(a.load.Table.Sizing(), a.load.Seed, a.state.hashes, a.steps))
 	a.steps++
 	if err := a.record.admit(run, visitors, everybody, a.load.Kind == Adopt); err != nil {
 		return nil, err

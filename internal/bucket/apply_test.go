@@ -157,7 +157,7 @@ func TestNumbersAreDistinctAndOnePatientMovesFewOthers(t *testing.T) {
 			for _, patient := range slices.Sorted(slices.Values(patientsFrom(step*5000-extra, 8000+extra))) {
 				visitors = append(visitors, visitor{numbered: numbered{patient: patient}})
 			}
-			n = n.assign(visitors, newDraws(privacy.Sizing{DayCap: privacy.One}, Seed{}, allHashes, uint64(step)))
+			n = n.assign(visitors, 0, newDraws(privacy.Sizing{DayCap: privacy.One}, Seed{}, allHashes, uint64(step)))
 		}
 		return n
 	}
@@ -180,8 +180,8 @@ func TestAnAreaOpensAtNoFixedCount(t *testing.T) {
 	for _, sizing := range []privacy.Sizing{{DayCap: privacy.One}, {DayCap: privacy.One / 1000}} {
 		opened := 0
 		for seed := range byte(100) {
-			n := numbering{}.withRoomFor(0, newDraws(sizing, Seed{seed}, allHashes, 0))
-			opened += len(n.withRoomFor((spareScales-1)*sizing.PatientScale(), newDraws(sizing, Seed{seed}, allHashes, 1)).areas) - 1
+			n := numbering{}.withRoomFor(0, 0, newDraws(sizing, Seed{seed}, allHashes, 0))
+			opened += len(n.withRoomFor((spareScales-1)*sizing.PatientScale(), 0, newDraws(sizing, Seed{seed}, allHashes, 1)).areas) - 1
 		}
 		if opened < 15 || opened > 45 {
 			t.Errorf("under %+v, %d of 100 buckets opened an area a little before it was full, and about 28 should", sizing, opened)

@@ -64,6 +64,8 @@ type Load struct {
 	Seed   Seed
 	// Parcels hold the load's rows. Rows of other buckets in them are passed over.
 	Parcels []Parcel
+	// StatedPatients is how many patients the steward expects in the bucket, or 0. It is public.
+	StatedPatients int
 	// Restore is needed only under days_per_year, and while the State has lost days.
 	Restore Restore
 	// Revisions is needed only if the Kind withdraws. It has each revision up to the load's own, the newest first.

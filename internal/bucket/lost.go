@@ -142,7 +142,7 @@ func (s *State) recordStoredRows(dataset *schema.Dataset, run day.Run, files Fil
 
 func (s *State) loseLoad(load Load, files Files) error {
 	s.noteLoad(load)
-	s.numbers = s.numbers.withRoomFor(0, newDraws(load.Table.Sizing(), load.Seed, s.hashes, 0))
+	s.numbers = s.numbers.withRoomFor(0, load.StatedPatients, newDraws(load.Table.Sizing(), load.Seed, s.hashes, 0))
 	for run, days := range load.Days.Runs() {
 		e := s.edit(load.Table, run, files)
 		if err := e.clearDays(days); err != nil {

@@ -71,7 +71,7 @@ func (n numbering) find(patient uint64) (number uint32, found bool) {
 }
 
 // assign sets the number of each visitor, who are in order of patient. It returns the numbering with the new ones.
-func (n numbering) assign(visitors []visitor, random *draws) numbering {
+func (n numbering) assign(visitors []visitor, stated int, random *draws) numbering {
 	unknown := make([]int32, len(visitors))
 	for i := range unknown {
 		unknown[i] = int32(i)
@@ -87,7 +87,7 @@ func (n numbering) assign(visitors []visitor, random *draws) numbering {
 		}
 		unknown = left
 	}
-	if n = n.withRoomFor(len(unknown), random); len(unknown) == 0 {
+	if n = n.withRoomFor(len(unknown), stated, random); len(unknown) == 0 {
 		return n
 	}
 	n.areas, n.taken = slices.Clone(n.areas), slices.Clone(n.taken)
@@ -119,7 +119,8 @@ func skipTo(level []numbered, patient uint64) []numbered {
 
 // withRoomFor opens an area, unless the newest seems to have room for so many more patients.
 // It must be called also when there are none, or else an opening would prove that one had come.
-func (n numbering) withRoomFor(patients int, random *draws) numbering {
+// stated is Load.StatedPatients.
+func (n numbering) withRoomFor(patients, stated int, random *draws) numbering {
 	if len(n.areas) > 0 {
 		newest := n.areas[len(n.areas)-1]
 		if wanted := newest.patients + patients; wanted+random.noise() < newest.fullAt && wanted <= int(newest.end-newest.first) {
@@ -127,7 +128,7 @@ func (n numbering) withRoomFor(patients int, random *draws) numbering {
 		}
 	}
 	first, spareNumbers := n.bound(), spareScales*random.scale
-	room := max(spareNumbers, int(first)/3, (patients+random.noise())*5/4)
+	room := max(spareNumbers, int(first)/3, (patients+random.noise())*5/4, stated*5/4-int(first))
 	size := max(room+spareNumbers, patients)
 	size += -size & (pageNumbers - 1)
 	n.areas = append(slices.Clip(n.areas), area{first: first, end: first + uint32(size), fullAt: room + random.noise()})

@@ -56,12 +56,15 @@ const inOtherHalf = math.MaxUint32
 func (s *State) newHalf(dataset *schema.Dataset, hashes Range) *half {
 	h := &half{Empty(hashes), slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
 	h.begins, h.seed, h.firstNulls, h.unrecorded, h.erased = s.begins, s.seed, s.firstNulls, s.unrecorded, s.erased.with(nil, hashes)
+	if s.Numbers() == 0 { // no load has brought a seed yet, so any noise would be known
+		return h
+	}
 	patients := slices.DeleteFunc(s.numbers.list(0, s.Numbers()), func(one numbered) bool { return !hashes.Contains(one.patient) })
 	visitors := make([]visitor, len(patients))
 	for i, one := range patients {
 		visitors[i].patient = one.patient
 	}
-	h.numbers = h.numbers.assign(visitors, newDraws(dataset.Tables[0].Sizing(), s.seed, hashes, 0))
+	h.numbers = h.numbers.assign(visitors, 0, newDraws(dataset.Tables[0].Sizing(), s.seed, hashes, 0))
 	for i, one := range patients {
 		h.renumbered[one.number] = visitors[i].number
 	}

@@ -22,6 +22,7 @@ type Dataset struct {
 	// and has its own Name, Day, Columns and Unit.RowsPerDay.
 	Tables  []*Schema
 	Lookups []*Lookup
+	Size    Size // zero if none is stated
 }
 
 // Of returns the dataset that has one table, and that table's name.
@@ -149,6 +150,9 @@ func (d *Dataset) ValidateNew() error {
 
 func (d *Dataset) validate(validateTable func(*Schema) error) error {
 	if err := checkName("name", d.Name); err != nil {
+		return err
+	}
+	if err := d.Size.validate(); err != nil {
 		return err
 	}
 	if max(len(d.Tables), len(d.Lookups)) > MaxTables {

@@ -31,6 +31,7 @@ type Packed struct {
 	Key        string        `json:"key,omitempty"`
 	Tables     []PackedTable `json:"tables,omitempty"`
 	Lookups    []*Lookup     `json:"lookups,omitempty"`
+	Size       Size          `json:"size,omitzero"`
 }
 
 // PackedTable is what a Schema does not share with its dataset's other tables.
@@ -53,7 +54,7 @@ func (d *Dataset) Pack() *Packed {
 }
 
 func (d *Dataset) inFull() *Packed {
-	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups}
+	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups, Size: d.Size}
 	if only := d.Tables[0]; len(d.Tables) == 1 && only.Name == d.Name {
 		packed.Unit, packed.Day, packed.Columns, packed.PatientKey, packed.Key = only.Unit, only.Day, only.Columns, only.PatientKey, only.Key
 		return packed
@@ -82,7 +83,7 @@ func (d *Dataset) withListsShared() *Dataset {
 
 // Unpack gives each column its values. One whose ValuesOf names no earlier column gets none, and so is invalid.
 func (p *Packed) Unpack() *Dataset {
-	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups}
+	d := &Dataset{Name: p.Name, Cap: p.Cap, Unlock: p.Unlock, Unit: p.Unit, Lookups: p.Lookups, Size: p.Size}
 	tables := p.Tables
 	if len(tables) == 0 || p.Day != (Day{}) || p.Columns != nil {
 		tables = slices.Concat([]PackedTable{{p.Name, p.Unit.RowsPerDay, "", p.Day, p.Columns, p.PatientKey, p.Key}}, tables)

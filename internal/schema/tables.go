@@ -10,16 +10,16 @@ import (
 
 // dataset reads a schema file, which has either the settings of its one table, or tables.
 func (p *parser) dataset(document *yaml.Node) *Dataset {
-	top := p.fields(document, "the schema", "name cap unit", "day unlock columns patients key tables lookups")
+	top := p.fields(document, "the schema", "name cap unit", "day unlock columns patients key tables lookups size")
 	several := top["tables"] != nil
 	if several {
-		p.fields(document, "a schema with tables", "name cap unit tables", "unlock lookups")
+		p.fields(document, "a schema with tables", "name cap unit tables", "unlock lookups size")
 	} else {
-		p.fields(document, "the schema", "name cap unit day", "unlock columns patients key lookups")
+		p.fields(document, "the schema", "name cap unit day", "unlock columns patients key lookups size")
 	}
 	packed := Packed{
 		Name: p.name(top["name"]), Cap: p.cap(top["cap"]), Unit: p.unit(top["unit"], several),
-		Unlock: Unlock(cmp.Or(p.text(top["unlock"]), string(Paced))),
+		Unlock: Unlock(cmp.Or(p.text(top["unlock"]), string(Paced))), Size: p.size(top["size"]),
 	}
 	if !several {
 		only := p.table(top)

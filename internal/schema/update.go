@@ -10,7 +10,7 @@ import (
 //
 // Stored rows and the ledger know values, columns and tables by their positions. So whatever the
 // file adds goes at the end, wherever the file lists it, and a value that the file has dropped stays.
-// Lookups, and the settings that say how files are read, become the file's.
+// Lookups, the size, and the settings that say how files are read, become the file's.
 func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 	was, now := d.Unit, file.Unit
 	switch {
@@ -22,7 +22,7 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 		return nil, fmt.Errorf("id_form can't be changed by an update; the dataset's is %q", was.IDForm)
 	}
 	next := d.clone()
-	next.Unit.Source, next.Lookups = now.Source, file.Lookups
+	next.Unit.Source, next.Lookups, next.Size = now.Source, file.Lookups, file.Size
 	for _, table := range next.Tables {
 		newer := file.Table(table.Name)
 		if newer == nil {

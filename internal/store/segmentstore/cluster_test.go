@@ -30,6 +30,7 @@ import (
 // A cluster runs real stores in virtual time, on a simulated network and simulated disks.
 // Its catalog is a list of real views, which each node hears of after a delay.
 type cluster struct {
+	statedSize  schema.Size
 	t           *testing.T
 	limits      limits
 	memoryBytes int64
@@ -96,8 +97,10 @@ func simulate(t *testing.T, nodes, replicas int, test func(*cluster), options ..
 		c.must(c.commit(founding))
 		declared := must(schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: patient, rows_per_day: 64},
   day: {column: date, zone: UTC}, columns: {value: {type: integer, min: 0, max: 6}}}`)))
+		packed := schema.Of(declared).Pack()
+		packed.Size = c.statedSize
 		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: &catalogpb.CreateDataset{
-			SchemaJson: must(json.Marshal(schema.Of(declared).Pack())), OnSegments: true,
+			SchemaJson: must(json.Marshal(packed)), OnSegments: true,
 		}}}))
 		for _, founder := range founders {
 			c.start(founder.ID, vfs.NewCrashableMem(), c.view())

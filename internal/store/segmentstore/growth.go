@@ -28,24 +28,35 @@ func (l limits) classRows(dataset *schema.Dataset, class int) float64 {
 }
 
 // growthOf returns the size class that the newest checkpoint should have, and whether its buckets should be cut.
-// Both are public, so they follow only from noisy counts: see docs/privacy.md, under Sizes.
+// Both are public, so they follow only from the stated size and from noisy counts: see docs/privacy.md, under Sizes.
 func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
-	newest := dataset.Storage.Newest
+	newest, stated := dataset.Storage.Newest, dataset.Schema.Size
+	for class = newest.SizeClass; float64(stated.Rows) > s.limits.firstClassRows*math.Pow(classRatio, float64(class)); {
+		class++
+	}
+	if buckets := len(newest.Manifests); buckets < catalog.FirstBuckets<<class || stated.Patients > buckets*mostStatedPatients(dataset.Schema) {
+		return class, true
+	}
 	var rows float64
 	for _, b := range bucketsOf(dataset) {
 		m := s.knownManifest(dataset.ID, newest, b)
 		if m == nil {
-			return newest.SizeClass, false
+			return class, false
 		}
 		rows, cut = rows+float64(m.state.Rows()), cut || m.state.Numbers() > cohort.MostNumbers(dataset.Schema.Tables)
 	}
-	for class = newest.SizeClass; newest.Number > 0; class++ {
+	for ; newest.Version > 0; class++ {
 		noise := secretNoise(dataset, class, 0) + secretNoise(dataset, class, newest.Version)
 		if rows < s.limits.classRows(dataset.Schema, class)*(1+classNoise*noise) {
 			break
 		}
 	}
 	return class, cut || len(newest.Manifests) < catalog.FirstBuckets<<class
+}
+
+// mostStatedPatients returns how many of the stated patients one bucket is for. Their numbers then have room to spare.
+func mostStatedPatients(dataset *schema.Dataset) int {
+	return int(cohort.MostNumbers(dataset.Tables)) / 10 * 7
 }
 
 // secretNoise returns Laplace noise of scale 1, which is the same whenever any node draws it for the same arguments.
@@ -63,13 +74,16 @@ func (s *Store) isGrowing(dataset *catalog.Dataset) bool {
 	return dataset.Storage.Oldest == dataset.Storage.Newest && (cut || class > dataset.Storage.Newest.SizeClass) && !s.hasLostFiles(dataset)
 }
 
-// grow replaces a dataset's checkpoint with one that has the same rows, and a higher size class or twice the buckets.
-func (s *Store) grow(ctx context.Context, id uint32) error {
-	view := s.view()
-	dataset := view.DatasetByID(id)
-	if !s.isGrowing(dataset) {
-		return nil
+// grow takes every step of growth that is due.
+func (s *Store) grow(ctx context.Context, id uint32) (err error) {
+	for view := s.view(); err == nil && s.isGrowing(view.DatasetByID(id)); view = s.view() {
+		err = s.growOnce(ctx, view, view.DatasetByID(id))
 	}
+	return err
+}
+
+// growOnce replaces a dataset's checkpoint with one that has the same rows, and a higher size class or twice the buckets.
+func (s *Store) growOnce(ctx context.Context, view *catalog.View, dataset *catalog.Dataset) error {
 	class, cut := s.growthOf(dataset)
 	next, err := s.seal(ctx, view, dataset, sealing{version: dataset.Storage.Newest.Version, cut: cut})
 	if err != nil {

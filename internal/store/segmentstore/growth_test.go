@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"testing"
 
+	"ration/internal/bucket"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 )
@@ -16,4 +17,24 @@ func TestTheNoiseOnASizeClassGrowsWithWhatItMustHide(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAStatedSizeDividesADatasetBeforeItsFirstLoad(t *testing.T) {
+	size := schema.Size{Patients: 50e6, Rows: 200e6}
+	simulate(t, 4, 3, func(c *cluster) {
+		isDivided := func() bool { return len(bucketsOf(c.dataset())) == 20 && c.dataset().Storage.Newest.SizeClass == 1 }
+		c.eventually("the buckets were cut", isDivided)
+		numbers := func() uint32 {
+			c.settle()
+			return c.node(1).store.knownManifest(1, c.dataset().Storage.Newest, 20).state.Numbers()
+		}
+		if numbers() != 0 {
+			c.t.Error("numbers were drawn before any load brought a secret seed")
+		}
+		c.must(c.load(1, oldDays, bucket.Replace))
+		c.scanEverywhere(c.view(), oldDays)
+		if got := numbers(); int(got) < size.Patients/20 || !isDivided() {
+			c.t.Errorf("each of %d buckets has %d numbers", len(bucketsOf(c.dataset())), got)
+		}
+	}, func(c *cluster) { c.statedSize = size })
 }

@@ -193,6 +193,7 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catalog.Load) bucket.Load {
 	revision := dataset.SchemaAsOf(version)
 	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Seed: load.Seed, Restore: load.Restore}
+	applied.StatedPatients = min(revision.Size.Patients/b.count(), mostStatedPatients(revision))
 	for _, parcel := range parcelsWithin(&load, b.hashes()) {
 		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
 	}
