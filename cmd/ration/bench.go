@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ func init() { register(groupMeasure, benchCommand) }
 
 func benchCommand() *cobra.Command {
 	var options bench.Options
-	var answers, outcomes string
+	var answers, outcomes, sample string
 	var startAt int64
 	var timeline bool
 	command := &cobra.Command{
@@ -48,6 +49,7 @@ other. With --rows, every value is also checked against the exact one.`,
 	flags.BoolVar(&options.Reuse, "reuse", false, "accept earlier releases")
 	flags.DurationVar(&options.Timeout, "timeout", 5*time.Minute, "give a job up after this long")
 	flags.StringVar(&answers, "answers", "", "write the answers to this `file`, for ration audit verify")
+	flags.StringVar(&sample, "sample", "", "write 100 of the jobs with their answers to this `file`, for ration bench exact")
 	flags.StringVar(&outcomes, "outcomes", "", "write when each job was answered to this `file`, for ration sim --score")
 	flags.BoolVar(&options.Grow, "grow", false, "load an empty day for each block that appears during the trace, and shorten the scheduler's day to the trace's")
 	flags.Int64Var(&startAt, "start-at", 0, "start at this Unix `time`, to replay from several machines at once")
@@ -56,6 +58,7 @@ other. With --rows, every value is also checked against the exact one.`,
 	flags.DurationVar(&options.Wait, "wait", 0, "offer this wait with each job, and never retry, as a dashboard does")
 	flags.IntVar(&options.Clients, "clients", 0, "find the peak rate: keep this many requests open for as long as the trace lasts, which needs more jobs than are answered")
 	flags.BoolVar(&timeline, "timeline", false, "also print the waits of each second")
+	command.AddCommand(benchExactCommand())
 	return withClient(command, func(command *cobra.Command, admin *client.Client, args []string) (err error) {
 		// Answers are kept until the run ends, and a pause here would be blamed on the cluster.
 		debug.SetGCPercent(400)
@@ -73,7 +76,7 @@ other. With --rows, every value is also checked against the exact one.`,
 			return err
 		}
 		defer source.Close()
-		for destination, path := range map[*io.Writer]string{&options.Answers: answers, &options.Outcomes: outcomes} {
+		for destination, path := range map[*io.Writer]string{&options.Answers: answers, &options.Outcomes: outcomes, &options.Sample: sample} {
 			if path == "" {
 				continue
 			}
@@ -92,11 +95,38 @@ other. With --rows, every value is also checked against the exact one.`,
 		if err != nil {
 			return err
 		}
-		if err := printResult(command, report, func(w io.Writer) { printBenchReport(w, report, timeline) }); err != nil || report.Checks.Wrong == 0 {
+		return cmp.Or(printResult(command, report, func(w io.Writer) { printBenchReport(w, report, timeline) }), report.Checks.Err())
+	})
+}
+
+func benchExactCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "exact SAMPLE --from DATE --days N --patients N",
+		Short: "Compare a sample of answers with the exact ones for the synthetic health dataset",
+		Long: `Compare the answers that "ration bench --sample" wrote with the exact ones. The dataset must have
+had all parts of "ration synth health --within-limits", with the flags that are given here.
+The command generates those rows again, in 0.5 GB of memory for each core, and needs no cluster.
+Several samples can be joined into one file.`,
+		Example: "  ration bench exact sample.jsonl --from 2017-01-01 --days 3652 --patients 240000",
+		Args:    cobra.ExactArgs(1),
+	}
+	givenSpec := addHealthFlags(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		sample, err := os.Open(args[0])
+		if err != nil {
 			return err
 		}
-		return fmt.Errorf("%d checks failed", report.Checks.Wrong)
-	})
+		defer sample.Close()
+		checks, err := bench.CheckSample(command.Context(), sample, givenSpec())
+		if err != nil {
+			return err
+		}
+		return cmp.Or(printResult(command, checks, func(w io.Writer) {
+			fmt.Fprintf(w, "Checked %d answers", checks.Answers)
+			printExactChecks(w, checks)
+		}), checks.Err())
+	}
+	return command
 }
 
 func printBenchReport(w io.Writer, report *bench.Report, timeline bool) {
@@ -117,6 +147,13 @@ func printBenchReport(w io.Writer, report *bench.Report, timeline bool) {
 	}
 	checks := report.Checks
 	fmt.Fprintf(w, " queued on the way: %d.\nChecked %d answers, %d retries and the spend of %d blocks", report.Queued, checks.Answers, checks.Retries, checks.Blocks)
+	printExactChecks(w, checks)
+	fmt.Fprintf(w, "%s: offered %.0f jobs/s, answered %.0f jobs/s (%.0f while sending), p99 %s ms\n",
+		printable(report.Trace), report.Offered, report.Answered, report.Delivered, report.All.P99)
+}
+
+// printExactChecks ends a sentence about what was checked.
+func printExactChecks(w io.Writer, checks bench.Checks) {
 	if checks.Cells > 0 {
 		fmt.Fprintf(w, "; %.1f%% of %d intervals hold the exact value", 100*float64(checks.Covered)/float64(checks.Cells), checks.Cells)
 	}
@@ -124,6 +161,4 @@ func printBenchReport(w io.Writer, report *bench.Report, timeline bool) {
 	for _, problem := range checks.Problems {
 		fmt.Fprintln(w, " ", printable(problem))
 	}
-	fmt.Fprintf(w, "%s: offered %.0f jobs/s, answered %.0f jobs/s (%.0f while sending), p99 %s ms\n",
-		printable(report.Trace), report.Offered, report.Answered, report.Delivered, report.All.P99)
 }

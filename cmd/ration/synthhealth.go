@@ -22,26 +22,21 @@ days, or the other parts, can be written later or on other machines.`,
 		Example: `  ration synth health --from 2017-01-01 --days 3652 --patients 240000 --out health`,
 		Args:    cobra.NoArgs,
 	}
-	var spec synth.HealthSpec
-	var from dayFlag
-	flags := command.Flags()
-	flags.Var(&from, "from", "first day")
-	days := flags.Int("days", 0, "number of days")
-	flags.IntVar(&spec.Patients, "patients", 0, "number of patients in all parts")
-	flags.Uint64Var(&spec.Seed, "seed", 1, "seed of the random choices")
-	flags.IntVar(&spec.Parts, "parts", 1, "number of parts that the patients are dealt out to")
+	flags, givenSpec := command.Flags(), addHealthFlags(command)
+	withinLimits := flags.Bool("within-limits", false, "leave out the rows that the schema's limits on a patient might drop, for ration bench exact")
+	parts := flags.Int("parts", 1, "number of parts that the patients are dealt out to")
 	part := flags.Int("part", 1, "the part to write, counting from 1")
 	folder := flags.String("out", "", "`folder` for the files")
 	format := flags.String("format", "parquet", "of the tables: csv, csv.gz or parquet")
-	command.MarkFlagsRequiredTogether("from", "days", "patients", "out")
 	command.MarkFlagsOneRequired("out")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		spec.Days, spec.Part = day.Range{First: from.day, Last: from.day + day.Day(min(*days, synth.MaxDays+1)-1)}, *part-1
+		spec := givenSpec()
+		spec.Part, spec.Parts, spec.WithinLimits = *part-1, *parts, *withinLimits
 		health, err := synth.NewHealth(spec)
 		if err != nil {
 			return err
 		}
-		expected, written := spec.Patients/max(spec.Parts, 1)**days*synth.RowsPerPatientYear/schema.YearDays, 0
+		expected, written := spec.Patients/max(spec.Parts, 1)*spec.Days.Len()*synth.RowsPerPatientYear/schema.YearDays, 0
 		bar := newProgressBar(command, "Writing", int64(expected))
 		err = health.WriteFolder(*folder, *format, func(rows int) {
 			written += rows
@@ -57,4 +52,21 @@ days, or the other parts, can be written later or on other machines.`,
 		})
 	}
 	return command
+}
+
+// addHealthFlags gives a command the flags that name a whole health dataset.
+func addHealthFlags(command *cobra.Command) func() synth.HealthSpec {
+	var from dayFlag
+	flags := command.Flags()
+	flags.Var(&from, "from", "first day")
+	days := flags.Int("days", 0, "number of days")
+	patients := flags.Int("patients", 0, "number of patients in all parts")
+	seed := flags.Uint64("seed", 1, "seed of the random choices")
+	for _, name := range []string{"from", "days", "patients"} {
+		_ = command.MarkFlagRequired(name)
+	}
+	return func() synth.HealthSpec {
+		last := from.day + day.Day(min(*days, synth.MaxDays+1)-1)
+		return synth.HealthSpec{Days: day.Range{First: from.day, Last: last}, Patients: *patients, Seed: *seed}
+	}
 }

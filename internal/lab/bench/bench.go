@@ -45,6 +45,8 @@ type Options struct {
 	Secret string
 	// Answers, if set, receives every answer as JSON Lines.
 	Answers io.Writer
+	// Sample, if set, receives some of the jobs with their answers, for CheckSample.
+	Sample io.Writer
 	// Outcomes, if set, receives a trace.Outcome line for each job.
 	Outcomes io.Writer
 	// Grow loads a new, empty day for each block that appears during the trace,
@@ -105,7 +107,7 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 	if report.Checks, err = r.check(ctx, before); err != nil {
 		return nil, err
 	}
-	return report, errors.Join(r.writeAnswers(), r.writeOutcomes())
+	return report, errors.Join(r.writeAnswers(), r.writeSample(), r.writeOutcomes())
 }
 
 // read loads the jobs, with the trace's newest block on the newest loaded day.

@@ -43,6 +43,26 @@ func (c *Checks) fail(format string, args ...any) {
 	}
 }
 
+// Err is nil unless a check failed.
+func (c *Checks) Err() error {
+	if c.Wrong == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d checks failed", c.Wrong)
+}
+
+func (c *Checks) add(match comparison, job string) {
+	if c.Cells, c.Covered = c.Cells+match.cells, c.Covered+match.covered; match.problem != "" {
+		c.fail("%s: %s", job, match.problem)
+	}
+}
+
+func (c *Checks) judgeCoverage() {
+	if c.Cells >= leastCells && float64(c.Covered) < leastCoverage*float64(c.Cells) {
+		c.fail("only %d of %d intervals hold the exact value", c.Covered, c.Cells)
+	}
+}
+
 // answer is the part of a reply that is checked.
 type answer struct {
 	ID        string
@@ -83,9 +103,7 @@ func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error
 	if err := group.Wait(); err != nil {
 		return Checks{}, err
 	}
-	if c.Cells >= leastCells && float64(c.Covered) < leastCoverage*float64(c.Cells) {
-		c.fail("only %d of %d intervals hold the exact value", c.Covered, c.Cells)
-	}
+	c.judgeCoverage()
 	c.checkSpend(before, after)
 	return c.Checks, nil
 }
@@ -139,13 +157,11 @@ func (c *checker) checkJob(o *outcome) error {
 		if got.Reused {
 			cost = 0
 		}
-		claims, c.Answers, c.Cells, c.Covered = &c.charged, c.Answers+1, c.Cells+match.cells, c.Covered+match.covered
+		claims, c.Answers = &c.charged, c.Answers+1
 		if got.ID != o.id || got.Charged != cost || got.Reused && !c.Reuse || len(got.Columns) == 0 || len(got.Rows) != len(got.Intervals) {
 			c.fail("job %s should cost %s, and its reply is %.300s", o.id, cost, o.reply.Body)
 		}
-		if match.problem != "" {
-			c.fail("job %s (%s, %s): %s", o.id, o.SQL, o.request.Days(), match.problem)
-		}
+		c.add(match, fmt.Sprintf("job %s (%s, %s)", o.id, o.SQL, o.request.Days()))
 	}
 	if cost > 0 {
 		*claims = append(*claims, budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced()})

@@ -22,6 +22,8 @@ import (
 // may lie. Laplace noise, the wider-tailed, gets there once in e^33 draws.
 const farthestWidths = 5
 
+var leastNoise = privacy.Ask{Rho: json.Number(privacy.MaxRho.String())}
+
 // truth holds the rows that the cluster should have. It scans them with the
 // product's own engine, which the tests compare with naive evaluators; what it
 // checks is that the cluster counted every block once and added the stated noise.
@@ -67,7 +69,7 @@ func newTruth(ctx context.Context, cluster *client.Client, dataset client.Datase
 
 // exact answers a query with the least noise that can be bought.
 func (t *truth) exact(statement *query.Statement, days day.Range) (exact answer, err error) {
-	plan, err := query.Prepare(statement, schema.Of(t.schema), days, privacy.Ask{Rho: json.Number(privacy.MaxRho.String())})
+	plan, err := query.Prepare(statement, schema.Of(t.schema), days, leastNoise)
 	if err != nil {
 		return exact, err
 	}
@@ -93,9 +95,13 @@ func (t *truth) compare(statement *query.Statement, days day.Range, got answer) 
 		return c, nil
 	}
 	exact, err := t.exact(statement, days)
-	if err != nil || len(got.Rows) != len(exact.Rows) || len(got.Intervals) != len(exact.Rows) {
+	return compare(exact, got), err
+}
+
+func compare(exact, got answer) (c comparison) {
+	if len(got.Rows) != len(exact.Rows) || len(got.Intervals) != len(exact.Rows) {
 		c.problem = fmt.Sprintf("it has %d rows and not %d", len(got.Rows), len(exact.Rows))
-		return c, err
+		return c
 	}
 	for i, row := range exact.Rows {
 		for j, want := range row {
@@ -116,7 +122,7 @@ func (t *truth) compare(statement *query.Statement, days day.Range, got answer) 
 			}
 		}
 	}
-	return c, nil
+	return c
 }
 
 func endOr(end *float64, unbounded float64) float64 {

@@ -23,6 +23,9 @@ type HealthSpec struct {
 	Seed     uint64
 	// The patients are dealt out to Parts parts, and Part counts from 0. With no Parts, there is one.
 	Part, Parts int
+	// WithinLimits leaves out every row that the schema's limits on a patient might drop. A dataset that
+	// is loaded with all of Days then has exactly these rows, whatever its key and the order of the loads.
+	WithinLimits bool
 }
 
 // Health produces the visits, prescriptions and lab results of one HealthSpec. It is safe for concurrent use.
@@ -50,7 +53,7 @@ func (h *Health) batchPatients() int { return max(1, batchPatientYears/(1+h.spec
 // Batches returns the number of batches, each of which has all rows of some patients.
 func (h *Health) Batches() int { return h.spec.Patients/h.spec.Parts/h.batchPatients() + 1 }
 
-// Batch returns a batch's rows for each table of HealthSchema, patient by patient. No limit has been applied to them.
+// Batch returns a batch's rows for each table of HealthSchema, patient by patient.
 func (h *Health) Batch(index int) (tables [healthTables]Rows) {
 	declared := healthSchema()
 	for t := range tables {
@@ -60,7 +63,13 @@ func (h *Health) Batch(index int) (tables [healthTables]Rows) {
 	first, end := h.spec.Patients*h.spec.Part/h.spec.Parts, h.spec.Patients*(h.spec.Part+1)/h.spec.Parts
 	for i := range h.batchPatients() {
 		if number := first + index*h.batchPatients() + i; number < end {
-			newHistory(h.spec, uint64(number), &tables).generate()
+			var firsts [healthTables]int
+			for t := range tables {
+				firsts[t] = len(tables[t].Days)
+			}
+			if newHistory(h.spec, uint64(number), &tables).generate(); h.spec.WithinLimits {
+				dropBeyondLimits(&tables, firsts)
+			}
 		}
 	}
 	return tables

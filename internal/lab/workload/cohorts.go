@@ -20,7 +20,7 @@ type cohortShape struct {
 	spellings []string
 }
 
-const year = 365
+const year, healthDays = 365, 10*year + 2
 
 var (
 	recentDays  = []int{7, 30, 90, year, 3 * year}
@@ -131,7 +131,7 @@ func criteria(random *rand.Rand, rank int) string {
 }
 
 func cohorts(o Options) (Header, iter.Seq[Job]) {
-	o.Blocks, o.Rate = cmp.Or(o.Blocks, 10*year+2), cmp.Or(o.Rate, 50)
+	o.Blocks, o.Rate = cmp.Or(o.Blocks, healthDays), cmp.Or(o.Rate, 50)
 	shapes := slices.DeleteFunc(slices.Clone(cohortShapes), func(s cohortShape) bool { return o.Shape != "" && s.name != o.Shape })
 	var shares []float64
 	for _, shape := range shapes {

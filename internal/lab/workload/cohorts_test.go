@@ -1,9 +1,7 @@
-package workload
+package workload_test
 
 import (
 	"flag"
-	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -11,13 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/cohort"
-	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/lab/bench"
 	"ration/internal/lab/synth"
+	"ration/internal/lab/workload"
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"
-	"ration/internal/segment"
 )
 
 var (
@@ -27,17 +25,9 @@ var (
 	healthDays = day.Range{First: day.Date(2017, 1, 1), Last: day.Date(2026, 12, 31)}
 )
 
-func healthOnSegments() *schema.Dataset {
-	health := synth.HealthSchema()
-	for _, table := range health.Tables {
-		table.OnSegments = true
-	}
-	return health
-}
-
 // cohortPlans plans about so many jobs of a shape, under the health schema's real cap.
 func cohortPlans(t testing.TB, health *schema.Dataset, shape string, count float64) (plans []*query.Plan) {
-	_, jobs, err := Generate("cohorts", Options{Seed: 1, Shape: shape, Rate: count, Seconds: 1})
+	_, jobs, err := workload.Generate("cohorts", workload.Options{Seed: 1, Shape: shape, Rate: count, Seconds: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,8 +49,8 @@ func cohortPlans(t testing.TB, health *schema.Dataset, shape string, count float
 func meanDelay(plan *query.Plan) time.Duration { return 4 * plan.Scan.Jitter }
 
 func TestTheCohortMixIsPlannedWithDelaysUnderASecond(t *testing.T) {
-	health := healthOnSegments()
-	for _, shape := range CohortShapes() {
+	health := bench.HealthOnSegments()
+	for _, shape := range workload.CohortShapes() {
 		t.Run(shape, func(t *testing.T) {
 			t.Parallel()
 			for _, plan := range cohortPlans(t, health, shape, 16) {
@@ -72,90 +62,31 @@ func TestTheCohortMixIsPlannedWithDelaysUnderASecond(t *testing.T) {
 	}
 }
 
-// healthBucket stores a part of the health dataset in runs of 28 days. It applies no limits, which would drop few rows.
-func healthBucket(health *schema.Dataset, part int) (cohort.Segments, error) {
-	generator, err := synth.NewHealth(synth.HealthSpec{Days: healthDays, Patients: *patients, Seed: 1, Part: part, Parts: *buckets})
-	if err != nil {
-		return nil, err
-	}
-	free, numbers := rand.Perm(1<<bits.Len(uint(*patients / *buckets))), map[uint64]uint32{}
-	byDay := make([]segment.Rows, len(health.Tables)*healthDays.Len())
-	for index := range generator.Batches() {
-		for table, rows := range generator.Batch(index) {
-			for i, patient := range rows.Patients {
-				if _, known := numbers[patient]; !known {
-					numbers[patient] = uint32(free[len(numbers)])
-				}
-				to := &byDay[table*healthDays.Len()+int(rows.Days[i]-healthDays.First)]
-				to.Patients, to.Sources = append(to.Patients, numbers[patient]), append(to.Sources, 0)
-				to.Values = append(to.Values, make([][]uint32, len(rows.Codes)-len(to.Values))...)
-				for c, codes := range rows.Codes {
-					to.Values[c] = append(to.Values[c], codes[i]+1)
-				}
-			}
-		}
-	}
-	bucket := make(cohort.Segments, len(health.Tables))
-	for position, table := range health.Tables {
-		for first := healthDays.First; first <= healthDays.Last; first += 28 {
-			period, days := healthDays.Intersect(day.Range{First: first, Last: first + 27}), map[day.Day]segment.Rows{}
-			for d := first; d <= period.Last; d++ {
-				days[d], byDay = byDay[0], byDay[1:]
-			}
-			built, err := segment.Build(table, segment.Header{Table: position, Days: period, Patients: uint32(len(free))}, days)
-			if err != nil {
-				return nil, err
-			}
-			bucket[position] = append(bucket[position], built)
-		}
-	}
-	return bucket, nil
-}
-
 // scanAll does the work of a plan on one core, without its delay.
 func scanAll(b *testing.B, health *schema.Dataset, plan *query.Plan, all []cohort.Segments) {
-	must := func(err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
+	scan, err := bench.NewHealthScan(health, plan)
+	for i := 0; i < len(all) && err == nil; i++ {
+		_, err = scan.Of(all[i])
 	}
-	always := func() bool { return true }
-	if plan.Program != nil {
-		checked, err := cohort.Check(health.Tables, plan.Program)
-		must(err)
-		partial := checked.Result().NewPartial()
-		for _, bucket := range all {
-			must(checked.Add(partial, bucket, always))
-		}
-		return
-	}
-	table := plan.Reads()[0].Table
-	checked, err := column.Check(health.Tables[table], plan.Scan)
-	must(err)
-	scanner, partial := segment.NewScanner(checked), checked.NewPartial()
-	for _, bucket := range all {
-		pass := scanner.Start(partial, uint32(bucket.Patients()), always)
-		for _, s := range bucket[table] {
-			must(pass.Add(s))
-		}
-		must(pass.Finish())
+	if err != nil {
+		b.Fatal(err)
 	}
 }
 
 // BenchmarkCohorts reports one core's time for a job of each shape, and the delays that a real cap would add.
 func BenchmarkCohorts(b *testing.B) {
-	health, all := healthOnSegments(), make([]cohort.Segments, *buckets)
+	health, all := bench.HealthOnSegments(), make([]cohort.Segments, *buckets)
 	var group errgroup.Group
 	for part := range all {
 		group.Go(func() (err error) {
-			all[part], err = healthBucket(health, part)
+			all[part], err = bench.HealthBucket(synth.HealthSpec{Days: healthDays, Patients: *patients, Seed: 1, Part: part, Parts: *buckets})
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		b.Fatal(err)
 	}
-	for _, shape := range CohortShapes() {
+	for _, shape := range workload.CohortShapes() {
 		b.Run(shape, func(b *testing.B) {
 			plans, delays := cohortPlans(b, health, shape, 100), []time.Duration(nil)
 			for b.Loop() {

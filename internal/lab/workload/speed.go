@@ -32,6 +32,7 @@ func speedWorkloads() []Workload {
 		{Name: "shapes", Summary: "every aggregate and grouping", generate: speed{query: shapeQuery}.generate},
 		{Name: "varied", Summary: "any conditions, keys and aggregates", generate: speed{query: variedQuery, widths: variedWidths}.generate},
 		{Name: "cohorts", Summary: "the cohort mix, for the tables of ration synth health", generate: cohorts},
+		{Name: "health-mix", Summary: "the standard mix, for the visits of ration synth health", generate: healthMix},
 		{Name: "pages", Summary: "the standard mix, and bursts of dashboards at --rate", generate: pages},
 		{Name: "retries", Summary: "three lines in four retry a recent job", generate: speed{retries: 0.75}.generate},
 		{Name: "flood", Summary: "one analyst sends two jobs in three", generate: speed{flood: 2.0 / 3}.generate},

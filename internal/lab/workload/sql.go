@@ -40,13 +40,21 @@ func ageBand(random *rand.Rand) string {
 	return fmt.Sprintf("age BETWEEN %d AND %d", low, low+10+random.IntN(30))
 }
 
+func filteredCount(random *rand.Rand) string {
+	return fmt.Sprintf("SELECT COUNT(*) FROM visits WHERE age >= %d AND visit_type = '%s'", 1+random.IntN(85), pick(random, visitTypes))
+}
+
+func countByRegion(random *rand.Rand) string {
+	return fmt.Sprintf("SELECT region, COUNT(*) FROM visits WHERE %s GROUP BY region", ageBand(random))
+}
+
 // standardQuery returns one of the standard mix's four shapes.
 func standardQuery(random *rand.Rand) string {
 	switch random.IntN(4) {
 	case 0:
-		return fmt.Sprintf("SELECT COUNT(*) FROM visits WHERE age >= %d AND visit_type = '%s'", 1+random.IntN(85), pick(random, visitTypes))
+		return filteredCount(random)
 	case 1:
-		return fmt.Sprintf("SELECT region, COUNT(*) FROM visits WHERE %s GROUP BY region", ageBand(random))
+		return countByRegion(random)
 	case 2:
 		return fmt.Sprintf("SELECT visit_type, payer, AVG(cost) FROM visits WHERE age >= %d AND wait_minutes < %d GROUP BY visit_type, payer",
 			1+random.IntN(70), 20+random.IntN(300))

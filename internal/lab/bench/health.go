@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"sync"
+
+	"ration/internal/cohort"
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/query"
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+// HealthOnSegments returns the health dataset's schema as a cluster plans with it.
+func HealthOnSegments() *schema.Dataset {
+	health := synth.HealthSchema()
+	for _, table := range health.Tables {
+		table.OnSegments = true
+	}
+	return health
+}
+
+var healthOnSegments = sync.OnceValue(HealthOnSegments)
+
+// HealthBucket stores a part of the health dataset in memory, in runs of 28 days.
+func HealthBucket(spec synth.HealthSpec) (cohort.Segments, error) {
+	generator, err := synth.NewHealth(spec)
+	if err != nil {
+		return nil, err
+	}
+	tables := healthOnSegments().Tables
+	free, last := rand.Perm(1<<bits.Len(uint(spec.Patients/max(1, spec.Parts)))), uint64(0)
+	numbers, byDay := map[uint64]uint32{}, make([]segment.Rows, len(tables)*spec.Days.Len())
+	for index := range generator.Batches() {
+		for table, rows := range generator.Batch(index) {
+			var number uint32
+			for i, patient := range rows.Patients {
+				if i == 0 || patient != last {
+					if _, known := numbers[patient]; !known {
+						numbers[patient] = uint32(free[len(numbers)])
+					}
+					last, number = patient, numbers[patient]
+				}
+				to := &byDay[table*spec.Days.Len()+int(rows.Days[i]-spec.Days.First)]
+				if to.Patients = append(to.Patients, number); to.Values == nil {
+					to.Values = make([][]uint32, len(rows.Codes))
+				}
+				for c, codes := range rows.Codes {
+					to.Values[c] = append(to.Values[c], codes[i]+1)
+				}
+			}
+		}
+	}
+	bucket := make(cohort.Segments, len(tables))
+	for position, table := range tables {
+		for first := spec.Days.First; first <= spec.Days.Last; first += 28 {
+			period, days := spec.Days.Intersect(day.Range{First: first, Last: first + 27}), map[day.Day]segment.Rows{}
+			for d := first; d <= period.Last; d++ {
+				days[d], byDay = byDay[0], byDay[1:]
+			}
+			built, err := segment.Build(table, segment.Header{Table: position, Days: period, Patients: uint32(len(free))}, days)
+			if err != nil {
+				return nil, err
+			}
+			bucket[position] = append(bucket[position], built)
+		}
+	}
+	return bucket, nil
+}
+
+// A HealthScan does the work of one part of a plan, without its delay. It is safe for concurrent use.
+type HealthScan struct {
+	result  *column.Checked
+	program *cohort.Checked  // or else
+	scanner *segment.Scanner // of one
+	table   int
+}
+
+// NewHealthScan compiles a plan that has a Scan.
+func NewHealthScan(health *schema.Dataset, plan *query.Plan) (*HealthScan, error) {
+	if plan.Program != nil {
+		program, err := cohort.Check(health.Tables, plan.Program)
+		if err != nil {
+			return nil, err
+		}
+		return &HealthScan{result: program.Result(), program: program}, nil
+	}
+	table := plan.Reads()[0].Table
+	result, err := column.Check(health.Tables[table], plan.Scan)
+	if err != nil {
+		return nil, err
+	}
+	return &HealthScan{result: result, scanner: segment.NewScanner(result), table: table}, nil
+}
+
+// Of returns the exact result for one bucket.
+func (s *HealthScan) Of(bucket cohort.Segments) (*column.Partial, error) {
+	partial, always := s.result.NewPartial(), func() bool { return true }
+	if s.program != nil {
+		return partial, s.program.Add(partial, bucket, always)
+	}
+	pass := s.scanner.Start(partial, uint32(bucket.Patients()), always)
+	for _, stored := range bucket[s.table] {
+		if err := pass.Add(stored); err != nil {
+			return nil, err
+		}
+	}
+	return partial, pass.Finish()
+}
