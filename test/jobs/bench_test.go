@@ -3,6 +3,7 @@ package jobs
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -37,5 +38,37 @@ func TestBenchAcceptsRightAnswersAndCatchesWrongOnes(t *testing.T) {
 	}
 	if output, err := cluster.Command("bench", trace, "--rows", "600000").CombinedOutput(); err == nil {
 		t.Errorf("answers over other rows were accepted:\n%s", output)
+	}
+}
+
+func TestASampleOfAnswersAboutHealthEqualsTheGeneratorsOwn(t *testing.T) {
+	t.Parallel()
+	cluster, folder := clustertest.Start(t, clustertest.Options{Nodes: 1}), t.TempDir()
+	in := func(name string) string { return filepath.Join(folder, name) }
+	whole := []string{"--from", "2026-01-01", "--days", "90", "--patients", "4000"}
+	for _, part := range []string{"1", "2"} {
+		cluster.Run(append([]string{"synth", "health", "--within-limits", "--parts", "2", "--part", part, "--out", folder}, whole...)...)
+		if part == "1" {
+			text, err := os.ReadFile(in(synth.HealthSchemaFile))
+			clustertest.Must(t, err)
+			text = bytes.Replace(text, []byte("{epsilon: 10, delta: 1.0e-7}\nunlock: paced"), []byte("{rho: 1000000}\nunlock: immediate"), 1)
+			clustertest.Must(t, os.WriteFile(in("huge.yaml"), text, 0o600))
+			cluster.Run("dataset", "create", in("huge.yaml"))
+		}
+		for _, table := range []string{"visits", "prescriptions", "labs"} {
+			cluster.Run("load", "health", in(table+".parquet"), "--table", table, "--source", "part"+part, "--from", "2026-01-01", "--to", "2026-03-31")
+		}
+	}
+	for _, workload := range []string{"cohorts", "health-mix"} {
+		cluster.Run("trace", workload, "--blocks", "90", "--analysts", "2", "--rate", "100", "--seconds", "0.3", "--rho", "50", "--out", in("trace"))
+		cluster.Run("bench", in("trace"), "--sample", in("sample"))
+		var checks bench.Checks
+		clustertest.Must(t, json.Unmarshal([]byte(cluster.Run(append([]string{"bench", "exact", in("sample"), "--json"}, whole...)...)), &checks))
+		if checks.Answers < 20 || checks.Cells < checks.Answers {
+			t.Errorf("too little of %s was checked: %+v", workload, checks)
+		}
+	}
+	if output, err := cluster.Command(append([]string{"bench", "exact", in("sample"), "--seed", "2"}, whole...)...).CombinedOutput(); err == nil {
+		t.Errorf("answers about other patients were accepted:\n%s", output)
 	}
 }

@@ -16,6 +16,7 @@ func healthMix(o Options) (Header, iter.Seq[Job]) {
 }
 
 // healthQuery has the shapes of standardQuery. Its count by diagnosis has about as many groups as there, 518 of the 74,000.
+// Without its subquery, the answer would list all the others too.
 func healthQuery(random *rand.Rand) string {
 	switch random.IntN(4) {
 	case 0:
@@ -27,5 +28,6 @@ func healthQuery(random *rand.Rand) string {
 			1+random.IntN(70), 5+random.IntN(55))
 	}
 	chapter, first := 'A'+random.IntN(20), random.IntN(86)
-	return fmt.Sprintf("SELECT diagnosis, COUNT(*) FROM visits WHERE diagnosis >= '%c%02d' AND diagnosis < '%[1]c%02[3]d' GROUP BY diagnosis", chapter, first, first+14)
+	return fmt.Sprintf("SELECT diagnosis, COUNT(*) FROM (SELECT diagnosis FROM visits WHERE diagnosis >= '%c%02d' AND diagnosis < '%c%02d') v GROUP BY 1",
+		chapter, first, chapter, first+14)
 }
