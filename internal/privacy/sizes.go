@@ -31,6 +31,9 @@ func (s Sizing) LeastRowScale(rowsPerDay int) float64 {
 	return forEachRow * float64(rowsPerDay) * float64(s.PatientScale())
 }
 
+// LeastDayCap is the smallest cap for a day that a new dataset may have. The reserve takes under half of it.
+const LeastDayCap = One / 2_000_000
+
 // reservedShare returns the reserve as a share of a day's cap. Under a tiny cap that is above 1.
 func (s Sizing) reservedShare() float64 {
 	scale := float64(s.PatientScale())

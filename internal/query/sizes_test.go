@@ -2,11 +2,14 @@ package query
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
 
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 // Jobs that are all alike fill a day's cap. A patient then loses to their noise, to their time, and to the counts that size the storage.
@@ -41,6 +44,20 @@ func TestJobsThatFillACapLeaveRoomForTheSizesOfStorage(t *testing.T) {
 	}
 }
 
+func TestTheSmallestCapThatANewDatasetMayHaveTakesAJob(t *testing.T) {
+	const text = "name: visits\ncap: {rho: %s}\nunit: {column: id, rows_per_day: 1, days_per_year: 24}\nday: {column: day}\ncolumns: {ill: {type: boolean}}"
+	parse := func(rho string) *schema.Dataset { return must(schema.ParseDataset(fmt.Appendf(nil, text, rho))) }
+	if err := parse("1.1e-5").ValidateNew(); err == nil || !strings.Contains(err.Error(), "raise the cap") {
+		t.Errorf("a smaller cap gives %v", err)
+	}
+	least := parse("1.2e-5")
+	_, err := Prepare(must(Parse("SELECT COUNT(*) FROM visits")), least, searchDays, privacy.Ask{Rho: "1e-7"})
+	if err = errors.Join(least.ValidateNew(), err); err != nil {
+		t.Error(err)
+	}
+}
+
+// An earlier release may have created such a dataset.
 func TestACapThatTheSizesWouldUseUpTakesNoJob(t *testing.T) {
 	dataset := wardWith(24, 3)
 	dataset.Tables[0].Cap = must(privacy.RhoCap("5e-6"))

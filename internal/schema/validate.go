@@ -81,7 +81,14 @@ func (s *Schema) ValidateNew() error {
 			`patient's history, and at most that many of their days in a year are kept. With "protect: day", it is only for a ` +
 			`patient's rows of one day: answers cost far less, but somebody who comes often is hardly protected`)
 	}
-	return s.Validate()
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	if s.DayCap() < privacy.LeastDayCap {
+		return fmt.Errorf("the cap leaves rho = %v for each day, and the noisy sizes of storage would take most or all of that; "+
+			"raise the cap, or lower days_per_year, so that a day has at least %v", s.DayCap(), privacy.LeastDayCap)
+	}
+	return nil
 }
 
 // validateCap refuses a cap whose ρ is more than its (ε, δ) allows, since the
