@@ -100,17 +100,9 @@ func conjuncts(e *Expr) []*Expr {
 		return []*Expr{Apply(Less+AtMost-e.Args[0].Kind, e.Args[0].Args[1], e.Args[0].Args[0])}
 	case e.Kind == Not && (e.Args[0].Kind == Equal || e.Args[0].Kind == NotEqual):
 		return []*Expr{Apply(Equal+NotEqual-e.Args[0].Kind, e.Args[0].Args...)}
-	case e.Kind == Not && e.Args[0].Kind == And: // which is true only if some test is false
-		if tests := slices.DeleteFunc(slices.Clone(e.Args[0].Args), isNeverFalse); len(tests) == 1 {
-			return conjuncts(Apply(Not, tests[0]))
-		}
+	default:
+		return []*Expr{e}
 	}
-	return []*Expr{e}
-}
-
-// isNeverFalse recognises x OR NULL, which is part of each equality of two codes.
-func isNeverFalse(e *Expr) bool {
-	return e.Kind == Or && slices.ContainsFunc(e.Args, func(arg *Expr) bool { return sameExpr(arg, Number(Null)) })
 }
 
 // splitter takes a condition apart.

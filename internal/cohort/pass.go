@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ration/internal/column"
+	"ration/internal/schema"
 	"ration/internal/segment"
 )
 
@@ -44,12 +45,12 @@ func (c *compiler) passesFor(readings []*Reading) (passes []*Pass, err error) {
 // read together, so only the first of them has to fetch each piece of the patient's state.
 func (c *compiler) finish(p *Pass) (err error) {
 	first := p.readings[0]
-	filters := &column.Scan{Days: first.Days, Measures: each(p.readings, func(r *Reading) column.Measure { return column.Measure{Where: r.Where} })}
+	filters := &column.Scan{Days: first.Days, Measures: each(p.readings, func(r *Reading) column.Measure { return column.Measure{Where: r.filter()} })}
 	if filters.Weigh(first.Table, column.MaxProgramBytes-c.tableBytes) != nil {
 		return fmt.Errorf("%w: its conditions list too many values", ErrTooLarge)
 	}
 	// The measures only kept the filters apart while they were weighed. Nothing is counted here.
-	filters.Measures, filters.Where = nil, &column.Filter{Op: column.OpOr, Children: each(p.readings, func(r *Reading) *column.Filter { return r.Where })}
+	filters.Measures, filters.Where = nil, &column.Filter{Op: column.OpOr, Children: each(p.readings, (*Reading).filter)}
 	c.tableBytes += filters.ProgramBytes
 	c.time(first.days(), int64(filters.Shift(first.Table)))
 	for _, r := range p.readings {
@@ -62,7 +63,22 @@ func (c *compiler) finish(p *Pass) (err error) {
 		}
 	}
 	p.reader, err = segment.NewReader(first.Table, first.Days, each(p.readings, func(r *Reading) column.Choice {
-		return column.Choice{Where: r.Where, Columns: r.Columns, Days: r.usesDays}
+		return column.Choice{Where: r.filter(), Columns: r.Columns, Days: r.usesDays}
 	})...)
 	return err
+}
+
+// filter also leaves out a row if one of the reading's columns has a code that a later revision of the schema declares.
+// The program has no number for such a code, and so would take it for another, or for NULL.
+func (r *Reading) filter() *column.Filter {
+	tests := []*column.Filter{r.Where}
+	for _, position := range r.Columns {
+		if c := &r.Table.Columns[position]; c.Type == schema.Category {
+			tests = append(tests, column.In(position, column.Span{Last: c.Size()}))
+		}
+	}
+	if len(tests) == 1 {
+		return r.Where
+	}
+	return &column.Filter{Op: column.OpAnd, Children: slices.DeleteFunc(tests, func(test *column.Filter) bool { return test == nil })}
 }

@@ -174,21 +174,7 @@ func (c compiler) byOperation(n *expr.Node) value {
 
 func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
 	c.alike(sides, false, offset)
-	test := equal(sides[0].number, sides[1].number)
-	// The test is NULL if neither side is known. Where they are equal, one side tells that for both.
-	if c.isKnown(sides[1]) != always {
-		return all(test, either(c.isKnown(sides[0]), null))
-	}
-	return test
-}
-
-// isKnown returns a test that fails for a code which a later revision of the schema declares. All such codes read as
-// one number, so that number says nothing of how they compare.
-func (c compiler) isKnown(v value) *cohort.Expr {
-	if v.texts == nil || !c.domainOf(v).Has(int64(len(v.texts.list))) {
-		return always
-	}
-	return cohort.Apply(cohort.Less, v.number, cohort.Number(int64(len(v.texts.list))))
+	return equal(sides[0].number, sides[1].number)
 }
 
 // isEquality recognises a = b, which the binder writes as a <= b AND b <= a.
@@ -203,9 +189,6 @@ func (c compiler) ofOrdered(kind cohort.Kind, args []*expr.Node) value {
 	common := c.alike(values, true, args[0].Offset)
 	if common.role != tree.Plain {
 		refuseIdentifier(args[0].Offset)
-	}
-	for i, v := range values {
-		values[i].number = choose(c.isKnown(v), v.number, null)
 	}
 	return value{cohort.Apply(kind, numbersOf(values)...), common}
 }

@@ -77,7 +77,7 @@ func laterValuesNotes(pinned *catalog.Dataset, release *client.Release) (notes [
 			_, later := loaded.ColumnByNumber(table.ColumnNumber(position))
 			if later != nil && later.Size() > planned.Size() && strings.Contains(sql, planned.Name) {
 				notes = append(notes, "Values were added to "+pinned.Schema.NameOf(table, &planned)+" after this job was submitted. "+
-					"Rows with those values passed no test of that column, and are in no group of it. A new job would count them.")
+					"Rows with those values passed no test of that column, are in no group of it, and may be missing from joins and subqueries. A new job would count them.")
 			}
 		}
 	}
