@@ -36,6 +36,14 @@ func (c *Client) RetireDays(ctx context.Context, dataset string, through Day) (E
 	return call[Erasure](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/retirement", body: body, timeout: withdrawalTimeout})
 }
 
+// ReclaimDays lets some days count, under days_per_year, only against the patients who have rows on them now.
+// It fails if anything was ever charged on one of them.
+func (c *Client) ReclaimDays(ctx context.Context, dataset string, days Range) error {
+	body := apitypes.ReclaimRequest{From: &days.First, To: &days.Last}
+	_, err := call[Erasure](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/reclaim", body: body, timeout: withdrawalTimeout})
+	return err
+}
+
 // DeleteDataset deletes a dataset on which nothing was charged, and frees its name.
 func (c *Client) DeleteDataset(ctx context.Context, dataset string) error {
 	now, err := call[apitypes.Catalog](ctx, c, request{method: http.MethodGet, path: "/v1/catalog"})

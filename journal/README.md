@@ -74,6 +74,8 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Applying loads inside a bucket](applying-loads.md)
 - [A first history of five billion rows](first-history.md)
 - [When a load may take stored rows away](replacing-rows.md)
+- [One row for each key of a source](one-row-for-a-key.md)
+- [Giving back days that no job has read](reclaiming-days.md)
 - [Loads that do not collide](loads-that-do-not-collide.md)
 - [A catalog of 730,000 loads](many-loads.md)
 - [Moving stored datasets to segments](migration.md)

@@ -25,7 +25,7 @@ fuller export. In both cases the cluster gets the same requests from a sound his
 
 A mistyped `--from` creates years of empty days, and misdated rows use up their patients' days. Undoing either is safe only if no job has read those days or ever will. A
 charge pins a version on its own shard, which may lag behind the catalog, so a spend of zero at one moment proves nothing. Each shard would have to close the days in its own log, wait for its
-holds to end and report no spend, before the catalog forgot them. That is a new commit protocol, and is not built.
+holds to end and report no spend, before the catalog forgot them. That is a new commit protocol, and is not built for empty days. Patients' days [can be given back](reclaiming-days.md) without one.
 
 A load now stops before it creates over 1,200 days ahead of the file's first row. The first rule, 300 empty days anywhere, caught a year that was off by one, but it also stopped
 sound files that cover a part of three years. Files of 200 rows or fewer are exempt, since their gaps say nothing. Misdated rows within

@@ -670,11 +670,11 @@ class Ledger:
             self.create(change["schema"]["cap"], change["schema"]["unit"])
         elif ours and kind == "delete_dataset":  # it released nothing, so no answer may name its loads
             self.unit, self.loads, self.loaded = "", {}, range(0)
-        elif ours and kind in ("load", "append", "erase", "retire"):
+        elif ours and kind in ("load", "append", "erase", "retire", "reclaim"):
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":
                 self.folds.add(change["version"], days, change.get("spares", ()))
-            if kind != "erase":  # which creates no day
+            if kind not in ("erase", "reclaim"):  # which create no day
                 before = self.loaded or days
                 self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
 

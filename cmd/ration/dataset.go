@@ -13,7 +13,7 @@ import (
 )
 
 // datasetCommands holds the subcommands of `ration dataset`. Other files add theirs from init.
-var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetUpdate, newDatasetList, newDatasetShow, newDatasetPolicy, newSharedTables, newDatasetUnlock, newDatasetRetire, newDatasetDelete}
+var datasetCommands = []func() *cobra.Command{newDatasetCreate, newDatasetUpdate, newDatasetList, newDatasetShow, newDatasetPolicy, newSharedTables, newDatasetUnlock, newDatasetReclaim, newDatasetRetire, newDatasetDelete}
 
 func init() {
 	register(groupSteward, func() *cobra.Command {

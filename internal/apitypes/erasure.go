@@ -26,6 +26,12 @@ type Erasure struct {
 	Repeat   bool     `json:"repeat,omitempty" doc:"Lost files were given up since, so later loads may have brought erased patients back. Erase them all again."`
 }
 
+// ReclaimRequest names the days to reclaim. Both fields are required.
+type ReclaimRequest struct {
+	From *day.Day `json:"from"`
+	To   *day.Day `json:"to"`
+}
+
 // RetireRequest names the days to retire.
 type RetireRequest struct {
 	Through *day.Day `json:"through" doc:"The last of them. It is required."`

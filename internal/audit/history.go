@@ -86,7 +86,7 @@ func (v *verifier) change(text []byte) error {
 		return v.checkCap(v.schema.Cap)
 	case ours && change.Kind == "delete_dataset": // it released nothing, so no answer may name its loads
 		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
-	case ours && (change.Kind == "load" || change.Kind == "append" || change.Kind == "erase" || change.Kind == "retire"):
+	case ours && (change.Kind == "load" || change.Kind == "append" || change.Kind == "erase" || change.Kind == "retire" || change.Kind == "reclaim"):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
 		}
@@ -94,7 +94,7 @@ func (v *verifier) change(text []byte) error {
 		if v.loads[change.Version] = days; change.Kind == "load" {
 			v.folds.add(change.Version, days, change.Spares...)
 		}
-		if change.Kind == "erase" { // which creates no day
+		if change.Kind == "erase" || change.Kind == "reclaim" { // which create no day
 			return nil
 		}
 		if v.loaded.Len() == 0 {

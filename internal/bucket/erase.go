@@ -61,10 +61,13 @@ func EncodeErasure(patients []uint64, hashes Range, salt [saltBytes]byte) []byte
 	return appendList(append(appendUint32s(nil, erasureFormat), salt[:]...), erasedPatients{}.with(patients, hashes).patients)
 }
 
-// withdraw applies a load of kind Erase or Retire.
+// withdraw applies a load whose Kind withdraws.
 func (s *State) withdraw(load Load, files Files) (*State, error) {
-	if load.Kind == Retire {
+	switch load.Kind {
+	case Retire:
 		return s.Retire(load.Revisions[0], load.Days.Last+1, files)
+	case Reclaim:
+		return s.reclaim(load.Revisions[0], load.Days, files)
 	}
 	var patients []uint64
 	for _, parcel := range load.Parcels {

@@ -30,10 +30,12 @@ const (
 	Erase
 	// Retire removes every table's rows up to its last day. It has no parcels.
 	Retire
+	// Reclaim removes no row. It takes out of the record of its days the patients who have no row there. It has no parcels.
+	Reclaim
 )
 
-// Withdraws reports whether a load only takes rows away, for good. Such a load is of no table or source, and creates no day.
-func (k Kind) Withdraws() bool { return k == Erase || k == Retire }
+// Withdraws reports whether a load only takes rows or kept days away. Such a load is of no table or source, and creates no day.
+func (k Kind) Withdraws() bool { return k == Erase || k == Retire || k == Reclaim }
 
 // Folds reports whether a load may free a patient's place on a day. The ledger must then fold all of the load's days.
 func (k Kind) Folds() bool { return k != Append && k != AppendRepeats && !k.Withdraws() }

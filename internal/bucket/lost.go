@@ -121,20 +121,9 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 
 // recordStoredRows replaces a run's record with what its rows still show of it.
 func (s *State) recordStoredRows(dataset *schema.Dataset, run day.Run, files Files) error {
-	var kept maskTable
-	for _, table := range dataset.Tables {
-		e := s.edit(table, run, files)
-		for left := e.part.withRows; left != 0; left &= left - 1 {
-			rows, err := e.day(left.first(run))
-			if err != nil {
-				return err
-			}
-			var added []numberedMask
-			for _, number := range slices.Sorted(slices.Values(rows.joined().Patients)) {
-				added = append(added, numberedMask{number, left & -left})
-			}
-			kept = kept.with(added)
-		}
+	kept, err := s.daysWithRows(dataset, run, maskOf(run.Days()), files)
+	if err != nil {
+		return err
 	}
 	s.kept[run] = newKeptRun(&keptDays{kept: kept}, stored{})
 	return nil

@@ -11,12 +11,15 @@ import (
 // IsDeleted reports whether the dataset has given up its name. It can still be found by its ID, which is never used again.
 func (d *Dataset) IsDeleted() bool { return d.Deleted != 0 }
 
+// MayHideSpend reports whether the cluster has lost records, so that the ledger may not show all of a dataset's spend.
+func (v *View) MayHideSpend(d *Dataset) bool { return d.Created <= v.Forks.Healed || len(v.Losses) > 0 }
+
 // CheckDeletable refuses a dataset whose spend the ledger may not show in full.
 func (v *View) CheckDeletable(d *Dataset) error {
 	switch {
 	case !v.Allows(Release040) || d.KeepsBlocks():
 		return refuse(CodeUpgrading, "%s can be deleted only once every node is upgraded and its rows have migrated", d.Schema.Name)
-	case d.Created <= v.Forks.Healed || len(v.Losses) > 0:
+	case v.MayHideSpend(d):
 		return refuse(CodeInvalid, "the cluster has lost some of its records, so %s may have spend that the ledger doesn't show: retire its days instead", d.Schema.Name)
 	}
 	return nil

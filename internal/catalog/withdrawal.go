@@ -8,17 +8,18 @@ import (
 	"ration/internal/schema"
 )
 
-// A withdrawal is a load that only takes rows away: an erasure of patients, or a retirement of days.
+// A withdrawal is a load that only takes rows away: an erasure of patients, or a retirement of days. A reclaim of kept days is committed like one.
 // It gives its loaded days a new version, and changes nothing else about them. journal/erasure.md has the argument.
 
 // withdrawalNames has the kinds under which auditors see withdrawals.
-var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retire: "retire"}
+var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retire: "retire", bucket.Reclaim: "reclaim"}
 
 func (d *Dataset) noteWithdrawal(load Load) {
-	if d.Withdrawn = load.Version; load.Kind == bucket.Erase {
-		d.erased = load.Version
-	} else {
-		d.Retired = &load.Days.Last
+	switch load.Kind {
+	case bucket.Erase:
+		d.Withdrawn, d.erased = load.Version, load.Version
+	case bucket.Retire:
+		d.Withdrawn, d.Retired = load.Version, &load.Days.Last
 	}
 }
 

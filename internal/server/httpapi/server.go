@@ -55,6 +55,7 @@ type Accounts interface {
 	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
 	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error
 	AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error
+	ShippedPin(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error)
 }
 
 // Config holds the parts of a node that the API calls.

@@ -119,6 +119,10 @@ func (j *recordingJobs) Export(_ context.Context, _ *catalog.Dataset, _ bool, w 
 func (j *recordingJobs) ConfirmDays(context.Context, *catalog.User, day.Range) error { return nil }
 func (j *recordingJobs) ConfirmToken(context.Context, *catalog.User) error           { return nil }
 
+func (*recordingJobs) ShippedPin(context.Context, *catalog.Dataset, day.Range) (uint64, error) {
+	return 0, nil
+}
+
 func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error {
 	return j.err
 }

@@ -13,6 +13,7 @@ import (
 
 func (s *Server) addWithdrawalRoutes() {
 	loads := upload.NewService(s.Catalog, s.Segments, s.Accounts, s.LoadQueue, s.Admission)
+	s.addReclaimRoute(loads)
 
 	handleWithdrawal(s, route{
 		name: "getErasure", method: http.MethodGet, path: "/v1/datasets/{name}/erasure",
@@ -69,7 +70,7 @@ func (s *Server) deleteDataset(c *call) error {
 
 func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {
 	budget, err := s.Accounts.Budget(c.context(), c.user, dataset, dataset.LoadedDays())
-	if slices.ContainsFunc(budget.Blocks, func(block apitypes.Block) bool { return block.Spent > 0 || block.Held > 0 || block.WrittenOff > 0 }) {
+	if slices.ContainsFunc(budget.Blocks, isCharged) {
 		return apitypes.Errorf(http.StatusConflict, "dataset_charged",
 			`%s has spend, which deleting it would reset; "ration dataset retire" removes its rows`, dataset.Schema.Name)
 	}

@@ -26,6 +26,8 @@ type withdrawal struct {
 	hashedBy *candidate
 	// days returns the days to cover, if the withdrawal directly follows a dataset's loads.
 	days func(*catalog.Dataset) day.Range
+	// check, if it is set, must pass for the view whose loads the withdrawal directly follows.
+	check func(*catalog.View) error
 }
 
 // Erase removes some patients from a dataset for good. It returns once no job can be charged for their rows.
@@ -38,7 +40,7 @@ func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *cat
 		return err
 	}
 	hashedBy := &candidate{ticket: t, user: steward, request: apitypes.CommitRequest{IDForm: request.IDForm}}
-	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Erase, request.Patients, hashedBy, func(now *catalog.Dataset) day.Range {
+	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, patients: request.Patients, hashedBy: hashedBy, days: func(now *catalog.Dataset) day.Range {
 		if days := now.UnretiredDays(); days.Len() > 0 {
 			return days
 		}
@@ -51,9 +53,18 @@ func (s *Service) Retire(ctx context.Context, steward *catalog.User, dataset *ca
 	if loaded := dataset.LoadedDays(); loaded.Len() > 0 && !loaded.Contains(through) {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is outside the loaded days, %s; check the date", through, loaded)
 	}
-	return s.withdraw(ctx, withdrawal{steward, dataset.ID, bucket.Retire, nil, nil, func(now *catalog.Dataset) day.Range {
+	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Retire, days: func(now *catalog.Dataset) day.Range {
 		return now.LoadedDays().Intersect(day.Range{First: now.Oldest, Last: max(through, now.UnretiredDays().First-1)})
 	}})
+}
+
+// Reclaim lets some days count only against the patients who have rows on them now. checkUnread
+// must show that no job reads the rows that had left those days by a view: see journal/reclaiming-days.md.
+func (s *Service) Reclaim(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, days day.Range, checkUnread func(*catalog.View) error) error {
+	if loaded := dataset.UnretiredDays(); days.Len() == 0 || loaded.Intersect(days) != days {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is empty, or outside the loaded days; check the dates", days)
+	}
+	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Reclaim, days: func(*catalog.Dataset) day.Range { return days }, check: checkUnread})
 }
 
 func (s *Service) withdraw(ctx context.Context, w withdrawal) error {
@@ -94,6 +105,11 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	}
 	if dataset.KeepsBlocks() {
 		return load, apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, `the rows of %s have yet to migrate: see "ration status"`, dataset.Schema.Name)
+	}
+	if w.check != nil {
+		if err := w.check(view); err != nil {
+			return load, err
+		}
 	}
 	var form []byte
 	if w.hashedBy != nil {

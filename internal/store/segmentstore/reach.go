@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
@@ -117,7 +116,9 @@ func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.R
 	}
 	for _, lost := range m.givenUp {
 		for of := max(lost.First, days.First); of <= min(lost.Last, days.Last); of++ {
-			isGivenUp = isGivenUp || !slices.ContainsFunc(loads, func(load catalog.Load) bool { return load.Kind != bucket.Erase && load.Days.Contains(of) })
+			isGivenUp = isGivenUp || !slices.ContainsFunc(loads, func(load catalog.Load) bool {
+				return (!load.Kind.Withdraws() || load.Retires()) && load.Days.Contains(of)
+			})
 		}
 	}
 	files := those(m.files, func(file liveFile) bool {

@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/server/upload"
+)
+
+func (s *Server) addReclaimRoute(loads *upload.Service) {
+	handleWithdrawal(s, route{
+		name: "reclaimDays", method: http.MethodPost, path: "/v1/datasets/{name}/reclaim", request: apitypes.ReclaimRequest{},
+		summary: "Let days that no job has read count only against the patients who have rows on them now. Safe to repeat.",
+	}, func(c *call, dataset *catalog.Dataset, request apitypes.ReclaimRequest) error {
+		if request.From == nil || request.To == nil {
+			return badRequest("bad_date", "give from and to")
+		}
+		days := day.Range{First: *request.From, Last: *request.To}
+		return loads.Reclaim(c.context(), c.user, dataset, days, func(view *catalog.View) error {
+			return s.checkUnread(c, view, view.DatasetByID(dataset.ID), days)
+		})
+	})
+}
+
+// checkUnread returns nil only if no job has read, or ever will read, a row that had left some days by a view.
+func (s *Server) checkUnread(c *call, view *catalog.View, dataset *catalog.Dataset, days day.Range) error {
+	if view.MayHideSpend(dataset) {
+		return apitypes.Errorf(http.StatusConflict, "days_charged", "the cluster has lost some of its records, so a job may have read these days of %s", dataset.Schema.Name)
+	}
+	err := s.Accounts.AwaitLoad(c.context(), dataset, days, view.Version)
+	if err == nil && view.Vault != nil {
+		_, err = s.Accounts.ShippedPin(c.context(), dataset, days)
+	}
+	if err != nil {
+		return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, `nothing was reclaimed, since a ledger shard or the vault is silent: see "ration status"`)
+	}
+	budget, err := s.Accounts.Budget(c.context(), c.user, dataset, days)
+	if i := slices.IndexFunc(budget.Blocks, isCharged); i >= 0 {
+		return apitypes.Errorf(http.StatusConflict, "days_charged", "nothing was reclaimed, since a job or a shared table may have read %s; "+
+			`give only days on which "ration budget" shows nothing spent or held`, budget.Blocks[i].Day)
+	}
+	return err
+}
+
+func isCharged(block apitypes.Block) bool {
+	return block.Spent > 0 || block.Held > 0 || block.WrittenOff > 0
+}
