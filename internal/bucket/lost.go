@@ -163,7 +163,8 @@ func (a *applier) settleLostDays() error {
 	}
 	switch all := (day.Range{First: ranges[0].First, Last: ranges[len(ranges)-1].Last}); {
 	case !replaces || all.Intersect(load.Days) != all:
-		return fmt.Errorf("%w, and days_per_year needs to know who was kept on it; first replace all of %s, in one load that names no source", ErrLostDays, all)
+		return fmt.Errorf("%w, and days_per_year needs to know who was kept on it; first replace all of %s, "+
+			`together with any other days that "ration status" calls lost, in one load that names no source`, ErrLostDays, all)
 	case load.Restore == RestoreAll && len(a.state.firstNulls) > 1:
 		return fmt.Errorf("%w within %s, and one table's file can't show who was kept there in the other tables; give --restore some", ErrLostDays, all)
 	case load.Restore != RestoreAll && load.Restore != RestoreSome:
