@@ -100,6 +100,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Full disks, and data from a later release](full-disks.md)
 - [A rollback or a reboot](rollback-or-reboot.md)
 - [A rollback that is proven afterwards](proven-rollback.md)
+- [A rollback that names deleted files](regaining-loads.md)
 - [Two losses that no node can repair](what-no-node-can-know.md)
 - [Running two releases, or refusing to](version-gate.md)
 - [Time to health after a restart](restart-time.md)

@@ -1,0 +1,43 @@
+# A rollback that names deleted files
+
+## The problem
+
+A checkpoint rewrites files, and the nodes then delete those that it replaced. If the catalog is [rolled back unnoticed](rollback-or-reboot.md), it names the deleted files again.
+Each load rewrites a bucket's list of patients, so losing one night's load made half a year of earlier rows "lost". They were on the disks all along, in the files of the checkpoint that the catalog had forgotten.
+A day block was replaced only by a load of its own day, so day blocks lost only what was rolled back. With a vault, a rolled-back catalog decides nothing.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Delete old files some hours later | A snapshot can be older, and an erasure would take as long. |
+| Keep the oldest checkpoint until every replica of the catalog has the newest | This was my first choice. But a replica that was replaced can still form a majority with a restored one, so it must wait for every node. One dead machine would then stop cuts and pile up parcels in every cluster, for a fault that needs a forbidden restore. |
+| Adopt the newest manifests on the disks as one new load | The catalog would not know their days, sources, schema or losses. |
+| Always repeat the lost loads | If their files are gone and the older ones are not, that destroys sound rows. |
+| **Repeat the lost loads where only their files are whole** | Chosen. It costs nothing until there is a rollback. |
+
+## The rule
+
+A node that finds its copy of the catalog forked already sets it aside, and repeats its revocations. Now it keeps that copy until this is settled for each dataset:
+
+**If some file of the catalog's rows can't be found, and every file of the lost history's rows can, the node commits that history's changes of the rows again, in order.**
+
+Those are its loads, erasures, checkpoints, schema updates, expected sources and migration. They are ordinary entries with new versions, so no rule of the catalog, the ledger or the audit changes.
+
+| Danger | Why it can't happen |
+|---|---|
+| The newer files are deleted before they are regained. | A node keeps every manifest with a number above its catalog's newest, with all that it names. The parcels of a load that the catalog doesn't know stay for six hours from the node's start. |
+| A checkpoint holds other rows than the catalog's loads give. | A change is repeated only on the very state that it first followed: the same hash of all loads, the same manifests, schemas and sources. The catalog refuses it if a load or checkpoint came in between. Rows are a function of those alone, and of no version. |
+| One draw of noise meets two contents, or budget comes back. | The ledger sees what it would if a steward made the same loads again: new versions, which fold and end reuse as usual. |
+| Sound rows are given up for absent ones. | Every file of the lost history was just found on some node. Repair then copies it to its keepers. |
+| The node dies half-way, or several nodes do this at once. | Each step is chosen by the dataset's present state. Any node with that history, or a longer one, goes on from there. |
+| A steward repeats a load that was regained. | The status reports the regaining before its first step. |
+
+## When both histories have changed a dataset
+
+Nothing is regained then. A load reads each bucket's list of patients, so the side that loaded had a holder of every bucket. That side never heard of the lost checkpoints and deleted nothing, so the earlier rows are there.
+
+A schema update or an expected source needs no file. After one of those, or with a holder that had yet to fetch its files, earlier rows can still be lost.
+`ration status` then names their days, and the newer files stay until a steward loads those days again.
