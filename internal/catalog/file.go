@@ -31,6 +31,8 @@ const (
 	formatName = "entries.3"
 	// setAsidePrefix, and then the time, names a file of entries that was found forked.
 	setAsidePrefix = "forked."
+	// salvagedPrefix takes its place once the file is kept only for its loads.
+	salvagedPrefix = "salvaged."
 	headerBytes    = 8
 )
 
@@ -238,10 +240,16 @@ func (f *file) setAside() error {
 	return os.Rename(filepath.Join(f.dir, entriesName), filepath.Join(f.dir, aside))
 }
 
-func (f *file) setAsidePaths() (paths []string) {
+func (f *file) setAsidePaths() []string { return f.pathsWith(setAsidePrefix) }
+
+func (f *file) markSalvaged(path string) error {
+	return os.Rename(path, filepath.Join(f.dir, salvagedPrefix+strings.TrimPrefix(filepath.Base(path), setAsidePrefix)))
+}
+
+func (f *file) pathsWith(prefix string) (paths []string) {
 	files, _ := os.ReadDir(f.dir) // after an error they wait for the next start
 	for _, file := range files {
-		if strings.HasPrefix(file.Name(), setAsidePrefix) {
+		if strings.HasPrefix(file.Name(), prefix) {
 			paths = append(paths, filepath.Join(f.dir, file.Name()))
 		}
 	}

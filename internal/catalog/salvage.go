@@ -44,7 +44,7 @@ func union(a, b []uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
-// salvageSetAside deals with the copies that noteFork has left, and then deletes them.
+// salvageSetAside deals with the copies that noteFork has left, and then leaves them to RegainLoads.
 func (c *Catalog) salvageSetAside() {
 	for _, path := range c.file.setAsidePaths() {
 		for c.salvageFile(path) != nil {
@@ -56,23 +56,31 @@ func (c *Catalog) salvageSetAside() {
 }
 
 func (c *Catalog) salvageFile(path string) error {
-	data, err := os.ReadFile(path)
+	history, err := readHistory(path)
+	if err == nil {
+		err = c.salvage(c.ctx, history)
+	}
 	if err != nil {
 		return err
 	}
-	var entries [][]byte
+	return c.file.markSalvaged(path)
+}
+
+// readHistory returns the entries of a copy that was set aside, from version 2.
+func readHistory(path string) (entries [][]byte, _ error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
 	for entry, err := range records(bytes.NewReader(data), 0, int64(len(data))) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if decodeEntry(entry).Version == uint64(firstStoredVersion+len(entries)) {
 			entries = append(entries, entry)
 		}
 	}
-	if err := c.salvage(c.ctx, entries); err != nil {
-		return err
-	}
-	return os.Remove(path)
+	return entries, nil
 }
 
 // Healing reports whether this node may have had a lost history that Forks has yet to show.

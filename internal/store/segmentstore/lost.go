@@ -27,6 +27,22 @@ func (s *Store) hasGivenUpDays(dataset *catalog.Dataset, b bucketID) bool {
 	})
 }
 
+// FindsAllFiles reports whether some node has each file of a dataset's newest rows. The Dataset value may be of a history that the catalog has lost.
+func (s *Store) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) bool {
+	if dataset.KeepsBlocks() {
+		return false
+	}
+	defer s.shelf.beginTask()()
+	newest, p := *dataset, s.placementOf(s.view(), dataset)
+	newest.Storage = &catalog.Storage{Oldest: dataset.Storage.Newest, Newest: dataset.Storage.Newest}
+	return !slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
+		err := s.learnManifests(ctx, &newest, b)
+		files, _ := s.liveFiles(&newest, b)
+		nodes := s.locate(ctx, p, b, keysOf(files))
+		return err != nil || slices.ContainsFunc(files, func(file liveFile) bool { return nodes[file.key] == nil })
+	})
+}
+
 // lostDays returns the loaded days on which a new job could never be answered.
 func (s *Store) lostDays() (lost []LostDays) {
 	for _, dataset := range datasetsOf(s.view()) {

@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ration/internal/catalog/catalogpb"
+)
+
+// After a rollback the catalog may name files that the nodes have deleted, since a checkpoint of the lost history
+// replaced them. Their rows are then only in that history's files, so its changes of the rows are committed
+// again. journal/regaining-loads.md has the argument.
+
+// A rowsState stands for all that a dataset's files follow from. It includes no version, so two histories can share one.
+type rowsState [sha256.Size]byte
+
+func (d *Dataset) rowsState() rowsState {
+	text, _ := json.Marshal(d.Schema.Pack()) // it was read from JSON
+	text = fmt.Append(text, d.HashKey, d.History(math.MaxUint64), d.Sources, len(d.earlier))
+	if d.OnSegments() {
+		text = fmt.Append(text, d.Storage.Newest.Number, d.Storage.Newest.Manifests)
+	}
+	return sha256.Sum256(text)
+}
+
+// A lostPath is the way that one dataset's rows took in a lost history.
+type lostPath struct {
+	end *Dataset
+	// steps has the change that followed each state.
+	steps map[rowsState]*catalogpb.Entry
+}
+
+// RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.
+// findsAllFiles reports whether some node has each file of a dataset's newest rows.
+func (c *Catalog) RegainLoads(findsAllFiles func(context.Context, *Dataset) bool) {
+	c.spawn(func() {
+		for len(c.file.setAsidePaths()) > 0 {
+			if !c.sleep(resendInterval) {
+				return
+			}
+		}
+		for _, path := range c.file.pathsWith(salvagedPrefix) {
+			c.spawn(func() { c.regainFile(path, findsAllFiles) })
+		}
+	})
+}
+
+// regainFile deletes a salvaged copy once no dataset can need it. After an error it waits for the node's next start.
+func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *Dataset) bool) {
+	history, err := readHistory(path)
+	if err == nil {
+		isSettled := func(lost lostPath) bool { return c.regain(lost, findsAllFiles) }
+		for open := c.lostPaths(history); len(open) > 0; {
+			if open = slices.DeleteFunc(open, isSettled); !c.sleep(pollInterval) {
+				return
+			}
+		}
+		err = os.Remove(path)
+	}
+	if err != nil {
+		c.config.Logger.Error("cannot use a copy of the catalog that was set aside", "error", err)
+	}
+}
+
+func (c *Catalog) lostPaths(history [][]byte) (paths []lostPath) {
+	view, steps := c.FirstView(), map[rowsState]*catalogpb.Entry{}
+	for _, entry := range decodeEntries(history) {
+		next := view.replay(entry)
+		for _, before := range view.Datasets() {
+			if after := next.DatasetByID(before.ID); after != before && entry.Version > c.View().Forks.Common && after.rowsState() != before.rowsState() {
+				steps[before.rowsState()] = entry
+			}
+		}
+		view = next
+	}
+	for _, dataset := range view.Datasets() {
+		if !dataset.KeepsBlocks() {
+			paths = append(paths, lostPath{dataset, steps})
+		}
+	}
+	return paths
+}
+
+// regain leads a dataset along a lost path if only the files at its end are whole. It returns false if it is to be called again.
+func (c *Catalog) regain(lost lostPath, findsAllFiles func(context.Context, *Dataset) bool) (isSettled bool) {
+	view := c.View()
+	dataset := view.DatasetByID(lost.end.ID)
+	// A vault must have a checkpoint's files before the catalog names them.
+	if dataset == nil || lost.steps[dataset.rowsState()] == nil || view.Vault != nil || findsAllFiles(c.ctx, dataset) {
+		return true
+	}
+	if !findsAllFiles(c.ctx, lost.end) {
+		return false
+	}
+	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself: "+
+		"don't make them again", dataset.Schema.Name)
+	report := &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: loss}}
+	_, err := c.commit(c.ctx, ClusterActor, &catalogpb.Entry{Id: fmt.Appendf(nil, "regain %x", lost.end.rowsState()), Change: report})
+	for err == nil {
+		view = c.View()
+		dataset = view.DatasetByID(dataset.ID)
+		step := lost.steps[dataset.rowsState()]
+		if step == nil {
+			return true
+		}
+		_, err = c.commit(c.ctx, step.Actor, repetition(step, dataset, view.Version))
+	}
+	c.config.Logger.Warn("cannot yet repeat a lost load", "dataset", dataset.Schema.Name, "error", err)
+	return false
+}
+
+// repetition returns a lost change with the present history's versions. The catalog refuses it if the dataset's rows have changed since version.
+func repetition(lost *catalogpb.Entry, dataset *Dataset, version uint64) *catalogpb.Entry {
+	entry := &catalogpb.Entry{Change: proto.CloneOf(lost).Change}
+	switch change := entry.Change.(type) {
+	case *catalogpb.Entry_CommitLoad:
+		load := change.CommitLoad
+		load.Appends, load.BaseVersion, load.Alone = appends(load), nil, true
+		load.Begun, load.History, load.Counted = version, dataset.History(version), version
+	case *catalogpb.Entry_Checkpoint:
+		checkpoint := change.Checkpoint
+		if i := slices.IndexFunc(dataset.Loads, func(load Load) bool { return load.History == checkpoint.History }); i >= 0 {
+			checkpoint.Version = dataset.Loads[i].Version
+		}
+		checkpoint.Oldest, checkpoint.Counted = checkpoint.Number, version
+	case *catalogpb.Entry_UpdateDataset:
+		change.UpdateDataset.BaseRevision = dataset.Revision
+	case *catalogpb.Entry_Migrate:
+		change.Migrate.Counted = version
+	}
+	return entry
+}
