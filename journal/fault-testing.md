@@ -99,3 +99,15 @@ The checker's tests doctor an honest record in 47 ways that must each break exac
 Clock jumps and the loss of single messages are left to the simulation. Blocks have
 a few rows, so a scan is short, and a node dies during one mostly because it was paused first. No job waits five minutes, so promise 5 is shown
 by the named tests and by the waiting jobs that remain when the faults end.
+
+## A second reading of the tests that moved from blocks to segments
+
+A reader who had not changed them compared each with its earlier form. Three had become weaker, and are tightened.
+
+| Test | What had slipped | Now |
+|---|---|---|
+| The storm's "corrupt blocks" | It flipped one file in 50. Among thousands of blocks that was many, and among some dozens of segments often none. | One file for certain, and one in 8 of the rest |
+| `TestANodeThatMissedALoadIsNotHealthyWithoutItsBlocks` | It compared numbers of files, and replaced segments that were not yet deleted could stand in for absent ones. | It compares names. |
+| `awaitDeletion`, before an answer is stranded | It watched only the first file. One bucket's manifest says nothing of the others. | It waits for all. |
+
+`TestDataFromALaterReleaseStopsTheNodeAndIsLeftAlone` lost its two cases of blocks, since a new cluster has none. `blockstore` has its own test of that. The other changes are as strict as before.

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"ration/client"
@@ -29,11 +30,13 @@ func TestANodeThatMissedALoadIsNotHealthyWithoutItsBlocks(t *testing.T) {
 			}
 			return nil
 		})
-		have := len(s.RowFiles(node, ".segment"))
+		had := s.RowFiles(node, ".segment")
 		s.answer(s.job(0, client.Range{First: next, Last: next}), node) // so it knows of the load
 		s.awaitHealthy()
-		if want := len(s.RowFiles(node, ".segment")); have < want {
-			t.Fatalf("the cluster was healthy when node %d had %d of its %d blocks", node, have, want)
+		// Names are compared, since replaced files that are not yet deleted would pad a count.
+		late := slices.DeleteFunc(s.RowFiles(node, ".segment"), func(path string) bool { return slices.Contains(had, path) })
+		if len(late) > 0 {
+			t.Fatalf("the cluster was healthy when node %d lacked %d of its files", node, len(late))
 		}
 	}
 }

@@ -85,8 +85,10 @@ func wantUnavailable(t *testing.T, cluster *clustertest.Cluster, through int, re
 
 func awaitDeletion(t *testing.T, paths []string) {
 	clustertest.Await(t, func() error {
-		if _, err := os.Stat(paths[0]); err == nil {
-			return fmt.Errorf("%s is still there", paths[0])
+		for _, path := range paths {
+			if _, err := os.Stat(path); err == nil {
+				return fmt.Errorf("%s is still there", path)
+			}
 		}
 		return nil
 	})

@@ -82,8 +82,10 @@ var faults = []fault{
 	}},
 	{name: "corrupt blocks", losesData: true, inject: func(s *storm, node int, _ *record.Event) {
 		s.Kill(node)
-		for _, path := range s.RowFiles(node, RowSuffixes...) {
-			if below(50) == 0 {
+		paths := s.RowFiles(node, RowSuffixes...)
+		surely := below(max(len(paths), 1))
+		for i, path := range paths {
+			if i == surely || below(8) == 0 {
 				s.log.Fail(Corrupt(path))
 			}
 		}
