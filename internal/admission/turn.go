@@ -67,6 +67,15 @@ func (c *Controller) Read(ctx context.Context) (end func(), err error) {
 // TryRead is Read for work that a reply can do without. It returns nil if it would have to wait.
 func (c *Controller) TryRead(ctx context.Context) *Hold { return c.reads.TryTake(ctx, 1) }
 
+// TakeGiant waits for the turn of a job that needs over half of Memory, and returns nil for any other.
+// Memory would count such a job as a fifth, and let in four at once. So they run one at a time.
+func (c *Controller) TakeGiant(ctx context.Context, bytes int64) (*Hold, error) {
+	if bytes <= c.Memory.capacity/2 {
+		return nil, nil
+	}
+	return c.giants.Take(ctx, 1)
+}
+
 // MostScanBytes returns the memory that a scan should keep within. Twice that is what the stored columns and the kernel leave.
 func (c *Controller) MostScanBytes() int64 { return c.config.MemoryBytes * 3 / 16 }
 

@@ -85,6 +85,27 @@ func TestLargeScansWaitForTheirWholeMemoryAndOneUserLeavesRoom(t *testing.T) {
 	})
 }
 
+func TestJobsThatNeedMostOfTheMemoryRunOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, running := newController(), make(chan *Hold, 3)
+		for user := range uint32(cap(running)) {
+			go func() {
+				hold, _ := c.TakeGiant(as(t, 1+user), c.Memory.capacity)
+				running <- hold
+			}()
+		}
+		for range cap(running) {
+			if synctest.Wait(); len(running) != 1 {
+				t.Fatalf("%d run at once", len(running))
+			}
+			if _, err := c.TakeGiant(as(t, 9), c.Memory.LargestTake()); err != nil {
+				t.Errorf("a smaller job got %v", err)
+			}
+			(<-running).Release()
+		}
+	})
+}
+
 func TestAShortPlanDoesNotWaitOutAWideScansStint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, planned := newController(), new(atomic.Bool)

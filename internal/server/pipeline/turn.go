@@ -11,13 +11,20 @@ import (
 type turn struct {
 	place  *admission.Hold // in the window, or among the background jobs
 	memory *admission.Hold
+	giant  *admission.Hold
 	// ctx is for the work that follows the charge. leave ends it.
 	ctx   context.Context
 	leave func()
 }
 
 func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
-	t.memory, err = s.Admission.Memory.Take(ctx, s.Blocks.ScanBytes(plan.Work.Scan)+plan.Work.ReleaseBytes)
+	bytes := s.Blocks.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes
+	if t.giant, err = s.Admission.TakeGiant(ctx, bytes); err == nil {
+		t.memory, err = s.Admission.Memory.Take(ctx, bytes)
+	}
+	if err != nil {
+		t.giant.Release()
+	}
 	return err
 }
 
@@ -25,6 +32,7 @@ func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) 
 // disk lets fewer jobs in only once their answers fill the memory.
 func (t *turn) computed(answerBytes int) {
 	t.place.Release()
+	t.giant.Release()
 	t.memory.Shrink(int64(answerBytes))
 	if t.leave != nil {
 		t.leave()
