@@ -46,6 +46,9 @@ func (d *Dataset) CheckNotRetired(days day.Range) error {
 	return nil
 }
 
+// HasErasedSince reports whether patients were erased after a version.
+func (d *Dataset) HasErasedSince(version uint64) bool { return d.erased > version }
+
 // MayHaveLostErasures reports whether lost files were given up since the last erasure. A list of erased patients may have been among them.
 func (d *Dataset) MayHaveLostErasures() bool { return d.erased != 0 && d.Storage.gaveUp > d.erased }
 

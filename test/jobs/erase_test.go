@@ -127,10 +127,14 @@ func TestAnErasureKeepsSharedTablesAndTellsASourceNothing(t *testing.T) {
 		}
 		return nil
 	})
+	before, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1"))
+	if clustertest.Must(t, err); bytes.Contains(c.stored(before.ID), []byte("erased")) {
+		t.Errorf("before the erasure the job got %s", c.stored(before.ID))
+	}
 	spent := c.spent()
 	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
 	free, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1"))
-	if clustertest.Must(t, err); !bytes.Contains(c.stored(free.ID), []byte("shared tables")) {
+	if clustertest.Must(t, err); !bytes.Contains(c.stored(free.ID), []byte("still counts them")) {
 		t.Errorf("after the erasure the job got %s", c.stored(free.ID))
 	}
 	if now := c.spent(); !slices.Equal(now, spent) {

@@ -57,6 +57,7 @@ type purchase struct {
 	key      uint64
 	cost     privacy.Rho
 	variance float64
+	version  uint64               // of the data that it read
 	revision uint64               // of the schema
 	answer   *client.StoredAnswer // nil if the job was abandoned
 
@@ -73,7 +74,7 @@ func purchaseOf(job *client.Job) (*purchase, error) {
 	}
 	p.key, p.variance = Key(p.Name), noises[0].Variance()
 	if release := job.Release; release != nil && release.Stored != nil {
-		p.answer = release.Stored
+		p.answer, p.version = release.Stored, release.Data.Version
 		p.named = receipt.Purchase{Series: job.ID[:strings.LastIndexByte(job.ID, '.')], Day: p.From, Mark: ledger.AnswerMark(release.Nonce, p.answer.SHA256[:])}
 	}
 	return p, nil
