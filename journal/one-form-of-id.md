@@ -34,6 +34,9 @@ The same form tells a title from a row: several words above the header are an ID
 The default form was at first worked out from a list of every outline in the file. It fixed every length that didn't vary there, so a feed of `H12-93` stopped on 361 nights of 365, from `H12-102` on.
 Now one ID gives a few candidates, each with one number of free length, and the other IDs rule candidates out. `x23-0` and later `x100-0` still stop, because two free lengths would let a moved hyphen in.
 
+Those candidates still depended on the ID that was read first, and the parts of a large file are read in any order: a file of `x1-0` to `x100-25` loaded or stopped by chance. Now every ID of a file gives the same verdict.
+All numbers may be free only if *some* ID has one digit in each. After a first load of `x23-10`, a later `x231-0` may be a new patient or a moved hyphen. So a second number that grows stays a stop, which names the flag that ends it.
+
 No form can see [rounding](rounded-ids.md), nor a change of spelling in the very load that settles an older dataset's form.
 
 ## Size
@@ -43,6 +46,7 @@ No form can see [rounding](rounded-ids.md), nor a change of spelling in the very
 | 0.3.0 | `idform` 314, `ids` 257, `oldids` 130, `scientific` 97, `rounding` 94, `joined` 83 | 975 |
 | With outlines | `ids` 166, `idsettle` 153, `iddamage` 120, `idform` 109, `iddefault` 89, `scientific` 44 | 681 |
 | With candidates | `idsettle` 179, `ids` 166, `idform` 119, `iddamage` 109, `scientific` 44 | 617 |
+| In any order of IDs | `idsettle` 195, `ids` 166, `idform` 121, `iddamage` 109, `scientific` 44 | 635 |
 
 The aim was half, and this misses it. Another 85 lines, which categories use too, moved to `number.go`, `lostcodes.go` and `typography.go`, and `draftids.go` adds 75 for the proposal.
 The three frozen spellings take 210 lines, and no form can see rounding. Comparing shapes, which took `idform` and `joined`, is gone.

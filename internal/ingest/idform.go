@@ -96,7 +96,7 @@ var (
 
 // defaultForms returns the forms that a dataset which declares none may take from one ID, the best first. The ID must be made
 // of numbers, UUIDs or long hashes, and fixed text. One number may have any length: so a counter can grow, and a moved hyphen
-// still changes a fixed length. Numbers of one digit are all taken for counters.
+// still changes a fixed length. The first form frees every number, and is only for IDs that count up from one digit each.
 func defaultForms(id string) (forms []string) {
 	strict := plainParts.ReplaceAllStringFunc(id, func(part string) string {
 		if part = strings.TrimPrefix(part, "-"); allDigits([]byte(part)) && len(part) != uuidDigits {
@@ -109,11 +109,13 @@ func defaultForms(id string) (forms []string) {
 	if !plainForm.MatchString(strict) || strings.Contains(strings.ToLower(id), "xxx") {
 		return nil
 	}
-	if loose := strings.NewReplacer("<digits:1>", "<number>", "<hex:32>", "<uuid>").Replace(strict); loose != strict {
-		forms = append(forms, loose)
+	forms = []string{strings.ReplaceAll(digitParts.ReplaceAllString(strict, "<number>"), "<hex:32>", "<uuid>")}
+	forms = append(forms, strings.Replace(strings.ReplaceAll(strict, "<hex:32>", "<uuid>"), "<digits:1>", "<number>", 1))
+	if forms[1] == strict {
+		forms = forms[:1]
 	}
 	for _, at := range slices.Backward(digitParts.FindAllStringIndex(strict, -1)) {
 		forms = append(forms, strict[:at[0]]+"<number>"+strict[at[1]:])
 	}
-	return append(slices.Compact(forms), strict)
+	return append(forms, strict)
 }

@@ -82,6 +82,19 @@ func TestTheFirstLoadSettlesAPlainForm(t *testing.T) {
 	}
 }
 
+func TestTheDefaultFormDoesNotDependOnWhichIDIsReadFirst(t *testing.T) {
+	for want, ids := range map[string][]string{
+		"x<number>-<number>": {"x1-0", "x23-0", "x100-25", "x2-25"}, "<number>-<digits:2>": {"1-23", "12-23"},
+		"": {"1-1-2025", "12-34-2025"}, "H<digits:1>-<number>": {"H1-2345", "H1-9999", "H2-10000"},
+	} {
+		for first := range ids {
+			if form, err := formOf(t, schema.OneFormIDRules, Options{}, slices.Concat(ids[first:], ids[:first])...); form.Form != want {
+				t.Errorf("from %s on: got %q, %v", ids[first], form.Form, err)
+			}
+		}
+	}
+}
+
 func TestADeclaredFormKeepsItsIDsApartAndTakesNoOthers(t *testing.T) {
 	for form, c := range map[string]struct{ people, others string }{
 		"<hex:3>":              {"a01 0a1 001 1e5", "a1 0xa01 g01"},

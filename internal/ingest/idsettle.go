@@ -124,16 +124,26 @@ type formGuess struct {
 	texts    []string
 	forms    []form
 	ruledOut []atomic.Bool // some ID doesn't have that form
+	smallest []form        // the first of them, with one digit for each number
+	counts   atomic.Bool   // some ID has that
 }
 
 // best returns the best form that every ID so far has had, or "".
 func (g *formGuess) best() string {
 	for i, text := range g.texts {
-		if !g.ruledOut[i].Load() {
+		if !g.ruledOut[i].Load() && (i > 0 || g.counts.Load()) {
 			return text
 		}
 	}
 	return ""
+}
+
+// check is for the end of a file, since any ID may yet show that the numbers are counters.
+func (g *formGuess) check() error {
+	if g.texts != nil && g.best() == "" {
+		return fmt.Errorf("more than one number in an ID varies in length, %w", errNoDefaultForm)
+	}
+	return nil
 }
 
 // guessForm rules out the default forms that an ID doesn't have, and fails if none is left.
@@ -141,23 +151,29 @@ func (c *coder) guessForm(written, spelled []byte, isBytes bool) error {
 	guess := &c.plan.guess
 	guess.once.Do(func() {
 		if guess.texts = defaultForms(string(plainText(written))); isBytes && c.ids.folds && len(written) != uuidDigits && !startsWithUUID(written) {
-			guess.texts = []string{fmt.Sprintf("<hex:%d>", len(written))}
+			guess.texts = slices.Repeat([]string{fmt.Sprintf("<hex:%d>", len(written))}, 2)
 		} else if guess.texts == nil {
 			guess.texts = defaultForms(string(spelled))
 		}
 		guess.forms, guess.ruledOut = parseForms(strings.Join(guess.texts, "|")), make([]atomic.Bool, len(guess.texts))
+		guess.smallest = parseForms(strings.ReplaceAll(cmp.Or(guess.texts...), "<number>", "<digits:1>"))
 	})
+	if !guess.counts.Load() && c.ids.fits(guess.smallest, written, written) {
+		guess.counts.Store(true)
+	}
+	err := errNoDefaultForm
 	for i := range guess.forms {
-		if !guess.ruledOut[i].Load() && !c.ids.fits(guess.forms[i:i+1], written, spelled) {
+		if !guess.ruledOut[i].Load() && c.ids.fits(guess.forms[i:i+1], written, spelled) {
+			err = nil
+		} else if !guess.ruledOut[i].Load() {
 			guess.ruledOut[i].Store(true)
 		}
 	}
-	if guess.best() == "" {
-		return errors.New("and the IDs are not all numbers or UUIDs written alike, so one person could be stored as two; correct the export if they are " +
-			`masked or mixed, or else declare their form with id_form in the schema's unit or with --id-form; "ration dataset draft" proposes one`)
-	}
-	return nil
+	return err
 }
+
+var errNoDefaultForm = errors.New("and the IDs are not all numbers or UUIDs written alike, so one person could be stored as two; correct the export if they are " +
+	`masked or mixed, or else declare their form with id_form in the schema's unit or with --id-form; "ration dataset draft" proposes one`)
 
 // ErrFormChanged means that a file has to be read again.
 var ErrFormChanged = errors.New("another load has meanwhile settled the form of this dataset's IDs; load again")

@@ -4,6 +4,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -136,7 +137,7 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 			return err
 		}
 	}
-	if err := d.checkJoined(workers); err != nil {
+	if err := cmp.Or(plan.guess.check(), d.checkJoined(workers)); err != nil {
 		return err
 	}
 	d.clamps = gatherClamps(workers)

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey
 	if err == nil && len(hashes) == 0 {
 		err = errors.New("the file lists no patient")
 	}
-	if err == nil {
+	if err = cmp.Or(err, p.guess.check()); err == nil {
 		form, err = (&Days{plan: p, hasIDs: true}).IDForm(options.IDForm)
 	}
 	slices.Sort(hashes)
