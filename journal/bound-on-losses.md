@@ -26,8 +26,8 @@ except for a file whose rows of the day hash as an earlier file's did, or which 
 it lacks rows that an earlier file lost and loses others. That still stopped two senders who each sent three growing nights: a loss of 1.2% was counted as 3.0%, since neither repeats *every* stored row.
 So a file that repeats exactly as many rows as an earlier file had is taken to contain that one. Other overlaps are counted too high.
 
-Only the loader sees the file, so the cluster takes its counts on trust. A false count makes a false note, and costs no privacy. A loader that sends none, as
-that of 0.3.0, leaves its days *unmeasured* until they are replaced. Its uploads are those of a file that never had the dropped rows, so no node can tell the two apart.
+At first only the loader saw the dropped rows, so one that sent no counts passed the bound. Now [the holders apply the limits and count for themselves](loads-that-do-not-collide.md#what-a-loader-can-still-misstate), and
+a loader of an earlier release is refused. Only clamped values are still counted by the loader, and a commit without those counts is refused. A false count of them makes a false note, and costs no privacy.
 
 With named sources, each source has its own totals and `trim.Bound.Check` runs on them unchanged.
 

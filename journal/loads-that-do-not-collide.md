@@ -63,6 +63,23 @@ source's losses to other sources stop nothing, and those are the losses that the
 - Either outcome is in the auditors' record, under the user's name, before the user hears it. A load that passes also leaves its made-up rows under that source.
 - After ten stops within a day, the user's loads are refused without a trial.
 
+**Checked** by a second reader, who tried to make a token's outcome depend on its own rows alone. No design has all three of these:
+
+1. The limits on a patient count all sources together. Otherwise prices grow with the number of sources.
+2. No answer has lost more than its stated bound.
+3. A sender is told truly whether its rows are in.
+
+Take a file that loses exactly what is allowed, and one row more if P's day is full. By 1 that row can't be kept, by 2 the file then can't go in, and by 3 its sender hears so. If P's day is free, a design that refuses the file too
+must refuse every file that *could* pass the bound, which is any of over 200 rows.
+
+| Tried | Why it is no fix |
+|---|---|
+| Judge the file alone | That gives up 2, also for a source's own losses: each night of a dialysis unit passes by itself. |
+| Say "received" either way, and tell only the steward of a stop | That gives up 3, so a feed loses nights with exit 0. The days that exist, and the time of the reply, would still tell. |
+| Noise on the bound | The guards on repeats and on keys tell exactly whether a row was stored. |
+
+Those guards also let a source choose which answer is the stop: a row that was dropped has no key to clash with. So ten a day bounds its *wrong guesses*, and not the patients whom it confirms.
+
 A source also learns the schema, the loaded days, and the form of the dataset's IDs. The time of its commit follows the size of the loads ahead of it. It can't change the bound on losses, or add to the form of IDs.
 
 ## When a source's own file may remove rows

@@ -23,6 +23,9 @@ Appointments fill their hours alike, so foreign midnights must now also be over 
 What passes unseen: fewer than five foreign midnights in a file, and midnights that are under a third of a day that also has real times. Three dates from Berlin are the same bytes as three visits at 23:00 UTC,
 so any rule that stops the one stops the other.
 
+**Checked** by a second reader. That is sound, but it is no proof that the wrong day can't be avoided: the first option above stops both files. It holds only given that sound files with offsets load without a flag,
+as they have since 0.1.0. Stopping just those whose times are *all* some zone's midnight would stop most files of one appointment on the hour, and would still miss a date among real times.
+
 ## Zone rules
 
 Go prefers the machine's zone files to the copy in `time/tzdata`, and has no way to ask for that copy. So `internal/schema/zones` embeds its own. It also lets the rules be newer than the compiler's,

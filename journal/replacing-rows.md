@@ -21,6 +21,10 @@ One case remains. Two senders share a user, neither appends, and the second has 
 counts the changed rows. Named sources would end it. The same holds if both append and their rows are equal in every declared column: the second file is then, byte for byte, the first sender's
 fuller export. In both cases the cluster gets the same requests from a sound history and from a wrong one, so no rule can stop only the wrong one.
 
+**Checked** by a second reader. It is sound, and extends to two users who append: a colleague who sends the same feed's fuller export makes those very requests. A rule could stop both histories, but then every
+overlapping night and every correction needs a flag, which the table above rejects. A declared [key](one-row-for-a-key.md) ends the case of appends, since two visits' keys then differ or stop the load.
+The argument also shows more than was claimed. Even under named sources, two people with one ID are the same bytes as one person who went to both hospitals, so they count as one patient.
+
 ## Mistakes that can't be undone
 
 A mistyped `--from` creates years of empty days, and misdated rows use up their patients' days. Undoing either is safe only if no job has read those days or ever will. A

@@ -37,3 +37,11 @@ So the threshold only trades one error for the other. Two such IDs pass, and so 
 
 Likewise, a file in which half of the IDs end in `00` may be half rounded, or may list families whose first member has the suffix `00`. With every second row rounded, IDs of 7 and 8 digits
 still load, and so do those of 9 after a `float32`. IDs that all go up in tens are stopped, since a stop can be undone and a split patient can't.
+
+**Checked** by a second reader. The argument is sound, given that a sound file of a few rows loads without a flag. Two attempts to break it:
+
+- *The cluster knows more than the file.* It could be asked whether one of the nine IDs that round to a new one is stored. But a counter's IDs are neighbours, so that is true of most sound ones. And the rounded ID may
+  come first, or be the only spelling ever seen of two people. Both histories then still send the same bytes.
+- *Stop both.* That ends the error, and stops one in ten sound files of one long ID, as the table above shows. Scripts would then carry `--trust-ids`, which also hides the large cases.
+
+One miss is outside the argument. Past a file's first 4,096 lines only every 61st ID is weighed until one shows a sign, so a stretch of under 61 rounded IDs there can pass, though its odds would stop it.

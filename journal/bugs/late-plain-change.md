@@ -15,3 +15,6 @@ and held up. In another it is made after the limit of 0 is confirmed. The node g
 | Refuse a plain change for a minute after another to the same thing | A script's second change would fail, and a longer delay would still pass. |
 
 **Test.** `TestAPlainChangeNeverOverwritesAGuardedOne`.
+
+**Checked** by a second reader. It is sound while a second plain change to one setting must apply. A plain request has nothing that orders it: a `Date` header is optional and set by the client's clock, and the proxy's
+connection is as new as a fresh one. Refusing a value that the setting has had before fails too, since the late request's value need never have applied.
