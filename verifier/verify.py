@@ -1036,9 +1036,13 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             sealed["terms"] = sha256(canonical(terms).encode()).hex()
         seal, version = sha256(canonical(sealed).encode()), int(release["data_version"])
         analyst, job = str(signed["analyst"]), str(signed["job"])
-        shown = sha256(bytes.fromhex(release.get("nonce", "") + release["answer_sha256"]))[:MARK_BYTES]
+        whole = release.get("whole_sha256") if signed["format"] == 4 and not bought else None
+        if whole and charge:
+            raise ValueError("it is an excerpt of another answer, and yet has a charge of its own")
+        paid_for = whole or release["answer_sha256"]
+        shown = sha256(bytes.fromhex(release.get("nonce", "") + paid_for))[:MARK_BYTES]
         part = None
-        if signed["format"] == 4 and not bought:
+        if signed["format"] == 4 and not bought and (not whole or "slice" in release):
             part = read_slice(release["slice"], release["catalog_version"], cost)
         logged = int(release.get("catalog_version", 0))
         fields = analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part

@@ -198,7 +198,7 @@ func describeOffer(offer *client.Offer) string {
 	if free := offer.Free; free != nil {
 		for flag, amount := range map[string]string{"error": free.Error.String(), "epsilon": free.Epsilon.String(), "rho": free.Rho.String()} {
 			if amount != "" {
-				text += fmt.Sprintf("Shared tables answer it free with --%s %s.\n", flag, amount)
+				text += fmt.Sprintf("It is free with --%s %s.\n", flag, amount)
 			}
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"ration/internal/privacy"
 )
 
-// FreeOffer says at which accuracy shared tables would answer a job. It has the one amount that the request had.
+// FreeOffer says at which accuracy a job would be free, from shared tables or from an earlier answer. It has the one amount that the request had.
 type FreeOffer struct {
 	Error   json.Number   `json:"error,omitempty" doc:"Ask with this error, and the job is free."`
 	Epsilon json.Number   `json:"epsilon,omitempty" doc:"Ask with this epsilon, and the job is free."`

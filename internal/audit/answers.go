@@ -93,7 +93,7 @@ func (v *verifier) sealUseOf(line uint64, opened *receipt.Opened) sealUse {
 	release := opened.Release
 	return sealUse{
 		seal: shorten(opened.Seal[:]), line: line, terms: v.signedTerms(release),
-		reuse: opened.Charge == nil, answer: ledger.AnswerMark(release.Nonce, release.AnswerSHA256[:]), forgettable: v.mayBeForgotten(opened),
+		reuse: opened.Charge == nil, answer: ledger.AnswerMark(release.Nonce, release.PaidSHA256()), forgettable: v.mayBeForgotten(opened),
 	}
 }
 

@@ -63,7 +63,7 @@ type estimator struct {
 
 	halfWidth, totalMargin               float64
 	rowsMargin, sumMargin, squaresMargin float64
-	ranks                                []estimate // by group, for a quantile
+	given                                []estimate // by group, for a quantile or for a mean in an excerpt
 }
 
 func newEstimator(a *aggregate, noises []privacy.Noise, noisy [][]privacy.Int128) estimator {
@@ -81,13 +81,13 @@ func (e *estimator) estimate(group int) estimate {
 	if e.empty && e.kind != summed {
 		return estimate{expr.Null, expr.Only(expr.Null)}
 	}
-	switch e.kind {
-	case averaged:
+	switch {
+	case e.given != nil:
+		return e.given[group]
+	case e.kind == averaged:
 		return e.mean(group)
-	case spread:
+	case e.kind == spread:
 		return e.variance(group)
-	case ranked:
-		return e.ranks[group]
 	}
 	return e.total(group, e.totalMargin)
 }

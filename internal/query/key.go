@@ -80,10 +80,7 @@ func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d dimension, ok bo
 	if len(keys) > 1 || keys[0].Op != expr.Variable {
 		return p.partition(keys, MaxGroups, slots...)
 	}
-	d.key = column.Key{Column: variable - 1, Groups: int(p.size(variable))}
-	if p.isNullable(variable) {
-		d.key.Groups++
-	}
+	d.key = p.plainKey(variable - 1)
 	if p.omitsGroups {
 		all := complement(nil, uint32(d.key.Groups))
 		if codes := intersection(all, p.allowed(p.where, variable)); len(codes) > 0 && !slices.Equal(codes, all) {

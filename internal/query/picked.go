@@ -122,3 +122,6 @@ func (p *Plan) emptyRowsNotes(rows int, mayBeEmpty func(row int) bool) []string 
 	}
 	return []string{"Rows that may be empty, counted from 1: " + strings.Join(runs, ", ") + "."}
 }
+
+// PricedError returns the error that buys the plan's noise if no rows are picked. It is empty if the cost was not given as an error.
+func (p *Plan) PricedError() json.Number { return p.pricedError }

@@ -11,6 +11,7 @@ package query
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,15 +60,17 @@ type Plan struct {
 	digest        [sha256.Size]byte // see boundStatement
 	normalForm    [sha256.Size]byte
 	rules         expr.Rules
-	shared        *SharedTable // set if the plan buys one
+	shared        *SharedTable   // set if the plan buys one
+	where         *column.Filter // of the scan, but for its slice
 	dimensions    []dimension
 	statistics    []statistic // one for each of Noises
 	aggregates    []aggregate
 	trees         []quantileTree
 	partialRows   partialRows
-	cutEnds       ends    // at which samplers 1 and 2 find a period cut short
-	quotientError float64 // that was promised for the means and rates, or 0
-	lopsided      bool    // it has a comparison that earlier releases gave to two evaluators, which could leak
+	cutEnds       ends        // at which samplers 1 and 2 find a period cut short
+	quotientError float64     // that was promised for the means and rates, or 0
+	pricedError   json.Number // see PricedError
+	lopsided      bool        // it has a comparison that earlier releases gave to two evaluators, which could leak
 
 	// These read the variables from firstSlot on: the aggregates, then the keys.
 	outputs     []output
@@ -104,7 +107,6 @@ type planner struct {
 
 	tree   *syntax.Select
 	source source
-	where  *column.Filter
 	merged int // see mergedDays
 
 	bindSteps int // left

@@ -59,6 +59,7 @@ func (p *planner) price(ask privacy.Ask, forTime privacy.TimePrice) {
 		ask = p.payForPicking(ask, func(narrower privacy.Ask) { sensitivities = p.calibrate(narrower, forTime) })
 	}
 	p.TimeCost, p.Scan.Jitter = forTime.Part(p.Cost), forTime.Jitter(p.Cost)
+	p.pricedError = ask.Error
 	p.nameQuestion(ask, sensitivities, forTime)
 }
 

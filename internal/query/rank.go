@@ -144,7 +144,7 @@ func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy
 		noisy.levels[i] = noisyLevel{span: span, counts: make([]privacy.Int128, families*t.fanout)}
 	}
 	for _, a := range t.aggregates {
-		estimators[a].ranks = make([]estimate, groups)
+		estimators[a].given = make([]estimate, groups)
 	}
 	margins, stride := make([]float64, len(t.aggregates)), len(cells)/groups
 	for i, a := range t.aggregates {
@@ -161,7 +161,7 @@ func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy
 			noises[t.firstLevel+i].Add(level.counts, source)
 		}
 		for i, a := range t.aggregates {
-			estimators[a].ranks[group] = noisy.quantile(estimators[a].aggregate, margins[i])
+			estimators[a].given[group] = noisy.quantile(estimators[a].aggregate, margins[i])
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -51,12 +52,26 @@ func TestPrintingAndThenCollectingPaysOnce(t *testing.T) {
 	}
 	f.expectSpent("2")
 	f.expect(c, "SET ration.intervals = on;"+sorted+" LIMIT 21", "")
+	f.awaitNotice("which makes a job of its own")
+	f.expectSpent("2")
+
+	// The top rows need less noise for the same error, whichever comes first.
+	const top = "SELECT age, COUNT(*) " + week + " GROUP BY age ORDER BY 2 DESC"
+	f.expect(c, "SET ration.error = 5;"+top+" LIMIT 21", "")
 	f.awaitNotice("the intervals are widened")
+	spent := f.spent().String()
+	f.expect(c, top+";"+top+" LIMIT 6", "")
+	f.expectSpent(spent)
+	f.expect(c, "SET ration.error = 50;"+top, "")
+	paid := f.spent()
+	f.expect(c, top+" LIMIT 6; SET ration.rho = 1", "")
+	f.awaitNotice("their error is above")
+	f.expectSpent(paid.String())
 
 	f.Run("dataset", "policy", "visits", "--reuse", "anyone")
 	f.Run("query", count+"GROUP BY sex LIMIT 2", "--rho", "1")
 	f.expect(c, count+"GROUP BY sex LIMIT 2", "")
-	f.expectSpent("4")
+	f.expectSpent((paid + privacy.One).String())
 }
 
 func manyCounts(queries int) (script string) {

@@ -96,7 +96,12 @@ func (o *Opened) readRelease(release canonical.Value, format uint64) (err error)
 			o.Release.RequestSHA256 = sha256.Sum256(o.Request)
 		}
 	}
-	if format == FormatV4 {
+	if whole := release.Get("whole_sha256"); format == FormatV4 && whole.Present() {
+		if o.Release.WholeSHA256 = new(whole.Hash())[:]; o.Charge != nil {
+			return errors.New("it is an excerpt of another answer, and yet has a charge of its own")
+		}
+	}
+	if format == FormatV4 && (o.Release.WholeSHA256 == nil || release.Get("slice").Present()) {
 		o.Release.Sliced, err = ReadSlice(release.Get("slice"), o.Release.Cost)
 	}
 	return err

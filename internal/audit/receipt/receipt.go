@@ -28,7 +28,7 @@ const (
 	FormatV2 = 2
 	// FormatV3 also seals the plan and the request: see Terms.
 	FormatV3 = 3
-	// FormatV4 is for a release that was charged on a slice, or comes from shared tables. Any other keeps format 3.
+	// FormatV4 is for a release that was charged on a slice, comes from shared tables, or is an excerpt. Any other keeps format 3.
 	FormatV4 = 4
 )
 
@@ -52,6 +52,16 @@ type Release struct {
 	Sliced slicing.Part
 	// Purchases, from AppendPurchases, is set for an answer from shared tables. That has no cost, noise, nonce or plan.
 	Purchases []byte
+	// WholeSHA256 is set for an excerpt. It is of the answer that the charge paid for, which the other fields describe.
+	WholeSHA256 []byte
+}
+
+// PaidSHA256 returns the hash of the answer that the release's charge paid for.
+func (r Release) PaidSHA256() []byte {
+	if r.WholeSHA256 != nil {
+		return r.WholeSHA256
+	}
+	return r.AnswerSHA256[:]
 }
 
 // Seal returns the hash that the ledger logs with the release's charge.
@@ -70,7 +80,7 @@ func (r Release) Seal() []byte {
 
 func (r Release) format() int64 {
 	switch {
-	case r.Purchases != nil:
+	case r.Purchases != nil || r.WholeSHA256 != nil:
 		return FormatV4
 	case r.Nonce == nil:
 		return FormatV1
@@ -102,10 +112,13 @@ func (r Release) append(json []byte) []byte {
 		json = hex.AppendEncode(append(json, `,"plan":"`...), r.Plan)
 		json = append(hex.AppendEncode(append(json, `","request_sha256":"`...), r.RequestSHA256[:]), '"')
 	}
-	if r.format() == FormatV4 && r.Purchases == nil {
+	if r.format() == FormatV4 && r.Sliced.Slice != "" {
 		json = AppendSlice(append(json, `,"slice":`...), r.Sliced)
 	}
 	json = r.Days.Last.Append(append(json, `,"to":"`...))
+	if r.WholeSHA256 != nil {
+		json = hex.AppendEncode(append(json, `","whole_sha256":"`...), r.WholeSHA256)
+	}
 	return append(json, `"}`...)
 }
 

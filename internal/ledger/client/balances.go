@@ -60,6 +60,10 @@ type Prospect struct {
 	// Stored is nil or can be read.
 	Reusable bool
 	Stored   *StoredAnswer
+	// Whole, if it is not Reusable, is a release that its answer can be an excerpt of.
+	Whole *Release
+	// Coarser and CoarserWholes have the scales of all that its first search and its Wholes could find.
+	Coarser, CoarserWholes []privacy.Scales
 	// Verdict says why it could not be charged, or is nil.
 	Verdict *budget.Verdict
 	// Open is how many times its cost its days would take from its analyst.
@@ -87,6 +91,15 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 		prospect.Reusable = prospect.Reusable || reply.GetReusable() != nil
 		if reply.GetReusable().GetAnswerSha256() != nil {
 			prospect.Stored = storedIn(reply.Reusable)
+		}
+		if reply.GetSource() != nil {
+			prospect.Whole = wholeIn(reply)
+		}
+		for _, scales := range reply.GetCoarser() {
+			prospect.Coarser = append(prospect.Coarser, scales.Value())
+		}
+		for _, scales := range reply.GetCoarserWholes() {
+			prospect.CoarserWholes = append(prospect.CoarserWholes, scales.Value())
 		}
 	}
 	return prospect, nil

@@ -26,7 +26,9 @@ type Request struct {
 	// Without searches, the job takes a release that has its Fingerprint and no larger NoiseSize.
 	Searches []Search
 	Scales   privacy.Scales
-	Reuse    bool
+	// Wholes finds the answers that the job's can be an excerpt of. If its own answer is such a one, it is also filed as Whole says.
+	Wholes, Whole Search
+	Reuse         bool
 	// ReuseOnly has a new job refused unless it is free. The ledger does not store it.
 	ReuseOnly bool
 	Patience  time.Duration
@@ -38,7 +40,7 @@ type Request struct {
 	Data Pin
 	// Plan is the hash of the logical plan. It is nil for a job from before format 3.
 	Plan []byte
-	// Derived is set if shared tables answer the job. It then ends as Reused.
+	// Derived is set if the node has worked the answer out from released ones. It then ends as Reused.
 	Derived *Derived
 }
 
@@ -145,6 +147,8 @@ type Release struct {
 	Compressed bool
 	// Purchases is set for an answer from shared tables, which no charge of its own paid for. See Derived.
 	Purchases []byte
+	// Whole is set for an excerpt, which is Inline. It is the answer that the charge paid for.
+	Whole *StoredAnswer
 }
 
 // StoredAnswer says where the answer store has an answer.
@@ -167,16 +171,24 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
+		Wholes: r.Wholes.message(), Whole: r.Whole.message(),
 	}
 }
 
 func (r *Request) searchMessages() (searches []*pb.Search) {
 	for _, search := range r.Searches {
 		if r.Reuse {
-			searches = append(searches, &pb.Search{Fingerprints: search.Fingerprints, Limits: pb.NewScales(search.Limits)})
+			searches = append(searches, search.message())
 		}
 	}
 	return searches
+}
+
+func (s Search) message() *pb.Search {
+	if s.Fingerprints == nil {
+		return nil
+	}
+	return &pb.Search{Fingerprints: s.Fingerprints, Limits: pb.NewScales(s.Limits)}
 }
 
 func (r *Request) key() *pb.JobKey { return &pb.JobKey{Analyst: uint32(r.Claim.Analyst), Id: r.ID} }
@@ -203,6 +215,9 @@ func JobOf(record, source *pb.Record) *Job {
 	} else {
 		job.Release = releaseOf(paid)
 	}
+	if excerpt, release := record.Job.Derived, job.Release; excerpt != nil && source != nil && release != nil {
+		release.Whole, release.Stored, release.Inline, release.Compressed = release.Stored, nil, excerpt.Answer, excerpt.Compressed
+	}
 	return job
 }
 
@@ -216,7 +231,7 @@ func (j *Job) Cost() privacy.Rho {
 
 // Elsewhere reports whether another node is computing the answer.
 func (r *Release) Elsewhere() bool {
-	return r != nil && r.Nonce != nil && r.Seed == nil && r.Stored == nil
+	return r != nil && r.Nonce != nil && r.Seed == nil && r.Stored == nil && r.Whole == nil
 }
 
 func storedIn(release *pb.Release) *StoredAnswer {

@@ -12,8 +12,19 @@ import (
 // ErrNoRoom says that a shared table was not bought, and that its job's ID is still free.
 var ErrNoRoom = errors.New("the shared table does not fit its day, or the day has been loaded again")
 
-// Derived is an answer that a node has worked out from shared tables. Its job's record keeps it whole.
+// Derived is an answer that a node has worked out from shared tables, or from a whole answer. Its job's record keeps it.
 type Derived = pb.Derived
+
+// HasWhole says that a job was not logged, since its answer can be an excerpt of a release. The job
+// is to be sent again, with that excerpt or else without its Wholes.
+type HasWhole struct{ *Release }
+
+func (HasWhole) Error() string { return "the job can be worked out from an earlier answer" }
+
+func wholeIn(reply *pb.Reply) *Release { return releaseOf(pb.Decode[pb.Record](reply.Source)) }
+
+// NameAsSource makes a derived answer an excerpt of the release.
+func (r *Release) NameAsSource(excerpt *Derived) { excerpt.Source = r.Request.key() }
 
 func sharedRequest(read *pb.ReadShared) *pb.Request {
 	return &pb.Request{Kind: &pb.Request_Shared{Shared: read}}

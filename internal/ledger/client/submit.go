@@ -46,6 +46,8 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 		return nil, ErrNoRoom
 	case reply.Status == pb.Status_STATUS_STALE:
 		return nil, ErrBehind
+	case reply.Status == pb.Status_STATUS_HAS_WHOLE:
+		return nil, HasWhole{wholeIn(reply)}
 	}
 	return c.own(ctx, user, request, jobIn(reply, job))
 }

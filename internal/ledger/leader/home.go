@@ -88,6 +88,10 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
+		if whole := l.wholeRecord(&job); whole != nil {
+			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Source: whole})
+			return
+		}
 		full := job.Derived == nil && l.mayQueueNoMore(key.Analyst) && !l.takeSparePlace(&job)
 		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, cannotWait: full, probe: full}, &job)
 	}

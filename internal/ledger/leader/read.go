@@ -119,7 +119,7 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		d.Book().ExportQueue(reply.Snapshot, days)
 	}
 	if read.Reuse != nil {
-		reply.Reusable = l.reusableBy(read.Reuse)
+		l.describeReuse(read.Reuse, reply)
 	}
 	if read.ListHolds {
 		reply.CatalogVersion, reply.Restores = l.CatalogVersion(), l.ChargesAtRestores(d)

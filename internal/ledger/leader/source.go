@@ -114,7 +114,6 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 	return nodes[l.nextNode%len(nodes)]
 }
 
-// reusableBy answers Read.Reuse.
 func (l *leader) reusableBy(job *pb.Job) *pb.Release {
 	source := l.SourceFor(job)
 	if source == nil {
@@ -126,4 +125,24 @@ func (l *leader) reusableBy(job *pb.Job) *pb.Release {
 	}
 	r := paid.Release
 	return &pb.Release{ChargedMillis: r.ChargedMillis, AnswerSha256: r.AnswerSha256, AnswerStripe: r.AnswerStripe, AnswerBytes: r.AnswerBytes}
+}
+
+// wholeRecord returns the encoded record of a whole answer that holds a job's, without any seed. It returns nil if
+// there is none, or if the job has or can reuse an answer already.
+func (l *leader) wholeRecord(job *pb.Job) []byte {
+	if job.Derived != nil {
+		return nil
+	}
+	source := l.WholeFor(job)
+	if source == nil || l.SourceFor(job) != nil || l.Record(source.Key()).State != pb.State_STATE_ANSWERED {
+		return nil
+	}
+	return withoutSeed(slices.Clone(l.Stored(source.Key())))
+}
+
+// describeReuse answers Read.Reuse.
+func (l *leader) describeReuse(job *pb.Job, reply *pb.Reply) {
+	if reply.Reusable = l.reusableBy(job); reply.Reusable == nil && len(job.Searches) > 0 {
+		reply.Source, reply.Coarser, reply.CoarserWholes = l.wholeRecord(job), l.ScalesUnder(job, job.Searches[0]), l.ScalesUnder(job, job.Wholes)
+	}
 }

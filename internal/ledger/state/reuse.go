@@ -90,17 +90,49 @@ func (s *Shard) scopeOf(job *pb.Job) budget.Reuse {
 	return s.datasets[job.Claim.Dataset].book.Settings().GetReuse()
 }
 
-// SourceFor returns an earlier release that can answer the job, or nil.
-func (s *Shard) SourceFor(job *pb.Job) *pb.Source {
+func (s *Shard) mayReuse(job *pb.Job) bool {
 	if !job.Reuse || s.scopeOf(job) == budget.Reuse_REUSE_OFF {
-		return nil
+		return false
 	}
 	// A limit of 0 allows nothing. Replicas of release 0.3.0 do not know this rule, so it waits for format 4.
 	limit, limited := s.datasets[job.Claim.Dataset].book.Settings().Limit(budget.Analyst(job.Claim.Analyst))
-	if limited && limit == 0 && s.WriteFormat() >= FormatV4 {
+	return !limited || limit != 0 || s.WriteFormat() < FormatV4
+}
+
+// SourceFor returns an earlier release that can answer the job, or nil.
+func (s *Shard) SourceFor(job *pb.Job) *pb.Source { return s.sourceBy(job, job.Searches...) }
+
+// WholeFor returns an earlier release that the job's answer can be worked out from, or nil.
+func (s *Shard) WholeFor(job *pb.Job) *pb.Source {
+	if job.Wholes == nil {
 		return nil
 	}
-	source := s.search(job)
+	return s.sourceBy(job, job.Wholes)
+}
+
+// ScalesUnder returns those of all the releases that a job's search, which may be nil, would find if it had no limits.
+func (s *Shard) ScalesUnder(job *pb.Job, search *pb.Search) (scales []*pb.Scales) {
+	if !s.mayReuse(job) {
+		return nil
+	}
+	for _, fingerprint := range search.GetFingerprints() {
+		shared, own := s.sourceKeys(job, fingerprint)
+		sources := s.sourcesUnder(own)
+		if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
+			sources = append(sources, s.sourcesUnder(shared)...)
+		}
+		for _, source := range sources {
+			scales = append(scales, source.Scales)
+		}
+	}
+	return scales
+}
+
+func (s *Shard) sourceBy(job *pb.Job, searches ...*pb.Search) *pb.Source {
+	if !s.mayReuse(job) {
+		return nil
+	}
+	source := s.search(job, searches)
 	// Until the shard has heard of a fork, one version may name two loads.
 	if history := source.GetDataHistory(); history != 0 && job.DataHistory != 0 && history != job.DataHistory && job.DataVersion == s.DataVersion(job.Claim) {
 		return nil
@@ -109,11 +141,11 @@ func (s *Shard) SourceFor(job *pb.Job) *pb.Source {
 }
 
 // search returns a release that is at least as accurate as a job asks, in every statistic.
-func (s *Shard) search(job *pb.Job) *pb.Source {
-	if len(job.Searches) == 0 {
+func (s *Shard) search(job *pb.Job, searches []*pb.Search) *pb.Source {
+	if len(searches) == 0 {
 		return s.searchAs030(job)
 	}
-	for _, search := range job.Searches {
+	for _, search := range searches {
 		for _, fingerprint := range search.Fingerprints {
 			if source := s.sourceWith(job, fingerprint, accuracy{scales: search.Limits}); source != nil {
 				return source
@@ -197,6 +229,9 @@ func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
 // offerForReuse notes a release as a source for its question.
 func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
 	s.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
+	for _, fingerprint := range job.Whole.GetFingerprints() {
+		s.offerWith(job, fingerprint, accuracy{job.Claim.Cost, job.NoiseSize, job.Whole.Limits}, history, unreadable)
+	}
 	for _, alike := range job.Alikes {
 		if alike.Gives > 0 {
 			s.offerWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Gives}, history, unreadable)

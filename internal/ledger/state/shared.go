@@ -88,12 +88,14 @@ func (s *Shard) decidePurchase(decide *pb.Decide) Result {
 	return Result{Charged: s.pin(&pb.Record{Job: job, SubmittedMillis: s.nowMillis}, decide, false)}
 }
 
-// decideDerived records an answer from shared tables, unless its node had missed a load or a change of settings.
+// decideDerived records an answer from shared tables or from a whole answer, unless its node had missed a load or a change of settings.
 // The record is that of the job if it waits, and nil if it is new.
 func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 	d := s.datasets[job.Claim.Dataset]
 	switch {
 	case job.DataVersion != s.DataVersion(job.Claim) || job.Derived.SettingsVersion < d.settingsVersion:
+		return Result{Status: pb.Status_STATUS_STALE}
+	case job.Derived.Source != nil && !s.isWholeFor(job, job.Derived.Source.Key()):
 		return Result{Status: pb.Status_STATUS_STALE}
 	case record != nil:
 		record.Job.Derived, record.Job.DataVersion, record.Obstacle = job.Derived, job.DataVersion, nil
@@ -108,6 +110,12 @@ func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 	for _, key := range job.Derived.Keys {
 		d.sharedUses[key]++
 	}
-	job.Derived.Keys = nil
+	record.Source, job.Derived.Source, job.Derived.Keys = job.Derived.Source, nil, nil
 	return Result{Record: s.finish(record, pb.State_STATE_REUSED)}
+}
+
+// isWholeFor reports whether a job may have an excerpt of another's answer, which must have been stored.
+func (s *Shard) isWholeFor(job *pb.Job, paid pb.Key) bool {
+	source := s.WholeFor(job)
+	return source != nil && source.Key() == paid && s.Record(paid).Release.GetAnswerSha256() != nil
 }

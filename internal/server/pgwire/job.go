@@ -40,16 +40,37 @@ func (s *session) jobCommand(q question) (command, error) {
 		if q.limit == 0 {
 			return nil, nil
 		}
-		outcome, err := s.runJob(q)
-		if door.IsForBrowsing(err) {
-			outcome, err = s.Browse(s.request.ctx, q.sql)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return s.rowsOf(outcome, described, q)
+		return s.answer(q, described)
 	}
 	return job, nil
+}
+
+func (s *session) answer(q question, columns []query.Column) ([]row, error) {
+	wanted, interrupt := context.WithCancel(s.wanted)
+	defer interrupt()
+	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {
+		defer time.AfterFunc(timeout, interrupt).Stop()
+	}
+	var c cut
+	var outcome pipeline.Outcome
+	request, err := s.requestOf(q.sql)
+	if err == nil {
+		c, err = s.cutFor(request, q)
+	}
+	if err == nil {
+		outcome, err = s.runJob(wanted, c.request)
+	}
+	if door.IsForBrowsing(err) {
+		outcome, err = s.Browse(s.request.ctx, q.sql)
+	}
+	hasIntervals := false
+	if err == nil {
+		outcome, hasIntervals, err = s.topRows(c, q, outcome)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.rowsOf(outcome, columns, q, hasIntervals)
 }
 
 // requestOf gives a query the session's cost. Without one, the request can only reuse an answer.
@@ -86,21 +107,11 @@ func (s *session) checkFree(request apitypes.JobRequest) error {
 }
 
 // runJob returns an answered job, or an error.
-func (s *session) runJob(q question) (pipeline.Outcome, error) {
-	wanted, interrupt := context.WithCancel(s.wanted)
-	defer interrupt()
-	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {
-		defer time.AfterFunc(timeout, interrupt).Stop()
-	}
-	request, err := s.requestOf(q.sql)
-	if err == nil {
-		request.SQL, err = s.sqlToRun(request, q)
-	}
-	if err == nil && request.ReuseOnly {
-		err = s.checkFree(request)
-	}
-	if err != nil {
-		return pipeline.Outcome{}, err
+func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (pipeline.Outcome, error) {
+	if request.ReuseOnly {
+		if err := s.checkFree(request); err != nil {
+			return pipeline.Outcome{}, err
+		}
 	}
 	if s.wanted.Err() != nil {
 		return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled before it became a job, and paid nothing")
@@ -161,7 +172,7 @@ func (s *session) await(wanted context.Context, id string) (pipeline.Outcome, er
 }
 
 // rowsOf sends an answer's notices, and returns its rows. Numbers keep their digits.
-func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q question) ([]row, error) {
+func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q question, hasIntervals bool) ([]row, error) {
 	var answer struct {
 		Rows    [][]cell
 		Partial []int
@@ -184,7 +195,11 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q que
 		rows[i] = make(row, 0, len(cells))
 		for j, value := range cells {
 			if rows[i] = append(rows[i], value); q.withIntervals && columns[j].HasInterval {
-				rows[i] = append(rows[i], bounds.Intervals[i][j][0], bounds.Intervals[i][j][1])
+				var ends [2]cell
+				if hasIntervals {
+					ends = bounds.Intervals[i][j]
+				}
+				rows[i] = append(rows[i], ends[0], ends[1])
 			}
 		}
 	}

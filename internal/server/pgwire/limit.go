@@ -1,11 +1,15 @@
 package pgwire
 
 import (
+	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 
 	"ration/internal/apitypes"
+	"ration/internal/query"
 	"ration/internal/query/syntax"
+	"ration/internal/server/pipeline"
 )
 
 // question is a job's query. A tool such as dbplyr prints a result by adding LIMIT 21, and then collects it
@@ -15,41 +19,93 @@ type question struct {
 	whole string // without the LIMIT at its end
 	limit int
 
-	withIntervals bool
+	isSorted, withIntervals bool
 }
 
 func questionOf(sql tokens) question {
 	text, last := sql.String(), len(sql)-1
+	isSorted := slices.ContainsFunc(sql, func(t syntax.Token) bool { return t.Is("order") })
 	if limit, err := strconv.Atoi(sql.at(last).String()); err == nil && sql.at(last-1).Is("limit") {
-		return question{sql: text, whole: sql[:last-1].String(), limit: limit}
+		return question{sql: text, whole: sql[:last-1].String(), limit: limit, isSorted: isSorted}
 	}
-	return question{sql: text, whole: text, limit: syntax.NoLimit}
+	return question{sql: text, whole: text, limit: syntax.NoLimit, isSorted: isSorted}
 }
 
-// sqlToRun chooses between a request's own query and the whole one.
-func (s *session) sqlToRun(request apitypes.JobRequest, q question) (string, error) {
-	if q.whole == q.sql {
-		return q.sql, nil
+// A cut is the job that answers a question.
+type cut struct {
+	request apitypes.JobRequest
+	// top is set if noisy values pick the question's rows from the answer of whole. Those rows need wider intervals than it has.
+	top, whole *query.Plan
+}
+
+// cutFor chooses between a request's own query and the whole one.
+func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err error) {
+	ctx, isLimited := s.request.ctx, q.whole != q.sql
+	limited, whole := request, request
+	if whole.SQL = q.whole; isLimited {
+		if err := s.checkFree(request); !errors.Is(err, errNoCost) {
+			return cut{request: request}, err // an earlier answer to the query as it is written will do
+		}
+	} else if limited.SQL += " LIMIT 1"; request.Error == "" || !q.isSorted {
+		return cut{request: request}, nil
 	}
-	if err := s.checkFree(request); !errors.Is(err, errNoCost) {
-		return q.sql, err // an earlier answer to the query as it is written will do
+	if c.top, err = s.Jobs.Plan(ctx, limited); err == nil {
+		c.whole, err = s.Jobs.Plan(ctx, whole)
 	}
-	limited, err := s.Jobs.Plan(s.request.ctx, request)
-	if err != nil {
-		return "", err
-	}
-	request.SQL = q.whole
-	whole, err := s.Jobs.Plan(s.request.ctx, request)
 	if fault, ok := errors.AsType[*apitypes.Error](err); ok && !fault.Retryable() {
-		return q.sql, nil // the whole answer would be too large
+		return cut{request: request}, nil // the whole answer would be too large, or the job is to say what is wrong
 	}
-	if err != nil || limited.PicksRows() == whole.PicksRows() {
-		return q.whole, err
+	if err != nil || c.top.PicksRows() == c.whole.PicksRows() {
+		return cut{request: whole}, err
 	}
-	// The top rows by a noisy value need wider intervals than the whole answer has.
-	if request.Error != "" || q.withIntervals {
-		return q.sql, nil
+	if c.request = whole; request.Error != "" {
+		c.request, err = s.eitherError(whole, c.top, isLimited)
+	}
+	if err != nil || !isLimited {
+		return cut{request: c.request}, err
+	}
+	c.whole, err = s.Jobs.Plan(ctx, c.request)
+	return c, err
+}
+
+// eitherError returns a whole query at its own error, or at the smaller one that its top rows need. It takes
+// the one that the analyst has paid for, if there is one.
+func (s *session) eitherError(whole apitypes.JobRequest, top *query.Plan, showsTop bool) (apitypes.JobRequest, error) {
+	wanted, other := whole, whole
+	if other.Error = top.PricedError(); showsTop {
+		wanted, other = other, wanted
+	}
+	isPaid, err := s.Jobs.HasUnnamed(s.request.ctx, s.user, other)
+	if !isPaid || err != nil {
+		return wanted, err
+	}
+	if hasBoth, err := s.Jobs.HasUnnamed(s.request.ctx, s.user, wanted); hasBoth || err != nil {
+		return wanted, err
+	}
+	if showsTop {
+		s.notice("These rows are from the whole answer that you have paid for, so their error is above ration.error.")
+	}
+	return other, nil
+}
+
+// topRows returns the outcome of a cut's job with the answer of its question, if it can. It reports whether that has intervals.
+func (s *session) topRows(c cut, q question, outcome pipeline.Outcome) (_ pipeline.Outcome, hasIntervals bool, err error) {
+	if c.top == nil {
+		return outcome, true, nil
+	}
+	if !outcome.Reused { // so it has the noise that was planned
+		var paid struct{ Notes []string }
+		_ = json.Unmarshal(outcome.Answer, &paid) // a node wrote it
+		ofData := slices.DeleteFunc(paid.Notes, func(note string) bool { return slices.Contains(c.whole.Notes, note) })
+		top, err := s.Jobs.Excerpt(s.request.ctx, c.top, c.whole, outcome.Answer, ofData...)
+		if !errors.Is(err, query.ErrNoExcerpt) {
+			outcome.Answer = top
+			return outcome, true, err
+		}
 	}
 	s.notice("Noisy values pick the rows, so they tend to be those with the most noise, and some may be empty.")
-	return q.whole, nil
+	if q.withIntervals {
+		s.notice("The intervals of these rows are NULL. For true ones, add OFFSET 0 at the end, which makes a job of its own.")
+	}
+	return outcome, false, nil
 }

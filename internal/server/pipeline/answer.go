@@ -118,8 +118,12 @@ func releaseOf(stored *client.Job) receipt.Release {
 			Days: stored.Claim.Days, DataVersion: paid.Data.Version, CatalogVersion: paid.CatalogVersion, Noise: []byte("[]"), Purchases: paid.Purchases,
 		}
 	}
+	var whole []byte
+	if paid.Whole != nil {
+		whole = paid.Whole.SHA256[:]
+	}
 	return receipt.Release{
-		Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost, Sliced: paid.Request.Claim.Sliced,
+		WholeSHA256: whole, Days: paid.Request.Claim.Days, Cost: paid.Request.Claim.Cost, Sliced: paid.Request.Claim.Sliced,
 		DataVersion: paid.Data.Version, Noise: paid.Request.Noise, Nonce: paid.Nonce, CatalogVersion: paid.CatalogVersion,
 		Plan: paid.Request.Plan, RequestSHA256: sha256.Sum256(paid.Request.Text),
 	}

@@ -80,10 +80,14 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 	var request apitypes.JobRequest
 	_ = json.Unmarshal(job.Text, &request) // identityOf wrote it
 	offer := s.offer(ctx, user, dataset, job.Claim, request)
-	if request.Reuse = &job.Reuse; dataset.Settings.GetSharing().GetHasOrdered() {
-		if p, err := s.prepareWith(ctx, s.Catalog.View(), request); err == nil {
-			offer = withFree(offer, s.quoteShared(ctx, new(apitypes.Quote), p, user, request))
-		}
+	request.Reuse = &job.Reuse
+	p, err := s.prepareWith(ctx, s.Catalog.View(), request)
+	if err != nil || !job.Reuse {
+		return offer
 	}
-	return offer
+	var prospect client.Prospect
+	if dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
+		prospect, _ = s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request)) // empty after an error
+	}
+	return withFree(offer, s.freeOffer(ctx, p, s.quoteShared(ctx, new(apitypes.Quote), p, user, request), prospect, request))
 }

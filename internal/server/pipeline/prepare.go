@@ -153,7 +153,14 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 	if len(searches) > 0 {
 		fingerprint = searches[0].Fingerprints[0]
 	}
+	var wholes, whole query.Search
+	if p.dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
+		if wholes, whole = p.Wholes(); !request.MayReuse() {
+			wholes = query.Search{}
+		}
+	}
 	return &client.Request{
+		Wholes: client.Search(wholes), Whole: client.Search(whole),
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan,
 		Reuse: request.MayReuse(), ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),

@@ -24,23 +24,25 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	}
 	defer end()
 	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
-	free := s.quoteShared(ctx, &quote, p, user, request)
-	quote, err = s.quoteBudget(ctx, quote, p, user, request)
+	match := s.quoteShared(ctx, &quote, p, user, request)
+	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request))
+	if err != nil {
+		return quote, err
+	}
+	quote, err = s.quoteBudget(ctx, quote, prospect, p, user, request)
 	if quote.Reused {
 		quote.NotFree = ""
 	} else {
-		quote.Offer = withFree(quote.Offer, free)
+		quote.Offer = withFree(quote.Offer, s.freeOffer(ctx, p, match, prospect, request))
 	}
 	return quote, err
 }
 
 // quoteBudget completes a quote with what the ledger says of its job.
-func (s *Service) quoteBudget(ctx context.Context, quote apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error) {
+func (s *Service) quoteBudget(
+	ctx context.Context, quote apitypes.Quote, prospect client.Prospect, p prepared, user *catalog.User, request apitypes.JobRequest,
+) (apitypes.Quote, error) {
 	claim := p.claim(user)
-	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request))
-	if err != nil {
-		return quote, err
-	}
 	quote.Reused, quote.Available = prospect.Reusable || quote.FromSharedTables, prospect.Available
 	s.describePrice(ctx, &quote, p, user, request)
 	if prospect.Stored != nil && !quote.FromSharedTables {
@@ -49,6 +51,13 @@ func (s *Service) quoteBudget(ctx context.Context, quote apitypes.Quote, p prepa
 			return quote, err
 		}
 		quote.Reused = err == nil
+	}
+	if prospect.Whole != nil && !quote.Reused {
+		excerpt, err := s.excerpt(ctx, p, prospect.Whole)
+		if err != nil {
+			return quote, err
+		}
+		quote.Reused = excerpt != nil || prospect.Whole.Stored == nil
 	}
 	if !quote.Reused && request.ReuseOnly {
 		quote.Reason = explain(client.Obstacle{Verdict: budget.NotFree()}, claim, 0, p.dataset.Settings)

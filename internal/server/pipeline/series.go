@@ -24,17 +24,8 @@ import (
 
 // SubmitUnnamed is Submit for a request without an ID. It does not wait for budget.
 func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
-	hash := sha256.Sum256(identityOf(request))
-	idOf := func(number int) string { return apitypes.BindID(fmt.Sprintf("pg-%x-%d", hash[:10], number), request) }
-	isObsolete := func(number int) (bool, error) {
-		stored, err := s.inTurn(ctx, user, idOf(number), s.Ledger.Find)
-		if errors.Is(err, client.ErrUnknownJob) {
-			return false, nil
-		}
-		return err == nil && s.isObsolete(stored), err
-	}
 	for number := 0; ; {
-		stored, err := s.submitCaughtUp(ctx, user, idOf(number), request)
+		stored, err := s.submitCaughtUp(ctx, user, idInSeries(request, number), request)
 		if err == nil && !stored.Created && stored.Release != nil {
 			err = s.Accounts.ConfirmDays(ctx, user, stored.Claim.Days) // or a node that missed a load would give an old answer
 		}
@@ -46,10 +37,44 @@ func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request
 			outcome.Repeated = !stored.Created && stored.State != client.Waiting
 			return outcome, err
 		}
-		if number, err = firstFailing(number, isObsolete); err != nil {
+		if number, err = s.firstLive(ctx, user, request, number); err != nil {
 			return Outcome{}, err
 		}
 	}
+}
+
+// HasUnnamed reports whether SubmitUnnamed would repeat a job, and so pay nothing more.
+func (s *Service) HasUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (bool, error) {
+	stored, err := s.findInSeries(ctx, user, request, 0)
+	if stored != nil && s.isObsolete(stored) {
+		var number int
+		if number, err = s.firstLive(ctx, user, request, 0); err == nil {
+			stored, err = s.findInSeries(ctx, user, request, number)
+		}
+	}
+	return stored != nil, err
+}
+
+func idInSeries(request apitypes.JobRequest, number int) string {
+	hash := sha256.Sum256(identityOf(request))
+	return apitypes.BindID(fmt.Sprintf("pg-%x-%d", hash[:10], number), request)
+}
+
+// findInSeries returns nil if the ID is unused.
+func (s *Service) findInSeries(ctx context.Context, user *catalog.User, request apitypes.JobRequest, number int) (*client.Job, error) {
+	stored, err := s.inTurn(ctx, user, idInSeries(request, number), s.Ledger.Find)
+	if errors.Is(err, client.ErrUnknownJob) {
+		return nil, nil
+	}
+	return stored, err
+}
+
+// firstLive returns the first number whose job is not obsolete, given one whose job is.
+func (s *Service) firstLive(ctx context.Context, user *catalog.User, request apitypes.JobRequest, obsolete int) (int, error) {
+	return firstFailing(obsolete, func(number int) (bool, error) {
+		stored, err := s.findInSeries(ctx, user, request, number)
+		return err == nil && stored != nil && s.isObsolete(stored), err
+	})
 }
 
 func (s *Service) isObsolete(stored *client.Job) bool {

@@ -115,15 +115,23 @@ func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, to
 	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	err := s.Admission.Cores.Compute(ctx, m.Time, func() {
 		derived.Purchases, derived.Keys = m.Names()
-		derived.Answer = m.Release(totals, append(dataNotes(p.dataset, p.Plan), sharedNote)...)
-		if len(derived.Answer) > leastPackedBytes {
-			derived.Answer, derived.Compressed = answerPacker.EncodeAll(derived.Answer, nil), true
-		}
+		derived = holding(derived, m.Release(totals, append(dataNotes(p.dataset, p.Plan), sharedNote)...))
 	})
-	if err != nil || len(derived.Answer)+len(derived.Purchases) > mostDerivedBytes {
+	if err != nil {
 		return nil, err
 	}
 	return derived, nil
+}
+
+// holding puts an answer in a job's record. It returns nil if that would be too large.
+func holding(derived *client.Derived, answer []byte) *client.Derived {
+	if derived.Answer = answer; len(answer) > leastPackedBytes {
+		derived.Answer, derived.Compressed = answerPacker.EncodeAll(answer, nil), true
+	}
+	if len(derived.Answer)+len(derived.Purchases) > mostDerivedBytes {
+		return nil
+	}
+	return derived
 }
 
 // answerWaiting tries every job that waits for a dataset's budget against its shared tables.

@@ -3,7 +3,6 @@ package pipeline
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -60,8 +59,8 @@ func (s *Service) SharedTables(ctx context.Context, dataset *catalog.Dataset) (a
 	return list, nil
 }
 
-// quoteShared says in a quote what shared tables can do for its job, and returns their offer if they fall short.
-func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) *apitypes.FreeOffer {
+// quoteShared says in a quote what shared tables can do for its job, and returns their match if it falls short.
+func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) *stock.Match {
 	question := p.sharedQuestion(user, request)
 	switch m := s.match(ctx, p, question); {
 	case !p.mayShare(user, request):
@@ -71,7 +70,7 @@ func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prep
 		quote.NotFree = s.whyNoMatch(p, question)
 	case !m.Suffices():
 		quote.NotFree = "The shared tables of these days are less accurate than it asks."
-		return s.freeOffer(ctx, m, request)
+		return m
 	default:
 		quote.FromSharedTables, quote.Errors = true, columnErrors(m.Errors())
 	}
@@ -89,32 +88,4 @@ func (s *Service) whyNoMatch(p prepared, question *query.Question) string {
 		return fmt.Sprintf("It needs a shared table such as %q, which is missing on %d of its days, most recently %s.", needed.Name, lacking, newest)
 	}
 	return "It tells too many combinations of values apart for a shared table."
-}
-
-// freeOffer returns the most accurate request, in the unit of the given one, that a match would answer. It returns nil if there is none.
-func (s *Service) freeOffer(ctx context.Context, m *stock.Match, request apitypes.JobRequest) *apitypes.FreeOffer {
-	field, direction, shortfall := &request.Error, largerIsCheaper, m.Shortfall()
-	if request.Epsilon != "" {
-		field, direction = &request.Epsilon, smallerIsCheaper
-	} else if request.Rho != "" {
-		field, direction, shortfall = &request.Rho, smallerIsCheaper, shortfall*shortfall
-	}
-	*field = nearestAffordable(*field, direction, shortfall, func(amount json.Number) bool {
-		*field = amount
-		plan, _, err := s.plan(ctx, s.Catalog.View(), request)
-		return err == nil && !m.SufficesFor(plan)
-	})
-	if plan, _, err := s.plan(ctx, s.Catalog.View(), request); err != nil || !m.SufficesFor(plan) {
-		return nil
-	}
-	return &apitypes.FreeOffer{Error: request.Error, Epsilon: request.Epsilon, Rho: request.Rho, Errors: columnErrors(m.Errors())}
-}
-
-// withFree joins an offer and a free one, either of which may be nil.
-func withFree(offer *apitypes.Offer, free *apitypes.FreeOffer) *apitypes.Offer {
-	if free != nil {
-		offer = cmp.Or(offer, &apitypes.Offer{})
-		offer.Free = free
-	}
-	return offer
 }

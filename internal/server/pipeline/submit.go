@@ -85,7 +85,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 		t.end()
 		return job{}, err
 	}
-	stored, err := s.decide(deciding, user, p, planned)
+	stored, err := s.decideOrExcerpt(deciding, user, p, planned)
 	if err != nil || !paysFor(stored, planned) {
 		t.end()
 		return found(stored, err)

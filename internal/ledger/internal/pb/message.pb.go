@@ -98,6 +98,8 @@ const (
 	Status_STATUS_NO_ROOM Status = 45
 	// The node that answered from shared tables has missed a load or a change of settings.
 	Status_STATUS_STALE Status = 46
+	// Nothing was logged, since the job can be an excerpt of Reply.source.
+	Status_STATUS_HAS_WHOLE Status = 47
 )
 
 // Enum value maps for Status.
@@ -112,6 +114,7 @@ var (
 		5:  "STATUS_UNREADABLE",
 		45: "STATUS_NO_ROOM",
 		46: "STATUS_STALE",
+		47: "STATUS_HAS_WHOLE",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":             0,
@@ -123,6 +126,7 @@ var (
 		"STATUS_UNREADABLE":     5,
 		"STATUS_NO_ROOM":        45,
 		"STATUS_STALE":          46,
+		"STATUS_HAS_WHOLE":      47,
 	}
 )
 
@@ -2143,7 +2147,7 @@ type Reply struct {
 	// the sender is the one node that is to finish its job. The reply to a submission that
 	// was charged at once leaves out the job, which the sender has.
 	Record []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
-	// The encoded Record that a reused one refers to.
+	// The encoded Record that a reused one refers to, or that of a whole answer which holds the job.
 	Source []byte `protobuf:"bytes,17,opt,name=source,proto3" json:"source,omitempty"`
 	// Encoded Records, each with both its seed and its answer's key. They end before next.
 	Unvaulted [][]byte `protobuf:"bytes,60,rep,name=unvaulted,proto3" json:"unvaulted,omitempty"`
@@ -2176,9 +2180,12 @@ type Reply struct {
 	// To a round with listings: the indexes that may lack some of this shard's jobs.
 	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
-	Reusable     *Release       `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
-	Answers      *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
-	AnsweredJobs *AnsweredJobs  `protobuf:"bytes,90,opt,name=answered_jobs,json=answeredJobs,proto3" json:"answered_jobs,omitempty"`
+	Reusable *Release `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
+	// If there is none: the scales of the answers that the job could reuse if it asked for less, and of the whole answers that hold it.
+	Coarser       []*Scales      `protobuf:"bytes,46,rep,name=coarser,proto3" json:"coarser,omitempty"`
+	CoarserWholes []*Scales      `protobuf:"bytes,47,rep,name=coarser_wholes,json=coarserWholes,proto3" json:"coarser_wholes,omitempty"`
+	Answers       *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
+	AnsweredJobs  *AnsweredJobs  `protobuf:"bytes,90,opt,name=answered_jobs,json=answeredJobs,proto3" json:"answered_jobs,omitempty"`
 	// With list_holds: the length of the charge log at each restore.
 	Restores      []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2393,6 +2400,20 @@ func (x *Reply) GetLacking() []uint32 {
 func (x *Reply) GetReusable() *Release {
 	if x != nil {
 		return x.Reusable
+	}
+	return nil
+}
+
+func (x *Reply) GetCoarser() []*Scales {
+	if x != nil {
+		return x.Coarser
+	}
+	return nil
+}
+
+func (x *Reply) GetCoarserWholes() []*Scales {
+	if x != nil {
+		return x.CoarserWholes
 	}
 	return nil
 }
@@ -3028,7 +3049,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x11R\x03run\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
-	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\"\x9f\t\n" +
+	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\"\x8e\n" +
+	"\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -3056,7 +3078,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
 	"\alacking\x18\x18 \x03(\rR\alacking\x122\n" +
-	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x126\n" +
+	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x12/\n" +
+	"\acoarser\x18. \x03(\v2\x15.ration.ledger.ScalesR\acoarser\x12<\n" +
+	"\x0ecoarser_wholes\x18/ \x03(\v2\x15.ration.ledger.ScalesR\rcoarserWholes\x126\n" +
 	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x12@\n" +
 	"\ranswered_jobs\x18Z \x01(\v2\x1b.ration.ledger.AnsweredJobsR\fansweredJobs\x12\x1a\n" +
 	"\brestores\x182 \x03(\x04R\brestores\"]\n" +
@@ -3082,7 +3106,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
-	"\x11FRESHNESS_SETTLED\x10\x02*\xc2\x01\n" +
+	"\x11FRESHNESS_SETTLED\x10\x02*\xd8\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_BEHIND\x10\x01\x12\x12\n" +
@@ -3092,7 +3116,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x11STATUS_QUEUE_FULL\x10\x04\x12\x15\n" +
 	"\x11STATUS_UNREADABLE\x10\x05\x12\x12\n" +
 	"\x0eSTATUS_NO_ROOM\x10-\x12\x10\n" +
-	"\fSTATUS_STALE\x10.*J\n" +
+	"\fSTATUS_STALE\x10.\x12\x14\n" +
+	"\x10STATUS_HAS_WHOLE\x10/*J\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -3163,6 +3188,7 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*scheduler.Report)(nil),    // 47: ration.scheduler.Report
 	(*SharedUse)(nil),           // 48: ration.ledger.SharedUse
 	(*Unfinished)(nil),          // 49: ration.ledger.Unfinished
+	(*Scales)(nil),              // 50: ration.ledger.Scales
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
@@ -3220,16 +3246,18 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	48, // 52: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
 	49, // 53: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
 	32, // 54: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
-	14, // 55: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	25, // 56: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
-	27, // 57: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
-	26, // 58: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
-	27, // 59: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	50, // 55: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
+	50, // 56: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
+	14, // 57: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	25, // 58: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
+	27, // 59: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
+	26, // 60: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
+	27, // 61: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }

@@ -414,8 +414,12 @@ type Job struct {
 	Searches []*Search `protobuf:"bytes,91,rep,name=searches,proto3" json:"searches,omitempty"`
 	// A checksum of its analyst's name, or 0. A catalog that was rolled back can give the analyst's number to another.
 	Owner uint32 `protobuf:"fixed32,18,opt,name=owner,proto3" json:"owner,omitempty"`
-	// Set if the node has answered it from shared tables. It is then recorded as reused.
-	Derived       *Derived `protobuf:"bytes,45,opt,name=derived,proto3" json:"derived,omitempty"`
+	// Set if the node has answered it from shared tables, or from a whole answer. It is then recorded as reused.
+	Derived *Derived `protobuf:"bytes,45,opt,name=derived,proto3" json:"derived,omitempty"`
+	// Finds the whole answers that hold the job's. See journal/excerpts.md.
+	Wholes *Search `protobuf:"bytes,46,opt,name=wholes,proto3" json:"wholes,omitempty"`
+	// If its own answer is whole, the fingerprint and the scales that it is filed under as one.
+	Whole         *Search `protobuf:"bytes,47,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,7 +601,21 @@ func (x *Job) GetDerived() *Derived {
 	return nil
 }
 
-// Derived is an answer that was worked out from shared tables.
+func (x *Job) GetWholes() *Search {
+	if x != nil {
+		return x.Wholes
+	}
+	return nil
+}
+
+func (x *Job) GetWhole() *Search {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+// Derived is an answer that was worked out from released ones.
 type Derived struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Answer []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
@@ -609,8 +627,10 @@ type Derived struct {
 	Keys []uint64 `protobuf:"fixed64,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	// The version of the settings that allowed it.
 	SettingsVersion uint64 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In place of purchases: the job whose whole answer it is an excerpt of.
+	Source        *JobKey `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Derived) Reset() {
@@ -676,6 +696,13 @@ func (x *Derived) GetSettingsVersion() uint64 {
 		return x.SettingsVersion
 	}
 	return 0
+}
+
+func (x *Derived) GetSource() *JobKey {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 // SharedUse counts the jobs that a shared table has helped to answer.
@@ -4028,7 +4055,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd6\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb2\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4053,7 +4080,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x121\n" +
 	"\bsearches\x18[ \x03(\v2\x15.ration.ledger.SearchR\bsearches\x12\x14\n" +
 	"\x05owner\x18\x12 \x01(\aR\x05owner\x120\n" +
-	"\aderived\x18- \x01(\v2\x16.ration.ledger.DerivedR\aderivedJ\x04\b\x03\x10\x04\"\x9e\x01\n" +
+	"\aderived\x18- \x01(\v2\x16.ration.ledger.DerivedR\aderived\x12-\n" +
+	"\x06wholes\x18. \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12+\n" +
+	"\x05whole\x18/ \x01(\v2\x15.ration.ledger.SearchR\x05wholeJ\x04\b\x03\x10\x04\"\xcd\x01\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
 	"\n" +
@@ -4061,7 +4090,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"compressed\x12\x1c\n" +
 	"\tpurchases\x18\x03 \x01(\fR\tpurchases\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\x06R\x04keys\x12)\n" +
-	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"1\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12-\n" +
+	"\x06source\x18\x06 \x01(\v2\x15.ration.ledger.JobKeyR\x06source\"1\n" +
 	"\tSharedUse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"U\n" +
@@ -4409,70 +4439,73 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	45, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
 	46, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	47, // 6: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
-	5,  // 7: ration.ledger.Record.job:type_name -> ration.ledger.Job
-	1,  // 8: ration.ledger.Record.state:type_name -> ration.ledger.State
-	10, // 9: ration.ledger.Record.release:type_name -> ration.ledger.Release
-	14, // 10: ration.ledger.Record.head:type_name -> ration.ledger.Head
-	11, // 11: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 12: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
-	2,  // 13: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
-	9,  // 14: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
-	2,  // 15: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
-	3,  // 16: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
-	2,  // 17: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
-	17, // 18: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
-	19, // 19: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
-	2,  // 20: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
-	21, // 21: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
-	45, // 22: ration.ledger.Source.scales:type_name -> ration.ledger.Scales
-	24, // 23: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	16, // 24: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	36, // 25: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	41, // 26: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
-	14, // 27: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	7,  // 28: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	27, // 29: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	30, // 30: ration.ledger.Command.end:type_name -> ration.ledger.End
-	16, // 31: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	34, // 32: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 33: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	17, // 34: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	17, // 35: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	35, // 36: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	40, // 37: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	28, // 38: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	31, // 39: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	32, // 40: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	20, // 41: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	44, // 42: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	5,  // 43: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 44: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
-	3,  // 45: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 46: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 47: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 48: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 49: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 50: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 51: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	33, // 52: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 53: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	31, // 54: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 55: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 56: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	38, // 57: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	37, // 58: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	36, // 59: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	41, // 60: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	39, // 61: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	48, // 62: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	43, // 63: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	45, // 64: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	46, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
+	46, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
+	4,  // 8: ration.ledger.Derived.source:type_name -> ration.ledger.JobKey
+	47, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	5,  // 10: ration.ledger.Record.job:type_name -> ration.ledger.Job
+	1,  // 11: ration.ledger.Record.state:type_name -> ration.ledger.State
+	10, // 12: ration.ledger.Record.release:type_name -> ration.ledger.Release
+	14, // 13: ration.ledger.Record.head:type_name -> ration.ledger.Head
+	11, // 14: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
+	4,  // 15: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
+	2,  // 16: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
+	9,  // 17: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
+	2,  // 18: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
+	3,  // 19: ration.ledger.Hold.attempt:type_name -> ration.ledger.Attempt
+	2,  // 20: ration.ledger.Hold.claim:type_name -> ration.ledger.Claim
+	17, // 21: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
+	19, // 22: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
+	2,  // 23: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
+	21, // 24: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
+	45, // 25: ration.ledger.Source.scales:type_name -> ration.ledger.Scales
+	24, // 26: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	16, // 27: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	36, // 28: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	41, // 29: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	14, // 30: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	7,  // 31: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
+	27, // 32: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	30, // 33: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 34: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	34, // 35: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 36: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 37: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 38: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	35, // 39: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	40, // 40: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	28, // 41: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	31, // 42: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	32, // 43: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 44: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	44, // 45: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	5,  // 46: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 47: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	3,  // 48: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 49: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 50: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 51: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 52: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 53: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 54: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	33, // 55: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 56: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	31, // 57: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 58: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 59: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	38, // 60: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	37, // 61: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	36, // 62: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	41, // 63: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	39, // 64: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	48, // 65: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	43, // 66: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	45, // 67: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }

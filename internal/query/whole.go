@@ -1,0 +1,247 @@
+package query
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/privacy"
+	"ration/internal/query/expr"
+)
+
+// An answer is whole if it shows every group, and every aggregate as it is. Another query's answer
+// can be worked out from it, as an excerpt, if their scans add up the same. See journal/excerpts.md.
+
+const (
+	// mostOpened bounds the conditions that a job tries as keys.
+	mostOpened = 3
+	// One row has a slice, and so pays a little less for time than its whole answer. This
+	// much more noise is allowed, so that the same rho or epsilon still finds that answer.
+	timeSlack             = 1.01
+	wholeFingerprintBytes = 16
+)
+
+type digest [sha256.Size]byte
+
+func sortedDigests(digests []digest) []digest {
+	return slices.SortedFunc(slices.Values(digests), func(a, b digest) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// shape is what a scan adds up, whatever the words of its query. Each list is in the plan's own order.
+type shape struct {
+	conditions, keys, statistics, aggregates []digest
+}
+
+// name is the same for shapes that differ only in order.
+func (s shape) name(p *Plan) []byte {
+	meaning := meaningOf(p.table)
+	text := binary.BigEndian.AppendUint32(append([]byte("whole"), meaning[:]...), uint32(p.Days.First))
+	text = binary.BigEndian.AppendUint32(text, uint32(p.Days.Last))
+	for _, list := range [][]digest{s.conditions, s.keys, s.aggregates} {
+		text = binary.AppendUvarint(text, uint64(len(list)))
+		for _, part := range sortedDigests(list) {
+			text = append(text, part[:]...)
+		}
+	}
+	sum := sha256.Sum256(text)
+	return sum[:wholeFingerprintBytes]
+}
+
+// canExcerpt reports whether the plan has only counts, sums and means. No other's interval can be widened from what an answer shows.
+func (p *Plan) canExcerpt() bool {
+	return p.Scan != nil && p.shared == nil && p.rules.Has(expr.Sampler040) &&
+		!slices.ContainsFunc(p.aggregates, func(a aggregate) bool { return a.kind == spread || a.kind == ranked })
+}
+
+// outputOf returns the position of the output that shows a variable as it is, or −1.
+func (p *Plan) outputOf(slot int) int {
+	return slices.IndexFunc(p.outputs, func(o output) bool { return o.value.Op == expr.Variable && o.value.Reads == slot })
+}
+
+// IsWhole reports whether excerpts can be worked out from the plan's answer.
+func (p *Plan) IsWhole() bool {
+	if !p.canExcerpt() || p.having != nil || p.skip > 0 || p.limit < p.Scan.Groups() {
+		return false
+	}
+	needed := len(p.aggregates)
+	if p.order != nil { // then only the keys tell which row is which
+		needed = p.slots
+	}
+	for slot := range needed {
+		if p.outputOf(p.firstSlot()+slot) < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Wholes returns the search for the whole answers that hold the plan's, and how its own answer is
+// filed if that is whole. In both, statistics are in the order of their digests. Either may be empty.
+func (p *Plan) Wholes() (search, filed Search) {
+	if !p.canExcerpt() || p.Program != nil || len(p.Searches) == 0 { // a derived table's columns mean nothing outside its plan
+		return search, filed
+	}
+	own := p.shape()
+	inOrder := func(scales []float64, times float64) (ordered []float64) {
+		for _, statistic := range sortedDigests(own.statistics[:len(scales)]) {
+			ordered = append(ordered, times*scales[slices.Index(own.statistics, statistic)])
+		}
+		return ordered
+	}
+	search.Fingerprints = [][]byte{own.name(p)}
+	if p.IsWhole() && p.Scan.Groups()*len(p.aggregates) > 1 {
+		scales := privacy.ScalesOf(p.Noises)
+		filed = Search{search.Fingerprints[:1:1], privacy.Scales{Gaussian: inOrder(scales.Gaussian, 1), Laplace: inOrder(scales.Laplace, 1)}}
+	}
+	slack := 1.0
+	for _, condition := range p.openable() {
+		if search.Fingerprints = append(search.Fingerprints, p.opened(own, condition).name(p)); p.pricedError == "" {
+			slack = timeSlack
+		}
+	}
+	limits := p.Searches[0].Limits
+	search.Limits = privacy.Scales{Gaussian: inOrder(limits.Gaussian, slack), Laplace: inOrder(limits.Laplace, slack)}
+	return search, filed
+}
+
+func (p *Plan) conditions() []*column.Filter {
+	switch {
+	case p.where == everyRow:
+		return nil
+	case p.where.Op == column.OpAnd:
+		return p.where.Children
+	}
+	return []*column.Filter{p.where}
+}
+
+// keyOn returns the position of the key that reads one column, or −1.
+func (p *Plan) keyOn(index int) int {
+	return slices.IndexFunc(p.Scan.Keys, func(key column.Key) bool { return key.Cases == nil && key.Column == index })
+}
+
+// openable returns the positions of the conditions that only pick rows of an answer which is grouped by their column.
+func (p *Plan) openable() (positions []int) {
+	for i, f := range p.conditions() {
+		if f.Op == column.OpIn && f.Column != column.DayColumn && len(positions) < mostOpened && p.codesOfGroups(f) != nil {
+			positions = append(positions, i)
+		}
+	}
+	return positions
+}
+
+// codesOfGroups returns, for each group of the key on a condition's column, the one code that passes, or −1 if none does.
+// With no such key there is one group. It returns nil if a group has several codes, or one that GROUP BY would not list.
+func (p *Plan) codesOfGroups(f *column.Filter) []int {
+	listed := p.plainKey(f.Column).Groups
+	key := column.Key{Groups: 1, Bands: []column.Band{{Last: p.table.Columns[f.Column].Null()}}}
+	if at := p.keyOn(f.Column); at >= 0 {
+		key = p.Scan.Keys[at]
+	}
+	if listed > MaxGroups {
+		return nil
+	}
+	codes := slices.Repeat([]int{-1}, key.Groups)
+	for _, span := range f.Spans {
+		for code := span.First; code <= span.Last; code++ {
+			if group := groupOfCode(&key, code); group >= 0 && (codes[group] >= 0 || int(code) >= listed) {
+				return nil
+			} else if group >= 0 {
+				codes[group] = int(code)
+			}
+		}
+	}
+	return codes
+}
+
+// plainKey returns the key of GROUP BY on a column as it is.
+func (p *Plan) plainKey(index int) column.Key {
+	key := column.Key{Column: index, Groups: int(p.size(index + 1))}
+	if p.isNullable(index + 1) {
+		key.Groups++
+	}
+	return key
+}
+
+// opened returns a shape with one condition turned into a key. That key is the last, unless it takes another's place.
+func (p *Plan) opened(own shape, condition int) shape {
+	index := p.conditions()[condition].Column
+	key := p.plainKey(index)
+	own.conditions, own.keys = slices.Delete(slices.Clone(own.conditions), condition, condition+1), slices.Clone(own.keys)
+	if at := p.keyOn(index); at >= 0 {
+		own.keys[at] = sha256.Sum256(appendKey(nil, &key))
+	} else {
+		own.keys = append(own.keys, sha256.Sum256(appendKey(nil, &key)))
+	}
+	return own
+}
+
+func (p *Plan) shape() (s shape) {
+	for _, f := range p.conditions() {
+		s.conditions = append(s.conditions, sha256.Sum256(appendFilter(nil, f)))
+	}
+	for i := range p.Scan.Keys {
+		s.keys = append(s.keys, sha256.Sum256(appendKey(nil, &p.Scan.Keys[i])))
+	}
+	var measures []digest
+	for _, m := range p.Scan.Measures {
+		measures = append(measures, sha256.Sum256(appendKey(appendFilter(appendNumbers(nil, int64(m.Kind), int64(m.Column)), m.Where), m.Buckets)))
+	}
+	for _, statistic := range p.statistics {
+		var text []byte
+		for _, t := range statistic.terms {
+			text = appendNumbers(append(text, measures[t.measure][:]...), int64(t.bucket), t.weight.High, int64(t.weight.Low))
+		}
+		s.statistics = append(s.statistics, sha256.Sum256(text))
+	}
+	for _, a := range p.aggregates {
+		text := append(appendNumbers(nil, int64(a.kind), a.low, a.high, a.scale), s.statistics[a.sum][:]...)
+		if a.centred {
+			text = append(text, s.statistics[a.rows][:]...)
+		}
+		if a.empty {
+			text = append(text, 0)
+		}
+		s.aggregates = append(s.aggregates, sha256.Sum256(text))
+	}
+	return s
+}
+
+func appendNumbers(text []byte, numbers ...int64) []byte {
+	for _, number := range numbers {
+		text = binary.AppendVarint(text, number)
+	}
+	return text
+}
+
+func appendFilter(text []byte, f *column.Filter) []byte {
+	if f == nil {
+		f = everyRow
+	}
+	text = appendNumbers(text, int64(f.Op), int64(f.Column), f.Bound, int64(len(f.Spans)), int64(len(f.Terms)), int64(len(f.Children)))
+	for _, span := range f.Spans {
+		text = appendNumbers(text, int64(span.First), int64(span.Last))
+	}
+	for _, term := range f.Terms {
+		text = appendNumbers(text, int64(term.Column), term.Factor)
+	}
+	for _, child := range f.Children {
+		text = appendFilter(text, child)
+	}
+	return text
+}
+
+func appendKey(text []byte, key *column.Key) []byte {
+	if key == nil {
+		return text
+	}
+	text = appendNumbers(text, int64(key.Groups), int64(key.Column), int64(len(key.Bands)), int64(len(key.Cases)))
+	for _, band := range key.Bands {
+		text = appendNumbers(text, int64(band.First), int64(band.Last), int64(band.Group), int64(band.Width))
+	}
+	for _, c := range key.Cases {
+		text = appendFilter(appendNumbers(text, int64(c.Group)), c.When)
+	}
+	return text
+}

@@ -1,0 +1,79 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"ration/internal/admission"
+	"ration/internal/catalog"
+	"ration/internal/ledger/client"
+	"ration/internal/query"
+)
+
+// An excerpt is an answer that is worked out from one that was paid for, such as its top ten. See journal/excerpts.md.
+
+const (
+	// A job waits up to wholePatience for a whole answer that is still to be stored, and asks every wholePoll.
+	wholePatience, wholePoll = 5 * time.Second, 20 * time.Millisecond
+	// Reading an answer's cells takes about this much for each of its bytes.
+	readGrowth, readByteTime = 16, 30 * time.Nanosecond
+
+	excerptNote = "This answer is worked out from an earlier one, at no cost, and has the same noise."
+)
+
+// decideOrExcerpt is decide, for a job whose home may reply with a whole answer that holds it.
+func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p prepared, request *client.Request) (*client.Job, error) {
+	for start := time.Now(); ; {
+		stored, err := s.decide(ctx, user, p, request)
+		whole, isHeld := errors.AsType[client.HasWhole](err)
+		switch {
+		case !isHeld:
+			return stored, err
+		case whole.Stored == nil && time.Since(start) < wholePatience:
+			err = admission.Sleep(ctx, wholePoll)
+		default:
+			if request.Derived, err = s.excerpt(ctx, p, whole.Release); request.Derived == nil {
+				request.Wholes = client.Search{}
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// excerpt returns nil if the job is to go on as any other. A node that is merely busy gives an error, since that is no reason to pay.
+func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Release) (derived *client.Derived, err error) {
+	if whole.Stored == nil {
+		return nil, nil
+	}
+	plan, err := s.replan(ctx, whole)
+	var paid client.Answer
+	if err == nil {
+		paid, err = s.readAnswer(ctx, *whole.Stored, time.Time{})
+	}
+	if err == nil {
+		paid.JSON, err = s.Excerpt(ctx, p.Plan, plan, paid.JSON, append(dataNotes(p.dataset, p.Plan), excerptNote)...)
+	}
+	if errors.Is(err, query.ErrNoExcerpt) || errors.Is(err, errNoAnswer) || errors.Is(err, client.ErrHopeless) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	derived = &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
+	whole.NameAsSource(derived)
+	return holding(derived, paid.JSON), nil
+}
+
+// Excerpt is query.Plan.Excerpt, in the caller's turn.
+func (s *Service) Excerpt(ctx context.Context, plan, whole *query.Plan, answer []byte, notes ...string) (excerpt []byte, err error) {
+	if err := s.Admission.Reserve(ctx, readGrowth*int64(len(answer))); err != nil {
+		return nil, err
+	}
+	ended := s.Admission.Cores.Compute(ctx, plan.Work.ReleaseTime+readByteTime*time.Duration(len(answer)), func() {
+		defer outliveBug(&err)
+		excerpt, err = plan.Excerpt(whole, answer, notes...)
+	})
+	return excerpt, errors.Join(ended, err)
+}

@@ -1,0 +1,101 @@
+package jobs
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"ration/client"
+	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
+)
+
+func TestWhatAPaidAnswerHoldsIsFree(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 3, 40, schema.Immediate)
+	grace, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "grace", Roles: []string{"analyst"}})
+	clustertest.Must(t, err)
+	other := cluster.Admin.WithToken(grace.Token)
+	requestOf := func(sql string) client.JobRequest {
+		return client.JobRequest{SQL: sql, From: days.First, To: days.Last, Rho: "0.01"}
+	}
+	const byRegion = "SELECT region, COUNT(*) FROM visits WHERE age > 17 GROUP BY region"
+	type answer struct {
+		Charged float64
+		Rows    [][]any
+	}
+	var answers []byte
+	run := func(through *client.Client, id string, request client.JobRequest) (got answer) {
+		t.Helper()
+		reply := submit(t, through, id, request, http.StatusOK)
+		if retry := submit(t, through, id, request, http.StatusOK); !bytes.Equal(retry.Body, reply.Body) {
+			t.Errorf("a retry got %s, not %s", retry.Body, reply.Body)
+		}
+		answers = append(append(answers, reply.Body...), '\n')
+		clustertest.Must(t, json.Unmarshal(reply.Body, &got))
+		return got
+	}
+	var before bytes.Buffer
+	clustertest.Must(t, cluster.Admin.ExportAudit(t.Context(), "visits", &before))
+	paid := run(cluster.Admin, "payer-1", requestOf(byRegion))
+	largest := slices.MaxFunc(paid.Rows, func(a, b []any) int { return int(a[1].(float64) - b[1].(float64)) })
+	oneRow := requestOf("SELECT COUNT(*) FROM visits WHERE region = 'R02' AND age >= 18")
+	top := requestOf("SELECT COUNT(*) AS n FROM visits WHERE age > 17 GROUP BY region HAVING COUNT(*) > 0 ORDER BY n DESC LIMIT 1")
+
+	answers = nil
+	if got := run(other, "row", oneRow); got.Charged != 0 || got.Rows[0][0] != paid.Rows[1][1] {
+		t.Errorf("one row of %v is %v", paid, got)
+	}
+	if !quoteOf(t, other, top).Reused {
+		t.Error("the quote does not say that the top row is free")
+	}
+	if got := run(other, "top", top); got.Charged != 0 || got.Rows[0][0] != largest[1] {
+		t.Errorf("the top row of %v is %v", paid, got)
+	}
+	wantSpent(t, cluster, days, "0.01")
+	if bytes.Contains(answers, []byte("payer-1")) || bytes.Contains(answers, []byte("admin")) {
+		t.Errorf("an excerpt says who paid: %s", answers)
+	}
+	for _, failure := range verifiers(t, cluster, "visits", nil, append(slices.Clone(answers), cluster.Run("audit", "receipts", "visits")...)) {
+		if failure != "" {
+			t.Error(failure)
+		}
+	}
+	for _, failure := range verifiers(t, cluster, "visits", before.Bytes(), answers) {
+		if !strings.Contains(failure, "it reuses an answer ") {
+			t.Errorf("without the charge, a verifier says %q", failure)
+		}
+	}
+
+	// A job that asks for more is offered what there is.
+	for _, finer := range []client.JobRequest{requestOf(byRegion), top} {
+		finer.Rho = "0.5"
+		if offer := quoteOf(t, other, finer).Offer; offer == nil || offer.Free == nil || offer.Free.Rho != "0.01" && offer.Free.Rho != "0.0101" {
+			t.Errorf("%s is offered %+v", finer.SQL, offer)
+		}
+	}
+
+	unshared := oneRow
+	unshared.Reuse = new(false)
+	for i, forbid := range []struct {
+		policy  []string
+		request client.JobRequest
+	}{
+		{[]string{"--reuse", "anyone"}, unshared}, {[]string{"--reuse", "own"}, top}, {[]string{"--reuse", "off"}, oneRow},
+	} {
+		cluster.Run(append([]string{"dataset", "policy", "visits"}, forbid.policy...)...)
+		if finer := requestOf(byRegion); i > 0 && quoteOf(t, other, finer).Offer != nil {
+			t.Errorf("under %v another's answer is offered", forbid.policy)
+		}
+		if got := run(other, fmt.Sprint(i), forbid.request); got.Charged == 0 {
+			t.Errorf("under %v it is free", forbid.policy)
+		}
+		if i == 1 && run(cluster.Admin, "own", top).Charged != 0 {
+			t.Error("an excerpt of one's own answer pays")
+		}
+	}
+}
