@@ -20,16 +20,14 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 		}
 	}
 	awaitMerged()
-	var want float64
+	before, err := count(t.Context(), cluster.Admin, days)
+	must(t, err)
 	problems := forkCatalog(t, cluster, func() {
 		for seed := range uint64(2) {
 			cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 300, Seed: seed + 2})
 			days.Last++
 			awaitMerged()
 		}
-		var err error
-		want, err = count(t.Context(), cluster.Admin, days)
-		must(t, err)
 	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
 	if !strings.Contains(problems, "load visits") {
 		t.Fatalf("no load was rolled back: %s", problems)
@@ -40,8 +38,8 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 			t.Fatalf("the count is %v, want %v: %v", got, want, err)
 		}
 	}
-	wantAbout(want)
+	wantAbout(before + 600)
 	days.Last++
 	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 300, Seed: 4})
-	wantAbout(want + 300)
+	wantAbout(before + 900)
 }
