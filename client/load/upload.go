@@ -49,7 +49,7 @@ func (l *loader) uploadParts(ctx context.Context, id string) (parts [][]byte, _ 
 
 // partBytes returns the size up to which days are sent together. Each part becomes a file in every bucket, so a large load has larger ones.
 func (l *loader) partBytes() int {
-	const smallest, largest, usualParts = 4 << 20, 32 << 20, 200
+	const smallest, largest, usualParts = 4 << 20, 16 << 20, 8
 	total := 0
 	for of := l.days.First; of <= l.days.Last; of++ {
 		total += l.rows.Bytes(of)

@@ -12,7 +12,7 @@ import (
 // Limits on a load.
 const (
 	MaxLoadDays    = 100_000
-	MaxUploadDays  = 64
+	MaxUploadDays  = 1024
 	MaxUploadBytes = 200 << 20
 )
 

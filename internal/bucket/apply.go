@@ -145,13 +145,19 @@ func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
 	if replacesRun && a.tallies == nil {
 		e.clear()
 	}
-	lost := e.part.lost &^ maskOf(days)
+	lost, bystanders := e.part.lost&^maskOf(days), a.bystanders(e)
 	for i, rows := range sent {
 		tally := new(Tally)
 		if a.tallies != nil {
 			tally = &a.tallies[rows.Day-a.load.Days.First]
 			a.chooser.describe(rows, tally)
 			tally.WasLost = e.part.lost&maskOfDay(rows.Day) != 0
+		}
+		if bystanders.areStrangersTo(numbers[i]) {
+			if more, changed := a.chooser.choose(nil, rows, numbers[i], tally); changed {
+				e.add(rows.Day, more)
+			}
+			continue
 		}
 		before, err := e.day(rows.Day)
 		if err != nil && !replacesRun {
@@ -171,8 +177,9 @@ func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
 		}
 	}
 	if replacesRun {
-		e.touched, e.part.file = true, stored{}
+		e.dropFiles()
 	}
+	e.part.owners = e.part.owners.with(a.load.Source, numbers)
 	if a.load.Kind == Adopt && a.load.Table.Unit.ProtectsPatient() {
 		a.state.setUnrecorded(run, lost) // a block was its day's record too
 	}
@@ -185,7 +192,7 @@ func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
 // A row takes about 40 bytes. The number changes when files are written, and never what they hold.
 const mostIdleRows = 1 << 20
 
-// makeRoom merges the table's other runs if they take too much memory. It spares the two
+// makeRoom writes out the table's other runs if they take too much memory. It spares the two
 // next to this run, since each of a night's loads may cover the end of one run and the start of the next.
 func (a *applier) makeRoom(run day.Run) error {
 	var idle []partKey
@@ -198,5 +205,5 @@ func (a *applier) makeRoom(run day.Run) error {
 	if rows <= a.mostIdleRows {
 		return nil
 	}
-	return a.state.mergeParts(idle, a.files)
+	return a.state.unburdenParts(idle, a.files)
 }

@@ -17,6 +17,9 @@ type editor struct {
 	part    Part
 	touched bool
 	merged  *segment.Segment // the part's file, once it has been read
+
+	adding    map[day.Day]segment.Rows // the part's last addition, if this editor made it
+	unspilled map[Name]map[day.Day]segment.Rows
 }
 
 // edit starts to change a run of a table. The run gets a segment, in the layout of today's table and
@@ -47,13 +50,28 @@ func (e *editor) day(of day.Day) (open openDay, err error) {
 	if open, found := e.part.changed[of]; found || e.part.withRows&maskOfDay(of) == 0 {
 		return open, nil
 	}
-	if e.merged == nil {
-		if e.merged, err = e.part.readFile(e.files); err != nil {
+	if err := e.readFile(); err != nil {
+		return nil, err
+	}
+	if e.merged != nil {
+		rows, err := e.merged.Rows(of)
+		if err != nil {
 			return nil, err
 		}
+		open = open.with(rows)
 	}
-	rows, err := e.merged.Rows(of)
-	return open.with(rows), err
+	if e.part.added&maskOfDay(of) == 0 {
+		return open, nil
+	}
+	return e.withAdditions(open, of)
+}
+
+// readFile sets merged, if the part has a file.
+func (e *editor) readFile() (err error) {
+	if e.merged == nil && e.part.file.exists() {
+		e.merged, err = e.part.readFile(e.files)
+	}
+	return err
 }
 
 // set gives a day other rows than those that day returned.
@@ -68,7 +86,13 @@ func (e *editor) set(of day.Day, before, after openDay) {
 // clear removes all rows of the run, without reading them.
 func (e *editor) clear() {
 	clear(e.part.changed)
-	e.touched, e.part.file, e.part.rows, e.part.withRows = true, stored{}, 0, 0
+	e.part.rows, e.part.withRows = 0, 0
+	e.dropFiles()
+}
+
+// dropFiles leaves the run only the days that have been set.
+func (e *editor) dropFiles() {
+	e.touched, e.part.file, e.merged, e.part.additions, e.part.added = true, stored{}, nil, nil, 0
 }
 
 // clearDays removes the rows of some days.

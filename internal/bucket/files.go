@@ -28,6 +28,7 @@ const (
 	KeptDaysFile FileKind = "kept_days"
 	NumbersFile  FileKind = "numbers"
 	ErasedFile   FileKind = "erased"
+	SpilledFile  FileKind = "spilled" // which no merged State has
 )
 
 // A File is one of the files that a State is made of.

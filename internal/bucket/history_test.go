@@ -67,9 +67,12 @@ func (h *history) load() error {
 	load := Load{Table: h.dataset.Tables[r.IntN(2)], Source: r.Uint32N(3), Kind: Kind(r.IntN(int(Adopt))), Seed: Seed{byte(r.Uint32())}}
 	load.Days.First = historyDays.First + day.Day(26*r.IntN(7)+r.IntN(3))
 	load.Days.Last = min(historyDays.Last, load.Days.First+day.Day([]int{0, 2, 2, 5, 150}[r.IntN(5)]))
-	sent := make([]twinRow, r.IntN(50))
+	sent, patients := make([]twinRow, r.IntN(50)), 0
+	if load.Days.Len() > day.RunDays && r.IntN(3) > 0 { // a part of a history, mostly of strangers
+		patients, load.Kind, load.Source = 5*r.IntN(4), Kind(r.IntN(2)), r.Uint32N(6)
+	}
 	for i := range sent {
-		sent[i] = twinRow{table: load.Table.Position, day: load.Days.First + day.Day(r.IntN(load.Days.Len())), patient: hashOf(r.IntN(6)), source: load.Source}
+		sent[i] = twinRow{table: load.Table.Position, day: load.Days.First + day.Day(r.IntN(load.Days.Len())), patient: hashOf(patients + r.IntN(6)), source: load.Source}
 		sent[i].key = r.Uint64N(4) * uint64(load.Table.Position)
 		for c, declared := range load.Table.Columns {
 			sent[i].values[c] = r.Uint32N(declared.Size() + 1)

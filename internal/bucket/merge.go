@@ -33,6 +33,27 @@ func (s *State) Merge(files Files) (_ *State, err error) {
 	return next, nil
 }
 
+// Unburden returns the same State with no rows in memory. It is much quicker than Merge if loads have only added strangers' rows.
+func (s *State) Unburden(files Files) (*State, error) {
+	next := s.clone()
+	return next, next.unburdenParts(s.partKeys(), files)
+}
+
+// unburdenParts is mergeParts, but leaves a segment as it is if no day of it was read.
+func (s *State) unburdenParts(keys []partKey, files Files) (err error) {
+	for _, key := range keys {
+		if part := s.parts[key]; len(part.changed) > 0 {
+			err = s.mergeParts([]partKey{key}, files)
+		} else if part.unmergedRows() > 0 {
+			s.parts[key], err = part.spill(files)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
 // mergeParts changes a State that nobody else sees yet.
 func (s *State) mergeParts(keys []partKey, files Files) error {
 	slices.SortStableFunc(keys, func(a, b partKey) int { return cmp.Compare(a.run, b.run) })
@@ -49,7 +70,7 @@ func (s *State) mergeParts(keys []partKey, files Files) error {
 		if err != nil {
 			return err
 		}
-		s.parts[key] = &Part{partKey: key, file: file, rows: part.rows, withRows: part.withRows, lost: part.lost, shape: part.shape}
+		s.parts[key] = &Part{partKey: key, file: file, rows: part.rows, withRows: part.withRows, lost: part.lost, shape: part.shape, owners: part.owners}
 	}
 	return nil
 }

@@ -143,7 +143,7 @@ func (k *keySearch) searchPart(part *Part, usesPrints bool) error {
 		if err != nil {
 			return err
 		}
-		suspect := k.suspectDays(prints, part.run)
+		suspect := k.suspectDays(prints, part.run) | part.added
 		for of := range part.changed {
 			suspect |= maskOfDay(of)
 		}

@@ -120,6 +120,9 @@ func (s *State) Files() (files []File) {
 	}
 	for _, key := range s.partKeys() {
 		add(s.parts[key].file, SegmentFile, key.table, key.run.Days())
+		for _, one := range s.parts[key].additions {
+			add(one.file, SpilledFile, key.table, key.run.Days())
+		}
 	}
 	return files
 }
@@ -140,11 +143,16 @@ type Part struct {
 	withRows, lost dayMask
 	// shape is a hash of what the segment's layout follows from: see shapeOf.
 	shape uint64
+	// owners is nil until a load needs it.
+	owners *owners
 
 	// The rest is set only while there are changes that the file lacks.
-	changed map[day.Day]openDay
-	schema  *schema.Schema
-	header  segment.Header
+	// A day in changed has just those rows. Any other has those of the file and of the additions.
+	changed   map[day.Day]openDay
+	additions []addition
+	added     dayMask // the days that are in any addition
+	schema    *schema.Schema
+	header    segment.Header
 }
 
 // Days returns the segment's period.
@@ -158,19 +166,24 @@ func (p *Part) File() (File, bool) {
 // Build returns the whole segment in memory, with the bytes that Merge would write.
 // If the segment has a File, the result refers to the bytes that were read.
 func (p *Part) Build(files Files) (*segment.Segment, error) {
-	var earlier []*segment.Segment
-	if p.file.exists() {
-		merged, err := p.readFile(files)
-		if err != nil || p.changed == nil {
-			return merged, err
+	e := &editor{files: files, part: *p}
+	if err := e.readFile(); err != nil || p.changed == nil {
+		return e.merged, err
+	}
+	days := map[day.Day]segment.Rows{}
+	for of := p.Days().First; of <= p.Days().Last; of++ {
+		if _, isChanged := p.changed[of]; isChanged || p.added&maskOfDay(of) != 0 {
+			rows, err := e.day(of)
+			if err != nil {
+				return nil, err
+			}
+			days[of] = rows.joined()
 		}
-		earlier = append(earlier, merged)
 	}
-	days := make(map[day.Day]segment.Rows, len(p.changed))
-	for of, rows := range p.changed {
-		days[of] = rows.joined()
+	if e.merged == nil {
+		return segment.Build(p.schema, p.header, days)
 	}
-	return segment.Build(p.schema, p.header, days, earlier...)
+	return segment.Build(p.schema, p.header, days, e.merged)
 }
 
 func (p *Part) readFile(files Files) (*segment.Segment, error) {
@@ -184,6 +197,11 @@ func (p *Part) readFile(files Files) (*segment.Segment, error) {
 func (p *Part) unmergedRows() (rows int) {
 	for _, one := range p.changed {
 		rows += one.len()
+	}
+	for _, one := range p.additions {
+		for _, added := range one.days {
+			rows += len(added.Patients)
+		}
 	}
 	return rows
 }

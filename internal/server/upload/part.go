@@ -109,7 +109,9 @@ func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []b
 			continue
 		}
 		for i, share := range deal(rows, buckets) {
-			byBucket[i] = append(byBucket[i], share)
+			if len(share.Patients) > 0 {
+				byBucket[i] = append(byBucket[i], share)
+			}
 		}
 	}
 	for i, hashes := range buckets {

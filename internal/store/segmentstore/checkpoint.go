@@ -24,13 +24,17 @@ const (
 	// A checkpoint follows when no load has come for quietTime to twice that, or longestWait after the first load that it lacks.
 	quietTime   = 500 * time.Millisecond
 	longestWait = 30 * time.Second
+	// Both grow with the time of the last merge, so that a history in many loads isn't rewritten for each.
+	quietMerges, waitedMerges = 2, 5
+	longestQuietTime          = 4 * time.Second
 )
 
 // checkpointer moves each dataset's checkpoints on, while its node leads. Each dataset has its own goroutine, so a large one holds up no other.
 type checkpointer struct {
-	store   *Store
-	busy    sync.Map // has the ID of each dataset whose goroutine runs
-	warning rate.Sometimes
+	store      *Store
+	busy       sync.Map // has the ID of each dataset whose goroutine runs
+	mergeTimes sync.Map // from a dataset's ID to a *time.Duration, which its last merge took
+	warning    rate.Sometimes
 }
 
 func newCheckpointer(s *Store) *checkpointer {
@@ -48,7 +52,8 @@ func (c *checkpointer) step() (pause time.Duration) {
 		}
 		s.loops.Go(func() {
 			defer c.busy.Delete(dataset.ID)
-			if err := s.advance(dataset.ID); err != nil && s.ctx.Err() == nil {
+			mergeTime, _ := c.mergeTimes.LoadOrStore(dataset.ID, new(time.Duration))
+			if err := s.advance(dataset.ID, mergeTime.(*time.Duration)); err != nil && s.ctx.Err() == nil {
 				c.warning.Do(func() {
 					s.config.Logger.Warn("cannot yet merge recent loads", "dataset", dataset.Schema.Name, "error", err)
 				})
@@ -60,14 +65,14 @@ func (c *checkpointer) step() (pause time.Duration) {
 }
 
 // advance does what is due for a dataset. It gives up a checkpoint that no job needs, lets the dataset grow, and merges new loads.
-func (s *Store) advance(id uint32) error {
+func (s *Store) advance(id uint32, mergeTime *time.Duration) error {
 	ctx, dataset := s.ctx, s.view().DatasetByID(id)
 	if newest := dataset.Storage.Newest; dataset.Storage.Oldest != newest && s.oldestPin(ctx, dataset) >= newest.Version {
 		if err := s.config.Catalog.CommitStorage(ctx, dataset, catalog.Storage{Oldest: newest, Newest: newest}, 0); err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.grow(ctx, id), s.mergeLoads(ctx, id))
+	return errors.Join(s.grow(ctx, id), s.mergeLoads(ctx, id, mergeTime))
 }
 
 // oldestPin returns 0, which keeps everything, if the ledger can't say.
@@ -81,12 +86,13 @@ func (s *Store) oldestPin(ctx context.Context, dataset *catalog.Dataset) uint64 
 }
 
 // mergeLoads waits for a quiet moment, and makes a checkpoint of all loads so far.
-func (s *Store) mergeLoads(ctx context.Context, id uint32) error {
+func (s *Store) mergeLoads(ctx context.Context, id uint32, mergeTime *time.Duration) error {
+	quiet, longest := min(max(quietTime, quietMerges**mergeTime), longestQuietTime), max(longestWait, waitedMerges**mergeTime)
 	view := s.view()
 	dataset := view.DatasetByID(id)
-	for began, last := time.Now(), dataset.Storage.Newest.Version; dataset.LoadedSince(last) && time.Since(began) < longestWait; {
+	for began, last := time.Now(), dataset.Storage.Newest.Version; dataset.LoadedSince(last) && time.Since(began) < longest; {
 		last = headOf(dataset).version
-		if err := sleep(ctx, quietTime+rand.N(quietTime)); err != nil {
+		if err := sleep(ctx, quiet+rand.N(quiet)); err != nil {
 			return err
 		}
 		view = s.view()
@@ -96,10 +102,12 @@ func (s *Store) mergeLoads(ctx context.Context, id uint32) error {
 	if !head.isDerived() {
 		return nil
 	}
+	began := time.Now()
 	next, err := s.seal(ctx, view, dataset, sealing{version: head.version})
 	if err != nil {
 		return err
 	}
+	*mergeTime = time.Since(began)
 	storage, pin := catalog.Storage{Oldest: dataset.Storage.Oldest, Newest: next}, s.oldestPin(ctx, dataset)
 	for _, passed := range []*catalog.Checkpoint{head.base, next} {
 		if pin >= passed.Version {
@@ -196,7 +204,13 @@ func (s *Store) serveSeal(ctx context.Context, request *fileRequest, lost []key)
 	if err != nil {
 		return nil, err
 	}
-	files, sealed := s.filesOf(ctx, dataset, b, base), append(make([]*bucket.State, 0, 2), state)
+	files := s.filesOf(ctx, dataset, b, base)
+	if len(lost) == 0 {
+		if state, err = s.mergedStateAt(files, at); err != nil {
+			return nil, err
+		}
+	}
+	sealed := append(make([]*bucket.State, 0, 2), state)
 	err = s.work(ctx, true, func() (err error) {
 		if request.Cut {
 			sealed = sealed[:2]

@@ -135,11 +135,11 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 	if err != nil {
 		return err
 	}
-	state, err := s.stateAt(ctx, dataset, b, at)
+	files, pieces := s.filesOf(ctx, dataset, b, base), l.pieces
+	state, err := s.stateToScan(files, at, l.reads)
 	if err != nil {
 		return err
 	}
-	files, pieces := s.filesOf(ctx, dataset, b, base), l.pieces
 	for table, days := range l.reads {
 		parts, err := state.Segments(table, days)
 		if err != nil {

@@ -10,12 +10,15 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/segment"
 )
 
 const (
-	// A state with more rows in memory is merged at once. That changes when files are written, and never what they hold.
+	// A state with more rows in memory writes them out at once. That changes when files are written, and never what they hold.
 	mostUnmergedRows = 1 << 20
+	// A scan builds at most so many segments of a bucket's table in memory, which is as many as a routine load can change.
+	mostBuiltSegments = routineDays/day.RunDays + 2
 	// A derived state or a built segment is forgotten when nothing has used it for this long.
 	derivedLife = 10 * time.Second
 	// The state of a trial is kept while the other buckets may still be at theirs.
@@ -44,11 +47,11 @@ type lineKey struct {
 
 // A line has the states of one bucket that follow from one checkpoint.
 type line struct {
-	// turn is held by whoever applies a load, and building by whoever builds a segment. So no work is done twice.
-	turn, building chan struct{}
-	states         map[uint64]*recent[*bucket.State]
-	built          map[*bucket.Part]*recent[*segment.Segment]
-	tried          *attempt // the last trial, which is most likely the next load
+	// turn is held by whoever applies a load, building by whoever builds a segment, and merging by whoever merges a state. So no work is done twice.
+	turn, building, merging chan struct{}
+	states                  map[uint64]*recent[*bucket.State]
+	built                   map[*bucket.Part]*recent[*segment.Segment]
+	tried                   *attempt // the last trial, which is most likely the next load
 }
 
 // An attempt is a trial whose state can stand in for applying its load.
@@ -75,8 +78,9 @@ func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *lin
 	k := lineKey{bucketKey{dataset, b}, base.Number}
 	if x.lines[k] == nil {
 		x.lines[k] = &line{
-			turn: make(chan struct{}, 1), building: make(chan struct{}, 1), states: map[uint64]*recent[*bucket.State]{},
-			built: map[*bucket.Part]*recent[*segment.Segment]{},
+			turn: make(chan struct{}, 1), building: make(chan struct{}, 1), merging: make(chan struct{}, 1),
+			states: map[uint64]*recent[*bucket.State]{},
+			built:  map[*bucket.Part]*recent[*segment.Segment]{},
 		}
 	}
 	return x.lines[k]
@@ -176,7 +180,7 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 			after, err = before.Apply(applied, files)
 		}
 		if err == nil && after.UnmergedRows() > mostUnmergedRows {
-			after, err = after.Merge(files)
+			after, err = after.Unburden(files)
 		}
 		return err
 	})
@@ -187,6 +191,49 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 	defer s.states.mutex.Unlock()
 	l.states[load.Version] = &recent[*bucket.State]{after, time.Now()}
 	return after, nil
+}
+
+// mergedStateAt is stateAt with every segment in a file. Whoever asks next gets the same, so no state is merged twice.
+func (s *Store) mergedStateAt(files *bucketFiles, at point) (*bucket.State, error) {
+	state, err := s.stateAt(files.ctx, files.dataset, files.bucket, at)
+	if err != nil || !at.isDerived() {
+		return state, err
+	}
+	l := s.states.line(files.dataset.ID, files.bucket, at.base)
+	release, err := hold(files.ctx, l.merging)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if known, version := s.states.nearest(l, at.version); version == at.version {
+		state = known
+	}
+	err = s.work(files.ctx, true, func() (err error) {
+		state, err = state.Merge(files)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.states.mutex.Lock()
+	defer s.states.mutex.Unlock()
+	l.states[at.version] = &recent[*bucket.State]{state, time.Now()}
+	return state, nil
+}
+
+// stateToScan returns a bucket's state at a point. A scan builds changed segments in memory, so if it reads many they are written first.
+func (s *Store) stateToScan(files *bucketFiles, at point, reads []day.Range) (*bucket.State, error) {
+	state, err := s.stateAt(files.ctx, files.dataset, files.bucket, at)
+	if err != nil {
+		return nil, err
+	}
+	for table, days := range reads {
+		parts, _ := state.Segments(table, days) // the scan meets the same error
+		if len(those(parts, func(part *bucket.Part) bool { _, isWritten := part.File(); return !isWritten })) > mostBuiltSegments {
+			return s.mergedStateAt(files, at)
+		}
+	}
+	return state, nil
 }
 
 // bucketLoad returns what a bucket must know of a load, under the schema as of a version.
