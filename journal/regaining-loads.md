@@ -31,6 +31,7 @@ Those are its loads, erasures, checkpoints, schema updates, expected sources and
 | The newer files are deleted before they are regained. | A node keeps every manifest with a number above its catalog's newest, with all that it names. The parcels of a load that the catalog doesn't know stay for six hours from the node's start. |
 | A checkpoint holds other rows than the catalog's loads give. | A change is repeated only on the very state that it first followed: the same hash of all loads, the same manifests, schemas and sources. The catalog refuses it if a load or checkpoint came in between. Rows are a function of those alone, and of no version. |
 | One draw of noise meets two contents, or budget comes back. | The ledger sees what it would if a steward made the same loads again: new versions, which fold and end reuse as usual. |
+| A reclaim gives back days that a job has read meanwhile. | A reclaim rests on the ledger as it was then, so it is never repeated. A history that has one after the fork is not regained. I first overlooked this. |
 | Sound rows are given up for absent ones. | Every file of the lost history was just found on some node. Repair then copies it to its keepers. |
 | The node dies half-way, or several nodes do this at once. | Each step is chosen by the dataset's present state. Any node with that history, or a longer one, goes on from there. |
 | A steward repeats a load that was regained. | The status reports the regaining before its first step. |
@@ -39,5 +40,5 @@ Those are its loads, erasures, checkpoints, schema updates, expected sources and
 
 Nothing is regained then. A load reads each bucket's list of patients, so the side that loaded had a holder of every bucket. That side never heard of the lost checkpoints and deleted nothing, so the earlier rows are there.
 
-A schema update or an expected source needs no file. After one of those, or with a holder that had yet to fetch its files, earlier rows can still be lost.
+A schema update or an expected source needs no file. After one of those, after a lost reclaim, or with a holder that had yet to fetch its files, earlier rows can still be lost.
 `ration status` then names their days, and the newer files stay until a steward loads those days again.
