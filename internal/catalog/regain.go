@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 )
 
@@ -57,7 +58,7 @@ func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *D
 	history, err := readHistory(path)
 	if err == nil {
 		isSettled := func(lost lostPath) bool { return c.regain(lost, findsAllFiles) }
-		for open := c.lostPaths(history); len(open) > 0; {
+		for open := lostPaths(c.FirstView(), decodeEntries(history), c.View().Forks.Common); len(open) > 0; {
 			if open = slices.DeleteFunc(open, isSettled); !c.sleep(pollInterval) {
 				return
 			}
@@ -69,20 +70,27 @@ func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *D
 	}
 }
 
-func (c *Catalog) lostPaths(history [][]byte) (paths []lostPath) {
-	view, steps := c.FirstView(), map[rowsState]*catalogpb.Entry{}
-	for _, entry := range decodeEntries(history) {
+// lostPaths follows a lost history from a view. Up to the version common, the catalog has the same entries.
+func lostPaths(view *View, history []*catalogpb.Entry, common uint64) (paths []lostPath) {
+	steps := map[uint32]map[rowsState]*catalogpb.Entry{}
+	for _, entry := range history {
 		next := view.replay(entry)
 		for _, before := range view.Datasets() {
-			if after := next.DatasetByID(before.ID); after != before && entry.Version > c.View().Forks.Common && after.rowsState() != before.rowsState() {
-				steps[before.rowsState()] = entry
+			switch after := next.DatasetByID(before.ID); {
+			case after == before || entry.Version <= common || after.rowsState() == before.rowsState():
+			case bucket.Kind(entry.GetCommitLoad().GetDelivery().GetKind()) == bucket.Reclaim:
+				delete(steps, before.ID) // it rested on the ledger, and a job may have read those days since
+			case steps[before.ID] == nil:
+				steps[before.ID] = map[rowsState]*catalogpb.Entry{before.rowsState(): entry}
+			default:
+				steps[before.ID][before.rowsState()] = entry
 			}
 		}
 		view = next
 	}
 	for _, dataset := range view.Datasets() {
 		if !dataset.KeepsBlocks() {
-			paths = append(paths, lostPath{dataset, steps})
+			paths = append(paths, lostPath{dataset, steps[dataset.ID]})
 		}
 	}
 	return paths

@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"encoding/json"
+	"testing"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/schema"
+)
+
+// A line is one history of a catalog with one dataset.
+type line struct {
+	t       *testing.T
+	view    *View
+	entries []*catalogpb.Entry
+}
+
+func (l *line) must(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *line) dataset() *Dataset { return l.view.DatasetByID(1) }
+
+func (l *line) commit(entry *catalogpb.Entry) {
+	l.t.Helper()
+	entry.Release, entry.Version = uint32(ThisRelease), l.view.Version+1
+	next, err := l.view.Apply(entry)
+	l.must(err)
+	l.view, l.entries = next, append(l.entries, entry)
+}
+
+func newLine(t *testing.T) *line {
+	l := &line{t: t, view: new(View)}
+	founding, _, err := Found([]Node{{ID: 1, PeerAddress: "a"}}, 1, 1)
+	l.must(err)
+	l.commit(founding)
+	declared, err := schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: patient, rows_per_day: 1},
+  day: {column: date, zone: UTC}, columns: {value: {type: integer, min: 0, max: 6}}}`))
+	l.must(err)
+	encoded, err := json.Marshal(schema.Of(declared).Pack())
+	l.must(err)
+	l.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: &catalogpb.CreateDataset{SchemaJson: encoded, OnSegments: true}}})
+	l.load(1, bucket.ReplaceAll)
+	return l
+}
+
+// load also commits a checkpoint.
+func (l *line) load(id uint64, kind bucket.Kind) {
+	version := l.view.Version
+	l.commit(loadEntry("visits", Load{ID: id}, &catalogpb.CommitLoad{
+		Delivery: encodeDelivery(Delivery{Kind: kind}), Begun: version, History: l.dataset().History(version), Counted: version,
+	}))
+	next := &Checkpoint{Number: l.dataset().Storage.Newest.Number + 1, Version: l.view.Version, Manifests: [][32]byte{{byte(id)}}}
+	l.commit(StorageEntry(l.dataset(), Storage{Oldest: next, Newest: next}, version))
+}
+
+func TestALostPathIsFollowedOnlyFromItsOwnStatesAndNeverThroughAReclaim(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostKind              bucket.Kind
+		hasLoaded, isRegained bool
+	}{
+		"an erasure":          {lostKind: bucket.Erase, isRegained: true},
+		"a reclaim":           {lostKind: bucket.Reclaim},
+		"a load on each side": {lostKind: bucket.Append, hasLoaded: true},
+	} {
+		lost, kept := newLine(t), newLine(t)
+		common := kept.view.Version
+		lost.load(2, bucket.Append)
+		lost.load(3, test.lostKind)
+		kept.commit(&catalogpb.Entry{Change: &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: "so that the versions differ"}}})
+		if test.hasLoaded {
+			kept.load(4, bucket.Append)
+		}
+		before, path := kept.dataset().rowsState(), lostPaths(new(View), lost.entries, common)[0]
+		for step := path.steps[before]; step != nil; step = path.steps[kept.dataset().rowsState()] {
+			kept.commit(repetition(step, kept.dataset(), kept.view.Version))
+		}
+		want, dataset := before, kept.dataset()
+		if test.isRegained {
+			want = lost.dataset().rowsState()
+		}
+		if dataset.rowsState() != want || dataset.LoadedSince(dataset.Storage.Newest.Version) {
+			t.Errorf("%s: the dataset has %d loads, and the checkpoint %+v", name, len(dataset.Loads), dataset.Storage.Newest)
+		}
+	}
+}
