@@ -142,4 +142,5 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [A trial of sampler 3, reuse and guards on real processes](trial-of-queries.md)
 - [Trying the new rules for disks and slow nodes, and the upgrade from 0.3.0](trying-disks-and-upgrades.md)
 - [A second reading of the proofs for cohorts and slices](trial-of-privacy.md)
+- [Trying to break five arguments](breaking-the-arguments.md)
 - [A trial of cohort SQL](trial-of-cohort-sql.md)

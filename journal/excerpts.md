@@ -34,3 +34,8 @@ The hashes let somebody test a guess at the source's words or numbers. Those num
 **In psql** a session may cut a top ten from the analyst's own whole answer, which it has just been given. That is arithmetic that the client could do, so no setting forbids it.
 
 **An offer of a coarser answer** tells the scales of answers that the same search would find at some lower accuracy. An analyst could learn them from quotes already.
+
+## A second reading
+
+The argument for privacy held. Five ways to a wrong answer were checked against the code, and it has none of them: a job's own limits, which apply over all groups; codes that were added between the two plans; labels
+from a lookup that is hidden; the intervals of picked rows; and percentiles. A mean that was cut to its bounds seemed to break the search for its count. It does not, since its interval is worked out from the cut value too.

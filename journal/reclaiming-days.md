@@ -39,3 +39,8 @@ the span of all rows that were loaded, misdated ones included. So both shares of
 | A load reclaims by itself if it would drop rows | One patient's dropped row would then change which rows of the others are kept. |
 | Every load that may remove rows reclaims afterwards | It doubles the catalog's entries for a night's feeds, and reads every table's rows of their days. |
 | Give back a day that a job has read | The patient's loss would pass the cap: they were in that answer, and would be in another day's too. |
+
+## A second reading
+
+The argument held against the code for jobs that pin a state before *V*, at *V* and after it, for holds in doubt, and for a second reclaim. A sliced job always charges its time on the base, so it shows as spend.
+A patient who is left with no kept day has still lost one reserve.

@@ -26,7 +26,7 @@ The check of single operators showed the other three, within 2,500 queries. CI r
 |---|---|
 | The sizes of arrays and buckets were not paid for. | [A reserve](reserve-for-sizes.md) pays. |
 | A scan's memory followed its exact rows, and later its segments' pages. An analyst can see a wait for memory, and many jobs average a fresh margin away. | See below. |
-| A job that waited across an update took any two newer codes to be equal, so a join on codes counted too much. | Such a comparison is NULL. `DISTINCT` and `GROUP BY` within a patient still merge newer codes. |
+| A job that waited across an update took any two newer codes to be equal, so a join on codes counted too much. | Such rows are [left out](breaking-the-arguments.md). |
 | The test of jitter allowed 100 ms for every job, where it had allowed 25. The product does need the longer one. | It allows over 25 ms only where the manual does. |
 
 A wrong guess: a patient who is alone in a table's run seemed to decide whether its bucket has a segment there. Every run that a load covers gets one.
