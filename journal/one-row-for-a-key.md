@@ -28,3 +28,13 @@ Between a named source and the rows without a source, only an equal patient and 
 
 A bucket keeps 8 bytes for each of a table's newest 16 million rows, sorted, until its next merge. They give the days that are worth reading. Older runs are decoded by each trial, so beyond
 16 million rows in a bucket a trial's time grows with the table. A trial also needs every segment of the table, so a lost one stops all of a keyed table's loads until it is restored. A table without a key pays nothing.
+
+## Spellings
+
+On a real cluster, a key with a zero-width space after it was another key, so its correction was added and the old row stayed. So were `v17`, `V0017` and a UUID in braces, and a join on such a column missed them.
+A column of IDs is now folded as patients' IDs are. Two keys that differ only in case then stop a load, where a second spelling used to count twice in silence.
+
+## On seven nodes
+
+One source had 9 million rows over 700 days, with three copies of each bucket, on a machine at a load of about 100. Eight corrections each gave one of its keys to another patient, up to 23 months away, and all eight stopped.
+The first load took 5.5 s, and the same file again 15.8 s, in single runs. The search's share of that was not measured.

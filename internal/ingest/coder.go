@@ -164,7 +164,7 @@ func (c *coder) codeFields(first int) error {
 			case field.column.Type == schema.Category:
 				vector[i], problem = c.recent[f].category(field, text)
 			case field.column.Type == schema.ID:
-				vector[i], problem = c.plan.codeID(field, text, c.batch.Kinds[f])
+				vector[i], problem = c.codeID(field, text, c.batch.Kinds[f])
 			case field.reversed:
 				vector[i], problem = field.column.Null(), whyNull(plainText(text))
 			case field.column.Type == schema.Boolean:

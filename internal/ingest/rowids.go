@@ -14,17 +14,18 @@ import (
 
 // A column of type id names something of one patient's, such as a visit. Two tables may spell the same one
 // differently, as CSV's 0017, Parquet's 17 and pandas's 17.0 do, so a whole number is reduced to its digits.
+// Other IDs are folded as patients' are, unless those are exact.
 //
 // A number below plainIDs is its own code, so no two of those are ever confused. Any other ID gets one of the
 // remaining codes from its keyed hash. Two IDs of one patient then share a code with a chance of 1 in 2 billion.
 const plainIDs = schema.MaxSize / 2
 
 // readID returns an ID's one spelling, or nil and the reason why there is none.
-func (f *field) readID(text []byte, kind table.Kind) ([]byte, Problem) {
+func (c *coder) readID(f *field, text []byte, kind table.Kind) ([]byte, Problem) {
 	if _, isMissing := f.named[string(text)]; isMissing {
 		return nil, 0
 	}
-	if isBlank(text) {
+	if text = plainText(text); isBlank(text) {
 		return nil, Empty
 	}
 	if len(text) > 4 && !allDigits(text[len(text)-4:]) && groupedNumber.Match(text) {
@@ -33,18 +34,20 @@ func (f *field) readID(text []byte, kind table.Kind) ([]byte, Problem) {
 		}
 		text = notDigit.ReplaceAll(text, nil)
 	}
+	if bytes.IndexByte(text, ',') > 0 {
+		text = zeroFraction.ReplaceAll(text, nil)
+	}
 	if text = cutZeroFraction(text); !allDigits(text) {
-		const uuidBytes = 36
-		switch {
-		case len(text) == uuidBytes && bytes.Count(text, []byte("-")) == 4:
-			return bytes.ToLower(text), 0
-		case !bytes.ContainsAny(text, ".+"): // 1e5 may well be a hexadecimal ID
-			return text, 0
+		number, isNumber := scientific{}, false
+		if bytes.ContainsAny(text, ".+") { // 1e5 may well be a hexadecimal ID
+			number, isNumber = readScientific(text)
 		}
-		number, isNumber := readScientific(text)
-		if !isNumber {
+		switch {
+		case !isNumber && c.plan.ids.Exact && !startsWithUUID(text):
 			return text, 0
-		} else if number.rounded || number.doubtful {
+		case !isNumber:
+			return c.ids.fold(text, charsetOf(text)), 0
+		case number.rounded || number.doubtful:
 			return nil, Unreadable
 		}
 		text = number.full
@@ -64,8 +67,8 @@ var groupedNumber, notDigit = regexp.MustCompile(`^[1-9]\d{0,2}([,.'’\p{Zs}]\d
 // floatDigits has the length up to which a type of float holds every whole number.
 var floatDigits = map[table.Kind]int{table.Float16: 3, table.Float32: 7, table.Float64: 15}
 
-func (p *plan) codeID(f *field, text []byte, kind table.Kind) (uint32, Problem) {
-	id, problem := f.readID(text, kind)
+func (c *coder) codeID(f *field, text []byte, kind table.Kind) (uint32, Problem) {
+	id, problem := c.readID(f, text, kind)
 	if id == nil {
 		return f.column.Null(), problem
 	}
@@ -74,7 +77,7 @@ func (p *plan) codeID(f *field, text []byte, kind table.Kind) (uint32, Problem) 
 			return uint32(number), 0
 		}
 	}
-	return uint32(plainIDs + p.hash(id)%(schema.MaxSize-plainIDs)), 0
+	return uint32(plainIDs + c.plan.hash(id)%(schema.MaxSize-plainIDs)), 0
 }
 
 // hashKeys fills in the keyColumns. A key decides which row a correction removes, so it gets all 64 bits of its hash.
@@ -86,7 +89,7 @@ func (v *visitCoder) hashKeys() error {
 	for i, row := range v.selected {
 		var key uint64
 		if v.columns[position][i] != declared.Columns[position].Null() {
-			id, _ := v.layout.fields[f].readID(v.batch.Columns[f][row], v.batch.Kinds[f])
+			id, _ := v.readID(&v.layout.fields[f], v.batch.Columns[f][row], v.batch.Kinds[f])
 			key = max(1, v.plan.hash(id))
 		} else if v.plan.options.NeedsKeys {
 			return fmt.Errorf("%s has no readable %s, and --correct and --delete find a row by that key", v.layout.file.Where(v.lines[i]), v.layout.fields[f].header)

@@ -4,18 +4,20 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"ration/internal/schema"
 )
 
 func TestAnIDHasOneCodeInEverySpelling(t *testing.T) {
 	s := testSchema(t, "columns: {visit: {type: id, nullable: true, missing: [none]}}")
 	seen := map[uint32]bool{}
 	for _, spellings := range [][]string{
-		{"17", "0017", "17.0"}, {"0", "000"}, {"100000", "1e+05"}, {"1e5"}, {"V17"}, {"v17"}, {"4000000017", "4000000017.0"},
-		{"6f9619ff-8b86-d011-b42d-00c04fc964ff", "6F9619FF-8B86-D011-B42D-00C04FC964FF"},
+		{"17", "0017", "17.0", `"17,0"`, "17\u200b", "１７"}, {"0", "000"}, {"100000", "1e+05"}, {"1e5"}, {"V17", "v17", "V0017", "V17\u200b", "Ｖ17"}, {"V170"}, {"4000000017", "4000000017.0"},
+		{"6f9619ff-8b86-d011-b42d-00c04fc964ff", "6F9619FF-8B86-D011-B42D-00C04FC964FF", "{6f9619ff-8b86-d011-b42d-00c04fc964ff}", "6f9619ff8b86d011b42d00c04fc964ff"},
 		{"20001", `"20,001"`, "20.001", "20 001", "20\u202f001"}, {"20-001"},
-		{"", "none", "1.23457E+15", "17.000"},
+		{"", "none", "1.23457E+15", "17.000", "\u200b"},
 	} {
-		days, _, err := readDays(s, write(t, "id,date,visit\n1,20261201,"+strings.Join(spellings, "\n1,20261201,")), Options{Days: december})
+		days, _, err := readDays(s, write(t, "id,date,visit\n1,20261201,"+strings.Join(spellings, "\n1,20261201,")), Options{Days: december, KeepRepeats: true})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -24,6 +26,15 @@ func TestAnIDHasOneCodeInEverySpelling(t *testing.T) {
 			t.Errorf("%q have the codes %v", spellings, codes)
 		}
 		seen[codes[0]] = true
+	}
+}
+
+func TestCaseTellsIDsApartWhereItDoesPatients(t *testing.T) {
+	s := testSchema(t, "columns: {visit: {type: id}}")
+	s.Unit.IDRules = schema.OneFormIDRules
+	days, _, err := readDays(s, write(t, "id,date,visit\naB7,20261201,aB\naB7,20261201,Ab"), Options{Days: december, NewIDForm: "<base62:3>"})
+	if err != nil || days[0].Codes[0][0] == days[0].Codes[0][1] {
+		t.Errorf("got %v, %v", days, err)
 	}
 }
 
