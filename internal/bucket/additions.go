@@ -12,9 +12,13 @@ import (
 
 // An addition is rows that a run holds beside those of its file. It is immutable.
 type addition struct {
-	days map[day.Day]segment.Rows // nil once they have been spilled
+	data []byte // nil once it has been spilled to the file
 	file stored
 }
+
+// additionFormat lists days. Each has its number, its keys, its number of columns, and then its patients, sources and columns.
+// Only the node that wrote such a file reads it.
+const additionFormat = 1
 
 // owners has at least the patients and the sources of a run's rows. It is immutable.
 type owners struct{ patients, sources RowSet }
@@ -82,76 +86,62 @@ func (e *editor) add(of day.Day, more openDay) {
 		e.set(of, before, slices.Concat(before, more))
 		return
 	}
-	if e.adding == nil {
-		e.adding = map[day.Day]segment.Rows{}
-		e.part.additions = append(slices.Clip(e.part.additions), addition{days: e.adding})
+	if !e.hasAdded {
+		e.hasAdded, e.part.additions = true, append(slices.Clip(e.part.additions), addition{data: appendUint32s(nil, additionFormat)})
 	}
-	e.touched, e.adding[of] = true, more.joined()
-	e.part.rows, e.part.withRows, e.part.added = e.part.rows+more.len(), e.part.withRows|maskOfDay(of), e.part.added|maskOfDay(of)
+	rows, last := more.joined(), &e.part.additions[len(e.part.additions)-1]
+	last.data = appendUint32s(appendList(appendUint32s(last.data, uint32(of)), rows.Keys), uint32(len(rows.Values)))
+	for _, list := range append([][]uint32{rows.Patients, rows.Sources}, rows.Values...) {
+		last.data = appendUint32s(appendUint32s(last.data, uint32(len(list))), list...)
+	}
+	e.part.rows, e.part.unspilledRows = e.part.rows+more.len(), e.part.unspilledRows+more.len()
+	e.touched, e.part.withRows, e.part.added = true, e.part.withRows|maskOfDay(of), e.part.added|maskOfDay(of)
 }
 
-// withAdditions returns a day's rows from the file, with those that were added beside them.
-func (e *editor) withAdditions(open openDay, of day.Day) (_ openDay, err error) {
+// readAdditions sets the editor's additions. It needn't see its own, since a load visits each day once.
+func (e *editor) readAdditions() (err error) {
+	if e.additions != nil {
+		return nil
+	}
+	days := map[day.Day]openDay{}
 	for _, one := range e.part.additions {
 		if one.file.exists() {
-			if e.unspilled == nil {
-				e.unspilled = map[Name]map[day.Day]segment.Rows{}
+			if one.data, err = e.files.Read(one.file.name); err != nil {
+				return err
 			}
-			if e.unspilled[one.file.name] == nil {
-				if e.unspilled[one.file.name], err = readSpilled(one.file, e.files); err != nil {
-					return nil, err
-				}
-			}
-			one.days = e.unspilled[one.file.name]
 		}
-		if rows := one.days[of]; len(rows.Patients) > 0 {
-			open = append(open, chunk{Rows: &rows, left: len(rows.Patients)})
+		d, err := newDecoder("added rows", one.data, additionFormat)
+		if err != nil {
+			return err
+		}
+		for len(d.rest) > 0 {
+			of, keys, columns := day.Day(d.uint32()), d.list(), d.uint32()
+			rows := segment.Rows{Keys: keys, Patients: d.shortList(), Sources: d.shortList()}
+			for ; columns > 0 && !d.failed; columns-- {
+				rows.Values = append(rows.Values, d.shortList())
+			}
+			days[of] = append(days[of], chunk{Rows: &rows, left: len(rows.Patients)})
+		}
+		if err := d.finish(); err != nil {
+			return err
 		}
 	}
-	return open, nil
+	e.additions = days
+	return nil
 }
-
-// spilledFormat lists days, each with its number, its keys, its number of columns, and then its patients, sources and columns.
-// Only the node that wrote such a file reads it.
-const spilledFormat = 1
 
 // spill returns the Part with the additions that it has in memory moved to one file.
 func (p *Part) spill(files Files) (*Part, error) {
-	next, data := *p, appendUint32s(nil, spilledFormat)
-	next.additions = slices.DeleteFunc(slices.Clone(p.additions), func(one addition) bool { return !one.file.exists() })
-	for left := p.added; left != 0; left &= left - 1 {
-		var open openDay
-		for _, one := range p.additions {
-			open = open.with(one.days[left.first(p.run)])
-		}
-		rows := open.joined()
-		data = appendUint32s(appendList(appendUint32s(data, uint32(left.first(p.run))), rows.Keys), uint32(len(rows.Values)))
-		for _, list := range append([][]uint32{rows.Patients, rows.Sources}, rows.Values...) {
-			data = appendUint32s(appendUint32s(data, uint32(len(list))), list...)
+	next, pieces := *p, [][]byte{appendUint32s(nil, additionFormat)}
+	next.additions, next.unspilledRows = nil, 0
+	for _, one := range p.additions {
+		if one.file.exists() {
+			next.additions = append(next.additions, one)
+		} else {
+			pieces = append(pieces, one.data[len(pieces[0]):])
 		}
 	}
-	file, err := write(files, data)
+	file, err := write(files, slices.Concat(pieces...))
 	next.additions = append(next.additions, addition{file: file})
 	return &next, err
-}
-
-func readSpilled(file stored, files Files) (map[day.Day]segment.Rows, error) {
-	data, err := files.Read(file.name)
-	if err != nil {
-		return nil, err
-	}
-	d, err := newDecoder("spilled rows", data, spilledFormat)
-	if err != nil {
-		return nil, err
-	}
-	days := map[day.Day]segment.Rows{}
-	for len(d.rest) > 0 {
-		of, keys, columns := day.Day(d.uint32()), d.list(), d.uint32()
-		rows := segment.Rows{Keys: keys, Patients: d.shortList(), Sources: d.shortList()}
-		for ; columns > 0 && !d.failed; columns-- {
-			rows.Values = append(rows.Values, d.shortList())
-		}
-		days[of] = rows
-	}
-	return days, d.finish()
 }

@@ -18,8 +18,8 @@ type editor struct {
 	touched bool
 	merged  *segment.Segment // the part's file, once it has been read
 
-	adding    map[day.Day]segment.Rows // the part's last addition, if this editor made it
-	unspilled map[Name]map[day.Day]segment.Rows
+	additions map[day.Day]openDay // the part's, once they have been read
+	hasAdded  bool                // this editor made the part's last addition
 }
 
 // edit starts to change a run of a table. The run gets a segment, in the layout of today's table and
@@ -63,7 +63,8 @@ func (e *editor) day(of day.Day) (open openDay, err error) {
 	if e.part.added&maskOfDay(of) == 0 {
 		return open, nil
 	}
-	return e.withAdditions(open, of)
+	err = e.readAdditions()
+	return append(open, e.additions[of]...), err
 }
 
 // readFile sets merged, if the part has a file.
@@ -76,6 +77,7 @@ func (e *editor) readFile() (err error) {
 
 // set gives a day other rows than those that day returned.
 func (e *editor) set(of day.Day, before, after openDay) {
+	e.part.changedRows += after.len() - e.part.changed[of].len()
 	e.touched, e.part.changed[of] = true, after
 	e.part.rows += after.len() - before.len()
 	if e.part.withRows &^= maskOfDay(of); len(after) > 0 {
@@ -86,13 +88,14 @@ func (e *editor) set(of day.Day, before, after openDay) {
 // clear removes all rows of the run, without reading them.
 func (e *editor) clear() {
 	clear(e.part.changed)
-	e.part.rows, e.part.withRows = 0, 0
+	e.part.rows, e.part.changedRows, e.part.withRows = 0, 0, 0
 	e.dropFiles()
 }
 
 // dropFiles leaves the run only the days that have been set.
 func (e *editor) dropFiles() {
-	e.touched, e.part.file, e.merged, e.part.additions, e.part.added = true, stored{}, nil, nil, 0
+	e.touched, e.part.file, e.merged = true, stored{}, nil
+	e.part.additions, e.part.added, e.part.unspilledRows = nil, 0, 0
 }
 
 // clearDays removes the rows of some days.

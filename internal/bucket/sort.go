@@ -85,7 +85,11 @@ type placed struct {
 
 // sortByNumber returns a list in order of number. Ties keep their order. It overwrites the list.
 func sortByNumber(list []placed) []placed {
-	const digitBits = 11
+	const digitBits, fewItems = 11, 96
+	if len(list) < fewItems {
+		slices.SortStableFunc(list, func(a, b placed) int { return cmp.Compare(a.number, b.number) })
+		return list
+	}
 	var union uint32
 	for _, one := range list {
 		union |= one.number

@@ -151,8 +151,10 @@ type Part struct {
 	changed   map[day.Day]openDay
 	additions []addition
 	added     dayMask // the days that are in any addition
-	schema    *schema.Schema
-	header    segment.Header
+	// These count the rows in changed, and those of the additions that are in memory.
+	changedRows, unspilledRows int
+	schema                     *schema.Schema
+	header                     segment.Header
 }
 
 // Days returns the segment's period.
@@ -194,17 +196,7 @@ func (p *Part) readFile(files Files) (*segment.Segment, error) {
 	return segment.Open(data)
 }
 
-func (p *Part) unmergedRows() (rows int) {
-	for _, one := range p.changed {
-		rows += one.len()
-	}
-	for _, one := range p.additions {
-		for _, added := range one.days {
-			rows += len(added.Patients)
-		}
-	}
-	return rows
-}
+func (p *Part) unmergedRows() int { return p.changedRows + p.unspilledRows }
 
 var noDays = day.Range{First: 1}
 

@@ -21,6 +21,8 @@ const (
 	mostBuiltSegments = routineDays/day.RunDays + 2
 	// A derived state or a built segment is forgotten when nothing has used it for this long.
 	derivedLife = 10 * time.Second
+	// So many states stay from before a large load, for the jobs and the checkpoint that began just before it.
+	mostEarlierStates = 3
 	// The state of a trial is kept while the other buckets may still be at theirs.
 	trialLife = 10 * time.Minute
 )
@@ -190,6 +192,12 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 	s.states.mutex.Lock()
 	defer s.states.mutex.Unlock()
 	l.states[load.Version] = &recent[*bucket.State]{after, time.Now()}
+	if isLarge(load) { // such states share little memory
+		earlier := those(slices.Sorted(maps.Keys(l.states)), func(version uint64) bool { return version < load.Version })
+		for _, version := range earlier[:max(0, len(earlier)-mostEarlierStates)] {
+			delete(l.states, version)
+		}
+	}
 	return after, nil
 }
 
