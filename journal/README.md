@@ -47,7 +47,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The store for segments](segment-store.md)
-| [Scans at scale](scans-at-scale.md) | Reading ahead, the cost of a call, and what one machine tells about 200 |
+- [Scans of billions of rows, on many nodes](scans-at-scale.md)
 - [Erasing patients, days and datasets](erasure.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
 - [The vault, checked on real processes](vault-check.md)

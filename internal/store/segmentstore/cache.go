@@ -42,8 +42,8 @@ type reading struct {
 	held       []*section // of the current file
 }
 
-// openFile returns one of a bucket's segments, and first fetches it if the node lacks it.
-func (r *reading) openFile(files *bucketFiles, file bucket.File) (*segment.Segment, error) {
+// openFile returns one of a bucket's segments, and first fetches it if the node lacks it. It becomes the stop after last.
+func (r *reading) openFile(files *bucketFiles, file bucket.File, last **stop) (*segment.Segment, error) {
 	c := r.shelf.find(key{name: file.Name, dataset: files.dataset.ID})
 	if c == nil {
 		if _, err := files.Read(file.Name); err != nil {
@@ -53,7 +53,8 @@ func (r *reading) openFile(files *bucketFiles, file bucket.File) (*segment.Segme
 			return nil, errAbsent
 		}
 	}
-	opened, err := r.open(c)
+	here := &stop{file: c}
+	opened, err := r.open(here)
 	// A scan checks only the sections that it reads, against the header. So the header must be that of this very segment.
 	if err == nil && (c.sizeBytes != file.SizeBytes || opened.Table != file.Table || opened.Days != file.Days || bucket.Range(opened.Bucket) != files.bucket.hashes()) {
 		return nil, r.shelf.noteDamage(c, errDamaged)
@@ -61,19 +62,29 @@ func (r *reading) openFile(files *bucketFiles, file bucket.File) (*segment.Segme
 	if errors.Is(err, column.ErrDamaged) {
 		return nil, r.shelf.noteDamage(c, err)
 	}
+	if err == nil {
+		if *last != nil {
+			(*last).next = here
+		}
+		*last = here
+	}
 	return opened, err
 }
 
 // open returns a segment that reads through r.
-func (r *reading) open(c *fileCopy) (*segment.Segment, error) {
-	source := func(offset, length int, check func([]byte) error) ([]byte, error) {
+func (r *reading) open(here *stop) (*segment.Segment, error) {
+	c := here.file
+	source := func(offset, length int, check func([]byte) error) (_ []byte, err error) {
 		if r.current != c {
 			r.release()
 			r.current = c
 		}
-		read, err := r.shelf.section(span{c, offset, length}, r.mostChecks, check)
-		if err != nil {
-			return nil, err
+		read := r.shelf.keptSection(span{c, offset, length})
+		if read == nil {
+			r.shelf.readAhead(here, offset)
+			if read, err = r.shelf.readSection(span{c, offset, length}, r.mostChecks, check); err != nil {
+				return nil, err
+			}
 		}
 		r.held = append(r.held, read)
 		return read.data, nil
@@ -96,14 +107,20 @@ func (r *reading) release() {
 	r.held = r.held[:0]
 }
 
-func (s *shelf) section(wanted span, mostChecks int64, check func([]byte) error) (*section, error) {
-	if kept, found := wanted.file.sections.Load(wanted); found {
-		read := kept.(*section)
-		if now := s.clock.Load(); read.used.Load() != now {
-			read.used.Store(now)
-		}
-		return read, nil
+// keptSection returns nil unless the section is in memory.
+func (s *shelf) keptSection(wanted span) *section {
+	kept, found := wanted.file.sections.Load(wanted)
+	if !found {
+		return nil
 	}
+	read := kept.(*section)
+	if now := s.clock.Load(); read.used.Load() != now {
+		read.used.Store(now)
+	}
+	return read
+}
+
+func (s *shelf) readSection(wanted span, mostChecks int64, check func([]byte) error) (*section, error) {
 	return s.reader.Read(wanted, mostChecks, func(step func()) (_ *section, err error) {
 		read, keep := new(section), s.memory.HasRoom(wanted.length)
 		if !keep {

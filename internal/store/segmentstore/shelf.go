@@ -43,6 +43,9 @@ type shelf struct {
 	reader   scanning.Reader[span, section]
 	onDamage alarm
 
+	ahead      int // in segments: see readAhead
+	prefetches errgroup.Group
+
 	// clock counts rounds of maintenance, and wantedBytes the bytes that found no room in memory during this one.
 	clock, wantedBytes atomic.Int64
 
@@ -82,7 +85,8 @@ func openShelf(config Config, patience time.Duration, onDamage alarm) (*shelf, e
 		disk: config.Disk, dir: config.Dir, logger: config.Logger, memory: config.Memory, onDamage: onDamage,
 		copies: map[key]*fileCopy{}, tasks: map[uint64]bool{}, condemned: map[key]uint64{},
 	}
-	s.reader.Patience = patience
+	s.reader.Patience, s.ahead = patience, segmentsAhead+config.Admission.Cores.Count()
+	s.prefetches.SetLimit(mostPrefetches)
 	if err := s.disk.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,51 @@
+package segmentstore
+
+import "sync"
+
+// A scan that reads a section from the disk will soon want the same section of its next segments. It has the system fetch
+// those meanwhile, so that the disk and the core work at once. journal/scans-at-scale.md argues why that shows nothing of the rows.
+const (
+	// segmentsAhead is how far a scan reads ahead, beyond one segment for each core that may share it.
+	segmentsAhead = 6
+	// prefetchBytes is asked for at a time, since the system cuts a longer request short.
+	prefetchBytes = 128 << 10
+	// mostPrefetches bounds the threads that a disk which hangs can hold.
+	mostPrefetches = 64
+)
+
+// A stop is one of the files that a scan reads of a table, in their order.
+type stop struct {
+	file  *fileCopy
+	next  *stop
+	asked sync.Map // has each span that was prefetched
+}
+
+// readAhead prefetches the counterparts of a stop's section in the stops after it. It never waits for the disk.
+func (s *shelf) readAhead(from *stop, offset int) {
+	header := from.file.header.Load()
+	for at, left := from.next, s.ahead; at != nil && left > 0 && header != nil; at, left = at.next, left-1 {
+		wanted := span{file: at.file}
+		if wanted.offset, wanted.length = at.file.header.Load().Counterpart(header, offset); wanted.length == 0 {
+			continue
+		}
+		if _, isKept := at.file.sections.Load(wanted); isKept {
+			continue
+		}
+		if _, wasAsked := at.asked.LoadOrStore(wanted, nil); !wasAsked {
+			s.prefetches.TryGo(func() error { return s.prefetch(wanted) })
+		}
+	}
+}
+
+// prefetch is only advice. The read that follows reports any fault.
+func (s *shelf) prefetch(wanted span) error {
+	file, err := s.disk.Open(s.path(wanted.file.key))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for done := 0; done < wanted.length && err == nil; done += prefetchBytes {
+		err = file.Prefetch(int64(wanted.offset+done), int64(min(prefetchBytes, wanted.length-done)))
+	}
+	return err
+}
