@@ -16,3 +16,18 @@ A core that lacked a column read it, scanned it, and only then asked for the nex
 4. The delay still follows the last row, on the same core. Every section that was asked for is one that the scan reads before its last row, so no read outlasts the rows.
 
 The step of a page in a section's length stays unpriced, [as it was](segment-format.md#time).
+
+## Patients in several groups
+
+A count of patients by region has 64 bits for each patient, which is 8 MB for a full bucket. Every row wrote to its patient's cache line, so every row missed the cache, although a usual filter passes one row in a hundred.
+These were 8% of the cohort mix's jobs, and 35% of its work on a bucket of 126 million rows.
+
+**The rule.** With more than two groups, a row that doesn't count keeps only the low bits of its patient's number, so it adds its 0 to the table's first page. The gates, the instructions and the bytes sent stay the same for every row.
+
+**Why today's price covers it.** A job pays 160 ns for each patient-day, which is one read of memory, and at least 5 ns for each row, which is one access to a table in the cache.
+
+1. A patient-day's rows that count all lead to one cache line, as before. So they cause at most one read of memory.
+2. Its other rows lead to the first page. The scan reads that page every four tiles, whichever rows count, like any small table. So each of those rows is an access in the cache.
+3. Whether a row counts follows from that row alone. So one patient changes no other patient's addresses.
+
+**What changes.** Such a scan is now faster when fewer rows count, as a cohort query is. Under a real cap the delay hides each patient's part in that. Under a cap that is too large to protect anybody, its time shows roughly how many rows matched.
