@@ -33,7 +33,7 @@ at most 32 days of one segment, cut wherever a key on the day changes the group.
    Every 32,768th row still adds a page to each plane. So the planes have spare room for a secret number of rows, the sum of two draws below 3,072, and a row changes the chance of that step by at most 1 in 3,072.
 4. **Days that did not pay.** A window reads some rows of its neighbours, and masks them before anything forms an address from them. Their values can change nothing.
 5. **Runs.** Every run of every day is weighed, with rows or without. Run starts are stored at a fixed width.
-6. **Patients in up to 512 groups.** Each patient has a bit for each group, all in one cache line, and every row writes there whether or not it counts. So a patient-day costs at most one read of memory, and its other rows find the line in the cache.
+6. **Patients in up to 512 groups.** Each patient has a bit for each group, all in one cache line, and every row writes there whether or not it counts ([since changed](scans-at-scale.md#patients-in-several-groups)). So a patient-day costs at most one read of memory, and its other rows find the line in the cache.
    With one or two groups the bits are read every four tiles, so that read is from a cache too. Clearing and counting the bits take a time that follows from the bucket's limit on patients' numbers, which is noisy. That warming is within a row's
    price for up to 16 million numbers in a bucket.
 7. **Patients in more groups.** Every row gives an entry, which is sorted twice by its patient, in batches of a random size. Only finding its group, and that group's counter, have addresses that the row's values choose.

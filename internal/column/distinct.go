@@ -1,7 +1,6 @@
 package column
 
 import (
-	"math/bits"
 	"slices"
 	"unsafe"
 )
@@ -38,10 +37,7 @@ func newDistinctState(groups int, patients uint32) distinctState {
 	if groups > mostMarkedGroups {
 		return newPatientLists(groups, patients)
 	}
-	return &patientMarks{
-		seen: resident[uint64](markWords(groups, patients)), groupBits: uint(bits.Len(uint(groups - 1))), warm: groups <= mostWarmGroups,
-		used: ceilingDivide(int(patients)<<bits.Len(uint(groups-1)), 64),
-	}
+	return newPatientMarks(groups, patients)
 }
 
 func distinctBytes(groups int, patients uint32, rows int64) int64 {
@@ -56,7 +52,7 @@ func (c *compiler) newDistinct(t *tally, s slots) counter {
 		measure:  t.measures[Count],
 		cells:    s.allCells(),
 		slots:    slices.Concat(c.masked(number{high}, s.mask), c.masked(s.number, c.present)),
-		patients: c.masked(c.patientPlanes(), c.present),
+		patients: c.markedPatients(s.mask),
 	}
 }
 

@@ -7,13 +7,36 @@ import (
 )
 
 // patientMarks has a bit for each patient and group. A patient's bits share a cache line, so all
-// of a patient's rows lead to one place, whether or not they count.
+// of a patient's rows that count lead to one place. See markedPatients for the others.
 type patientMarks struct {
 	seen      []uint64 // bit patient<<groupBits + group
 	used      int      // the words of seen in which a patient can have a bit
 	groupBits uint
-	warm      bool
+	warm      int // the words of seen that are kept in the cache
 	warmer    warmer
+}
+
+// nearMarkBits numbers the marks of a table's first page.
+const nearMarkBits = 15
+
+func newPatientMarks(groups int, patients uint32) *patientMarks {
+	m := &patientMarks{seen: resident[uint64](markWords(groups, patients)), groupBits: uint(bits.Len(uint(groups - 1)))}
+	m.used, m.warm = ceilingDivide(int(patients)<<m.groupBits, 64), len(m.seen)
+	if groups > mostWarmGroups {
+		m.warm = min(m.warm, (1<<nearMarkBits+mostMarkedGroups)/64)
+	}
+	return m
+}
+
+// markedPatients returns each row's patient. If the marks are too many for the cache, a row that doesn't count is given a
+// patient of the first page, which stays there. journal/scans-at-scale.md argues that the price of time covers that.
+func (c *compiler) markedPatients(counts wire) []maskedOperand {
+	planes := c.patientPlanes()
+	near := len(planes)
+	if c.groups > mostWarmGroups && c.groups <= mostMarkedGroups {
+		near = min(near, nearMarkBits-bits.Len(uint(c.groups-1)))
+	}
+	return slices.Concat(c.masked(planes[:near], c.present), c.masked(planes[near:], c.and(counts, c.present)))
 }
 
 // markWords leaves room for every number that the patients' planes can spell. A row that
@@ -32,11 +55,7 @@ func (m *patientMarks) add(patients, lanes []uint32, cells []int32, offset uint3
 	}
 }
 
-func (m *patientMarks) keepWarm() {
-	if m.warm {
-		m.warmer.keepWarm(m.seen)
-	}
-}
+func (m *patientMarks) keepWarm() { m.warmer.keepWarm(m.seen[:m.warm]) }
 
 // finish counts the set bits at each of a cache line's 512 positions. It adds every eighth bit of a word
 // at once, in bytes, which it empties before they can overflow.
@@ -92,7 +111,8 @@ func (c *compiler) newMarkCounter(t *tally, keys []digit) counter {
 		g := c.grouping(d.Key)
 		cell, counts = c.addTimes(cell, g.group, uint64(d.stride)), c.and(counts, g.found)
 	}
-	return &markCounter{measure: t.measures[Count], lanes: c.masked(slices.Concat(number{counts}, cell.resized(groupBits), c.patientPlanes()), c.present)}
+	low := c.masked(slices.Concat(number{counts}, cell.resized(groupBits)), c.present)
+	return &markCounter{measure: t.measures[Count], lanes: slices.Concat(low, c.markedPatients(counts))}
 }
 
 func (m *markCounter) add(w *worker, t *totals) {

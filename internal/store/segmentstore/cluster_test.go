@@ -66,6 +66,7 @@ type simulatedNode struct {
 	isCutOff, diskHangs    atomic.Bool
 	writesHang, diskIsFull atomic.Bool
 	readBytes              atomic.Int64
+	prefetchedBytes        atomic.Int64
 	watcher                func(*catalog.View)
 	onChange               atomic.Pointer[func(transport.NodeID, bool)]
 }
@@ -421,6 +422,11 @@ func (f simulatedFile) ReadAt(data []byte, offset int64) (int, error) {
 	}
 	f.node.readBytes.Add(int64(len(data)))
 	return f.File.ReadAt(data, offset)
+}
+
+func (f simulatedFile) Prefetch(_, length int64) error {
+	f.node.prefetchedBytes.Add(length)
+	return nil
 }
 
 // damage inverts every 64th byte in the second half of a file.

@@ -67,6 +67,11 @@ func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []
 			return nil, err
 		}
 		p := s.placementOf(view, dataset)
+		if round == 0 && !g.isLastResort && !at.isDerived() {
+			if popular := s.popularOf(view, dataset); popular.isNear(g.days) {
+				p = popular.near
+			}
+		}
 		batches, unassigned := g.assign(dataset, p, at, buckets, tried)
 		g.isPatient = round >= min(mostStuckCalls, p.Holders-1)
 		perCall := 1

@@ -101,7 +101,7 @@ func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 	var buckets errgroup.Group
 	buckets.SetLimit(parallelFetches)
 	for _, dataset := range datasetsOf(view) {
-		p, everywhere := s.placementOf(view, dataset), s.everywhere(dataset)
+		p, popular := s.placementOf(view, dataset), s.popularOf(view, dataset)
 		for _, b := range bucketsOf(dataset) {
 			v := &survey{dataset: dataset, placement: p, bucket: b}
 			surveys = append(surveys, v)
@@ -112,9 +112,9 @@ func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 				if s.hasGivenUpDays(dataset, b) {
 					s.suspect(bucketKey{dataset.ID, b})
 				}
-				isHolder := slices.Contains(p.holders(b), s.self)
+				isHolder, copied := slices.Contains(p.holders(b), s.self), popular.daysOn(s.self, b)
 				for _, file := range files {
-					if isHolder || file.kind == manifestFile || file.isSegment && p.IsActive(s.self) && overlap(file.days, everywhere) {
+					if isHolder || file.kind == manifestFile || file.isSegment && p.IsActive(s.self) && overlap(file.days, copied) {
 						v.wanted = append(v.wanted, file)
 					} else {
 						v.others = append(v.others, file)

@@ -134,7 +134,10 @@ func newPlacement(view *catalog.View, groups int) *placement {
 }
 
 func (s *Store) placementOf(view *catalog.View, dataset *catalog.Dataset) *placement {
-	groups := groupsOf(view, dataset)
+	return s.placementIn(view, groupsOf(view, dataset))
+}
+
+func (s *Store) placementIn(view *catalog.View, groups int) *placement {
 	if known, found := s.placements.Load(groups); found && known.(*placement).Arranged == view.Arranged {
 		return known.(*placement)
 	}
@@ -150,22 +153,6 @@ func (p *placement) keepers(b bucketID) []transport.NodeID { return p.ranking(b)
 
 func (p *placement) isKeeper(node transport.NodeID, b bucketID) bool {
 	return slices.Contains(p.keepers(b), node)
-}
-
-const (
-	// Most jobs read only this many of the newest days.
-	popularDays = 35
-	// Every node copies those days if their share of the size class is at most this many rows.
-	mostPopularRows = 32e6
-)
-
-// everywhere returns the days whose segments every node holds, so that a job on them makes no call.
-func (s *Store) everywhere(dataset *catalog.Dataset) day.Range {
-	class, loaded := newestOf(dataset).SizeClass, dataset.LoadedDays()
-	if class > 0 && s.limits.classRows(dataset.Schema, class)*popularDays > mostPopularRows*float64(loaded.Len()) {
-		return noDays
-	}
-	return day.Range{First: loaded.Last - popularDays + 1, Last: loaded.Last}
 }
 
 var noDays = day.Range{First: 1}

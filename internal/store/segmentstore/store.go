@@ -94,11 +94,12 @@ type limits struct {
 	stalled  time.Duration // before a read that makes no progress is given up
 
 	firstClassRows float64 // about where the first size class ends
+	popularRows    float64 // the most that a node copies of the newest days, by the size class
 }
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
-	firstClassRows: 128e6,
+	firstClassRows: 128e6, popularRows: 32e6,
 }
 
 // Store is one node's part of the store. It is safe for concurrent use.

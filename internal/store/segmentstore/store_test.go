@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,6 +73,39 @@ func TestTheNewestDaysNeedNoCall(t *testing.T) {
 			c.t.Errorf("scans of the newest days made %d calls", c.scanCalls.Load())
 		}
 	})
+}
+
+func TestTheNewestDaysOfALargeDatasetNeedAFewCalls(t *testing.T) {
+	simulate(t, 25, 1, func(c *cluster) {
+		c.fill()
+		popular := c.node(1).store.popularOf(c.view(), c.dataset())
+		if c.must(c.scan(1, c.view(), newDays)); popular.near == nil || c.placement().groups != 20 || c.scanCalls.Load() != 4 {
+			c.t.Fatalf("%d groups took %d calls", c.placement().groups, c.scanCalls.Load())
+		}
+		// While no node can fetch the new copies, the keepers answer.
+		c.must(c.load(2, newDays, bucket.AppendRepeats))
+		c.scanEverywhere(c.view(), newDays)
+		c.eventually("the load was merged", func() bool { return !headOf(c.dataset()).isDerived() })
+		for _, id := range c.ids() {
+			c.node(id).diskIsFull.Store(true)
+		}
+		c.scanEverywhere(c.view(), newDays)
+	}, func(c *cluster) { c.limits.firstClassRows, c.limits.popularRows = 25, 60 })
+}
+
+func TestAScanFromTheDiskReadsAhead(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		n := c.node(1)
+		c.must(c.scan(1, c.view(), allDays)) // which reads the headers
+		synctest.Wait()
+		read, ahead := n.readBytes.Load(), n.prefetchedBytes.Load()
+		c.must(c.scan(1, c.view(), allDays))
+		synctest.Wait()
+		if read, ahead = n.readBytes.Load()-read, n.prefetchedBytes.Load()-ahead; ahead < read/2 || ahead >= read {
+			c.t.Errorf("of %d bytes, %d were read ahead", read, ahead)
+		}
+	}, func(c *cluster) { c.memoryBytes = 0 })
 }
 
 func TestASparedNodeScansOnlyWhatNoOtherCan(t *testing.T) {
