@@ -37,6 +37,7 @@ from typing import cast
 ROOT = Path(__file__).resolve().parent.parent
 FIRST_DAY, LAST_DAY, DAYS = "2024-01-01", "2027-01-04", 1100
 HEALTH_FIRST_DAY, HEALTH_LAST_DAY, HEALTH_DAYS = "2017-01-01", "2026-12-31", 3652
+HEALTH_TABLES = ["visits", "prescriptions", "labs"]
 WARMUP_SECONDS = 2
 
 
@@ -255,8 +256,8 @@ class Cluster:
         os.sync()
         return seconds, usage.ru_maxrss * 1024 / 1e6
 
-    def load_health(self):
-        """Creates and loads the cohort mix's dataset under a huge cap, and returns the seconds."""
+    def create_health(self, more_schema=""):
+        """Creates the cohort mix's dataset under a huge cap."""
         run(
             self.server,
             "synth",
@@ -271,13 +272,17 @@ class Cluster:
             self.folder / "health",
         )
         path = self.folder / "health/health.yaml"
-        path.write_text(re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text()))
+        path.write_text(re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text()) + more_schema)
         self.command("dataset", "create", path)
         self.datasets.add("health")
+
+    def load_health(self):
+        """Creates and loads the cohort mix's dataset, and returns the seconds."""
+        self.create_health()
         days = HEALTH_LAST_DAY, HEALTH_FIRST_DAY
         return sum(
             self.load(health() / f"{table}.parquet", "health", *days, ["--table", table])[0]
-            for table in ["visits", "prescriptions", "labs"]
+            for table in HEALTH_TABLES
         )
 
     def processor_seconds(self):
@@ -319,6 +324,27 @@ class Cluster:
 
     def restart(self, node):
         node["pid"] = self.start(node["command"]).pid
+
+    def add_node(self):
+        """Returns a new node, which has yet to be started."""
+        node = json.loads(self.command("cluster", "add", "--dir", self.folder, "--json"))
+        node["command"] = [self.server, "node", "--config", node["config"]]
+        node["dir"] = self.folder / f"data/node{node['id']}"
+        self.nodes.append(node)
+        return node
+
+    def configure(self, nodes, settings):
+        """Changes some nodes' node.yaml, and starts each of them afresh."""
+        for node in nodes:
+            config = Path(node["command"][node["command"].index("--config") + 1]) / "node.yaml"
+            for name, value in settings.items():
+                config.write_text(re.sub(rf"(?m)^{name}:.*\n", "", config.read_text()) + f"{name}: {value}\n")
+            if "pid" in node:
+                os.kill(node["pid"], signal.SIGTERM)
+                while Path(f"/proc/{node['pid']}").exists():
+                    time.sleep(0.05)
+            self.restart(node)
+        self.await_serving()
 
     @contextlib.contextmanager
     def fault(self, kind):
