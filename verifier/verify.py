@@ -670,6 +670,8 @@ class Ledger:
             self.create(change["schema"]["cap"], change["schema"]["unit"])
         elif ours and kind == "delete_dataset":  # it released nothing, so no answer may name its loads
             self.unit, self.loads, self.loaded = "", {}, range(0)
+        elif ours and kind == "load_patients":  # which any job on the loaded days may read
+            self.loads[change["version"]] = self.loaded
         elif ours and kind in ("load", "append", "erase", "retire", "reclaim"):
             days = self.loads[change["version"]] = to_days(change)
             if kind == "load":

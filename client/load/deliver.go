@@ -22,10 +22,14 @@ const (
 
 func (l *loader) request() apitypes.LoadRequest {
 	o := l.options
-	return apitypes.LoadRequest{
+	request := apitypes.LoadRequest{
 		From: &l.days.First, To: &l.days.Last, Table: o.Table, Source: o.Source, Append: o.Append, KeepRepeats: o.Repeats == KeepRepeats,
 		Correct: o.Correct, Delete: o.Delete, IDRules: schema.OneFormIDRules, SendsAllRows: true, DryRun: o.DryRun, Resumes: l.resumes,
 	}
+	if o.Undated {
+		request.From, request.To = nil, nil
+	}
+	return request
 }
 
 // deliver loads the rows that were coded under a ticket.

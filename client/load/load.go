@@ -37,6 +37,8 @@ type Options struct {
 	// From and To are included. Each of these days exists afterwards, with rows
 	// or without. The file's rows on other days are skipped.
 	From, To client.Day
+	// Undated takes the place of From and To for a table of patients.
+	Undated bool
 	// Table is needed if the dataset has several.
 	Table string
 	// Source says whose rows these are. The load then replaces, corrects or deletes only that source's rows.
@@ -155,7 +157,7 @@ type Report struct {
 	Dataset    string     `json:"dataset"`
 	Table      string     `json:"table"`
 	Source     string     `json:"source,omitempty"`
-	From       client.Day `json:"from"`
+	From       client.Day `json:"from"` // 0001-01-01 for a table of patients, as To is
 	To         client.Day `json:"to"`
 	LoadedDays int        `json:"days_loaded_before"`
 	ingest.Report
@@ -181,6 +183,9 @@ type Report struct {
 func File(ctx context.Context, cluster *client.Client, dataset, path string, options Options) (*Report, error) {
 	if options.Progress == nil {
 		options.Progress = func(Stage, int64, int64) {}
+	}
+	if options.Undated {
+		options.From, options.To = day.Undated, day.Undated
 	}
 	days := day.Range{First: options.From, Last: options.To}
 	l := &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: days}

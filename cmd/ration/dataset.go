@@ -70,12 +70,15 @@ func printTables(w io.Writer, dataset client.Dataset) {
 	for _, table := range declared.Tables {
 		fmt.Fprintln(w)
 		if len(declared.Tables) > 1 || table.Name != declared.Name {
-			fmt.Fprintf(w, "Table %s keeps %s of a patient a day.\n", table.Name, count(table.Unit.RowsPerDay, "row"))
+			fmt.Fprintf(w, "Table %s keeps %s.\n", table.Name, table.DescribeRows())
 		}
 		if spans, found := dataset.LoadedTables[table.Name]; found {
 			fmt.Fprintf(w, "Loaded: %s\n", describeLoaded(spans))
 		}
-		rows := [][]string{{table.Day.Column, "date", "the day, in " + table.Day.Zone}}
+		var rows [][]string
+		if table.HasEvents() {
+			rows = append(rows, []string{table.Day.Column, "date", "the day, in " + table.Day.Zone})
+		}
 		for i := range table.Columns {
 			column := &table.Columns[i]
 			rows = append(rows, []string{column.Name, string(column.Type), describeDomain(column)})

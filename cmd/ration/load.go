@@ -14,6 +14,7 @@ import (
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/day"
 	"ration/internal/trim"
 )
 
@@ -33,7 +34,8 @@ Every day from --from to --to exists afterwards, with rows or without, and the
 file's other days are skipped. The file replaces what those days held, unless
 you give --append. If that would remove stored rows, the load stops and asks
 for --allow-fewer. With --source, it replaces only that source's rows. Spent
-budget stays spent. All of the days change at once, or none does.
+budget stays spent. All of the days change at once, or none does. A table of
+patients has no days, so its load takes neither --from nor --to.
 
 A load that would misread the file or lose much of it stops, and names the flag
 or the setting that it needs. Otherwise a number out of bounds is clamped and an
@@ -41,6 +43,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		Example: `  ration load visits visits.csv --from 2026-12-01 --to 2026-12-31
   ration load visits late.csv.gz --from 2026-12-01 --to 2026-12-31 --append
   ration load health labs.parquet --table labs --source north --from 2026-12-31 --to 2026-12-31
+  ration load health patients.csv --table patients
   ration load encounters encounters.csv --patients patients.csv --from 2023-01-01 --to 2023-12-31`,
 		Args: cobra.ExactArgs(2),
 	}
@@ -78,8 +81,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.StringVar(&options.IDForm, "id-form", "", "declare the `form` of the dataset's patient IDs from now on, such as 'MRN<digits:8>'")
 	flags.BoolVar(&options.TrustIDs, "trust-ids", false, "vouch that IDs which look rounded or reordered are as their source has them")
 	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch that IDs which differ in any way are different people; implies --trust-ids")
-	_ = command.MarkFlagRequired("from")
-	_ = command.MarkFlagRequired("to")
+	command.MarkFlagsRequiredTogether("from", "to")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		marks := map[string]byte{"": 0, "point": '.', "comma": ','}
 		for _, given := range []string{decimalMark, patientsDecimalMark} {
@@ -103,7 +105,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		if flags.Changed("source") && options.Source == "" {
 			return errors.New("--source is empty; give a name, or leave the flag out to load for every sender")
 		}
-		options.From, options.To = from.day, to.day
+		options.From, options.To, options.Undated = from.day, to.day, !flags.Changed("from")
 		progress := stagedProgress{command: command}
 		options.Progress = progress.show
 		report, err := load.File(command.Context(), cluster, args[0], args[1], options)
@@ -155,6 +157,8 @@ func printLoadReport(w io.Writer, report *load.Report, dryRun bool) {
 	case report.Deletes:
 	case report.Corrects:
 		fmt.Fprintf(w, "Of the stored rows, %d are changed, and %d are gone from their day. Spend is unchanged.\n", report.Changed, report.Removed)
+	case report.LoadedDays > 0 && report.From == day.Undated:
+		fmt.Fprintf(w, "This replaces the earlier rows: %d changed, and %d removed. Spend is unchanged.\n", report.Changed, report.Removed)
 	case report.LoadedDays > 0:
 		fmt.Fprintf(w, "This replaces the earlier rows of %s: %d changed, and %d removed. Spend is unchanged.\n",
 			counted(int64(report.LoadedDays), "day"), report.Changed, report.Removed)
@@ -182,8 +186,10 @@ func printLoadCounts(w io.Writer, report *load.Report, dryRun bool) {
 	if report.Source != "" {
 		place += " as " + report.Source
 	}
-	fmt.Fprintf(w, "%s %s %s %s, %s to %s (%s).\n", did, counted(count, "row"), preposition, place,
-		report.From, report.To, counted(int64(report.To-report.From)+1, "day"))
+	if report.From != day.Undated {
+		place += fmt.Sprintf(", %s to %s (%s)", report.From, report.To, counted(int64(report.To-report.From)+1, "day"))
+	}
+	fmt.Fprintf(w, "%s %s %s %s.\n", did, counted(count, "row"), preposition, place)
 	if count == report.Rows {
 		return
 	}

@@ -86,6 +86,8 @@ func (v *verifier) change(text []byte) error {
 		return v.checkCap(v.schema.Cap)
 	case ours && change.Kind == "delete_dataset": // it released nothing, so no answer may name its loads
 		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
+	case ours && change.Kind == "load_patients": // which any job on the loaded days may read
+		v.loads[change.Version] = v.loaded
 	case ours && (change.Kind == "load" || change.Kind == "append" || change.Kind == "erase" || change.Kind == "retire" || change.Kind == "reclaim"):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")

@@ -28,12 +28,16 @@ type patientDay struct {
 type dayLimit struct {
 	size, cost, refill int64
 	pause              day.Range // days that repay nothing, which only makes the rule stricter
+	keepsNewYears      bool      // each 1 January passes, and costs nothing
 }
 
 func newDayLimit(unit schema.Unit) dayLimit {
 	const cost = schema.YearDays - 1 // which makes the refill a whole number
-	return dayLimit{size: int64(unit.Burst) * cost, cost: cost, refill: int64(unit.DaysPerYear - unit.Burst), pause: noDays}
+	stated := unit.Stated()
+	return dayLimit{size: int64(stated.Burst) * cost, cost: cost, refill: int64(stated.DaysPerYear - stated.Burst), pause: noDays, keepsNewYears: unit.KeepsNewYears}
 }
+
+func (l dayLimit) isFree(of day.Day) bool { return l.keepsNewYears && of.IsNewYear() }
 
 // staggered returns one patient's limit, in a dataset that begins on a day.
 //
@@ -66,7 +70,7 @@ func (l dayLimit) admit(days []patientDay) {
 	var debt int64
 	for i := len(days) - 1; i >= 0; i-- {
 		days[i].laterDebt = debt
-		if days[i].kept || days[i].doubted {
+		if (days[i].kept || days[i].doubted) && !l.isFree(days[i].day) {
 			debt = min(debt+l.cost, l.size)
 		}
 		if i > 0 {
@@ -78,8 +82,9 @@ func (l dayLimit) admit(days []patientDay) {
 		if i > 0 {
 			debt = l.carry(debt, l.earning(days[i-1].day, days[i].day))
 		}
-		days[i].passes = days[i].kept || debt+l.cost+days[i].laterDebt <= l.size
-		if days[i].passes || days[i].doubted {
+		isFree := l.isFree(days[i].day)
+		days[i].passes = isFree || days[i].kept || debt+l.cost+days[i].laterDebt <= l.size
+		if (days[i].passes || days[i].doubted) && !isFree {
 			debt = min(debt+l.cost, l.size)
 		}
 	}

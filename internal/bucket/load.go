@@ -74,9 +74,8 @@ type Load struct {
 	Revisions []*schema.Dataset
 }
 
-// Undated is the one day of each load of a table of patients, whose rows have no day. It is far
-// before any real day. It uses none of a patient's days, and is never retired.
-const Undated day.Day = -1 << 30
+// Undated is the one day of each load of a table of patients. It uses none of a patient's days, and is never retired.
+const Undated = day.Undated
 
 // unit returns the limits on the load's patients.
 func (l *Load) unit() schema.Unit {

@@ -108,7 +108,7 @@ func (r *record) passing(run day.Run, v *visitor, known marks) (passes dayMask) 
 	limit := r.limit.staggered(v.patient, r.state.begins)
 	first, earlier := r.gather(&limit, v.number, run, -1)
 	last, later := r.gather(&limit, v.number, run, 1)
-	if earlier+(known.kept|known.doubted|v.wanted).len()+later <= r.unit.Burst {
+	if earlier+(known.kept|known.doubted|v.wanted).len()+later <= r.unit.Stated().Burst {
 		return v.wanted
 	}
 	r.days = r.days[:0]

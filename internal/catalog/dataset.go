@@ -71,6 +71,7 @@ type Load struct {
 	Delivery
 
 	unixMillis int64
+	covered    day.Range // see Changed
 	// These are the dataset's as of this load. An answer that pins the load quotes them.
 	bound    trim.Bound // trim.Unknown before the dataset's first load that counted its losses
 	expected *expectations

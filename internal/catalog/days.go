@@ -54,19 +54,20 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 	load.History, load.expected = binary.BigEndian.Uint64(hash[:]), d.expected
 
 	d.noteNight(&load)
-	lasting, withdraws := load, load.Kind.Withdraws()
+	load.covered = d.OpenDays()
+	lasting, createsNoDay := load, load.CreatesNoDay()
 	lasting.Parcels = nil
-	d.days = d.days.rewritten(load.Days, func(old *dayPage, within day.Range) *dayPage {
+	d.days = d.days.rewritten(load.Changed(), func(old *dayPage, within day.Range) *dayPage {
 		page := new(dayPage)
 		if old != nil {
 			*page = *old
-		} else if withdraws {
+		} else if createsNoDay {
 			return nil
 		}
 		page.version = load.Version
 		for of := within.First; of <= within.Last; of++ {
 			loaded := &page.days[placeInPage(of)]
-			if withdraws {
+			if createsNoDay {
 				if loaded.last != nil {
 					loaded.last = &lasting
 				}
@@ -79,7 +80,7 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 		}
 		return page
 	})
-	if !withdraws {
+	if !createsNoDay {
 		if !d.hasDays {
 			d.Oldest, d.Newest, d.hasDays = load.Days.First, load.Days.Last, true
 		}
@@ -222,6 +223,9 @@ func (d *Dataset) TableDays(table int, days day.Range) (runs []day.Range) {
 
 // MissingDay returns the first day of a range on which a table is not loaded, or nil. Other tables may be loaded on that day.
 func (d *Dataset) MissingDay(table int, days day.Range) *day.Day {
+	if days == day.UndatedRange && d.HasPatients(table) {
+		return nil
+	}
 	next := days.First
 	if runs := d.TableDays(table, days); len(runs) > 0 && runs[0].First == next {
 		next = runs[0].Last + 1
@@ -284,7 +288,7 @@ func (d *Dataset) AsOf(version uint64) *Dataset {
 	}
 	earlier := *d
 	earlier.Loads, earlier.daysAfter, earlier.days = d.Loads[:count:count], d.daysAfter[:count:count], pages[dayPage]{}
-	earlier.hasDays = d.hasDays && (d.hasForgotten || slices.ContainsFunc(earlier.Loads, func(load Load) bool { return !load.Kind.Withdraws() }))
+	earlier.hasDays = d.hasDays && (d.hasForgotten || slices.ContainsFunc(earlier.Loads, func(load Load) bool { return !load.CreatesNoDay() }))
 	if earlier.hasDays {
 		earlier.days = d.daysAfter[count-1]
 		for earlier.Oldest = range earlier.eachDay(earlier.days.extent()) {

@@ -126,7 +126,7 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 		return &Error{change.Refusal.Code, change.Refusal.Message}
 	case days.Len() == 0:
 		return refuse(CodeInvalid, "a load needs at least one day")
-	case d.IsRetired(days.First) && !bucket.Kind(change.Delivery.GetKind()).Withdraws():
+	case d.IsRetired(days.First) && days != day.UndatedRange && !bucket.Kind(change.Delivery.GetKind()).Withdraws():
 		return d.CheckNotRetired(days)
 	case change.Delivery != nil:
 		return v.checkTrial(d, change)

@@ -73,6 +73,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Dataset, r.From, r.To = "load", load.Dataset, new(day.Day(load.FirstDay)), new(day.Day(load.LastDay))
 		if kind, found := withdrawalNames[bucket.Kind(load.Delivery.GetKind())]; found {
 			r.Kind = kind
+		} else if *r.From == day.Undated {
+			r.Kind, r.From, r.To = "load_patients", nil, nil
 		} else if appends(load) {
 			r.Kind = "append"
 		} else if dataset := c.View().datasetAt(load.Dataset, entry.Version); dataset != nil {

@@ -30,7 +30,7 @@ type night struct {
 
 // noteNight counts a load that is about to be added.
 func (d *Dataset) noteNight(load *Load) {
-	if load.Kind.Withdraws() {
+	if load.CreatesNoDay() {
 		return
 	}
 	nights, at := slices.Clone(d.nights[load.Table]), time.UnixMilli(load.unixMillis)

@@ -91,6 +91,9 @@ func (d *Dataset) expectSources(change *catalogpb.ExpectSources) error {
 	if int(change.Table) >= len(d.Schema.Tables) {
 		return refuse(CodeInvalid, "%s has no such table", d.Schema.Name)
 	}
+	if table := d.Schema.Tables[change.Table]; table.IsUndated() {
+		return refuse(CodeInvalid, "%s is a table of patients, so it has no days on which a source could be expected", table.Name)
+	}
 	next := &expectations{list: slices.Clone(d.Expectations())}
 	for _, name := range change.Sources {
 		source, err := d.addSource(name)
@@ -208,7 +211,9 @@ func (d *Dataset) Feeds() (feeds []Feed) {
 			described.Expected = &d.expected.list[i]
 		}
 		for of := range d.FeedDays(f.table, f.source, daysOfPage(pageOf(f.days.extent().Last))) {
-			described.Newest = &of
+			if of != day.Undated {
+				described.Newest = &of
+			}
 		}
 		feeds = append(feeds, described)
 	}

@@ -40,7 +40,7 @@ func (d *Dataset) UnretiredDays() day.Range {
 
 // CheckNotRetired returns the refusal of a load of some days, or nil.
 func (d *Dataset) CheckNotRetired(days day.Range) error {
-	if d.IsRetired(days.First) {
+	if d.IsRetired(days.First) && days != day.UndatedRange {
 		return refuse(CodeInvalid, "the days of %s up to %s are retired, and can't be loaded again: give a later --from", d.Schema.Name, d.Retired)
 	}
 	return nil

@@ -7,9 +7,10 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/segment"
 )
 
-// Row is a stored row. Its codes are as in a column.Scan, where a column's Size is NULL. In a table of patients its Day is 0.
+// Row is a stored row. Its codes are as in a column.Scan, where a column's Size is NULL. In a table of patients its Day is ignored.
 type Row struct {
 	Patient uint32
 	Day     day.Day
@@ -45,6 +46,19 @@ func (tables Memory) Read(p *Pass, use func(*Chunk) bool) (err error) {
 		err = tables.read(p.readings[choice], choice, use)
 	}
 	return err
+}
+
+// ByPatient implements Bucket.
+func (tables Memory) ByPatient(table *schema.Schema, position int, _ func() bool) ([]uint32, error) {
+	values := make([]uint32, tables.Patients())
+	for _, row := range tables[table.Position] {
+		if position == segment.Presence {
+			values[row.Patient] = 1
+		} else {
+			values[row.Patient] = (row.Codes[position] + 1) % (table.Columns[position].Size() + 1)
+		}
+	}
+	return values, nil
 }
 
 func (tables Memory) read(r *Reading, choice int, use func(*Chunk) bool) error {

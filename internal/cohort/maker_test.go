@@ -144,6 +144,9 @@ func (m *maker) read(table int) made {
 	if n.Columns = several(m.IntN(3), func() int { return m.IntN(3) }); hasDays(m.tables[table]) && m.IntN(4) > 0 {
 		n.Columns = slices.Insert(n.Columns, 0, column.DayColumn)
 	}
+	if !hasDays(m.tables[table]) {
+		n.Stored = nil
+	}
 	return made{n, len(n.Columns)}
 }
 

@@ -57,6 +57,9 @@ func (c *compiler) finish(p *Pass) (err error) {
 		c.tableBytes += int64(2+len(r.Columns)) * 2 * 4 * mostChunkRows
 		c.time(r.days(), c.stateTime(1))
 		c.time(r.rows(), int64(2+2*len(r.Columns))*loopTime)
+		if !hasDays(r.Table) {
+			c.time(r.rows(), c.stateTime(int64(len(r.Columns))))
+		}
 		if r.shelved {
 			c.time(r.days(), c.stateTime(3))
 			c.time(r.rows(), int64(8+4*len(r.Columns))*loopTime)

@@ -105,7 +105,7 @@ type Node struct {
 	Op     Operator
 	Inputs []*Node
 
-	// Table is a position among the dataset's tables. A table of patients has no days and ignores Days.
+	// Table is a position among the dataset's tables. A table of patients ignores Days, and takes no Stored.
 	Table  int
 	Days   day.Range
 	Stored *column.Filter // as in a column.Scan of the table over Days; nil passes every row

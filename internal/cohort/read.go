@@ -31,18 +31,17 @@ type Reading struct {
 	folds           []*fold
 }
 
-// hasDays is false for a table of patients.
-func hasDays(table *schema.Schema) bool { return table.Day.Column != "" }
+func hasDays(table *schema.Schema) bool { return !table.IsUndated() }
 
 func daysOf(table *schema.Schema, n *Node) day.Range {
 	if !hasDays(table) {
-		return day.Range{}
+		return day.UndatedRange
 	}
 	return n.Days
 }
 
 // days bounds the days on which one patient has rows in the reading.
-func (r *Reading) days() amount { return amount{1, int64(r.Table.Unit.MostDays(r.Days.Len()))} }
+func (r *Reading) days() amount { return amount{1, int64(r.Table.MostDays(r.Days))} }
 
 func (r *Reading) rows() amount { return r.days().times(int64(max(1, r.Table.Unit.RowsPerDay))) }
 

@@ -1,12 +1,14 @@
 package cohort
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"ration/internal/column"
+	"ration/internal/schema"
 )
 
 // Bucket has all the rows of some patients, in every table.
@@ -16,6 +18,8 @@ type Bucket interface {
 	// Read calls use with the rows of each of a pass's readings, in the order of their days. It should call it now and then
 	// even if no row passes. If use returns false, Read returns at once.
 	Read(p *Pass, use func(*Chunk) bool) error
+	// ByPatient returns a column of a table of patients, as segment.Segment.ByPatient does.
+	ByPatient(table *schema.Schema, position int, proceed func() bool) ([]uint32, error)
 }
 
 // Chunk is some of a reading's rows. Its values are 0 for NULL, and otherwise the code plus 1.
@@ -126,10 +130,17 @@ func (w *worker) readAll(bucket Bucket) error {
 		for _, r := range pass.readings {
 			w.startReading(r)
 		}
-		err := bucket.Read(pass, func(chunk *Chunk) bool {
-			w.take(pass.readings[chunk.Choice], chunk)
-			return w.pause()
-		})
+		var err error
+		if hasDays(pass.readings[0].Table) {
+			err = bucket.Read(pass, func(chunk *Chunk) bool {
+				w.take(pass.readings[chunk.Choice], chunk)
+				return w.pause()
+			})
+		} else {
+			for _, r := range pass.readings {
+				err = cmp.Or(err, w.lookUp(r, bucket))
+			}
+		}
 		if w.stopped {
 			return column.ErrStopped
 		} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"ration/internal/schema"
 	"ration/internal/segment"
 )
 
@@ -38,4 +39,12 @@ func (tables Segments) Read(p *Pass, use func(*Chunk) bool) error {
 		}
 	}
 	return nil
+}
+
+// ByPatient implements Bucket.
+func (tables Segments) ByPatient(table *schema.Schema, position int, proceed func() bool) ([]uint32, error) {
+	if table.Position >= len(tables) || len(tables[table.Position]) == 0 {
+		return nil, nil
+	}
+	return tables[table.Position][0].ByPatient(table, position, proceed)
 }

@@ -162,6 +162,7 @@ func (v *validator) read(n *Node) int {
 		return 0
 	}
 	table := v.tables[n.Table]
+	v.require(hasDays(table) || n.Stored == nil, "a read of a table of patients has a filter")
 	v.scan(table, &column.Scan{Days: daysOf(table, n), Where: n.Stored})
 	v.fit(daysOf(table, n).Len() <= maxReadDays, "days")
 	for _, c := range n.Columns {

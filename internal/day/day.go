@@ -12,6 +12,12 @@ type Day int32
 
 const secondsPerDay = 24 * 60 * 60
 
+// Undated is 0001-01-01, under which a table of patients is loaded and stored. No other load names it, and it has no budget.
+const Undated Day = -719162
+
+// UndatedRange has only that day.
+var UndatedRange = Range{Undated, Undated}
+
 // Date returns the day of a calendar date.
 func Date(year int, month time.Month, dayOfMonth int) Day {
 	return Day(time.Date(year, month, dayOfMonth, 0, 0, 0, 0, time.UTC).Unix() / secondsPerDay)
@@ -31,6 +37,12 @@ func Parse(text string) (Day, error) {
 
 // Time returns midnight UTC at the start of d.
 func (d Day) Time() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
+
+// NewYear returns 1 January of d's year, or of so many years later.
+func (d Day) NewYear(later int) Day { return Date(d.Time().Year()+later, time.January, 1) }
+
+// IsNewYear reports whether d is a 1 January.
+func (d Day) IsNewYear() bool { return d.Time().YearDay() == 1 }
 
 func (d Day) String() string { return d.Time().Format(time.DateOnly) }
 
@@ -54,6 +66,9 @@ type Range struct {
 
 // Len returns the number of days in r.
 func (r Range) Len() int { return max(0, int(r.Last)-int(r.First)+1) }
+
+// NewYears returns how many days of r are a 1 January.
+func (r Range) NewYears() int { return max(0, r.Last.Time().Year()-(r.First-1).Time().Year()) }
 
 // Contains reports whether d is in r.
 func (r Range) Contains(d Day) bool { return r.First <= d && d <= r.Last }

@@ -216,6 +216,8 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 		switch {
 		case slices.Contains(f.missingDates, reading.Day) || reading.Zoned && slices.Contains(f.missingDates, reading.Written):
 			return noDate, 0, nil
+		case f.latest != nil && reading.Day > *f.latest:
+			return uint32(*f.latest), 0, nil
 		case (position > 0 || c.layout.ofPatients) && isPlaceholder(reading.Day):
 			return noDate, Unreadable, nil
 		case !reading.Zoned:

@@ -142,11 +142,11 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 	}
 	d.clamps = gatherClamps(workers)
 	for _, rows := range d.spill.rows {
-		if rows == 0 {
+		if rows == 0 && plan.schema.HasEvents() {
 			d.report.EmptyDays++
 		}
 	}
-	if d.plan.schema.Key != "" && !d.plan.options.OnlyKeys {
+	if d.plan.schema.HasKey() && !d.plan.options.OnlyKeys {
 		if err := d.checkKeysAreDistinct(ctx); err != nil {
 			return err
 		}

@@ -74,7 +74,10 @@ type Trial struct {
 
 // TryLimits adds to the report what the schema's limits and some usual ones would drop, if this file were a dataset's first.
 func (d *Days) TryLimits(ctx context.Context) error {
-	unit := d.plan.schema.Unit
+	if !d.plan.schema.HasEvents() {
+		return nil
+	}
+	unit := d.plan.schema.Unit.Stated()
 	d.report.Trials = newTrials(unit)
 	var mutex sync.Mutex
 	return d.EachHistory(ctx, func(patients iter.Seq2[uint64, History]) {

@@ -65,6 +65,7 @@ type field struct {
 	dates        *dates.Parser
 	ownDates     *dates.Parser // in the column's format, where a flag gives another
 	missingDates []day.Day     // those that the schema lists for none
+	latest       *day.Day      // of a span's end. Any later date, such as 9999-12-31, stands for it.
 	yearAlone    bool          // a bare year stands for its 1 January
 }
 
@@ -115,22 +116,20 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 	if p.patients.encoding, err = findEncoding(cmp.Or(options.PatientsEncoding, options.Encoding)); err != nil {
 		return nil, err
 	}
-	dayHeader := cmp.Or(s.Day.Source, s.Day.Column)
-	dayDates, err := s.Day.Parser(options.DateFormat)
+	dayHeader, err := p.addDay()
 	if err != nil {
 		return nil, err
 	}
-	p.add(dayHeader, field{dates: dayDates})
-	isDay := func(source string) bool { return s.IsDayHeader(source) }
+	isDay := func(source string) bool { return s.HasEvents() && s.IsDayHeader(source) }
 	// The day's name in SQL stands for the day in a file without such a header, unless that would make two dates one.
-	if !isDay(s.Day.Column) && !slices.ContainsFunc(s.Columns, func(c schema.Column) bool {
+	if s.HasEvents() && !isDay(s.Day.Column) && !slices.ContainsFunc(s.Columns, func(c schema.Column) bool {
 		return slices.Contains(c.Sources(), s.Day.Column) && (!c.Derived() || slices.ContainsFunc(c.Sources(), isDay))
 	}) {
 		p.visits.standIns = map[string]string{s.Day.Column: dayHeader}
 	}
 	for i := range s.Columns {
 		column := &s.Columns[i]
-		if options.OnlyKeys && i != s.Index(s.Key) {
+		if options.OnlyKeys && i != s.Index(s.Key) && column.Name != s.Day.Span.End {
 			continue
 		}
 		// Datasets of earlier releases had no such setting, and were promised a match in any case.
@@ -142,6 +141,9 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable, optional: column.Optional})
 			case !isDay(source):
 				date := field{nullable: column.Nullable, optional: column.Optional, yearAlone: position == 0 && len(column.YearsBetween) > 0, missingDates: column.MissingDates()}
+				if column.Name == s.Day.Span.End && column.Name != s.Day.Span.Start {
+					date.latest = new(day.Day(column.Max))
+				}
 				if date.dates, date.ownDates, err = p.dateParsers(column, source); err != nil {
 					return nil, err
 				}
@@ -206,7 +208,7 @@ func (p *plan) open(l *layout, path string) (err error) {
 		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, Key: l.key,
 		StandIns: l.standIns, IsRecord: func(values [][]byte) bool { return p.isRecord(l, values) },
 	}
-	if !l.ofPatients && !p.options.AllowBadValues {
+	if !l.ofPatients && !p.schema.IsUndated() && !p.options.AllowBadValues {
 		options.IsDate = l.fields[0].canRead
 	}
 	if !p.options.AllowBadValues {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -109,6 +110,9 @@ func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 		_, keys, err := CheckUploaded(d.plan.schema, rows)
 		var keyed int
 		for row, key := range keys {
+			if key != 0 && d.plan.schema.HasSpans() { // which are in each of their years
+				key += uint64(of)
+			}
 			if key != 0 {
 				keys[keyed], lines[keyed], keyed = key, lines[row], keyed+1
 			}
@@ -118,7 +122,7 @@ func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 		for same := range byPatient(sorted) {
 			if file := d.plan.visits.file; len(same) > 1 {
 				return fmt.Errorf("%s and %s have the same %s, and a key names one row; keep only the newer row, or export a key that differs between all rows",
-					file.Where(min(same[0].number, same[1].number)), file.Where(max(same[0].number, same[1].number)), d.plan.schema.Key)
+					file.Where(min(same[0].number, same[1].number)), file.Where(max(same[0].number, same[1].number)), cmp.Or(d.plan.schema.Key, d.plan.visits.key))
 			}
 		}
 		return nil

@@ -49,6 +49,9 @@ func CheckUploaded(table *schema.Schema, uploaded column.Rows) (rows column.Rows
 			return rows, nil, fmt.Errorf("%s has a code outside its declared values", table.Columns[c].Name)
 		}
 	}
+	if table.IsUndated() {
+		keys = rows.Patients
+	}
 	if halves := uploaded.Codes[len(table.Columns):]; len(halves) > 0 {
 		keys = make([]uint64, len(rows.Patients))
 		for row := range keys {

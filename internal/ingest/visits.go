@@ -53,10 +53,7 @@ func (v *visitCoder) code(batch *table.Batch) error {
 	if err := v.hashPatients(); err != nil {
 		return err
 	}
-	v.lines, v.vectors[0] = v.lines[:0], v.vectors[0][:0]
-	for _, row := range v.selected {
-		v.lines, v.vectors[0] = append(v.lines, batch.Lines[row]), append(v.vectors[0], v.dayOfRow[row])
-	}
+	v.listDays()
 	if err := v.codeFields(1); err != nil {
 		return err
 	}
@@ -86,7 +83,11 @@ func (v *visitCoder) code(batch *table.Batch) error {
 
 // selectDays fills in dayOfRow, and selects the rows on the days being loaded.
 func (v *visitCoder) selectDays() (err error) {
-	field, texts := &v.layout.fields[0], v.batch.Columns[0]
+	if v.plan.schema.IsUndated() {
+		v.selectUndated()
+		return nil
+	}
+	field, texts, hasSpans := &v.layout.fields[0], v.batch.Columns[0], v.plan.schema.HasSpans()
 	v.selected, v.dayOfRow = v.selected[:0], v.dayOfRow[:0]
 	var date uint32
 	for row, text := range texts {
@@ -105,11 +106,15 @@ func (v *visitCoder) selectDays() (err error) {
 		switch {
 		case date == noDate:
 			v.findings[0].note(NoDay, v.batch.Lines[row], text)
+		case hasSpans:
 		case v.plan.options.Days.Contains(day.Day(date)):
 			v.selected = append(v.selected, int32(row))
 		default:
 			v.otherDays++
 		}
+	}
+	if hasSpans {
+		return v.selectYears()
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ var postgresTypes = map[schema.Type]string{
 }
 
 // scriptToLoad returns a psql script that creates a dataset's tables and lookups.
-func scriptToLoad(dataset *schema.Dataset, rows cohort.Memory) string {
+func scriptToLoad(dataset *schema.Dataset, days day.Range, rows cohort.Memory) string {
 	var script strings.Builder
 	create := func(name string, columns []string, rows [][]string) {
 		fmt.Fprintf(&script, "CREATE TABLE %s (%s); COPY %[1]s FROM STDIN (FORMAT csv);\n", name, strings.Join(columns, ", "))
@@ -32,12 +32,18 @@ func scriptToLoad(dataset *schema.Dataset, rows cohort.Memory) string {
 		script.WriteString("\\.\n")
 	}
 	for _, table := range dataset.Tables {
-		columns, lines := []string{"patient_id bigint", table.Day.Column + " date"}, [][]string{}
+		columns, lines := []string{"patient_id bigint"}, [][]string{}
+		stored := rows[table.Position]
+		if table.HasEvents() {
+			columns = append(columns, table.Day.Column+" date")
+		} else if table.HasSpans() {
+			stored = spansAsSent(table, days, stored)
+		}
 		for _, c := range table.Columns {
 			columns = append(columns, c.Name+" "+postgresTypes[c.Type])
 		}
-		for _, row := range rows[table.Position] {
-			line := []string{fmt.Sprint(row.Patient), row.Day.String()}
+		for _, row := range stored {
+			line := []string{fmt.Sprint(row.Patient), row.Day.String()}[:len(columns)-len(table.Columns)]
 			for i, c := range table.Columns {
 				text := string(c.AppendText(nil, row.Codes[i]))
 				if c.Type == schema.Date && text != "" {
@@ -66,7 +72,7 @@ func scriptToLoad(dataset *schema.Dataset, rows cohort.Memory) string {
 // compareWithPostgres answers queries both without noise and in PostgreSQL. It returns Ration's refusal of each, or nil.
 // Ration lists every group that the schema allows, so a row that PostgreSQL lacks must have only zeros and NULL.
 func compareWithPostgres(t *testing.T, dataset *schema.Dataset, days day.Range, rows cohort.Memory, queries []string) []*Error {
-	outputs := strings.Split(startPostgres(t)(scriptToLoad(dataset, rows)+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
+	outputs := strings.Split(startPostgres(t)(scriptToLoad(dataset, days, rows)+strings.Join(append(queries, ""), ";\n\\echo ====\n")), "====\n")
 	refusals := make([]*Error, len(queries))
 	for i, sql := range queries {
 		if err := compareAnswers(dataset, days, rows, sql, outputs[i]); err != nil && !errors.As(err, &refusals[i]) {

@@ -47,8 +47,8 @@ func runExactly(plan *Plan, dataset *schema.Dataset, rows cohort.Memory) answer 
 
 // lossOverCharge returns what one patient loses to a plan's noise, as a part of what the ledger has them pay for it.
 // Results add up over patients, so the patient's own result is the difference between any two neighbours.
-func lossOverCharge(plan *Plan, patient cohort.Memory) float64 {
-	exact, loss, order := run(plan, ward, patient), 0.0, ward.Cap.Order
+func lossOverCharge(plan *Plan, dataset *schema.Dataset, patient cohort.Memory) float64 {
+	exact, loss, order := run(plan, dataset, patient), 0.0, dataset.Cap.Order
 	for i, s := range plan.statistics {
 		for _, total := range s.exact(exact, plan.Scan.Groups()) {
 			if moved := math.Abs(float64(int64(total.Low))) / plan.Noises[i].Scale; plan.Noises[i].Mechanism == privacy.Gaussian {
@@ -59,7 +59,7 @@ func lossOverCharge(plan *Plan, patient cohort.Memory) float64 {
 		}
 	}
 	days, rowsInSlice := map[day.Day]bool{}, 0.0
-	for _, table := range ward.Tables {
+	for _, table := range dataset.Tables {
 		for _, row := range patient[table.Position] {
 			if !plan.Days.Contains(row.Day) {
 				continue
@@ -86,7 +86,7 @@ var lonePatients = func() (patients []cohort.Memory) {
 
 func worstOverCharge(plan *Plan, patients []cohort.Memory) (worst float64) {
 	for _, patient := range patients {
-		worst = max(worst, lossOverCharge(plan, patient))
+		worst = max(worst, lossOverCharge(plan, ward, patient))
 	}
 	return worst
 }

@@ -29,9 +29,12 @@ func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err err
 }
 
 // DayColumns returns the names of the day columns of the tables that the statement names, each once.
+// It returns none if one has spans, since no condition bounds the days of those.
 func (s *Statement) DayColumns(dataset *schema.Dataset) (names []string) {
 	for _, source := range s.tree.Tables {
-		if table := dataset.Table(source.Table); table != nil && !slices.Contains(names, table.Day.Column) {
+		if table := dataset.Table(source.Table); table != nil && table.HasSpans() {
+			return nil
+		} else if table != nil && table.HasEvents() && !slices.Contains(names, table.Day.Column) {
 			names = append(names, table.Day.Column)
 		}
 	}

@@ -43,7 +43,7 @@ func columnsOf(program *tree.Program) (columns []Column) {
 	return columns
 }
 
-// ColumnsOf returns the columns of one of a dataset's lookups or tables. A table's are the unit, the day, and then the declared ones.
+// ColumnsOf returns the columns of one of a dataset's lookups or tables. A table's are the unit, any day, and then the declared ones.
 func ColumnsOf(dataset *schema.Dataset, name string) (columns []Column) {
 	table := dataset.Table(name)
 	if table == nil {
@@ -52,7 +52,10 @@ func ColumnsOf(dataset *schema.Dataset, name string) (columns []Column) {
 		}
 		return columns
 	}
-	columns = []Column{{Name: table.Unit.Column, Type: expr.Text}, {Name: table.Day.Column, Type: expr.Date}}
+	columns = []Column{{Name: table.Unit.Column, Type: expr.Text}}
+	if table.HasEvents() {
+		columns = append(columns, Column{Name: table.Day.Column, Type: expr.Date})
+	}
 	for i := range table.Columns {
 		columns = append(columns, Column{Name: table.Columns[i].Name, Type: tree.TypeOf(table.Columns[i].Type)})
 	}

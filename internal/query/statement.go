@@ -108,7 +108,7 @@ func (s *Statement) onlyTable(dataset *schema.Dataset) *schema.Schema {
 	mayBeRead := func(c schema.Column) bool {
 		return (c.Type == schema.ID || c.Type == schema.Date) && strings.Contains(strings.ToLower(s.tree.SQL), c.Name)
 	}
-	if table == nil || slices.ContainsFunc(s.tree.Counted, isOther) || slices.ContainsFunc(table.Columns, mayBeRead) {
+	if table == nil || !table.HasEvents() || slices.ContainsFunc(s.tree.Counted, isOther) || slices.ContainsFunc(table.Columns, mayBeRead) {
 		return nil
 	}
 	return table

@@ -112,6 +112,8 @@ func randomPatients(dataset *schema.Dataset, days day.Range, count uint32, seed 
 type questioner struct {
 	random  *rand.Rand
 	aliases int
+	// moreRows are further forms of "rows", which are taken half of the time.
+	moreRows []string
 }
 
 const allOf = "$a.patient_id, $a.day, $a.code, $a.amount"
@@ -211,7 +213,11 @@ func (q *questioner) phrase(name string, depth int) string {
 		}
 	}
 	var text strings.Builder
-	for rest := phrases[name][q.random.IntN(len(phrases[name]))]; rest != ""; {
+	forms := phrases[name]
+	if name == "rows" && q.moreRows != nil && q.random.IntN(2) == 0 {
+		forms = q.moreRows
+	}
+	for rest := forms[q.random.IntN(len(forms))]; rest != ""; {
 		before, after, found := strings.Cut(rest, "{")
 		inner, after, _ := strings.Cut(after, "}")
 		if text.WriteString(before); found {

@@ -171,6 +171,9 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 			return fmt.Errorf("table %s is declared twice; remove one", table.Name)
 		}
 	}
+	if !slices.ContainsFunc(d.Tables, func(table *Schema) bool { return !table.IsUndated() }) {
+		return errors.New("a table of patients is read only together with one that has a day or a span; declare such a table too")
+	}
 	if slices.Contains(d.Lookups, nil) {
 		return errors.New("a lookup is null; remove it")
 	}

@@ -43,12 +43,13 @@ const (
 	Immediate Unlock = "immediate"
 )
 
-// Day names the column that decides a row's block.
+// Day names the column that decides a row's block. A table of patients or of spans has none: see kinds.go.
 type Day struct {
 	Column string `json:"column"`
 	Zone   string `json:"zone"`
 	Format string `json:"format,omitempty"`
 	Source string `json:"source,omitempty"` // the header in a file, if it isn't Column
+	Span   Span   `json:"span,omitzero"`
 }
 
 // Index returns the position in Columns of the named column, or -1.

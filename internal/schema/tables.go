@@ -28,12 +28,12 @@ func (p *parser) dataset(document *yaml.Node) *Dataset {
 	}
 	for pair := range slices.Chunk(p.content(top["tables"], yaml.MappingNode, "a name and a declaration for each table"), 2) {
 		what := "table " + pair[0].Value
-		fields := p.fields(pair[1], what, "day rows_per_day", "columns unit patients key")
-		table := p.table(fields)
-		table.Name, table.RowsPerDay = p.name(pair[0]), p.integer(fields["rows_per_day"])
+		table, fields := p.tableOfAnyKind(pair[1], what)
+		table.Name = p.name(pair[0])
 		table.UnitSource = p.text(p.fields(fields["unit"], "the unit of "+what, "source", "")["source"])
 		packed.Tables = append(packed.Tables, table)
 	}
+	packed.settleKinds()
 	if len(packed.Tables) == 0 {
 		p.fail(top["tables"], "tables is empty; declare at least one")
 	}
@@ -43,6 +43,46 @@ func (p *parser) dataset(document *yaml.Node) *Dataset {
 	dataset := packed.Unpack()
 	dataset.NumberColumns()
 	return dataset
+}
+
+// tableOfAnyKind reads a table of events, of patients or of spans.
+func (p *parser) tableOfAnyKind(node *yaml.Node, what string) (table PackedTable, fields map[string]*yaml.Node) {
+	switch fields = p.fields(node, what, "", "day rows_per_day one_row_per span rows_per_year columns unit patients key"); {
+	case fields["one_row_per"] != nil:
+		p.fields(node, what+", which has one row for each patient,", "one_row_per", "columns unit")
+		if p.text(fields["one_row_per"]) != "patient" {
+			p.fail(fields["one_row_per"], "write one_row_per: patient")
+		}
+		table = p.table(fields)
+		table.RowsPerDay = 1
+	case fields["span"] != nil:
+		p.fields(node, what+", which has spans,", "span rows_per_year columns", "unit patients key")
+		ends := p.fields(fields["span"], "span", "start end", "")
+		table = p.table(fields)
+		table.RowsPerDay, table.Day.Span = p.integer(fields["rows_per_year"]), Span{p.name(ends["start"]), p.name(ends["end"])}
+	default:
+		p.fields(node, what, "day rows_per_day", "columns unit patients key")
+		table = p.table(fields)
+		if table.RowsPerDay = p.integer(fields["rows_per_day"]); !table.hasEvents() {
+			p.fail(node, "%s needs the name of its day's column", what)
+		}
+	}
+	return table, fields
+}
+
+func (t PackedTable) hasEvents() bool { return t.Day.Column != "" }
+
+// settleKinds gives the tables without a day the zone of the first with one, and makes room for spans in the limit on days.
+func (p *Packed) settleKinds() {
+	first := slices.IndexFunc(p.Tables, PackedTable.hasEvents)
+	for i, table := range p.Tables {
+		if !table.hasEvents() && first >= 0 {
+			p.Tables[i].Day.Zone = p.Tables[first].Day.Zone
+		}
+		if table.Day.Span != (Span{}) && !p.Unit.KeepsNewYears {
+			p.Unit = p.Unit.withNewYears()
+		}
+	}
 }
 
 func (p *parser) table(fields map[string]*yaml.Node) PackedTable {

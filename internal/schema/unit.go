@@ -18,6 +18,8 @@ type Unit struct {
 	DaysPerYear int `json:"days_per_year,omitempty"`
 	// Burst is how many of those days may come close together: see MostDays.
 	Burst int `json:"burst,omitempty"`
+	// KeepsNewYears says that every 1 January is kept, for a table of spans. DaysPerYear and Burst include those days: see Stated.
+	KeepsNewYears bool `json:"keeps_new_years,omitempty"`
 	// Protect is ProtectDay if the steward chose a cap for one patient-day. Datasets of
 	// releases before 0.3 have such a cap without saying so, so ask ProtectsPatient.
 	Protect string `json:"protect,omitempty"`
@@ -75,7 +77,7 @@ func (u Unit) validate() error {
 	if err := checkName("unit.column", u.Column); err != nil {
 		return err
 	}
-	switch {
+	switch stated := u.Stated(); {
 	case u.RowsPerDay < 1 || u.RowsPerDay > MaxRowsPerDay:
 		return fmt.Errorf("unit.rows_per_day is %d; give the most rows to keep per patient and day, from 1 to %d", u.RowsPerDay, MaxRowsPerDay)
 	case u.IDRules < NarrowIDRules || u.IDRules > OneFormIDRules:
@@ -88,8 +90,8 @@ func (u Unit) validate() error {
 		return errors.New("the unit has both days_per_year and protect: day; keep one")
 	case !u.ProtectsPatient() && u.Burst != 0:
 		return errors.New("unit.burst goes only with days_per_year")
-	case u.ProtectsPatient() && (u.Burst < 1 || u.Burst > u.DaysPerYear):
-		return fmt.Errorf("unit.burst is %d; give the most days in a row to keep of one patient, from 1 to days_per_year", u.Burst)
+	case (u.ProtectsPatient() || u.KeepsNewYears) && (stated.Burst < 1 || stated.Burst > stated.DaysPerYear):
+		return fmt.Errorf("unit.burst is %d; give the most days in a row to keep of one patient, from 1 to days_per_year", stated.Burst)
 	}
 	return CheckIDForm(u.IDForm)
 }

@@ -12,7 +12,7 @@ import (
 // file adds goes at the end, wherever the file lists it, and a value that the file has dropped stays.
 // Lookups, the size, and the settings that say how files are read, become the file's.
 func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
-	was, now := d.Unit, file.Unit
+	was, now := d.Unit.Stated(), file.Unit.Stated()
 	switch {
 	case d.Cap.Epsilon != file.Cap.Epsilon || d.Cap.Delta != file.Cap.Delta || d.Cap.Epsilon == 0 && d.Cap.Rho != file.Cap.Rho:
 		return nil, errors.New("the cap can't be changed; put back the one that the dataset has")
@@ -46,9 +46,11 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 
 func (d *Dataset) updateTable(table, newer *Schema) error {
 	switch {
+	case table.Day.Span != newer.Day.Span || table.HasEvents() != newer.HasEvents():
+		return fmt.Errorf("its kind and its span can't be changed; it keeps %s", table.DescribeRows())
 	case table.Unit.RowsPerDay != newer.Unit.RowsPerDay:
 		return fmt.Errorf("rows_per_day can't be changed; the dataset's is %d", table.Unit.RowsPerDay)
-	case table.Day.Column != newer.Day.Column || table.Day.Zone != newer.Day.Zone:
+	case table.Day.Column != newer.Day.Column || table.HasEvents() && table.Day.Zone != newer.Day.Zone:
 		return fmt.Errorf("the day's column and zone can't be changed; the dataset's are %s and %s", table.Day.Column, table.Day.Zone)
 	case table.Key != newer.Key:
 		return fmt.Errorf("the key can't be changed; the dataset's is %q", table.Key)

@@ -72,7 +72,7 @@ func (s *Schema) ValidateNew() error {
 	if _, err := zones.Load(s.Day.Zone); err != nil {
 		return s.Day.errZone()
 	}
-	if s.Unit.ProtectsPatient() && s.Unit.Burst == s.Unit.DaysPerYear {
+	if stated := s.Unit.Stated(); stated.ProtectsPatient() && stated.Burst == stated.DaysPerYear {
 		return errors.New("a patient earns back days_per_year less burst days in a year, so with the two equal their later " +
 			"years would never be kept; give a days_per_year of at least 2, and a smaller burst")
 	}
@@ -123,13 +123,16 @@ func (s *Schema) validateUnitAndDay() error {
 	if s.DayCap() < 1 {
 		return errors.New("the cap leaves each day less than rho = 1e-12; raise it")
 	}
-	if err := checkName("day.column", s.Day.Column); err != nil {
+	if err := s.validateKind(); err != nil {
 		return err
 	}
 	if s.Unit.Column == s.Day.Column {
 		return fmt.Errorf("the unit and the day are both %s; name two different columns", s.Day.Column)
 	}
-	_, err := s.Day.Parser("")
+	parser, err := s.Day.Parser("")
+	if err == nil && parser.ReadsMonths() {
+		err = fmt.Errorf("day.format is %q, which names no day of the month; for a row that is about a whole month, declare a span", s.Day.Format)
+	}
 	return err
 }
 

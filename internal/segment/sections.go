@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"ration/internal/column"
@@ -21,6 +22,8 @@ type contents struct {
 	patients  *section
 	labels    [labels]*section
 	size      int // of the file
+
+	spread sync.Map // see ByPatient
 }
 
 // A row's labels are numbers that loading needs and no scan reads. Each takes as many planes as

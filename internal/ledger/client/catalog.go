@@ -108,8 +108,8 @@ func tokensEnd(view *catalog.View, id uint32, version uint64) (millis int64) {
 func dayChanges(dataset *catalog.Dataset, after uint64) (changes []*pb.DayChange) {
 	for _, load := range dataset.LoadsAfter(after) {
 		changes = append(changes, &pb.DayChange{
-			First: int32(load.Days.First), Last: int32(load.Days.Last), Version: load.Version, Appends: load.Appends,
-			Withdraws: load.Kind.Withdraws(), Retires: load.Retires(),
+			First: int32(load.Changed().First), Last: int32(load.Changed().Last), Version: load.Version, Appends: load.Appends || load.IsUndated(),
+			Withdraws: load.CreatesNoDay(), Retires: load.Retires(),
 			Spared: dataset.ColumnsSparedBy(load.Table, load.Version),
 		})
 	}

@@ -104,12 +104,16 @@ func (a *Analysis) byRule(node *cohort.Node, q question) Count {
 }
 
 // read: loading keeps at most RowsPerDay rows of each of a patient's days, and at most MostDays days of a range.
+// A table of patients yields its one row only for a patient who has a day in another read. That row is on no day, so it is no anchor.
 func (a *Analysis) read(node *cohort.Node, q question) Count {
 	if node.Stored != nil && node.Stored.Op == column.OpFalse {
 		return Count{}
 	}
-	unit := a.dataset.Tables[node.Table].Unit
-	days, values := float64(unit.MostDays(node.Days.Len())), 1.0
+	table := a.dataset.Tables[node.Table]
+	if table.IsUndated() {
+		return Count{Total: 1, PerDay: 1}
+	}
+	days, values := float64(table.MostDays(node.Days)), 1.0
 	for i, position := range node.Columns {
 		if position == column.DayColumn && q.fixed.has(i) {
 			days = min(days, 1)
@@ -117,7 +121,7 @@ func (a *Analysis) read(node *cohort.Node, q question) Count {
 			values = min(values*a.Columns(node)[i].Size(), beyond)
 		}
 	}
-	perDay := float64(unit.RowsPerDay)
+	perDay := float64(table.Unit.RowsPerDay)
 	if !q.rows {
 		perDay = min(perDay, values)
 	}

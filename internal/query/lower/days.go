@@ -32,7 +32,7 @@ func (l *lowering) narrowest(root *cohort.Node) *cohort.Node {
 func (l *lowering) narrowed(node *cohort.Node, wanted []bounding.Domain) *cohort.Node {
 	l.spend(20)
 	narrower := *node
-	if i := slices.Index(node.Columns, column.DayColumn); i >= 0 {
+	if i := slices.Index(node.Columns, column.DayColumn); i >= 0 && hasOwnDays(l.dataset, node) {
 		if first, last := wanted[i].Ends(); wanted[i].HasValues() {
 			narrower.Days = day.Range{First: day.Day(first), Last: day.Day(last)}
 		} else {
@@ -90,7 +90,7 @@ func (l *lowering) wantedOfInput(node *cohort.Node, input int, wanted []bounding
 func daysRead(root *cohort.Node) day.Range {
 	days, reads := day.Range{First: 1, Last: 0}, bounding.Reads(root)
 	for _, read := range reads {
-		if read.Stored == noStoredRow {
+		if read.Stored == noStoredRow || read.Days == day.UndatedRange {
 			continue
 		}
 		if days.Len() == 0 {

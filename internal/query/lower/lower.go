@@ -114,6 +114,7 @@ func (l *lowering) root(aggregate *tree.Aggregate, wanted need) rows {
 	passing := &tree.Relation{Op: tree.Filter, Inputs: []*tree.Relation{aggregate.Input}, Conditions: termsOf(aggregate.Select.Where)}
 	l.checkPatients(passing)
 	r := l.lower(passing, wanted)
+	l.checkAnchored(r.node)
 	r.node = l.narrowest(r.node)
 	return r
 }
@@ -143,7 +144,7 @@ func countedDay(relation *tree.Relation) *tree.Column {
 		case column.Value != nil:
 			return isOwnDay(tree.ColumnOf(column.Value))
 		}
-		return column.Of.Op == tree.Table && column.Position == tree.DayPosition
+		return column.Of.Op == tree.Table && column.Position == tree.DayPosition && column.Of.Table.HasEvents()
 	}
 	for _, column := range relation.Visible() {
 		if isOwnDay(column) && hasValue(relation, column.At(0)) {

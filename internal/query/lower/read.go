@@ -17,6 +17,10 @@ var noStoredRow = &column.Filter{Op: column.OpFalse}
 // read lowers the rows of a stored table that pass some conditions. The Read itself applies the tests of single columns, which is
 // much faster than a Filter, and shows which slices the rows lie in.
 func (l *lowering) read(table *tree.Relation, conditions []*tree.Expr, above need) rows {
+	if table.Table.IsUndated() { // which is looked up, and has no slices
+		r := l.correlate(l.storedRows(table, above.reading(conditions...).among(table.Columns)), columnsOf(conditions...))
+		return filtered(r, l.on(r).test(conditions...))
+	}
 	var rest []*tree.Expr
 	stored, days := &column.Filter{Op: column.OpAnd}, l.days
 	for _, condition := range conditions {
@@ -35,19 +39,22 @@ func (l *lowering) read(table *tree.Relation, conditions []*tree.Expr, above nee
 			rest = append(rest, condition)
 		}
 	}
-	r := l.storedRows(table, above.reading(rest...).among(table.Columns))
+	r := l.storedRows(table, above.reading(rest...).with(spanColumns(table)...).among(table.Columns))
 	if len(stored.Children) > 0 {
 		r.node.Stored = stored
 	}
 	if r.node.Days = days; days.Len() == 0 || slices.Contains(stored.Children, noStoredRow) {
 		r.node.Days, r.node.Stored = l.days, noStoredRow
 	}
-	r = l.correlate(r, columnsOf(rest...))
+	r = l.correlate(l.eachSpanOnce(r, table), columnsOf(rest...))
 	return filtered(r, l.on(r).test(rest...))
 }
 
 func (l *lowering) storedRows(table *tree.Relation, columns []*tree.Column) rows {
 	r := rows{node: &cohort.Node{Op: cohort.Read, Table: table.Table.Position, Days: l.days}, values: map[*tree.Column]value{}}
+	if table.Table.IsUndated() {
+		r.node.Days = day.UndatedRange
+	}
 	for _, c := range columns {
 		field := cohort.At(len(r.node.Columns))
 		switch c.Position {

@@ -14,6 +14,7 @@ const (
 	OnlyPublic      = "only_public"
 	Subquery        = "subquery_unsupported"
 	CrossesPatients = "crosses_patients"
+	NeedsAnchor     = "needs_anchor"
 	NeedsBound      = "needs_bound"
 	BadLimit        = "bad_limit"
 	UnknownDataset  = "unknown_dataset"

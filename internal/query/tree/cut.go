@@ -155,6 +155,9 @@ func (a *Aggregate) Expressions() []*Expr {
 // IsPlain reports whether a scan of one stored table can answer the aggregate, with no operator that works patient by patient.
 // Such a scan cannot read an ID, count distinct values other than patients, or compute with two of a row's dates.
 func (a *Aggregate) IsPlain() bool {
+	if a.Input.Op == Table && !a.Input.Table.HasEvents() {
+		return false
+	}
 	if a.Input.Op != Table || a.Select.Flat {
 		return a.Select.Flat
 	}

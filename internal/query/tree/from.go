@@ -49,7 +49,9 @@ func (r *Result) rename(names []string, offset int) {
 func (r *Relation) all() *Result {
 	result := &Result{Input: r}
 	for _, column := range r.Columns {
-		result.Items = append(result.Items, syntax.Item{Expr: column.At(r.Offset), Name: column.Name})
+		if isStoredDay := r.Op == Table && column.Position == DayPosition; !isStoredDay || r.Table.HasEvents() {
+			result.Items = append(result.Items, syntax.Item{Expr: column.At(r.Offset), Name: column.Name})
+		}
 	}
 	return result
 }

@@ -4,6 +4,7 @@ package dates
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"ration/internal/day"
@@ -47,6 +48,9 @@ func NewParser(declared string, zone *time.Location) (*Parser, error) {
 	}
 	return parser, nil
 }
+
+// ReadsMonths reports whether the declared format has no day, so that a date is the first of its month.
+func (p *Parser) ReadsMonths() bool { return !slices.Contains(p.formats[0], partDay) }
 
 // A Reading is what a date or a timestamp says.
 type Reading struct {

@@ -100,7 +100,7 @@ func TestParseNeverGuesses(t *testing.T) {
 }
 
 func TestFormatsThatAreRefused(t *testing.T) {
-	for _, format := range []string{"MM/DD/YY", "YYYY-DD-MM", "MM/YYYY", "soon"} {
+	for _, format := range []string{"MM/DD/YY", "YYYY-DD-MM", "DD/YYYY", "soon"} {
 		if _, err := NewParser(format, time.UTC); err == nil {
 			t.Errorf("%q was accepted", format)
 		}

@@ -46,7 +46,7 @@ func compile(text string) (format, error) {
 		rest = rest[len(match[0]):]
 	}
 	order := strings.NewReplacer("-", "", "N", "M").Replace(string(parts))
-	if rest != "" || order != "YMD" && order != "DMY" && order != "MDY" {
+	if rest != "" || order != "YMD" && order != "DMY" && order != "MDY" && order != "YM" && order != "MY" {
 		return nil, fmt.Errorf("the date format %q is not understood; write the order of YYYY, MM (or Mon) and DD, as in MM/DD/YYYY or DD-Mon-YYYY", text)
 	}
 	return parts, nil
@@ -56,7 +56,7 @@ func compile(text string) (format, error) {
 // other formats, which nobody confuses, it returns nil.
 func (f format) swapped() format {
 	dayAt, monthAt := bytes.IndexByte(f, partDay), bytes.IndexByte(f, partMonth)
-	if monthAt < 0 || f[0] == partYear {
+	if monthAt < 0 || dayAt < 0 || f[0] == partYear {
 		return nil
 	}
 	other := slices.Clone(f)
@@ -68,7 +68,7 @@ func (f format) digitsOnly() bool { return !bytes.ContainsAny(f, "N-") }
 
 // read takes a date from the start of text.
 func (f format) read(text []byte) (date day.Day, rest []byte, ok bool) {
-	var year, month, dayOfMonth int
+	year, month, dayOfMonth := 0, 0, 1 // a format without a day names the first of a month
 	// Next to a separator or a name, a day or a month may lack its leading zero.
 	fewest := 1
 	if len(f) == 3 && f[1] != partMonthName {

@@ -78,8 +78,11 @@ func takeRangeFromWhere(request *apitypes.JobRequest, statement *query.Statement
 		request.To = *last
 	}
 	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		return apitypes.Errorf(http.StatusBadRequest, CodeNoRange, "say which days to read: give from and to, or bound %s on both sides in WHERE",
-			strings.Join(statement.DayColumns(dataset.Schema), " and "))
+		advice := "give from and to"
+		if columns := statement.DayColumns(dataset.Schema); columns != nil {
+			advice += ", or bound " + strings.Join(columns, " and ") + " on both sides in WHERE"
+		}
+		return apitypes.Errorf(http.StatusBadRequest, CodeNoRange, "say which days to read: %s", advice)
 	}
 	return nil
 }

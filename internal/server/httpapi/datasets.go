@@ -127,6 +127,9 @@ func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Da
 			for _, run := range dataset.TableDays(table.Position, dataset.UnretiredDays()) {
 				spans = append(spans, apitypes.Span{From: run.First, To: run.Last})
 			}
+			if dataset.HasPatients(table.Position) { // which serves every day
+				spans = append(spans, described.Loaded...)
+			}
 			described.LoadedTables[table.Name] = spans
 		}
 	}

@@ -42,6 +42,9 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 		return nil
 	}
 	name, place := dataset.Schema.Tables[table].Name, ""
+	if *unloaded == day.Undated {
+		return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded, "The table %s is not loaded yet.", name)
+	}
 	if len(dataset.Schema.Tables) > 1 {
 		place = " in " + name
 	}

@@ -11,6 +11,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/store/segmentstore"
 )
 
@@ -38,7 +39,11 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	if !seesCounts(user) {
 		reply.Outcome = nil
 	}
-	err = s.ledger.AwaitLoad(ctx, dataset, t.Days, reply.Version)
+	changed := t.Days
+	if changed == day.UndatedRange {
+		changed = dataset.LoadedDays()
+	}
+	err = s.ledger.AwaitLoad(ctx, dataset, changed, reply.Version)
 	reply.Ready = err == nil
 	return reply, err
 }

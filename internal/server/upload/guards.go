@@ -92,7 +92,7 @@ func (t *trial) checkReplaced() error {
 			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
 		case t.Kind == bucket.ReplaceAll && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
-				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, of)
+				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
 		}
 	}
 	return nil
@@ -147,7 +147,7 @@ func (t *trial) checkRepeats() error {
 	}
 	for i, tally := range t.days {
 		switch of := t.quoteDay(t.Days.First + day.Day(i)); {
-		case tally.unsure > 0 && t.table(t.dataset).Key != "":
+		case tally.unsure > 0 && t.table(t.dataset).HasKey():
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s have other values than the stored rows with their keys; "+
 				"give --correct in place of --append", t.quote(int64(tally.unsure)), of)
 		case tally.unsure > 0:
@@ -173,7 +173,9 @@ func (t *trial) quote(count int64) string {
 
 // quoteDay spells the day that stopped a load, for a user who may see it. A source could send one patient on many days, and learn on which another had seen them.
 func (t *trial) quoteDay(of day.Day) string {
-	if !seesCounts(t.user) {
+	if of == day.Undated {
+		return "the table"
+	} else if !seesCounts(t.user) {
 		return "some day"
 	}
 	return of.String()

@@ -96,6 +96,9 @@ func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []b
 		if rows.Rows, body, err = ingest.CutDay(body); err == nil {
 			rows.Rows, rows.Keys, err = ingest.CheckUploaded(table, rows.Rows)
 		}
+		if err == nil && table.HasSpans() && len(rows.Patients) > 0 && !rows.Day.IsNewYear() { // every price of the table relies on this
+			err = errors.New("a span is stored on 1 January")
+		}
 		if err == nil && t.Kind.GoesByKey() && slices.Contains(rows.Keys, 0) {
 			err = errors.New("a row has no key")
 		}

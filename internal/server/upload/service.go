@@ -84,6 +84,9 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 	for _, run := range dataset.TableDays(int(t.Table), t.Days) {
 		reply.LoadedDays += run.Len()
 	}
+	if dataset.HasPatients(int(t.Table)) {
+		reply.LoadedDays = 1
+	}
 	if t.Source != "" {
 		reply.LoadedDays = 0
 		for range dataset.FeedDays(int(t.Table), dataset.SourceNumber(t.Source), t.Days) {

@@ -40,19 +40,24 @@ const ticketFormat = 3
 var errUnknownLoad = apitypes.Errorf(http.StatusNotFound, apitypes.CodeUnknownLoad, "this is not the ID of a load of this dataset; begin one first")
 
 func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun uint64) (t ticket, err error) {
+	table, err := FindTable(dataset.Schema, request.Table)
+	switch {
+	case err != nil:
+		return t, err
+	case table.IsUndated() && (request.From != nil || request.To != nil):
+		return t, apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is a table of patients, whose rows have no day; leave out --from and --to", table.Name)
+	case table.IsUndated():
+		request.From, request.To = new(day.Undated), new(day.Undated)
+	}
 	switch {
 	case request.From == nil || request.To == nil:
-		return t, apitypes.Errorf(http.StatusBadRequest, "no_range", "give from and to: which days exist is public, so it can't come from the rows")
+		return t, apitypes.Errorf(http.StatusBadRequest, "no_range", "give --from and --to: which days exist is public, so it can't come from the rows")
 	case !request.SendsAllRows || request.IDRules < dataset.Schema.Unit.IDRules:
 		return t, apitypes.Errorf(http.StatusBadRequest, "old_loader", "this loader is of an earlier release: use the ration command of this cluster's version")
 	}
 	t.ticketHead = ticketHead{Format: ticketFormat, Dataset: dataset.ID, Days: day.Range{First: *request.From, Last: *request.To}, Begun: begun, Revision: *cmp.Or(request.Revision, &dataset.Revision)}
 	t.Source = request.Source
 	rand.Read(t.Nonce[:])
-	table, err := FindTable(dataset.Schema, request.Table)
-	if err != nil {
-		return t, err
-	}
 	t.Table = uint16(table.Position)
 	if t.Kind, err = kindOf(request); err != nil {
 		return t, err
@@ -131,14 +136,21 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 	case declared == nil || int(t.Table) >= len(declared.Tables) || t.Kind > bucket.ReplaceAll ||
 		t.Kind == bucket.ReplaceAll && t.Source != "" || t.Kind == bucket.Replace && t.Source == "":
 		return errUnknownLoad
-	case t.Kind.GoesByKey() && t.table(dataset).Key == "":
+	case t.Kind.GoesByKey() && !t.table(dataset).HasKey():
 		return apitypes.Errorf(http.StatusBadRequest, "no_key", "--correct and --delete find rows by their key, and the schema of %s declares none", t.table(dataset).Name)
+	case t.table(dataset).IsUndated() && t.Days != day.UndatedRange:
+		return errUnknownLoad
+	case t.table(dataset).HasSpans() && !t.Days.First.IsNewYear():
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s keeps spans by the calendar year; give --from %s", t.table(dataset).Name, t.Days.First.NewYear(0))
 	case t.Kind == bucket.Delete && dataset.MissingDay(int(t.Table), t.Days) != nil:
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is not loaded, and --delete creates no day; check --from and --to", dataset.MissingDay(int(t.Table), t.Days))
 	case t.Source != "":
 		if err := catalog.CheckSourceName(t.Source); err != nil {
 			return err
 		}
+	}
+	if t.table(dataset).IsUndated() {
+		return nil
 	}
 	return checkDays(t.Days)
 }
@@ -189,5 +201,5 @@ func (t ticket) checkAhead(dataset *catalog.Dataset) error {
 		return apitypes.Errorf(http.StatusBadRequest, apitypes.CodeFutureDay,
 			"%s is %d days after today (%s); check the year, since a loaded day can't be taken back", days.First, int(days.First-today), today)
 	}
-	return dataset.CheckNotRetired(days)
+	return cmp.Or(dataset.CheckNotRetired(days), t.checkYears(dataset))
 }

@@ -40,12 +40,7 @@ func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *cat
 		return err
 	}
 	hashedBy := &candidate{ticket: t, user: steward, request: apitypes.CommitRequest{IDForm: request.IDForm}}
-	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, patients: request.Patients, hashedBy: hashedBy, days: func(now *catalog.Dataset) day.Range {
-		if days := now.UnretiredDays(); days.Len() > 0 {
-			return days
-		}
-		return day.Range{First: now.Newest + 1, Last: now.Newest + 1} // every load names a day, and this one creates none
-	}})
+	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, patients: request.Patients, hashedBy: hashedBy, days: (*catalog.Dataset).OpenDays})
 }
 
 // Retire removes the rows of all days up to one. It returns once no job can be charged on those days.

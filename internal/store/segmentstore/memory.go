@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ration/internal/cohort"
+	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 )
@@ -35,6 +36,10 @@ func (l *localScan) noisyRows(p piece, source *privacy.Source) []int64 {
 	const deviations = 4 // of margin, as far as the size class allows for so many rows
 	counts := make([]int64, len(l.reads))
 	for table, counter := range l.counters {
+		if l.reads[table] == day.UndatedRange { // no day pays for a count of its rows
+			counts[table] = int64(p.tables.Patients())
+			continue
+		}
 		var rows [1]privacy.Int128
 		for _, opened := range p.tables[table] {
 			rows[0].Low += uint64(opened.Len(l.reads[table]))

@@ -57,7 +57,9 @@ func cohortQuestion(revision *schema.Dataset, program *cohort.Program) (q *quest
 	q.result, q.cost = q.cohort.Result(), q.cohort.Result().Cost()
 	for _, reading := range q.cohort.Readings() {
 		table := reading.Table.Position
-		q.reads[table], q.days = spanning(q.reads[table], reading.Days), spanning(q.days, reading.Days)
+		if q.reads[table] = spanning(q.reads[table], reading.Days); !reading.Table.IsUndated() {
+			q.days = spanning(q.days, reading.Days)
+		}
 	}
 	q.addCounters(revision, q.cohort.Shift(revision.Unit.MostDays(q.days.Len())))
 	return q, nil

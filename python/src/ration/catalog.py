@@ -29,7 +29,7 @@ def tables_frame(datasets: list[Dataset]) -> pd.DataFrame:
     for dataset in datasets:
         for table in tables_of(dataset):
             roles = (
-                (dataset["schema"]["unit"]["column"], table["day"]["column"])
+                (dataset["schema"]["unit"]["column"], table["day"]["column"] or None)
                 if "day" in table
                 else (None, None)
             )
@@ -54,10 +54,9 @@ def columns_frame(dataset: Dataset, table: Table) -> pd.DataFrame:
             (c["name"], c["type"], "" in c["values"], None, None, c["values"]) for c in table["columns"]
         ]
         return pd.DataFrame(listed, columns=names)
-    rows = [
-        {"column": dataset["schema"]["unit"]["column"], "type": "patient", "nullable": False},
-        {"column": table["day"]["column"], "type": "date", "nullable": False},
-    ]
+    rows = [{"column": dataset["schema"]["unit"]["column"], "type": "patient", "nullable": False}]
+    if table["day"]["column"]:  # which a table of patients or of spans lacks
+        rows.append({"column": table["day"]["column"], "type": "date", "nullable": False})
     for column in table.get("columns") or []:
         row = {"column": column["name"], "type": column["type"], "nullable": column.get("nullable", False)}
         if column["type"] in ("integer", "decimal"):

@@ -30,7 +30,7 @@ export function describeDataset({ name: dataset, schema, loaded }) {
   const title = (name, remark) => `Columns of ${name === dataset ? name : `${dataset}.${name}`} (${remark})`;
   return [
     tablesOf(schema).map(({ name, day, columns = [] }) =>
-      describeColumns(title(name, brief), [[day.column, "date", days], ...columns.map((column) => [column.name, column.type, domainOf(column)])])),
+      describeColumns(title(name, brief), [...(day.column ? [[day.column, "date", days]] : []), ...columns.map((column) => [column.name, column.type, domainOf(column)])])),
     (schema.lookups ?? []).map(({ name, columns }) =>
       describeColumns(title(name, "public"), columns.map((column) => [column.name, column.type, listOf([...new Set(column.values)].filter(Boolean))]))),
   ];
