@@ -86,7 +86,3 @@ One bucket of 500,000 patients, 124 million rows and six columns, on one core of
 
 Patients who come rarely cost more for each row, since each row is then a patient to look up. With 2 million patients and 12 million visits (`-bench /visits -runs 40`), a first load ran at 1.7 million rows/s.
 A quarter of that time was one cache miss for each patient, which nothing else could overlap. Copying the patients into order first, and counting bits before listing any days, together gave 2.3 million.
-
-## What the formats leave room for
-
-`Erase`, `Retire` and a table of patients with no day (`Undated`) work on a `State`, and have tests. No command reaches them yet.

@@ -65,4 +65,3 @@ Raising that limit for every job would quadruple the spinning of plain counts, w
 ## Not built
 
 - **An `id` that is declared unique.** A join on a visit's ID is priced as if all of a patient's visits could share one. Loading would have to enforce the declaration.
-- **A table of patients with no day.** Its read needs its own rule, of one row in all, and can be no anchor. Until then such a table has a nominal day, and a join to it is priced for one row on each day of the range.

@@ -20,7 +20,7 @@ It has at most one row for each patient, and no day. Nothing pays for that row b
 | The answer is PostgreSQL's. | The planner refuses a query in which a patient with no dated row could count, such as `patients LEFT JOIN visits`. Privacy does not rest on that refusal. |
 
 A patient who is only in this table has no kept day, and still takes a number in their bucket. They lose one [reserve](reserve-for-sizes.md), as a patient with one day does.
-Spreading a column takes time for each row, once for each time that a node opens the segment. Like a load's own work, that is paid for by no job.
+Spreading a column takes time for each row, once for each time that a node opens the segment. No job pays for that. An analyst who can push the segment out of a node's memory can have it repeated, so the manual lists it as a limit.
 
 | Option | Why not |
 |---|---|
@@ -36,7 +36,8 @@ A span of coverage is stored as an ordinary row on **1 January** of each year th
 |---|---|
 | A patient has at most *R* rows of the table on each 1 January, and none on other days. | The bucket applies `rows_per_day` as always, and refuses a load with rows of this table on another day. So a read's total is *R* times the number of New Year's Days in its range. |
 | A job pays on each day whose rows it reads. | Its range must start on 1 January. It is refused otherwise, since a charged job is planned again from the days that it paid for, and so cannot reach back by itself. |
-| Each span is seen once. | A filter in the program keeps only the copy of the last year that the span and the range share. It is an ordinary filter, so the price does not rest on it. |
+| Each span is seen once. | A filter in the program keeps only the copy of the first year that the span and the range share. It is an ordinary filter, so the price does not rest on it. |
+| A span's copies agree. | A load must cover all years that the table has. Only a load that replaces all of its source's spans may add a year. |
 
 What is left is that the limit on days must not drop a member's 1 January, or the busiest patients would lose a year of coverage. So in a dataset that is created with such a table, 1 January always passes, in every table, and uses up nothing.
 
@@ -45,7 +46,9 @@ The sum is at most (*B* + 1) + (*L* − 1)(*K* − *B* + 1)/364, which is the li
 
 A dataset that gains the table by an update has no such room. There 1 January is a day like any other, and the load's report counts the members who are at their limit then.
 
-A member's history, for the guarantee, starts on 1 January of their first year.
+A history that fits in 365 days touches at most two calendar years, so it has at most *K* + 2 kept days, and the cap holds for it.
+
+I first kept the *last* copy, so that a nightly load could cover only the current year. The second reader showed that a span which is ended in an earlier year then vanishes from all years. With the first copy, a source that is late for a new year is missing only from ranges that start there.
 
 | Option | Why not |
 |---|---|

@@ -30,7 +30,7 @@ So could a move to a core that does not share that cache.
 Unlike a plain scan, a program does more work for a row that passes its filters. Doing equal work would cost every stored row the 40 ns and more of the worst one, where a row that fails now takes about one. The price does not need it,
 as it supposes that every row of the patient passes.
 
-A table of patients is read whole, after the anchors, and only anchored patients' rows are kept. A patient with no anchor then costs the reader's few nanoseconds once, and no day pays for that.
+A table of patients is [looked up](patients-and-enrolment.md), after the anchors and only for anchored patients.
 
 ## The argument about failure
 

@@ -16,7 +16,8 @@ func newSynthHealth() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "health --from DATE --days N --patients N --out FOLDER",
 		Short: "Write synthetic visits, prescriptions and lab results of the same patients",
-		Long: `Write three tables about the same synthetic patients, with their schema, code lists and a lookup.
+		Long: `Write three tables of events about the same synthetic patients, with their schema, code lists and a
+lookup. The table of patients and their enrolment are always CSV.
 A patient has about 25 rows a year. Their history follows from the seed alone, so other
 days, or the other parts, can be written later or on other machines.`,
 		Example: `  ration synth health --from 2017-01-01 --days 3652 --patients 240000 --out health`,

@@ -57,7 +57,7 @@ func addMember(rows cohort.Memory, table *schema.Schema, days day.Range, patient
 	start, end, inYear := table.Index(table.Day.Span.Start), table.Index(table.Day.Span.End), map[day.Day]int{}
 	for range random.IntN(4) * random.IntN(4) {
 		codes := randomRow(table, patient, random)
-		codes[start] = random.Uint32N(table.Columns[start].Size())
+		codes[start] = uint32(max(0, int64(days.First)-500+random.Int64N(int64(days.Len())+600)-table.Columns[start].Min))
 		if codes[end] != table.Columns[end].Null() {
 			codes[end] = min(codes[start]+random.Uint32N(1+random.Uint32N(3)*400), table.Columns[end].Null()-1)
 		}
@@ -201,11 +201,11 @@ func TestMembersCostNoMoreThanTheyMust(t *testing.T) {
 	t.Parallel()
 	for sql, want := range map[string]float64{
 		"SELECT COUNT(*) FROM visits": 2 * 104,
-		"SELECT p.code, COUNT(*) FROM visits JOIN patients p USING (patient_id) WHERE born < day GROUP BY 1":          2 * 104,
-		"SELECT p.code, COUNT(DISTINCT patient_id) FROM visits LEFT JOIN patients p USING (patient_id) GROUP BY 1":    1,
-		"SELECT COUNT(*) FROM patients p LEFT JOIN visits v USING (patient_id) WHERE v.amount > 1":                    2 * 104,
-		"SELECT COUNT(*) FROM patients p WHERE (SELECT COUNT(*) FROM drugs d WHERE d.patient_id = p.patient_id) >= 2": 1,
-		"SELECT COUNT(*) FROM patients p JOIN (SELECT DISTINCT patient_id FROM enrolment) e USING (patient_id)":       1,
+		"SELECT p.code, COUNT(*) FROM visits JOIN patients p USING (patient_id) WHERE p.amount < visits.amount GROUP BY 1": 2 * 104,
+		"SELECT p.code, COUNT(DISTINCT patient_id) FROM visits LEFT JOIN patients p USING (patient_id) GROUP BY 1":         1,
+		"SELECT COUNT(*) FROM patients p LEFT JOIN visits v USING (patient_id) WHERE v.amount > 1":                         2 * 104,
+		"SELECT COUNT(*) FROM patients p WHERE (SELECT COUNT(*) FROM drugs d WHERE d.patient_id = p.patient_id) >= 2":      1,
+		"SELECT COUNT(*) FROM patients p JOIN (SELECT DISTINCT patient_id FROM enrolment) e USING (patient_id)":            1,
 		"SELECT COUNT(*) FROM enrolment":                                 2 * 6,
 		"SELECT m, COUNT(DISTINCT patient_id)" + byMonth + " GROUP BY 1": 12,
 		enrolled: 1,

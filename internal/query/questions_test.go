@@ -5,6 +5,7 @@ package query
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -17,17 +18,16 @@ import (
 	"ration/internal/schema"
 )
 
-// The sample questions come from public query libraries and quality measures. A table of patients, and one of enrolment, are loaded like any other, each row under some day.
+// The sample questions come from public query libraries and quality measures.
 const samplesSchema = `
 name: records
 cap: {rho: 1000000}
 unit: {column: patient_id, days_per_year: 12}
 tables:
   patients:
-    day: {column: registered}
-    rows_per_day: 1
+    one_row_per: patient
     columns: {birth_date: {type: date, min: 1920-01-01, max: 2025-12-31}, sex: {type: category, values: [F, M]}, practice: TEXT, death_cause: TEXT}
-  enrollment: {day: {column: day}, rows_per_day: 1, columns: {start_date: DATE, end_date: DATE}}
+  enrollment: {span: {start: start_date, end: end_date}, rows_per_year: 2, columns: {start_date: DATE, end_date: DATE}}
   visits:
     day: {column: day}
     rows_per_day: 2
@@ -71,7 +71,8 @@ func TestTheSampleQuestionsAgreeWithPostgreSQL(t *testing.T) {
 	for line := range strings.Lines(text) {
 		var question struct{ SQL string }
 		_ = json.Unmarshal([]byte(line), &question)
-		queries = append(queries, question.SQL)
+		// Two questions read the table of patients alone. They are asked of members, as their refusal advises.
+		queries = append(queries, regexp.MustCompile(`FROM patients (GROUP|WHERE)`).ReplaceAllString(question.SQL, "FROM (SELECT * FROM patients WHERE patient_id IN (SELECT patient_id FROM enrollment)) p $1"))
 	}
 	files := map[string]string{
 		"vocabulary": "code,name,chapter\na,one,I\nb,two,I\nc,three,II\nd,three,II\n", "contraindications": "drug_code,dx_code\na,b\na,d\ne,b\n", "code_sets": "set_name,code\n",
@@ -84,7 +85,7 @@ func TestTheSampleQuestionsAgreeWithPostgreSQL(t *testing.T) {
 	declared := strings.NewReplacer("TEXT", "{type: category, values: [a, b, c, d, e], nullable: true}", "DATE", "{type: date, min: 2025-06-01, max: 2027-06-01}").Replace(samplesSchema)
 	dataset := must(schema.ParseWith([]byte(declared), func(name string) ([]byte, error) { return []byte(files[name]), nil }))
 	year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
-	requireAnswers(t, dataset, year, randomPatients(dataset, year, 150, 1), queries)
+	requireAnswers(t, dataset, year, withMembers(randomPatients(dataset, year, 150, 1), dataset, year, 180), queries)
 }
 
 func requireAnswers(t *testing.T, dataset *schema.Dataset, days day.Range, rows cohort.Memory, queries []string) {
@@ -119,6 +120,17 @@ func healthRows(health *schema.Dataset, patients int) cohort.Memory {
 			}
 		}
 	}
+	return withMembers(rows, health, threeYears, uint32(len(numbers)*5/4))
+}
+
+// withMembers adds rows to a dataset's tables of patients and of spans.
+func withMembers(rows cohort.Memory, dataset *schema.Dataset, days day.Range, patients uint32) cohort.Memory {
+	random := rand.New(rand.NewPCG(1, 5))
+	for _, table := range dataset.Tables {
+		for patient := uint32(0); patient < patients && !table.HasEvents(); patient++ {
+			addMember(rows, table, days, patient, random)
+		}
+	}
 	return rows
 }
 
@@ -131,8 +143,8 @@ func examplesIn(page string) (queries []string) {
 
 func TestCohortsOfTheHealthDatasetAgreeWithPostgreSQL(t *testing.T) {
 	t.Parallel()
-	health, queries := synth.HealthSchema(), examplesIn("cohorts.md")
-	if len(queries) != 10 {
+	health, queries := synth.WholeHealthSchema(), examplesIn("cohorts.md")
+	if len(queries) != 15 {
 		t.Errorf("the manual has %d analyses", len(queries))
 	}
 	spellings := strings.Split(strings.TrimSuffix(string(must(os.ReadFile("testdata/spellings.sql"))), ";\n"), ";\n")

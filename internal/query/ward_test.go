@@ -70,7 +70,7 @@ func addPatient(rows cohort.Memory, dataset *schema.Dataset, days day.Range, pat
 		}
 		kept = append(kept, today)
 		for position, table := range dataset.Tables {
-			for range table.Unit.RowsPerDay {
+			for row := 0; row < table.Unit.RowsPerDay && table.HasEvents(); row++ {
 				if codes[position] == nil || random.Float64() < changeChance {
 					codes[position] = randomRow(table, patient, random)
 				}

@@ -37,6 +37,11 @@ func TestTheManualsCohortsAreAnsweredAndChargedOnce(t *testing.T) {
 		t.Errorf("before labs is loaded, got %v", err)
 	}
 	load("labs")
+	cluster.Run("load", "health", filepath.Join(folder, "enrolment.csv"), "--table", "enrolment", "--from", "2025-01-01", "--to", "2026-12-31")
+	if _, err := cluster.Admin.Quote(t.Context(), requests[10]); !apitypes.HasCode(err, "day_not_loaded") {
+		t.Errorf("before patients is loaded, got %v", err)
+	}
+	cluster.Run("load", "health", filepath.Join(folder, "patients.csv"), "--table", "patients")
 
 	// A job that has waited for budget is planned again from what the ledger stored.
 	large := requests[4]

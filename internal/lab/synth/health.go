@@ -75,9 +75,9 @@ func (h *Health) Batch(index int) (tables [healthTables]Rows) {
 	return tables
 }
 
-// WriteFolder writes a file for each table, with an extension that WriteFile takes, and all that WriteHealthSchema does.
+// WriteFolder writes a file for each table of events, with an extension that WriteFile takes, two of CSV about members, and all that WriteHealthSchema does.
 func (h *Health) WriteFolder(folder, extension string, progress func(rows int)) error {
-	err := errors.Join(os.MkdirAll(folder, 0o777), WriteHealthSchema(folder))
+	err := errors.Join(os.MkdirAll(folder, 0o777), WriteHealthSchema(folder), h.writeMembers(folder))
 	for t, table := range healthSchema().Tables {
 		out := output{table: table}
 		for index := range h.Batches() {

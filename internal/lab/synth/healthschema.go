@@ -95,7 +95,7 @@ var healthFiles = sync.OnceValue(func() map[string][]byte {
 		return text
 	}
 	return map[string][]byte{
-		HealthSchemaFile: []byte(healthSchemaText),
+		HealthSchemaFile: []byte(wholeHealthSchemaText),
 		"facilities.txt": lines(nil, healthFacilities, func(i int) string { return fmt.Sprintf("F%04d", i+1) }),
 		"regions.txt":    lines(nil, healthRegions, func(i int) string { return fmt.Sprintf("R%02d", i+1) }),
 		"diagnoses.txt":  lines(nil, diseases*codesPerDisease, diagnosisName),
@@ -115,9 +115,11 @@ func WriteHealthSchema(folder string) (err error) {
 	return err
 }
 
-// HealthSchema returns the schema of the health dataset. The caller may change it.
-func HealthSchema() *schema.Dataset {
-	declared, err := schema.ParseWith([]byte(healthSchemaText), func(name string) ([]byte, error) { return healthFiles()[name], nil })
+// HealthSchema returns the schema of the health dataset's tables of events. The caller may change it.
+func HealthSchema() *schema.Dataset { return parseHealth(healthSchemaText) }
+
+func parseHealth(text string) *schema.Dataset {
+	declared, err := schema.ParseWith([]byte(text), func(name string) ([]byte, error) { return healthFiles()[name], nil })
 	if err != nil {
 		panic(err)
 	}

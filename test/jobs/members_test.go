@@ -1,0 +1,154 @@
+package jobs
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ration/internal/testing/clustertest"
+)
+
+const membersSchema = `
+name: plan
+cap: {rho: 1000000}
+unlock: immediate
+unit: {column: patient_id, days_per_year: 4, burst: 1}
+tables:
+  visits: {day: {column: day}, rows_per_day: 1, columns: {urgent: {type: boolean}}}
+  patients: {one_row_per: patient, columns: {sex: {type: category, values: [F, M]}}}
+  enrolment:
+    span: {start: first_day, end: last_day}
+    rows_per_year: 2
+    columns:
+      first_day: {type: date, min: 2020-01-01, max: 2029-12-31}
+      last_day: {type: date, min: 2020-01-01, max: 2029-12-31, nullable: true}
+`
+
+// memberPlan is a cluster with that dataset. Patient 1 is at their limit on both New Year's Days, and patients 3 and 4 have no visit.
+type memberPlan struct {
+	*clustertest.Cluster
+	t       *testing.T
+	folder  string
+	answers string
+}
+
+func startMemberPlan(t *testing.T, nodes int) *memberPlan {
+	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: nodes}), t: t, folder: t.TempDir()}
+	p.Run("dataset", "create", p.file(membersSchema))
+	p.load("patients", "patient_id,sex\n1,F\n2,M\n3,F\n4,M\n5,F\n") // before any day exists
+	p.load("visits", "patient_id,day,urgent\n1,2025-01-02,t\n1,2025-12-31,t\n2,2026-03-01,f\n6,2026-03-01,f\n", bothYears...)
+	p.load("enrolment", spans, bothYears...)
+	return p
+}
+
+const spans = "patient_id,first_day,last_day\n1,2021-05-01,9999-12-31\n2,2025-03-01,2025-06-30\n2,2026-02-01,\n3,2025-07-01,2026-06-30\n4,2020-01-01,2024-12-31\n4,2026-12-01,2026-12-31\n"
+
+var bothYears = []string{"--from", "2025-01-01", "--to", "2026-12-31"}
+
+func (p *memberPlan) file(text string) string {
+	file, err := os.CreateTemp(p.folder, "*.csv")
+	clustertest.Must(p.t, err)
+	clustertest.Must(p.t, os.WriteFile(file.Name(), []byte(text), 0o600))
+	clustertest.Must(p.t, file.Close())
+	return file.Name()
+}
+
+func (p *memberPlan) load(table, text string, flags ...string) string {
+	return p.Run(append([]string{"load", "plan", p.file(text), "--table", table}, flags...)...)
+}
+
+func (p *memberPlan) refuses(want string, args ...string) {
+	p.t.Helper()
+	if output, err := p.Command(args...).CombinedOutput(); err == nil || !strings.Contains(string(output), want) {
+		p.t.Errorf("%q printed %s, want a refusal with %q", args, output, want)
+	}
+}
+
+// expect compares an answer's rows, at a cost that leaves no noise.
+func (p *memberPlan) expect(sql, want string, days ...string) {
+	p.t.Helper()
+	if days == nil {
+		days = bothYears
+	}
+	answer := p.Run(append([]string{"query", "--json", "--rho", "2000", sql}, days...)...)
+	if p.answers += answer; !strings.Contains(strings.Join(strings.Fields(answer), ""), `"rows":`+want) {
+		p.t.Errorf("%s got %s, want %s", sql, answer, want)
+	}
+}
+
+func (p *memberPlan) audit() {
+	export, answers := filepath.Join(p.folder, "export"), p.file(p.answers)
+	p.Run("audit", "export", "plan", "--out", export)
+	p.Run("audit", "verify", export, "--answers", answers)
+	if output, err := exec.CommandContext(p.t.Context(), "python3", "../../verifier/verify.py", export, "--answers", answers).CombinedOutput(); err != nil {
+		p.t.Errorf("the second verifier printed %s", output)
+	}
+}
+
+const (
+	visitsBySex  = "SELECT sex, COUNT(*) FROM visits JOIN patients USING (patient_id) GROUP BY sex"
+	membersBySex = "SELECT sex, COUNT(*) FROM patients WHERE patient_id IN (SELECT patient_id FROM enrolment) GROUP BY sex"
+)
+
+func TestATableOfPatientsTakesEveryKindOfChange(t *testing.T) {
+	t.Parallel()
+	p := startMemberPlan(t, 3)
+	p.expect(visitsBySex, `[["F",2],["M",1]]`)
+	p.refuses("patient_id IN (SELECT", "query", "--from", "2025-01-01", "--to", "2025-01-01", "--rho", "1", "SELECT COUNT(*) FROM patients")
+	p.refuses("leave out --from", append([]string{"load", "plan", p.file("patient_id,sex\n"), "--table", "patients"}, bothYears...)...)
+	p.refuses("give --from and --to", "load", "plan", p.file("patient_id,day,urgent\n"), "--table", "visits")
+	p.refuses("same patient_id", "load", "plan", p.file("patient_id,sex\n1,F\n1,M\n"), "--table", "patients")
+	p.refuses("--allow-fewer", "load", "plan", p.file("patient_id,sex\n1,F\n"), "--table", "patients")
+	p.refuses("--correct", "load", "plan", p.file("patient_id,sex\n1,M\n"), "--table", "patients", "--append")
+
+	p.load("patients", "patient_id,sex\n1,M\n", "--correct")
+	p.expect(visitsBySex, `[["F",0],["M",3]]`)
+	p.load("patients", "patient_id,sex\n6,F\n", "--source", "north")
+	p.load("patients", "patient_id\n2\n", "--delete")
+	p.expect(visitsBySex, `[["F",1],["M",2]]`)
+
+	p.Run("dataset", "update", p.file(strings.Replace(membersSchema, "[F, M]}", "[F, M, X]}, died: {type: boolean, nullable: true}", 1)))
+	p.load("patients", "patient_id,sex,died\n2,X,t\n", "--append")
+	p.expect(membersBySex, `[["F",1],["M",2],["X",1]]`)
+	p.Run("erase", "plan", p.file("patient_id\n3\n"), "--yes")
+	for id := 1; id <= 3; id++ {
+		p.AwaitMerged(id)
+		p.Kill(id)
+		p.Restart(id)
+	}
+	p.AwaitHealthy()
+	p.load("patients", "patient_id,sex,died\n3,F,f\n", "--correct")
+	p.expect(membersBySex, `[["F",0],["M",2],["X",1]]`)
+	p.Run("dataset", "access", "plan", "--table", "patients", "--column", "sex", "--nobody")
+	p.refuses("sex", append([]string{"query", "--rho", "1", visitsBySex}, bothYears...)...)
+	p.expect("SELECT COUNT(*) FROM visits JOIN patients USING (patient_id) WHERE died", `[[1]]`)
+	p.audit()
+}
+
+func TestEnrolmentCountsEachSpanOnceAndMembersWithNoEvent(t *testing.T) {
+	t.Parallel()
+	p := startMemberPlan(t, 1)
+	const count = "SELECT COUNT(*), COUNT(DISTINCT patient_id) FROM enrolment"
+	p.expect(count, `[[5,4]]`)
+	p.expect(count, `[[3,3]]`, "--from", "2025-01-01", "--to", "2025-12-31")
+	p.expect(count, `[[3,3]]`, "--from", "2026-01-01", "--to", "2026-11-30")
+	p.expect(count+" WHERE first_day <= '2025-07-01' AND last_day >= '2026-06-30'", `[[2,2]]`)
+	p.expect("SELECT COUNT(*) FROM visits", `[[4]]`)
+	p.refuses("start it on 2026-01-01", "query", "--from", "2026-02-01", "--to", "2026-03-01", "--rho", "1", count)
+	p.refuses("give --from 2025-01-01", "load", "plan", p.file(spans), "--table", "enrolment", "--from", "2025-02-01", "--to", "2026-12-31")
+	p.refuses("all of its loaded years", "load", "plan", p.file(spans), "--table", "enrolment", "--from", "2026-01-01", "--to", "2026-12-31")
+	p.refuses("without --append", "load", "plan", p.file(spans), "--table", "enrolment", "--from", "2024-01-01", "--to", "2026-12-31", "--append")
+	p.load("enrolment", strings.Replace(spans, "2026-06-30", "2025-12-15", 1), append(bothYears, "--allow-fewer")...)
+	p.expect(count, `[[3,3]]`, "--from", "2026-01-01", "--to", "2026-12-31")
+
+	p.Run("dataset", "update", p.file(membersSchema+
+		"  months: {span: {start: month, end: month}, rows_per_year: 12, columns: {month: {type: date, min: 2020-01-01, max: 2029-12-31, format: YYYYMM}}}"))
+	for _, year := range []string{"2025", "2026"} {
+		p.load("months", fmt.Sprintf("patient_id,month\n1,%s01\n1,%[1]s02\n7,%[1]s02\n", year), "--from", year+"-01-01", "--to", year+"-12-31")
+	}
+	p.expect("SELECT COUNT(*), COUNT(*) FILTER (WHERE month = '2026-02-01') FROM months", `[[6,2]]`)
+	p.audit()
+}
