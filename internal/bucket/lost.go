@@ -78,7 +78,9 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 		}
 		for _, table := range dataset.Tables {
 			for _, days := range loaded {
-				later = append([]Load{{Table: table, Days: days, Seed: seed}}, later...)
+				if table.IsUndated() == (days == day.UndatedRange) {
+					later = append([]Load{{Table: table, Days: days, Seed: seed}}, later...)
+				}
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/day"
 )
 
@@ -31,7 +32,17 @@ func (d *Dataset) OpenDays() day.Range {
 	return day.Range{First: d.Newest + 1, Last: d.Newest + 1}
 }
 
+// Stored is Loaded, after day.Undated if a table of patients has been loaded.
+func (d *Dataset) Stored() []apitypes.Span {
+	if slices.ContainsFunc(d.feeds, (*feed).isUndated) {
+		return append([]apitypes.Span{{From: day.Undated, To: day.Undated}}, d.Loaded()...)
+	}
+	return d.Loaded()
+}
+
 // HasPatients reports whether a table is one of patients that has been loaded.
 func (d *Dataset) HasPatients(table int) bool {
-	return slices.ContainsFunc(d.feeds, func(f *feed) bool { return f.table == table && f.days.page(pageOf(day.Undated)) != nil })
+	return slices.ContainsFunc(d.feeds, func(f *feed) bool { return f.table == table && f.isUndated() })
 }
+
+func (f *feed) isUndated() bool { return f.days.page(pageOf(day.Undated)) != nil }

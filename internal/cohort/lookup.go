@@ -25,6 +25,10 @@ func (w *worker) lookUp(r *Reading, bucket Bucket) error {
 			found[count] = uint32(patient)
 			count += int(present[patient] & uint32(w.wanted[patient]))
 		}
+		for c, values := range columns { // as Reading.filter does
+			known := r.Table.Columns[r.Columns[c]].Size()
+			count = len(slices.DeleteFunc(found[:count], func(patient uint32) bool { return values[patient] > known }))
+		}
 		chunk.Patients, chunk.Days = found[:count], days[:count]
 		for c, values := range columns {
 			chunk.Values[c] = w.positions.take(count)

@@ -96,6 +96,8 @@ func requireAnswers(t *testing.T, dataset *schema.Dataset, days day.Range, rows 
 	}
 }
 
+var threeYearsFromJanuary = day.Range{First: threeYears.First.NewYear(0), Last: threeYears.Last}
+
 // healthRows returns those of some synthetic patients who are within the limits, however their days fall.
 func healthRows(health *schema.Dataset, patients int) cohort.Memory {
 	generator, rows := must(synth.NewHealth(synth.HealthSpec{Days: threeYears, Patients: patients, Seed: 1})), make(cohort.Memory, len(health.Tables))
@@ -120,7 +122,7 @@ func healthRows(health *schema.Dataset, patients int) cohort.Memory {
 			}
 		}
 	}
-	return withMembers(rows, health, threeYears, uint32(len(numbers)*5/4))
+	return withMembers(rows, health, threeYearsFromJanuary, uint32(len(numbers)*5/4))
 }
 
 // withMembers adds rows to a dataset's tables of patients and of spans.
@@ -148,5 +150,5 @@ func TestCohortsOfTheHealthDatasetAgreeWithPostgreSQL(t *testing.T) {
 		t.Errorf("the manual has %d analyses", len(queries))
 	}
 	spellings := strings.Split(strings.TrimSuffix(string(must(os.ReadFile("testdata/spellings.sql"))), ";\n"), ";\n")
-	requireAnswers(t, health, threeYears, healthRows(health, 600), append(queries, spellings...))
+	requireAnswers(t, health, threeYearsFromJanuary, healthRows(health, 600), append(queries, spellings...))
 }

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"ration/client"
+	"ration/internal/day"
+	"ration/internal/segment"
 	"ration/internal/testing/clustertest"
 )
 
@@ -113,7 +116,7 @@ func TestATableOfPatientsTakesEveryKindOfChange(t *testing.T) {
 	p.Run("dataset", "update", p.file(strings.Replace(membersSchema, "[F, M]}", "[F, M, X]}, died: {type: boolean, nullable: true}", 1)))
 	p.load("patients", "patient_id,sex,died\n2,X,t\n", "--append")
 	p.expect(membersBySex, `[["F",1],["M",2],["X",1]]`)
-	p.Run("erase", "plan", p.file("patient_id\n3\n"), "--yes")
+	p.Run("erase", "plan", "--patients", p.file("patient_id\n3\n"))
 	for id := 1; id <= 3; id++ {
 		p.AwaitMerged(id)
 		p.Kill(id)
@@ -151,4 +154,31 @@ func TestEnrolmentCountsEachSpanOnceAndMembersWithNoEvent(t *testing.T) {
 	}
 	p.expect("SELECT COUNT(*), COUNT(*) FILTER (WHERE month = '2026-02-01') FROM months", `[[6,2]]`)
 	p.audit()
+}
+
+func TestALostTableOfPatientsIsNamedUntilItIsLoadedAgain(t *testing.T) {
+	t.Parallel()
+	p := startMemberPlan(t, 1)
+	p.AwaitMerged(1)
+	p.Kill(1)
+	for _, path := range p.RowFiles(1, "*.segment") {
+		data, _ := os.ReadFile(path) // a failure leaves no segment
+		if opened, err := segment.Open(data); err == nil && opened.Days.Contains(day.Undated) {
+			clustertest.Must(t, os.Remove(path))
+		}
+	}
+	p.Restart(1)
+	clustertest.Await(t, func() error {
+		if status, err := p.Admin.Status(t.Context()); err != nil || !strings.Contains(fmt.Sprint(status.Problems), "a table of patients in plan is lost") {
+			return fmt.Errorf("%q, %w", status.Problems, err)
+		}
+		return nil
+	})
+	request := client.JobRequest{SQL: visitsBySex, From: day.Date(2025, 1, 1), To: day.Date(2026, 12, 31), Rho: "1"}
+	if quote, err := p.Admin.Quote(t.Context(), request); err != nil || quote.RunsNow {
+		t.Errorf("a job on the lost table was quoted %+v, %v", quote, err)
+	}
+	p.load("patients", "patient_id,sex\n1,M\n2,M\n3,F\n4,M\n5,F\n")
+	p.expect(visitsBySex, `[["F",0],["M",3]]`)
+	p.AwaitHealthy()
 }

@@ -11,6 +11,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/shipping"
@@ -262,10 +263,15 @@ func checkLostDays(reports []report) (found problems) {
 	var known []segmentstore.LostDays
 	for _, r := range reports {
 		for _, lost := range r.LostDays {
-			if !slices.Contains(known, lost) {
-				known = append(known, lost)
+			switch {
+			case slices.Contains(known, lost):
+				continue
+			case lost.Days == day.UndatedRange:
+				found.add(nothing, "every copy of a table of patients in %s is lost: mount any disk that is late, or else load that table again", lost.Dataset)
+			default:
 				found.add(nothing, "every copy of %s from %s to %s is lost: mount any disk that is late, or else load those days again", lost.Dataset, lost.Days.First, lost.Days.Last)
 			}
+			known = append(known, lost)
 		}
 	}
 	return found

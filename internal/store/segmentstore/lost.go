@@ -47,7 +47,7 @@ func (s *Store) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) boo
 func (s *Store) lostDays() (lost []LostDays) {
 	for _, dataset := range datasetsOf(s.view()) {
 		var days []day.Range
-		for _, span := range dataset.Loaded() {
+		for _, span := range dataset.Stored() {
 			days = s.appendLost(days, dataset, day.Range{First: span.From, Last: span.To})
 		}
 		for _, joined := range days {
@@ -81,7 +81,7 @@ func (s *Store) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
 		if len(lost) == 0 {
 			continue
 		}
-		if absent, _ := s.needs(dataset, b, headOf(dataset), dataset.LoadedDays()); slices.ContainsFunc(absent, func(file liveFile) bool { return lost[file.key] }) {
+		if absent, _ := s.needs(dataset, b, headOf(dataset), day.Range{First: day.Undated, Last: dataset.Newest}); slices.ContainsFunc(absent, func(file liveFile) bool { return lost[file.key] }) {
 			files[b] = slices.Collect(maps.Keys(lost))
 		}
 	}
@@ -89,7 +89,7 @@ func (s *Store) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
 }
 
 func (s *Store) replacesLostDay(dataset *catalog.Dataset, load catalog.Load) bool {
-	return load.Kind == bucket.ReplaceAll && slices.ContainsFunc(dataset.Loaded(), func(span apitypes.Span) bool {
+	return load.Kind == bucket.ReplaceAll && slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {
 		return overlap(span.Days(), load.Days) && s.needsLostFile(dataset, span.Days().Intersect(load.Days))
 	})
 }
@@ -148,7 +148,7 @@ func (s *Store) withoutLost(files *bucketFiles, at point, lost map[key]bool) (*b
 		state, version = next, loads[0].Version
 	}
 	var loaded []day.Range
-	for _, span := range dataset.AsOf(version).Loaded() {
+	for _, span := range dataset.AsOf(version).Stored() {
 		loaded = append(loaded, day.Range{First: span.From, Last: span.To})
 	}
 	var later []bucket.Load

@@ -127,9 +127,14 @@ func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.R
 	return those(append(files, parcelsOf(dataset.ID, b, loads...)...), s.shelf.lacks), isGivenUp
 }
 
-// anyNeed reports whether a scan of some days needs a day that was given up, or a file that passes a test.
-// The Dataset value may be an earlier one. While all is well, anyNeed only reads one number.
+// anyNeed reports whether a scan of some days needs a day that was given up, or a file that passes a test. It may read
+// any table of patients too. The Dataset value may be an earlier one. While all is well, anyNeed only reads one number.
 func (s *Store) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(doubt, key) bool) bool {
+	return s.anyNeedOf(pinned, days, days, passes) || s.anyNeedOf(pinned, days, day.UndatedRange, passes)
+}
+
+// anyNeedOf is anyNeed for the files of some stored days, as of the last load of the scan's days.
+func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passes func(doubt, key) bool) bool {
 	if s.doubts.count.Load() == 0 {
 		return false
 	}
@@ -144,7 +149,7 @@ func (s *Store) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(dou
 		if d.since.IsZero() {
 			return false
 		}
-		absent, isGivenUp := s.needs(dataset, b, at, days)
+		absent, isGivenUp := s.needs(dataset, b, at, stored)
 		return isGivenUp || slices.ContainsFunc(absent, func(file liveFile) bool {
 			// A scan at a checkpoint reads only segments. But without a bucket's other files, their days can't take another load.
 			isRead := file.isSegment || file.kind == manifestFile || at.isDerived()
@@ -171,11 +176,17 @@ func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
 func (s *Store) Lost(dataset *catalog.Dataset, days day.Range) bool {
 	version, _ := dataset.Version(days)
 	_, released := pointFor(s.view().DatasetByID(dataset.ID), days, version)
-	return released != nil || s.needsLostFile(dataset, days)
+	return released != nil || s.anyNeed(dataset, days, doubt.hasLost)
 }
 
-func (s *Store) needsLostFile(dataset *catalog.Dataset, days day.Range) bool {
-	return s.anyNeed(dataset, days, func(d doubt, k key) bool { return d.lost[k] })
+func (d doubt) hasLost(k key) bool { return d.lost[k] }
+
+// needsLostFile reports whether the rows that are stored under some days need a lost file.
+func (s *Store) needsLostFile(dataset *catalog.Dataset, stored day.Range) bool {
+	if stored == day.UndatedRange {
+		return s.anyNeedOf(dataset, dataset.OpenDays(), stored, doubt.hasLost)
+	}
+	return s.anyNeedOf(dataset, stored, stored, doubt.hasLost)
 }
 
 // search looks for the files of every doubted bucket. The pause after it is a tenth of the youngest doubt's age, within bounds.
