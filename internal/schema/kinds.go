@@ -84,7 +84,7 @@ func (s *Schema) validateKind() error {
 		return errors.New("a cap for one patient-day would not protect a table of patients or of spans; give the unit days_per_year")
 	case s.IsUndated() && (s.Unit.RowsPerDay != 1 || s.Key != ""):
 		return errors.New("a table of patients has one row for each, and no other key")
-	case s.HasSpans() && !(isDate(span.Start) && isDate(span.End)):
+	case s.HasSpans() && (!isDate(span.Start) || !isDate(span.End)):
 		return fmt.Errorf("the span is from %q to %q; name columns of the table's own file that have type: date", span.Start, span.End)
 	}
 	return nil

@@ -62,7 +62,7 @@ func TestClients(t *testing.T) {
 		_, err := f.Admin.CreateDataset(t.Context(), synth.WholeHealthSchema())
 		clustertest.Must(t, err)
 		output := run(t, exec.Command("psql", "--version"), "-X", "-v", "ON_ERROR_STOP=1", "-c", `\dt`, "-c", `\dn`, "-c", `\d health.visits`, "-c", `\d codes`,
-			"-c", `SELECT * FROM "health"."visits" WHERE 0 = 1`, "-c", `\d health.enrolment`, "-c", `SELECT * FROM patients WHERE 0 = 1`)
+			"-c", `SELECT * FROM "health"."visits" WHERE 0 = 1`, "-c", `\d enrolment`, "-c", `SELECT * FROM patients WHERE 0 = 1`)
 		for _, want := range []string{"public | labs | table", "(6 rows)", "patient_id | sex | birth_date", "health | ration", `Table "health.visits"`, "is_chronic | boolean", "visit_date | facility"} {
 			if !strings.Contains(output, want) {
 				t.Errorf("no %q in %s", want, output)
