@@ -116,6 +116,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Fewer packets, and a quicker failover](frames.md)
 - [Failover and the transport](failover.md)
 - [A leader that is alive and useless](slow-leader.md)
+- [One view of which nodes are silent or slow](silent-and-slow.md)
 - [Judging a node by the work that it finishes](judging-nodes.md)
 - [What a job costs the node that takes it](job-cost.md)
 - [What HTTP costs a job, and how a client gets past a silent node](http.md)
