@@ -12,6 +12,7 @@ Settings come from the environment:
   WAIT=0s      that each job offers; with a wait, a job is sent once and never retried
   CLIENTS=0    if set, this many requests are kept open, and a workload's rate need only be above the peak
   SERVER       another build of ration to measure, on this checkout's data and traces
+  TOOLS        a build of ration for the data, the traces and the client, in place of this checkout's
 """
 
 import atexit
@@ -86,7 +87,7 @@ def build(package):
 
 
 def ration():
-    return build("cmd/ration")
+    return os.environ.get("TOOLS") or build("cmd/ration")
 
 
 def server():
@@ -136,11 +137,11 @@ def write_trace(spec, seed=None):
     return path
 
 
-def replay(trace, environment, rows=0, clients=None):
+def replay(trace, environment, rows=0, clients=None, flags=()):
     """Returns the report of `ration bench`, also when one of its checks failed."""
     options = ["--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--wait", setting("WAIT", "0s")]
     options += ["--clients", setting("CLIENTS", 0) if clients is None else clients]
-    command = pinned(ration(), "bench", trace, *options, "--json")
+    command = pinned(ration(), "bench", trace, *options, *flags, "--json")
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
 
 
@@ -194,20 +195,7 @@ class Cluster:
         self.folder = Path(tempfile.mkdtemp(dir=WORK))
         self.manifest = self.folder / "cluster.json"
         self.processes, self.datasets = contextlib.ExitStack(), set()
-        shape = [
-            "--nodes",
-            setting("NODES", 3),
-            "--shards",
-            setting("SHARDS", 1),
-            "--replicas",
-            setting("REPLICAS", 3),
-        ]
-        up = self.start([self.server, "up", "--dir", self.folder, "--port", PORT, *shape, *self.flags])
-        while not self.manifest.exists():
-            if up.poll() is not None:
-                sys.exit((self.folder / "commands.log").read_text())
-            time.sleep(0.1)
-        manifest = json.loads(self.manifest.read_text())
+        manifest = self.launch(["--shards", setting("SHARDS", 1), "--replicas", setting("REPLICAS", 3)])
         self.nodes, self.token = manifest["nodes"], manifest["admin_token"]
         self.environment = os.environ | {
             "RATION_URL": ",".join(node["url"] for node in self.nodes),
@@ -215,6 +203,16 @@ class Cluster:
             "CLUSTER": str(self.manifest),
         }
         return self
+
+    def launch(self, shape):
+        """Starts the nodes, and returns their manifest."""
+        options = ["--dir", self.folder, "--port", PORT, "--nodes", setting("NODES", 3), *shape, *self.flags]
+        up = self.start([self.server, "up", *options])
+        while not self.manifest.exists():
+            if up.poll() is not None:
+                sys.exit((self.folder / "commands.log").read_text())
+            time.sleep(0.1)
+        return json.loads(self.manifest.read_text())
 
     def __exit__(self, *_):
         self.processes.close()
@@ -306,11 +304,15 @@ class Cluster:
             ).stdout
         )
 
-    def leader(self):
-        """Returns the node that leads the shard of the newest day."""
+    def newest_shard(self):
         shards = self.status()["shards"]
         newest_run = 20822 // 28  # LAST_DAY, in days since 1970
-        return next(node for node in self.nodes if node["id"] == shards[newest_run % len(shards)]["leader"])
+        return shards[newest_run % len(shards)]
+
+    def leader(self):
+        """Returns the node that leads the shard of the newest day."""
+        leader = self.newest_shard()["leader"]
+        return next(node for node in self.nodes if node["id"] == leader)
 
     def serving(self):
         """Unlike health, this doesn't wait for restarted nodes to check their files."""
