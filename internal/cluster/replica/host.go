@@ -154,6 +154,7 @@ func (h *Host) Start() error {
 	network.Handle(transport.Raft, h.receive)
 	network.Serve(transport.Snapshot, h.receiveChunk)
 	network.OnChange(h.nodeChanged)
+	network.OnSilent(h.router.NodeSilent)
 	network.OnQuiet(h.nodeQuiet)
 	err = h.begin(nil)
 	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
@@ -421,10 +422,6 @@ func (h *Host) nodeChanged(node NodeID, up bool) {
 }
 
 func (h *Host) nodeQuiet(node NodeID) {
-	h.router.NodeQuiet(node)
-	if slices.ContainsFunc(h.Status(), func(status Status) bool { return status.Leader == node }) {
-		h.config.Transport.WarnOf(node)
-	}
 	if s := h.session.Load(); s != nil {
 		s.node.NodeQuiet(node)
 	}

@@ -69,7 +69,7 @@ func (h *Host) openSession() (*session, error) {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	s.tasks.Go(s.syncLog)
-	s.tasks.Go(func() { timeWakings(s.ctx, s.node.NoteWaking) })
+	s.tasks.Go(func() { timeWakings(s.ctx, s.node.NoteWaking, h.config.Transport.NoteWaking) })
 	s.tasks.Go(s.trimLog)
 	s.tasks.Go(s.scrub)
 	if h.config.Salvage != nil {

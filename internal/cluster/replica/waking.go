@@ -12,13 +12,16 @@ import (
 // since a processor quota has a fixed period, with which a ticker could stay in step.
 const longestNap = 100 * time.Millisecond
 
-// timeWakings sleeps again and again until ctx ends, and gives note the pause that each sleep met.
-func timeWakings(ctx context.Context, note func(late time.Duration)) {
+// timeWakings sleeps again and again until ctx ends, and gives each of notes the pause that each sleep met.
+func timeWakings(ctx context.Context, notes ...func(late time.Duration)) {
 	for {
 		watch, nap := startStopwatch(), 1+rand.N(longestNap)
 		select {
 		case <-time.After(nap):
-			note(watch.lostBeyond(nap))
+			late := watch.lostBeyond(nap)
+			for _, note := range notes {
+				note(late)
+			}
 		case <-ctx.Done():
 			return
 		}

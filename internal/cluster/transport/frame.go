@@ -17,9 +17,10 @@ const (
 	verbCancel
 	verbPing
 	verbPong
-	verbSendOn // a message on a detour; its call number is its receiver, and on a second hop has its sender in the high half
-	verbSentOn // the same, from the third node; its call number is its sender
-	verbWarn   // the node in its call number has gone quiet
+	verbSendOn   // a message on a detour; its call number is its receiver, and on a second hop has its sender in the high half
+	verbSentOn   // the same, from the third node; its call number is its sender
+	verbWarn     // the node in its call number has gone quiet
+	verbLateness // its call number is the sender's lateness, in nanoseconds
 )
 
 // A frame is encoded as its verb, kind, call number (8 bytes), payload length

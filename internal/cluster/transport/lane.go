@@ -98,6 +98,7 @@ func (l *lane) write() {
 		frames = l.take(frames[:0])
 		if err == nil {
 			l.peer.transport.counts.noteWrite(frames)
+			frames = l.peer.withLateness(frames)
 			err = writeFrames(meter{link, l}, frames)
 		} else if l.divert(frames) {
 			err = nil

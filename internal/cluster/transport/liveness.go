@@ -18,8 +18,8 @@ const (
 	// firstPingBeats is more than the 200 ms between an idle leader's heartbeats.
 	firstPingBeats = 5
 	pingBeats      = 8  // between later pings
-	quietBeats     = 10 // of silence before whatever is cheap to do again is done elsewhere
-	warnedBeats    = 2  // the same for jobs' calls, after a warning
+	quietBeats     = 10 // of silence before the peer counts as silent
+	warnedBeats    = 2  // the same, after a warning
 	downBeats      = 20 // of silence before the peer counts as down
 	hangUpBeats    = 80 // of silence before dialling anew, as TCP's retries grow minutes apart
 	// One connection can die while the others live, so each lane also owes a sign of life of its own.
@@ -36,12 +36,13 @@ type liveness struct {
 	recent     atomic.Bool  // something arrived in the last downBeats
 	unanswered atomic.Int64 // bytes that have arrived since something was queued
 	down       atomic.Bool
+	quiet      atomic.Bool // see Silent
 	warnedOf   atomic.Bool // another node has found it quiet since something arrived
 
 	// Only the monitor uses these.
-	idleBeats    int // since something arrived
-	silentBeats  int // 0 unless the peer owes us a sign of life
-	reportedDown bool
+	idleBeats                    int // since something arrived
+	silentBeats                  int // 0 unless the peer owes us a sign of life
+	reportedDown, reportedSilent bool
 }
 
 // laneLiveness is liveness for one lane.
@@ -56,9 +57,7 @@ type laneLiveness struct {
 // answered for a second, until it is heard again. It is true for a node that
 // was never tried.
 func (t *Transport) Up(node NodeID) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	p := t.peers[node]
+	p := t.knownPeer(node)
 	return p == nil || !p.down.Load()
 }
 
@@ -76,37 +75,12 @@ func (t *Transport) OnChange(watcher func(node NodeID, up bool)) {
 	t.watchers = append(t.watchers, watcher)
 }
 
-// OnQuiet sets the function to call when a node that is up has not answered for half a
-// second. It must not block.
-func (t *Transport) OnQuiet(watcher func(node NodeID)) { t.onQuiet.Store(&watcher) }
-
-// WarnOf tells the connected nodes that one has gone quiet. Each pings it at once, so that a job
-// which has already waited for its successor does not then wait as long again for a scan.
-func (t *Transport) WarnOf(quiet NodeID) {
-	for _, node := range t.Acquaintances() {
-		lane := t.peer(node).lanes[urgent]
-		if node != quiet && lane.newest() != nil {
-			lane.offer(frame{verb: verbWarn, call: uint64(quiet)})
-		}
-	}
-}
-
-func (t *Transport) heedWarning(quiet NodeID) {
-	if quiet == t.self || t.excludes(quiet) {
-		return
-	}
-	p := t.peer(quiet)
-	if !p.warnedOf.Swap(true) {
-		p.owed.Store(true)
-		p.quickestLane().offer(frame{verb: verbPing})
-	}
-}
-
 func (p *peer) hear(bytes int) {
 	p.owed.Store(false)
 	p.heard.Store(true)
 	p.recent.Store(true)
 	p.warnedOf.Store(false)
+	p.quiet.Store(false)
 	p.unanswered.Add(int64(bytes))
 	p.setDown(false)
 }
@@ -145,11 +119,11 @@ func (t *Transport) monitor() {
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
 	var peers []*peer
-	for {
+	for beats := 0; ; {
 		beaten := false
 		select {
 		case <-ticker.C:
-			beaten = true
+			beaten, beats = true, beats+1
 		case <-t.changed:
 		case <-t.ctx.Done():
 			return
@@ -158,21 +132,33 @@ func (t *Transport) monitor() {
 		if len(peers) < len(t.peers) {
 			peers = slices.Collect(maps.Values(t.peers))
 		}
-		watchers := t.watchers
+		watchers, silenceWatchers := t.watchers, t.silenceWatchers
 		t.mutex.RUnlock()
 		for _, p := range peers {
 			if beaten {
 				p.beat()
 			}
-			down := p.down.Load()
-			if down != p.reportedDown {
-				p.reportedDown = down
-				for _, watcher := range watchers {
-					watcher(p.node, !down)
-				}
-			}
+			p.report(watchers, silenceWatchers)
+		}
+		if beaten && beats%compareBeats == 0 {
+			t.compareLateness(peers)
 		}
 	}
+}
+
+func (p *peer) report(watchers []func(NodeID, bool), silenceWatchers []func(NodeID)) {
+	down, silent := p.down.Load(), p.isSilent()
+	if down != p.reportedDown {
+		for _, watcher := range watchers {
+			watcher(p.node, !down)
+		}
+	}
+	if silent && !p.reportedSilent {
+		for _, watcher := range silenceWatchers {
+			watcher(p.node)
+		}
+	}
+	p.reportedDown, p.reportedSilent = down, silent
 }
 
 func (t *Transport) isLossless() bool { return t.config.Lossless != nil && t.config.Lossless() }
@@ -206,6 +192,7 @@ func (p *peer) beat() {
 	}
 	if p.heard.Swap(false) {
 		p.idleBeats, p.silentBeats = 0, 0
+		p.quiet.Store(false) // the last beat may have set it just after the peer was heard
 		if p.unanswered.Load() > streamBytes {
 			p.quickestLane().offer(frame{verb: verbPong})
 		}
@@ -224,11 +211,16 @@ func (p *peer) beat() {
 func (p *peer) followSilence() {
 	t := p.transport
 	if p.silentBeats >= quietBeats || p.warnedOf.Load() && p.silentBeats >= warnedBeats {
+		p.quiet.Store(true)
 		p.giveUpJobs()
 	}
-	onQuiet := t.onQuiet.Load()
-	if p.silentBeats == quietBeats && onQuiet != nil && !p.down.Load() {
-		(*onQuiet)(p.node)
+	if p.silentBeats == quietBeats && !p.down.Load() {
+		if !p.warnedOf.Load() {
+			t.warnOf(p.node)
+		}
+		if onQuiet := t.onQuiet.Load(); onQuiet != nil {
+			(*onQuiet)(p.node)
+		}
 	}
 	if p.silentBeats == downBeats && p.setDown(true) {
 		t.config.Logger.Info("a node has stopped answering", "peer", p.node)

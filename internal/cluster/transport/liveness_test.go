@@ -81,8 +81,13 @@ func TestAScanIsGivenUpWhenItsNodeGoesQuietAndNotWhileItWorks(t *testing.T) {
 func TestAWarningMakesANodeNoticeASilentOneThatItWasNotUsing(t *testing.T) {
 	network := transporttest.New(t, 3)
 	changes := watch(t, network)
+	silent := make(chan transport.NodeID, 100)
+	network.Node(1).OnSilent(func(node transport.NodeID) { silent <- node })
 	network.Silence(3, true)
-	network.Node(2).WarnOf(3)
+	network.Node(2).Send(3, transport.Route, nil)
+	if receive(t, silent) != 3 || !network.Node(1).Silent(3) {
+		t.Error("the node is not silent")
+	}
 	if receive(t, changes) || network.Node(1).Up(3) {
 		t.Error("the silent node is up")
 	}

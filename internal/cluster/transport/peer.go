@@ -14,6 +14,8 @@ type peer struct {
 	lanes     [laneCount]*lane
 	liveness
 	way atomic.Pointer[way] // nil until it is heard by a detour
+	// lateness is the peer's own last word, and toldLateness this node's last word to it. Both are nanoseconds.
+	lateness, toldLateness atomic.Int64
 
 	lastCall atomic.Uint64
 	mutex    sync.Mutex
@@ -58,6 +60,8 @@ func (l *lane) receive(f frame) {
 		p.stopServing(f.call)
 	case verbWarn:
 		p.transport.heedWarning(NodeID(f.call))
+	case verbLateness:
+		p.lateness.Store(int64(f.call))
 	case verbPing:
 		l.offer(frame{verb: verbPong})
 	}

@@ -82,12 +82,15 @@ type Transport struct {
 	onQuiet  atomic.Pointer[func(NodeID)]
 	excluded atomic.Pointer[[]NodeID]
 	servers  [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
+	// lateness is this node's, and usualLateness the median of all nodes'. Both are nanoseconds.
+	lateness, usualLateness atomic.Int64
 
-	mutex     sync.RWMutex
-	addresses map[NodeID]string
-	peers     map[NodeID]*peer // those ever talked to
-	watchers  []func(NodeID, bool)
-	changed   chan struct{} // wakes the monitor when a peer may have gone up or down
+	mutex           sync.RWMutex
+	addresses       map[NodeID]string
+	peers           map[NodeID]*peer // those ever talked to
+	watchers        []func(NodeID, bool)
+	silenceWatchers []func(NodeID)
+	changed         chan struct{} // wakes the monitor when a peer may have gone up or down
 }
 
 // New starts serving on the listener. Until a kind has a handler its messages
@@ -184,11 +187,15 @@ func (t *Transport) Close() {
 	t.tasks.Wait()
 }
 
-func (t *Transport) peer(node NodeID) *peer {
+// knownPeer returns nil for a node that was never talked to.
+func (t *Transport) knownPeer(node NodeID) *peer {
 	t.mutex.RLock()
-	p := t.peers[node]
-	t.mutex.RUnlock()
-	if p != nil {
+	defer t.mutex.RUnlock()
+	return t.peers[node]
+}
+
+func (t *Transport) peer(node NodeID) *peer {
+	if p := t.knownPeer(node); p != nil {
 		return p
 	}
 	t.mutex.Lock()

@@ -120,6 +120,13 @@ func (c *Client) LeaderChanged(shard int) {
 	c.relays.LeaderChanged(shard)
 }
 
+// NodeSilent says that some node has fallen silent. As a relay or a hub it may have had any request or reply, so all calls are resent.
+func (c *Client) NodeSilent() {
+	for shard := range c.shards {
+		receiver{c}.Resend(shard)
+	}
+}
+
 // deliver ends the calls that a leader's message replies to.
 func (c *Client) deliver(payload []byte) {
 	var message pb.Message

@@ -116,9 +116,11 @@ func (r receiver) Deliver(payload []byte) { r.deliver(payload) }
 // Resend makes the next sweep resend a shard's calls, and this node's leaders' too.
 func (r receiver) Resend(shard int) { r.shards[shard].epoch.Add(1) }
 
-// Spared reports whether a node has its hands full with a busy shard, as its leader, a relay
-// or a follower. It should be given no work that another can do. It is quick.
-func (c *Client) Spared(node transport.NodeID) bool { return c.relays.Spared(node) }
+// Spared reports whether a node should be given no work that another can do. It is silent or slow, or it has
+// its hands full with a busy shard, as its leader, a relay or a follower. Spared is quick.
+func (c *Client) Spared(node transport.NodeID) bool {
+	return c.relays.Spared(node) || c.host.Slow(node) || !c.host.Up(node)
+}
 
 // Busy reports whether this node is one of those.
 func (c *Client) Busy() bool { return c.Spared(c.self) }

@@ -17,6 +17,7 @@ func Connect(network *transport.Transport, cat *catalog.Catalog, replicas *repli
 	c.behindMark = cat.BehindMark
 	cat.Watch(c.ArrangeRelays)
 	network.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.Receive(bundle) })
+	network.OnSilent(func(transport.NodeID) { c.NodeSilent() })
 	replicas.OnLeader(func(group replica.GroupID) {
 		if group != catalog.Group {
 			c.LeaderChanged(catalog.ShardOf(group))
@@ -43,6 +44,7 @@ func (h *host) SendNode(node transport.NodeID, bundle []byte) {
 
 func (h *host) KnowsLeader(shard int) bool { return h.replicas.Leader(catalog.ShardGroup(shard)) != 0 }
 
-func (h *host) Up(node transport.NodeID) bool { return h.network.Up(node) }
-func (h *host) Reachable(shard int) bool      { return h.replicas.Reachable(catalog.ShardGroup(shard)) }
-func (h *host) View() *catalog.View           { return h.catalog.View() }
+func (h *host) Up(node transport.NodeID) bool   { return !h.network.Silent(node) }
+func (h *host) Slow(node transport.NodeID) bool { return h.network.Slow(node) }
+func (h *host) Reachable(shard int) bool        { return h.replicas.Reachable(catalog.ShardGroup(shard)) }
+func (h *host) View() *catalog.View             { return h.catalog.View() }

@@ -244,6 +244,7 @@ func (l *leader) tickLeases() {
 }
 
 // checkLeases asks a node whose time is up for a sign of life, and takes the job from one that gives none.
+// If somebody waits for the job, a silent node loses it at once.
 func (l *leader) checkLeases() {
 	timed := l.timed
 	l.timed = nil
@@ -252,6 +253,8 @@ func (l *leader) checkLeases() {
 		case e.job.Finished():
 			e.timed = false
 			continue
+		case e.stored == nil && e.node != 0 && len(e.watchers.list) > 0 && !l.env.Up(e.node):
+			l.fail(e)
 		case e.stored != nil || l.pending(e.dueAt, e.patience()):
 		case e.node == 0:
 			e.timed = false

@@ -149,6 +149,21 @@ func TestOneNodeAtATimeHasTheSeed(t *testing.T) {
 	}
 }
 
+func TestAWatcherTakesTheLeaseOfANodeThatFallsSilent(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	job := newJob("job", 0, 6, 10)
+	charged := c.submit(job).Release
+	watch := c.sendFrom(2, 0, &pb.Request{Kind: &pb.Request_Watch{Watch: job.Key().Message()}})
+	if c.run(leaseInterval); c.replies[watch] != nil {
+		t.Fatalf("the watcher is given %v while the first node is well", c.replies[watch])
+	}
+	c.downNode = 1
+	c.run(2 * leaseInterval)
+	if release := pb.Decode[pb.Record](c.replies[watch].GetRecord()).GetRelease(); !bytes.Equal(release.GetSeed(), charged.Seed) {
+		t.Fatalf("the watcher is given %v", release)
+	}
+}
+
 func TestASecondAnswerToOneChargeIsAnAlarm(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)

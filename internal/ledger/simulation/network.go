@@ -104,6 +104,8 @@ const downTicks = 20
 
 func (p *process) Up(peer core.NodeID) bool { return p.silence[peer-1] < downTicks }
 
+func (*process) Slow(core.NodeID) bool { return false }
+
 // watchPeers is the transport's liveness check, once a tick.
 func (p *process) watchPeers() {
 	for i, peer := range p.nodes {
@@ -121,6 +123,7 @@ func (p *process) watchPeers() {
 func (p *process) peerDown(peer core.NodeID) {
 	p.silence[peer-1] = downTicks
 	p.router.NodeDown(peer)
+	p.client.NodeSilent()
 	if p.replicas != nil {
 		p.replicas.NodeDown(peer)
 	}

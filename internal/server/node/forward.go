@@ -19,7 +19,7 @@ func (f forwarder) Forward(ctx context.Context, request []byte) ([]byte, error) 
 	nodes, self := f.catalog.View().Nodes, f.transport.Self()
 	for range len(nodes) {
 		other := nodes[rand.N(len(nodes))]
-		if other.ID != self && other.State == catalog.Active && !f.ledger.Spared(other.ID) && f.transport.Up(other.ID) {
+		if other.ID != self && other.State == catalog.Active && !f.ledger.Spared(other.ID) {
 			return f.transport.Call(ctx, other.ID, transport.Job, request)
 		}
 	}

@@ -162,9 +162,9 @@ func (r *Router) NodeDown(node NodeID) {
 	}
 }
 
-// NodeQuiet asks the members of each group that the node leads, so that any successor
+// NodeSilent asks the members of each group that the node leads, so that any successor
 // announces itself here at once. Until one does, messages still go to the node.
-func (r *Router) NodeQuiet(node NodeID) {
+func (r *Router) NodeSilent(node NodeID) {
 	r.mutex.Lock()
 	defer r.unlock()
 	for _, route := range r.routesTo(func(leader NodeID) bool { return leader == node }) {

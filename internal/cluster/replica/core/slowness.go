@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"ration/internal/cluster/transport"
 )
 
 // A leader with a tenth of a processor, or with a slow disk, still sends its heartbeats, and yet
@@ -20,8 +22,6 @@ const (
 	delayPeriod, delayPeriods = time.Second, 3
 	// A period waits up to longestPeriod for a sync to count, or a disk that hangs would look idle.
 	longestPeriod = 2 * delayPeriod
-	// A node is much slower than another if its delay is over slowerFactor times the other's plus slowerMargin.
-	slowerFactor, slowerMargin = 2, 8 * time.Millisecond
 	// slowDelay makes a node count as slow without any comparison.
 	slowDelay = 100 * time.Millisecond
 	// probationTicks pass after a node was last slow, before it is handed a group.
@@ -30,9 +30,6 @@ const (
 	// no syncs to time, so they are not compared with its leader.
 	idleTicks = 40
 )
-
-// toleratedBeside returns the longest delay that is not much slower than another.
-func toleratedBeside(other time.Duration) time.Duration { return slowerFactor*other + slowerMargin }
 
 type meanTime struct {
 	sum   time.Duration
@@ -136,7 +133,9 @@ func (s *slowness) renewProbation() {
 // There is one only if the leader is much slower than most of the followers that could lead.
 func quickerSuccessor(self uint64, delay time.Duration, seats []seat, wanted []NodeID) uint64 {
 	able := slices.DeleteFunc(seats, func(s seat) bool { return s.id == self || s.learner || !s.caughtUp || s.fitness == unfit })
-	quicker := slices.DeleteFunc(slices.Clone(able), func(s seat) bool { return s.fitness == strained || delay <= toleratedBeside(s.fitness.delay()) })
+	quicker := slices.DeleteFunc(slices.Clone(able), func(s seat) bool {
+		return s.fitness == strained || delay <= transport.ToleratedBeside(s.fitness.delay())
+	})
 	if 2*len(quicker) <= len(unstrained(able)) {
 		return 0
 	}
@@ -150,7 +149,7 @@ func unstrained(seats []seat) []seat {
 // handOverIfSlow reports whether this leader has begun to hand over to a quicker member.
 func (r *replica) handOverIfSlow(wanted []NodeID) bool {
 	own := r.node.slowness.speed()
-	if own.best <= slowerMargin || r.leadership.ticksSinceCommit >= idleTicks && !own.slow && !own.outpaced {
+	if own.best <= transport.ToleratedBeside(0) || r.leadership.ticksSinceCommit >= idleTicks && !own.slow && !own.outpaced {
 		return false
 	}
 	to := quickerSuccessor(r.id, own.best, r.seats(), wanted)
@@ -160,7 +159,7 @@ func (r *replica) handOverIfSlow(wanted []NodeID) bool {
 	theirs := r.leadership.follower(to).fitness.delay()
 	r.node.Logger.Warn("handing a group over, because this node is slow",
 		"group", r.group.id, "to", nodeOf(to), "delay", own.best.String(), "successors_delay", theirs.String())
-	r.node.slowness.noteOutpaced(toleratedBeside(theirs))
+	r.node.slowness.noteOutpaced(transport.ToleratedBeside(theirs))
 	r.handOver(to)
 	return true
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"ration/internal/cluster/transport"
 )
 
 const ms = time.Millisecond
@@ -61,7 +63,7 @@ func TestHandingOverDoesNotMakeANodeCountAsSlow(t *testing.T) {
 		"syncs of 1 s":                {0, time.Second, true},
 	} {
 		var n Node
-		n.slowness.noteOutpaced(toleratedBeside(ms))
+		n.slowness.noteOutpaced(transport.ToleratedBeside(ms))
 		n.slowness.live(4, c.waking, c.sync)
 		if slow, outpaced := n.Slowness(); slow != c.slow || !outpaced {
 			t.Errorf("%s: slow is %v, and outpaced is %v", name, slow, outpaced)

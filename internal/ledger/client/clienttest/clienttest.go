@@ -85,8 +85,9 @@ func (h host) SendNode(node transport.NodeID, bundle []byte) {
 	}
 }
 
-func (host) Up(transport.NodeID) bool { return true }
-func (h host) View() *catalog.View    { return h.ledger.view() }
+func (host) Up(transport.NodeID) bool   { return true }
+func (host) Slow(transport.NodeID) bool { return false }
+func (h host) View() *catalog.View      { return h.ledger.view() }
 
 func (h host) Reachable(shard int) bool {
 	_, cut := h.ledger.cut.Load(shard)

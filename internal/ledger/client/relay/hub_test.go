@@ -16,8 +16,9 @@ type mesh struct {
 	payloads chan string
 }
 
-func (mesh) Up(transport.NodeID) bool { return true }
-func (mesh) KnowsLeader(int) bool     { return true }
+func (mesh) Up(transport.NodeID) bool   { return true }
+func (mesh) Slow(transport.NodeID) bool { return false }
+func (mesh) KnowsLeader(int) bool       { return true }
 
 func (m mesh) SendNode(node transport.NodeID, bundle []byte) {
 	if receiver := m.nodes[node]; receiver != nil {

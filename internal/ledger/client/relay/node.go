@@ -65,7 +65,9 @@ type Network interface {
 	SendShard(shard int, bundle []byte)
 	// SendNode delivers to Node.Receive on the node.
 	SendNode(node transport.NodeID, bundle []byte)
+	// Up is false while a node is silent, and Slow is true while it is much slower than most.
 	Up(node transport.NodeID) bool
+	Slow(node transport.NodeID) bool
 	// KnowsLeader reports whether SendShard has a node to deliver to. If not, one is sought.
 	KnowsLeader(shard int) bool
 }

@@ -38,7 +38,8 @@ type end struct {
 	self transport.NodeID
 }
 
-func (e end) Up(transport.NodeID) bool { return true }
+func (e end) Up(transport.NodeID) bool   { return true }
+func (e end) Slow(transport.NodeID) bool { return false }
 
 func (e end) KnowsLeader(int) bool { return !e.leaderless[e.self] }
 

@@ -42,7 +42,7 @@ type probeRecord struct {
 
 // judge says whether a relay passes on a shard's messages. It first sends a probe, if one is due.
 func (n *Node) judge(shard uint32, relay transport.NodeID) (_ verdict, trustedUntil time.Duration) {
-	if !n.config.Network.Up(relay) {
+	if !n.config.Network.Up(relay) || n.config.Network.Slow(relay) {
 		return failing, 0
 	}
 	p, now := &n.shards[shard].probes, n.config.Clock.Elapsed()

@@ -1,0 +1,47 @@
+package transport
+
+// A node that loses power, pauses or is cut off resets no connection. If each part of each node
+// found that out for itself, a job would wait once for every part and every lost node that it
+// meets. So the first to miss a node warns all the others, and each part asks Silent.
+
+// Silent is true from when a node has owed a sign of life for half a second, or is not Up, until it
+// is heard again. Work that another node can do should then move there. Only a fault makes a node silent.
+func (t *Transport) Silent(node NodeID) bool {
+	p := t.knownPeer(node)
+	return p != nil && p.isSilent()
+}
+
+func (p *peer) isSilent() bool { return p.quiet.Load() || p.down.Load() }
+
+// OnSilent adds a function to call when a node becomes Silent. It must not block.
+func (t *Transport) OnSilent(watcher func(node NodeID)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.silenceWatchers = append(t.silenceWatchers, watcher)
+}
+
+// OnQuiet sets the function to call when this node has itself waited half a second for one that is up.
+// That is later than OnSilent if there was a warning, and is for what a mistake would make dear. It must not block.
+func (t *Transport) OnQuiet(watcher func(node NodeID)) { t.onQuiet.Store(&watcher) }
+
+// warnOf tells the connected nodes that one has gone quiet.
+func (t *Transport) warnOf(quiet NodeID) {
+	for _, node := range t.Acquaintances() {
+		lane := t.peer(node).lanes[urgent]
+		if !t.Silent(node) && lane.newest() != nil {
+			lane.offer(frame{verb: verbWarn, call: uint64(quiet)})
+		}
+	}
+}
+
+// heedWarning pings the node, since the fault may be the warner's own, or that of one link.
+func (t *Transport) heedWarning(quiet NodeID) {
+	if quiet == t.self || t.excludes(quiet) {
+		return
+	}
+	p := t.peer(quiet)
+	if !p.warnedOf.Swap(true) {
+		p.owed.Store(true)
+		p.quickestLane().offer(frame{verb: verbPing})
+	}
+}
