@@ -35,7 +35,7 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 	won := make(chan Reply, 1)
 	r.arrival = new(arrival)
 	timer := time.AfterFunc(delay, func() {
-		for first.silentFor() < silentAfter || r.arrival.isUnderWay() {
+		for !first.isSilent() || r.arrival.isUnderWay() {
 			if sleep(ctx, silentAfter/2) != nil {
 				return
 			}

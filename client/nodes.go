@@ -23,6 +23,8 @@ const shunFor, spareFor = 2 * time.Second, 3 * time.Second
 type nodes struct {
 	all  []*node
 	turn atomic.Uint32
+	// first, if set, gets a request's first attempt.
+	first *node
 }
 
 type node struct {
@@ -96,6 +98,9 @@ func (n *nodes) pick() *node {
 
 // pickUntried is pick, but repeats none of some nodes while there are others.
 func (n *nodes) pickUntried(tried []*node) *node {
+	if n.first != nil && len(tried) == 0 {
+		return n.first
+	}
 	picked := n.pick()
 	for len(tried) < len(n.all) && slices.Contains(tried, picked) {
 		picked = n.all[(slices.Index(n.all, picked)+1)%len(n.all)]
@@ -121,14 +126,19 @@ func (n *nodes) nextFit() *node {
 	return n.next()
 }
 
-// besides returns the nodes other than one, unless there are none. The one that served most recently has the first turn.
+// besides returns the nodes other than one, unless there are none. The first to be asked has lately served
+// somebody, or else did so last. It is drawn at random, since all the jobs of a lost zone move at once.
 func (n *nodes) besides(one *node) *nodes {
 	if len(n.all) == 1 {
 		return n
 	}
 	others := &nodes{all: slices.DeleteFunc(slices.Clone(n.all), func(candidate *node) bool { return candidate == one })}
-	latest := slices.MaxFunc(others.all, func(a, b *node) int { return cmp.Compare(a.servedAt.Load(), b.servedAt.Load()) })
-	others.turn.Store(uint32(slices.Index(others.all, latest)) - 1)
+	others.turn.Store(rand.Uint32())
+	if lively := slices.DeleteFunc(slices.Clone(others.all), (*node).isSilent); len(lively) > 0 {
+		others.first = lively[rand.N(len(lively))]
+	} else {
+		others.first = slices.MaxFunc(others.all, func(a, b *node) int { return cmp.Compare(a.servedAt.Load(), b.servedAt.Load()) })
+	}
 	return others
 }
 
@@ -150,4 +160,4 @@ func (n *node) heed(reply http.Header) {
 	}
 }
 
-func (n *node) silentFor() time.Duration { return time.Since(time.Unix(0, n.servedAt.Load())) }
+func (n *node) isSilent() bool { return time.Since(time.Unix(0, n.servedAt.Load())) >= silentAfter }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"ration/internal/apitypes"
 )
@@ -49,6 +50,20 @@ func TestRequestsAreSpreadAndAFailedNodeIsPassedOver(t *testing.T) {
 	}
 	if got := [3]int{len(broken.asked()), len(first.asked()), len(second.asked())}; got[0] == 0 || got[0] > requests/6 || min(got[1], got[2]) < requests/3 {
 		t.Errorf("the nodes got %v requests", got)
+	}
+}
+
+func TestTheJobsOfASilentNodeAreSpreadOverThoseThatServe(t *testing.T) {
+	n := &nodes{all: []*node{{}, {}, {}, {}}}
+	for _, serving := range n.all[2:] {
+		serving.servedAt.Store(time.Now().Add(time.Hour).UnixNano()) // so that no pause of this test makes it silent
+	}
+	picks := map[*node]int{}
+	for range 200 {
+		picks[n.besides(n.all[0]).pickUntried(nil)]++
+	}
+	if len(picks) != 2 || min(picks[n.all[2]], picks[n.all[3]]) < 50 {
+		t.Errorf("the two that serve got %d and %d of 200", picks[n.all[2]], picks[n.all[3]])
 	}
 }
 
