@@ -120,6 +120,8 @@ type request struct {
 	// hedgeAfter, if set, is when an unanswered attempt may also go to a second
 	// node. call sets it for every GET.
 	hedgeAfter time.Duration
+	// hedges counts the copies of the request that went before this one.
+	hedges int
 	// arrival, if set, learns when each part of the reply's body came.
 	arrival *arrival
 	// isJob marks a request for /v1/jobs/{id}, the hot path.

@@ -24,7 +24,8 @@ const (
 // hedgedAttempt is attempt, helped by the other nodes if the first has fallen
 // silent, as a paused or cut-off one does. An overloaded node still replies to
 // some requests, so hedging adds nothing to an overload. The others are asked as
-// a cluster of their own, so they retry and hedge too, each time after a longer silence.
+// a cluster of their own, so they retry and hedge too. While no node serves, as in
+// an election, a copy may only add to the backlog, so each waits twice as long as the last.
 func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -32,16 +33,17 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 	if c.nodes.count() == 1 {
 		delay += balancedAfter
 	}
+	blindAt := time.Now().Add(delay << r.hedges)
 	won := make(chan Reply, 1)
 	r.arrival = new(arrival)
 	timer := time.AfterFunc(delay, func() {
-		for !first.isSilent() || r.arrival.isUnderWay() {
-			if sleep(ctx, silentAfter/2) != nil {
+		for !first.isSilent() || r.arrival.isUnderWay() || time.Now().Before(blindAt) && len(c.nodes.serving()) == 0 {
+			if sleep(ctx, silentAfter/5) != nil {
 				return
 			}
 		}
 		others, again := *c, r
-		others.nodes, again.hedgeAfter = c.nodes.besides(first), 2*delay
+		others.nodes, again.hedges = c.nodes.besides(first), r.hedges+1
 		if reply, err := others.send(ctx, again); err == nil && r.isDefinite(reply) {
 			won <- reply
 			r.delivery.awaitOthers(ctx, reply)

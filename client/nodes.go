@@ -126,21 +126,25 @@ func (n *nodes) nextFit() *node {
 	return n.next()
 }
 
-// besides returns the nodes other than one, unless there are none. The first to be asked has lately served
-// somebody, or else did so last. It is drawn at random, since all the jobs of a lost zone move at once.
+// besides returns the nodes other than one, unless there are none. The first to be asked is one that serves,
+// and of those the least loaded, since all the jobs of a lost zone move at once. Among equals it is the last to have served.
 func (n *nodes) besides(one *node) *nodes {
 	if len(n.all) == 1 {
 		return n
 	}
 	others := &nodes{all: slices.DeleteFunc(slices.Clone(n.all), func(candidate *node) bool { return candidate == one })}
 	others.turn.Store(rand.Uint32())
-	if lively := slices.DeleteFunc(slices.Clone(others.all), (*node).isSilent); len(lively) > 0 {
-		others.first = lively[rand.N(len(lively))]
-	} else {
-		others.first = slices.MaxFunc(others.all, func(a, b *node) int { return cmp.Compare(a.servedAt.Load(), b.servedAt.Load()) })
+	candidates := others.serving()
+	if len(candidates) == 0 {
+		candidates = others.all
 	}
+	others.first = slices.MinFunc(candidates, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.open.Load(), b.open.Load()), cmp.Compare(b.servedAt.Load(), a.servedAt.Load()))
+	})
 	return others
 }
+
+func (n *nodes) serving() []*node { return slices.DeleteFunc(slices.Clone(n.all), (*node).isSilent) }
 
 func (n *nodes) next() *node { return n.all[n.turn.Add(1)%uint32(len(n.all))] }
 

@@ -60,7 +60,9 @@ func TestTheJobsOfASilentNodeAreSpreadOverThoseThatServe(t *testing.T) {
 	}
 	picks := map[*node]int{}
 	for range 200 {
-		picks[n.besides(n.all[0]).pickUntried(nil)]++
+		picked := n.besides(n.all[0]).pickUntried(nil)
+		picked.open.Add(1)
+		picks[picked]++
 	}
 	if len(picks) != 2 || min(picks[n.all[2]], picks[n.all[3]]) < 50 {
 		t.Errorf("the two that serve got %d and %d of 200", picks[n.all[2]], picks[n.all[3]])
