@@ -17,13 +17,14 @@ import (
 // A load that slows all nodes alike therefore moves nothing. Nor does the group's own work
 // count, since any leader would have that work.
 const (
-	// A delay is measured for each delayPeriod. The best of a leader's last delayPeriods is compared
-	// with the worst of a follower's, so one bad or good moment decides nothing.
-	delayPeriod, delayPeriods = time.Second, 3
+	// A delay is measured for each delayPeriod. The best of a leader's last bestPeriods is compared with
+	// the worst of a follower's last delayPeriods, so one bad or good moment decides nothing.
+	delayPeriod, bestPeriods, delayPeriods = 500 * time.Millisecond, 3, 6
 	// A period waits up to longestPeriod for a sync to count, or a disk that hangs would look idle.
-	longestPeriod = 2 * delayPeriod
-	// slowDelay makes a node count as slow without any comparison.
-	slowDelay = 100 * time.Millisecond
+	longestPeriod = 2 * time.Second
+	// slowDelay makes a node count as slow without any comparison, once it has lasted for
+	// slowTime. One period counts for at most a third of that, however long a pause has made it.
+	slowDelay, slowTime = 100 * time.Millisecond, 3 * time.Second
 	// probationTicks pass after a node was last slow, before it is handed a group.
 	probationTicks = 600
 	// A group is idle once it has committed nothing for idleTicks. Its followers may then have
@@ -47,6 +48,7 @@ type slowness struct {
 	periodStart    time.Time
 	wakings, syncs meanTime                    // in this period
 	delays         [delayPeriods]time.Duration // of the last periods, newest first
+	slowFor        time.Duration               // for which they have been over slowDelay
 	// tolerated is the delay that the node exceeded when it last had to hand over.
 	// It is zero once the node has been within that again.
 	tolerated time.Duration
@@ -56,7 +58,7 @@ type slowness struct {
 // speed is what a node has measured of itself.
 type speed struct {
 	best, worst time.Duration // of its recent delays
-	slow        bool          // they are all over slowDelay
+	slow        bool          // see slowDelay
 	outpaced    bool          // see slowness.tolerated
 	strained    bool          // it is slow, outpaced or on probation, and should be handed no group
 }
@@ -94,6 +96,9 @@ func (s *slowness) tick(now time.Time, writing bool) {
 	}
 	copy(s.delays[1:], s.delays[:])
 	s.delays[0] = s.wakings.mean() + s.syncs.mean()
+	if s.slowFor += min(elapsed, slowTime/3); s.delays[0] <= slowDelay {
+		s.slowFor = 0
+	}
 	s.periodStart, s.wakings, s.syncs = now, meanTime{}, meanTime{}
 	if s.delays[0] <= s.tolerated {
 		s.tolerated = 0
@@ -106,7 +111,7 @@ func (s *slowness) speed() speed {
 	defer s.mutex.Unlock()
 	return speed{
 		// This period's syncs may be the first after a rest.
-		best: slices.Min(s.delays[:]), worst: max(slices.Max(s.delays[:]), s.syncs.mean()),
+		best: slices.Min(s.delays[:bestPeriods]), worst: max(slices.Max(s.delays[:]), s.syncs.mean()),
 		slow: s.isSlow(), outpaced: s.isOutpaced(), strained: s.isSlow() || s.isOutpaced() || s.probation > 0,
 	}
 }
@@ -120,7 +125,7 @@ func (s *slowness) noteOutpaced(tolerated time.Duration) {
 }
 
 // isSlow, isOutpaced and renewProbation need the mutex.
-func (s *slowness) isSlow() bool     { return slices.Min(s.delays[:]) > slowDelay }
+func (s *slowness) isSlow() bool     { return s.slowFor >= slowTime }
 func (s *slowness) isOutpaced() bool { return s.tolerated > 0 }
 
 func (s *slowness) renewProbation() {
