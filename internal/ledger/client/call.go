@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 )
@@ -120,12 +121,8 @@ func (c *Client) LeaderChanged(shard int) {
 	c.relays.LeaderChanged(shard)
 }
 
-// NodeSilent says that some node has fallen silent. As a relay or a hub it may have had any request or reply, so all calls are resent.
-func (c *Client) NodeSilent() {
-	for shard := range c.shards {
-		receiver{c}.Resend(shard)
-	}
-}
+// NodeSilent says that a node has fallen silent, so that what it was relaying is lost.
+func (c *Client) NodeSilent(node transport.NodeID) { c.relays.NodeSilent(node) }
 
 // deliver ends the calls that a leader's message replies to.
 func (c *Client) deliver(payload []byte) {

@@ -17,7 +17,7 @@ func Connect(network *transport.Transport, cat *catalog.Catalog, replicas *repli
 	c.behindMark = cat.BehindMark
 	cat.Watch(c.ArrangeRelays)
 	network.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.Receive(bundle) })
-	network.OnSilent(func(transport.NodeID) { c.NodeSilent() })
+	network.OnSilent(c.NodeSilent)
 	replicas.OnLeader(func(group replica.GroupID) {
 		if group != catalog.Group {
 			c.LeaderChanged(catalog.ShardOf(group))

@@ -123,7 +123,7 @@ func (p *process) watchPeers() {
 func (p *process) peerDown(peer core.NodeID) {
 	p.silence[peer-1] = downTicks
 	p.router.NodeDown(peer)
-	p.client.NodeSilent()
+	p.client.NodeSilent(peer)
 	if p.replicas != nil {
 		p.replicas.NodeDown(peer)
 	}

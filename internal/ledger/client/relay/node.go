@@ -328,6 +328,18 @@ func (n *Node) LeaderChanged(shard int) {
 	}
 }
 
+// NodeSilent has the calls resent that a node may have been relaying. A busy leader's relays
+// also carry what it and the other leaders write to any shard.
+func (n *Node) NodeSilent(node transport.NodeID) {
+	relaysFor := func(shard int) bool { return slices.Contains(n.shards[shard].nodes.Load().relays, node) }
+	busiest := int(n.busiest.Load())
+	for shard := range n.shards {
+		if relaysFor(shard) || n.Busy(busiest) && relaysFor(busiest) {
+			n.config.Client.Resend(shard)
+		}
+	}
+}
+
 func resignation(to transport.NodeID, shard int) *Message {
 	return &Message{ToNode: uint32(to), ResignedShard: new(uint32(shard))}
 }

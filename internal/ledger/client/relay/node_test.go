@@ -240,3 +240,14 @@ func TestARelayThatSeemsUpIsUsedOnlyWhileItPassesMessagesOn(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsAreResentWhenARelayFallsSilentAndNotForAnotherNode(t *testing.T) {
+	const self, relay, other = 20, 1, 30
+	w := newWorld()
+	if w.nodes[self].NodeSilent(other); w.resends[self] != 0 {
+		t.Error("a node that relays nothing causes a resend")
+	}
+	if w.nodes[self].NodeSilent(relay); w.resends[self] != 1 {
+		t.Errorf("a silent relay causes %d resends", w.resends[self])
+	}
+}
