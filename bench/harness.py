@@ -283,9 +283,9 @@ class Cluster:
             for table in HEALTH_TABLES
         )
 
-    def processor_seconds(self):
-        """Returns the user and system time of all nodes so far."""
-        stats = (Path(f"/proc/{node['pid']}/stat").read_text().split() for node in self.nodes)
+    def processor_seconds(self, nodes=None):
+        """Returns the user and system time so far of some nodes, or of all."""
+        stats = (Path(f"/proc/{node['pid']}/stat").read_text().split() for node in nodes or self.nodes)
         return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
     def megabytes(self, field="VmRSS"):
