@@ -24,6 +24,7 @@ type world struct {
 	resends  map[transport.NodeID]int
 	leader   *Leader
 
+	slow       map[transport.NodeID]bool
 	leaderless map[transport.NodeID]bool // they reach every node, and cannot find the leader
 }
 
@@ -38,8 +39,8 @@ type end struct {
 	self transport.NodeID
 }
 
-func (e end) Up(transport.NodeID) bool   { return true }
-func (e end) Slow(transport.NodeID) bool { return false }
+func (e end) Up(transport.NodeID) bool        { return true }
+func (e end) Slow(node transport.NodeID) bool { return e.slow[node] }
 
 func (e end) KnowsLeader(int) bool { return !e.leaderless[e.self] }
 
@@ -250,4 +251,21 @@ func TestCallsAreResentWhenARelayFallsSilentAndNotForAnotherNode(t *testing.T) {
 	if w.nodes[self].NodeSilent(relay); w.resends[self] != 1 {
 		t.Errorf("a silent relay causes %d resends", w.resends[self])
 	}
+}
+
+func TestASlowRelayIsPassedOverUnlessAllAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.slow = map[transport.NodeID]bool{1: true}
+		w.run("busy", 1000, 10)
+		if relay := w.nodes[20].relayFor(w.leader.pace, 0); relay != 2 {
+			t.Errorf("relay %d is used in place of the slow one", relay)
+		}
+		for relay := range transport.NodeID(leastRelays) {
+			w.slow[relay+1] = true
+		}
+		if w.nodes[20].relayFor(w.leader.pace, 0) == 0 {
+			t.Error("an overload of all relays sends the node straight to the leader")
+		}
+	})
 }

@@ -42,7 +42,7 @@ type probeRecord struct {
 
 // judge says whether a relay passes on a shard's messages. It first sends a probe, if one is due.
 func (n *Node) judge(shard uint32, relay transport.NodeID) (_ verdict, trustedUntil time.Duration) {
-	if !n.config.Network.Up(relay) || n.config.Network.Slow(relay) {
+	if !n.config.Network.Up(relay) {
 		return failing, 0
 	}
 	p, now := &n.shards[shard].probes, n.config.Clock.Elapsed()
@@ -53,7 +53,7 @@ func (n *Node) judge(shard uint32, relay transport.NodeID) (_ verdict, trustedUn
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch record := p.byRelay[relay]; {
-	case record.failsAt != 0 && now >= record.failsAt:
+	case record.failsAt != 0 && now >= record.failsAt, n.config.Network.Slow(relay):
 		return failing, record.trustedUntil
 	case now < record.trustedUntil:
 		return working, record.trustedUntil
