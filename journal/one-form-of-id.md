@@ -46,7 +46,7 @@ No form can see [rounding](rounded-ids.md), nor a change of spelling in the very
 | 0.3.0 | `idform` 314, `ids` 257, `oldids` 130, `scientific` 97, `rounding` 94, `joined` 83 | 975 |
 | With outlines | `ids` 166, `idsettle` 153, `iddamage` 120, `idform` 109, `iddefault` 89, `scientific` 44 | 681 |
 | With candidates | `idsettle` 179, `ids` 166, `idform` 119, `iddamage` 109, `scientific` 44 | 617 |
-| In any order of IDs | `idsettle` 195, `ids` 166, `idform` 121, `iddamage` 109, `scientific` 44 | 635 |
+| In any order of IDs, and with short stretches of rounding | `idsettle` 195, `ids` 166, `idform` 121, `iddamage` 116, `scientific` 44 | 642 |
 
 The aim was half, and this misses it. Another 85 lines, which categories use too, moved to `number.go`, `lostcodes.go` and `typography.go`, and `draftids.go` adds 75 for the proposal.
 The three frozen spellings take 210 lines, and no form can see rounding. Comparing shapes, which took `idform` and `joined`, is gone.

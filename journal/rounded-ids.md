@@ -44,4 +44,6 @@ still load, and so do those of 9 after a `float32`. IDs that all go up in tens a
   come first, or be the only spelling ever seen of two people. Both histories then still send the same bytes.
 - *Stop both.* That ends the error, and stops one in ten sound files of one long ID, as the table above shows. Scripts would then carry `--trust-ids`, which also hides the large cases.
 
-One miss is outside the argument. Past a file's first 4,096 lines only every 61st ID is weighed until one shows a sign, so a stretch of under 61 rounded IDs there can pass, though its odds would stop it.
+One miss was outside the argument. Past a file's first 4,096 lines only every 61st ID was weighed until one showed a sign, so 15 late rows from a spreadsheet passed in most places. The start of any run of eight even
+IDs is now weighed too. A shorter run there still passes unless the sample meets it. Weighing every row would catch runs of three to seven with the plainest signs, and was not tried.
+The test for even runs cost nothing that showed: `BenchmarkRead/csv` took 34.5 and 36.0 s of processor time before, and 34.9 and 35.9 s after.

@@ -84,16 +84,23 @@ func (d *damage) check(l *layout) error {
 	return fmt.Errorf("%s: %s is %q, %w", l.file.Where(d[found].example.line), l.key, d[found].example.text, cause)
 }
 
+func isUnrounded(id []byte) bool {
+	id = bytes.TrimSuffix(id, []byte(".0"))
+	return len(id) <= roundedDigits || id[len(id)-1] > '9' || id[len(id)-1]%2 == 1
+}
+
 // noteDamage weighs a batch's different IDs. Beyond a file's first lines it takes a sample, until the odds start to rise.
+// Every rounded number is even, so the sample also has the start of each run of even ones.
 func (c *coder) noteDamage(ids [][]byte, kind table.Kind) {
-	const firstLines, stride = 4096, 61 // an even stride could pick only a counter's even numbers
+	const firstLines, stride, evenRun = 4096, 61, 8 // an even stride could pick only a counter's even numbers
 	_, line := c.layout.file.Locate(c.lastLine)
 	if len(c.weighed) > firstLines {
 		clear(c.weighed)
 	}
 	seen, isRising := c.weighed, false
 	for row, written := range ids {
-		if row%stride != 0 && !isRising && line > int64(firstLines+len(ids)) || seen[string(written)] {
+		startsRun := row+evenRun <= len(ids) && !slices.ContainsFunc(ids[row:row+evenRun], isUnrounded)
+		if row%stride != 0 && !startsRun && !isRising && line > int64(firstLines+len(ids)) || seen[string(written)] {
 			continue
 		}
 		seen[string(written)], isRising = true, false

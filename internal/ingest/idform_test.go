@@ -186,6 +186,25 @@ func TestRoundedIDsStopTheLoadAloneOrAmongSoundOnes(t *testing.T) {
 	}
 }
 
+func TestAShortStretchOfRoundedIDsStopsALargeFileWhereverItIs(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var sound []string
+	for range 20_000 {
+		sound = append(sound, fmt.Sprint(4e15+random.Int64N(1e15)))
+	}
+	if _, err := formOf(t, schema.OneFormIDRules, Options{}, sound...); err != nil {
+		t.Fatal(err)
+	}
+	for start := 19_000; start < 19_061; start += 12 {
+		ids := slices.Clone(sound)
+		for row := start; row < start+15; row++ {
+			ids[row] = ids[row][:15] + "0"
+		}
+		_, err := formOf(t, schema.OneFormIDRules, Options{}, ids...)
+		expectError(t, err, "may have rounded")
+	}
+}
+
 func TestSoundIDsThatLookRoundedByChanceLoad(t *testing.T) {
 	for _, ids := range [][]string{
 		{"7982340"}, {"29549656", "20000002", "21000004"}, {"4415834038080470"}, {"9999999", "10000000"}, {"1000000000000", "1000000000001"},
