@@ -59,3 +59,10 @@ I first kept the *last* copy, so that a nightly load could cover only the curren
 | Cut spans at each New Year | `start_date <= '2025-07-01' AND end_date >= '2026-06-30'` would silently match nobody. |
 
 Neither table is allowed under a cap for one patient-day, which would promise nothing about their rows.
+
+## A second reading
+
+The bounds held, and so did the sum of the two limits on days. The reading found the vanishing span above, and that spreading can be repeated.
+
+On a running node, 1,000 patients had a row only in the table of patients. Sixteen queries that would count them were all refused, among them outer joins, `NOT IN`, `EXCEPT` and scalar subqueries.
+Seven joins and counts of spans gave the exact numbers, without those patients. A steward could declare a shared table of either kind of table, which no job could use. That is now refused.

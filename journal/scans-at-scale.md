@@ -31,3 +31,8 @@ These were 8% of the cohort mix's jobs, and 35% of its work on a bucket of 126 m
 3. Whether a row counts follows from that row alone. So one patient changes no other patient's addresses.
 
 **What changes.** Such a scan is now faster when fewer rows count, as a cohort query is. Under a real cap the delay hides each patient's part in that. Under a cap that is too large to protect anybody, its time shows roughly how many rows matched.
+
+## A second reading
+
+Reading ahead and the first page of marks held against the code, by reading alone. One doubt is open. The 160 ns for a patient-day were measured when every row missed the cache, so that the misses overlapped.
+A row that alone passes now misses by itself, and [a cohort query](patients-executor.md) pays 500 ns for such a read. `bench/rowtime` has not yet timed that row.

@@ -71,6 +71,9 @@ func ParseSharedTable(text string, dataset *schema.Dataset) (*SharedTable, error
 			return nil, fmt.Errorf("%s has no table %.40q", dataset.Name, name)
 		}
 	}
+	if !table.HasEvents() {
+		return nil, fmt.Errorf(`%s has no column for the day, so it can have no shared tables: name a table of events, as in "visits: count"`, table.Name)
+	}
 	parts := sharedPattern.FindStringSubmatch(strings.ToLower(strings.Join(strings.Fields(text), " ")))
 	if parts == nil || len(text) > maxSharedName {
 		return nil, errSharedSyntax

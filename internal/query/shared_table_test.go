@@ -37,6 +37,16 @@ func TestASharedTableHasOneName(t *testing.T) {
 	}
 }
 
+func TestOnlyATableOfEventsHasSharedTables(t *testing.T) {
+	for _, days := range []schema.Day{{}, {Span: schema.Span{Start: "start", End: "end"}}} {
+		table := *clinic
+		table.Day = days
+		if _, err := ParseSharedTable("count by sex", onlyOf(&table)); err == nil {
+			t.Errorf("a table with the day %+v has one", days)
+		}
+	}
+}
+
 func onlyOf(table *schema.Schema) *schema.Dataset {
 	return &schema.Dataset{Tables: []*schema.Schema{table}}
 }
