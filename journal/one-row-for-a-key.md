@@ -13,6 +13,8 @@ named another patient or moved it far. A file could also bring a row and its cor
 - In a trial, every bucket reads the keys of *all* of the load's parcels, and looks for them on all of the table's days. A stored row that the load neither removes nor repeats stops it.
 - The catalog commits a load only [directly after the loads of its trial](loads-that-do-not-collide.md#the-rule), so two loads can't each bring the key.
 
+A span is stored once in each of its years, so there an equal row of another year is no second row.
+
 A repeated `--correct` removes the rows that its first try stored, since they have its patients, keys and days. So it doubles nothing.
 
 | Option | Why not |

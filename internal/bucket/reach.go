@@ -180,10 +180,11 @@ func (k *keySearch) judge(stored row, of day.Day) {
 		}
 		number, isKnown := k.state.numbers.find(sent.patient)
 		isOwn, isAnothers := stored.source() == k.load.Source, !isKnown || number != stored.rows.Patients[stored.position]
+		isCopy := of == sent.day || k.load.Table.HasSpans() // a span is in each of its years
 		switch kind := k.load.Kind; {
 		case isAnothers && !isOwn: // two senders may each number their visits from 1
 		case !isAnothers && isOwn && kind.GoesByKey() && k.load.Days.Contains(of): // it is removed
-		case !isAnothers && of == sent.day && kind != AppendRepeats && kind != Delete && k.valuesHash(stored) == sent.values: // it is repeated
+		case !isAnothers && isCopy && kind != AppendRepeats && kind != Delete && k.valuesHash(stored) == sent.values: // it is repeated
 		default:
 			k.found = k.found.Or(&Unreached{Day: of, SentDay: sent.day, IsOwn: isOwn, IsAnothers: isAnothers})
 		}

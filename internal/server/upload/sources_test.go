@@ -13,6 +13,7 @@ import (
 	"ration/client"
 	"ration/client/load"
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -302,4 +303,27 @@ func TestASourcesTokenCreatesNoDayFarInTheFuture(t *testing.T) {
 	if _, err := c.loadRange(t.Context(), day.Range{First: today + 21, Last: today + 40}, false, rows...); !apitypes.HasCode(err, apitypes.CodeStewardOnly) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// A span is stored in each of its years, under one key.
+func TestASpansKeyAllowsOneRowInEachYear(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	declared, err := schema.ParseDataset([]byte(`{name: plans, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {plans: {span: {start: began, end: ended}, rows_per_year: 2,
+		key: plan, columns: {plan: {type: id}, began: {type: date, min: 2015-01-01, max: 2030-12-31}, ended: {type: date, min: 2015-01-01, max: 2030-12-31, nullable: true}}}}}`))
+	c.check(err)
+	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", declared, budget.DefaultSettings())
+	c.check(err)
+	c.header = "id,plan,began,ended"
+	send := func(options load.Options, row string) error {
+		options.From, options.To, options.Source = day.Date(2018, 1, 1), day.Date(2019, 12, 31), "north"
+		_, err := load.File(t.Context(), c.client, "plans", c.write([]string{row}), options)
+		return err
+	}
+	const open, closed = "1,A,2018-03-01,", "1,A,2019-03-01,2019-06-30"
+	c.check(send(load.Options{}, open))
+	c.check(send(load.Options{Append: true}, open))
+	c.stopsAsUnsure("--correct", send(load.Options{Append: true}, closed))
+	c.stopsAsUnsure("another patient's", send(load.Options{Correct: true}, "2,A,2018-03-01,"))
+	c.check(send(load.Options{Correct: true}, closed))
 }
