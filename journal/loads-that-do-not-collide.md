@@ -76,6 +76,7 @@ must refuse every file that *could* pass the bound, which is any of over 200 row
 |---|---|
 | Judge the file alone | That gives up 2, also for a source's own losses: each night of a dialysis unit passes by itself. |
 | Say "received" either way, and tell only the steward of a stop | That gives up 3, so a feed loses nights with exit 0. The days that exist, and the time of the reply, would still tell. |
+| Keep each source's dropped rows, and judge it by its own alone | That would close the other guards, and keep 2 for its own losses. Rows lost to other sources would still pass unbounded. It is not built. |
 | Noise on the bound | The guards on repeats and on keys tell exactly whether a row was stored. |
 
 Those guards also let a source choose which answer is the stop: a row that was dropped has no key to clash with. So ten a day bounds its *wrong guesses*, and not the patients whom it confirms.

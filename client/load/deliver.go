@@ -117,6 +117,8 @@ func (l *loader) try(ctx context.Context, ticket apitypes.LoadTicket, request ap
 		return report, nil
 	case trial.Stop.Code == apitypes.CodeTooMuchLoss:
 		return report, newExcessLoss(ticket.Schema, trial.Excess, report.Groups)
+	case trial.Stop.Code == apitypes.CodeUnsureRepeats && trial.StoredKey != 0:
+		trial.Stop.Message += ". A row whose key is stored already is on " + l.rows.WhereKey(trial.StoredKey)
 	}
 	return report, &apitypes.Error{Status: apitypes.LoadRefusals[trial.Stop.Code], Code: trial.Stop.Code, Message: trial.Stop.Message}
 }
@@ -130,6 +132,11 @@ func (l *loader) finish(ctx context.Context, ticket apitypes.LoadTicket, request
 		_, reason := l.try(ctx, ticket, request)
 		if excess, ok := errors.AsType[*ExcessLoss](reason); ok {
 			err = l.failed(ctx, excess)
+		}
+	}
+	if apitypes.HasCode(err, apitypes.CodeUnsureRepeats) && ticket.SeesCounts && ticket.Schema.Key != "" { // the refusal names no row
+		if _, reason := l.try(ctx, ticket, request); apitypes.HasCode(reason, apitypes.CodeUnsureRepeats) {
+			err = l.failed(ctx, reason)
 		}
 	}
 	switch {

@@ -129,9 +129,10 @@ func (d Drop) SizeBytes() int { return 128 + 2*(len(d.BeyondRows)+len(d.BeyondDa
 
 // LoadTrial says what a commit would do.
 type LoadTrial struct {
-	Outcome *LoadOutcome `json:"outcome"`
-	Stop    *Reason      `json:"stop,omitempty" doc:"Why the commit would be refused."`
-	Excess  *trim.Excess `json:"excess,omitempty" doc:"The worst loss beyond the bound, if there is one."`
+	Outcome   *LoadOutcome `json:"outcome"`
+	Stop      *Reason      `json:"stop,omitempty" doc:"Why the commit would be refused."`
+	Excess    *trim.Excess `json:"excess,omitempty" doc:"The worst loss beyond the bound, if there is one."`
+	StoredKey uint64       `json:"stored_key,omitempty" doc:"The hash of one of the load's keys that is also on a stored row which would stay."`
 }
 
 // LoadCommit describes a published load.

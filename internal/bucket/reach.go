@@ -17,6 +17,7 @@ import (
 type Unreached struct {
 	Day     day.Day `json:"day"`
 	SentDay day.Day `json:"sent_day"` // of the load's row
+	Key     uint64  `json:"key"`
 	// IsOwn says that the row is of the load's source. Otherwise only one of the two has a source's name, and they have the same patient.
 	IsOwn      bool `json:"is_own,omitempty"`
 	IsAnothers bool `json:"is_anothers,omitempty"` // the two have different patients
@@ -186,7 +187,7 @@ func (k *keySearch) judge(stored row, of day.Day) {
 		case !isAnothers && isOwn && kind.GoesByKey() && k.load.Days.Contains(of): // it is removed
 		case !isAnothers && isCopy && kind != AppendRepeats && kind != Delete && k.valuesHash(stored) == sent.values: // it is repeated
 		default:
-			k.found = k.found.Or(&Unreached{Day: of, SentDay: sent.day, IsOwn: isOwn, IsAnothers: isAnothers})
+			k.found = k.found.Or(&Unreached{Day: of, SentDay: sent.day, Key: sent.key, IsOwn: isOwn, IsAnothers: isAnothers})
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"ration/internal/day"
@@ -98,6 +99,17 @@ func (v *visitCoder) hashKeys() error {
 		halves[0], halves[1] = append(halves[0], uint32(key>>32)), append(halves[1], uint32(key))
 	}
 	return nil
+}
+
+// WhereKey names the line that has a key's hash.
+func (d *Days) WhereKey(key uint64) string {
+	for of := d.spill.days.First; of <= d.spill.days.Last; of++ {
+		rows, lines, _ := d.spill.read(of) // it only adds to another error
+		if _, keys, _ := CheckUploaded(d.plan.schema, rows); slices.Contains(keys, key) {
+			return d.plan.visits.file.Where(lines[slices.Index(keys, key)])
+		}
+	}
+	return "an unknown line"
 }
 
 // checkKeysAreDistinct refuses two rows with one key, such as a row and its correction, since both would be stored.

@@ -177,6 +177,9 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 		return reply, explain(err)
 	}
 	reply = apitypes.LoadTrial{Outcome: tried.outcome(), Excess: tried.excess}
+	if tried.unreached != nil {
+		reply.StoredKey = tried.unreached.Key
+	}
 	if refusal, ok := errors.AsType[*apitypes.Error](tried.check()); ok {
 		reply.Stop = &apitypes.Reason{Code: refusal.Code, Message: refusal.Message}
 	}

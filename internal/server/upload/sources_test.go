@@ -251,8 +251,9 @@ func TestAKeyStaysWithOnePatientWhateverTheLoad(t *testing.T) {
 		c.stopsAsUnsure("another patient's stored row of 2020-12-01", err)
 	}
 	c.options = load.Options{Source: "north", Repeats: load.KeepRepeats}
-	_, err := c.load(t.Context(), 1, true, "1,2020-12-01,1,V")
+	_, err := c.load(t.Context(), 2, true, "5,2020-12-02,1,X", "6,2020-12-01,1,Y", "1,2020-12-01,1,V")
 	c.stopsAsUnsure("which would stay", err)
+	c.stopsAsUnsure("is on line 4", err)
 	if _, err := c.load(t.Context(), 2, true, "1,2020-12-01,1,W", "3,2020-12-01,1,", "4,2020-12-01,1,", "2,2020-12-02,1,W"); err == nil || !strings.Contains(err.Error(), "line 2 and line 5") {
 		t.Errorf("a file with one key under two patients gave %v", err)
 	}
