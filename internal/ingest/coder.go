@@ -19,6 +19,7 @@ const noDate = 1 << 31
 // A coder turns the text of one file's fields into codes and days, and notes
 // what it could not take as written. Each goroutine has its own.
 type coder struct {
+	idModels    idModels
 	plan        *plan
 	layout      *layout
 	typed       numberReader // for Parquet's numbers, which no decimal mark concerns
@@ -106,7 +107,7 @@ func (c *coder) hashPatients() error {
 			c.ofRows().note(NoPatient, line, nil)
 			continue
 		}
-		id, err := c.identify(written, kind)
+		id, err := c.identifyQuickly(written, kind)
 		if err != nil {
 			return fmt.Errorf("%s: %s is %.80q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
 		}
