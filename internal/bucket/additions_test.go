@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ration/internal/day"
+	"ration/internal/segment"
 )
 
 func TestAHistoryInPartsReadsNoSegmentAgain(t *testing.T) {
@@ -36,5 +37,18 @@ func TestAHistoryInPartsReadsNoSegmentAgain(t *testing.T) {
 	}
 	if lazy.UnmergedRows() != 0 || lazy.Rows() != 2*parts*days || !bytes.Equal(manifestOf(lazy, files), manifestOf(eager, files)) {
 		t.Errorf("the bucket has %d rows, %d of them in memory, or other bytes than one that merged each part", lazy.Rows(), lazy.UnmergedRows())
+	}
+}
+
+func TestADaysRanksAreSummedAsEachRowIsRanked(t *testing.T) {
+	c := newChooser(Load{Table: newDataset(0, 0).Tables[0]}, []uint32{2})
+	sent := visitsOf(3, 1, 2, 3, 4)
+	sent.Codes, sent.Keys = [][]uint32{{0, 1, 2, 3}, {1, 0, 2, 0}}, []uint64{0, 7, 8, 9}
+	var sum uint64
+	for position, patient := range sent.Patients {
+		sum += c.rank(patient, sent.Day, row{rows: &segment.Rows{Keys: sent.Keys, Values: sent.Codes}, position: int32(position)})
+	}
+	if got := c.sumRanks(sent); got != sum {
+		t.Errorf("got %x, want %x", got, sum)
 	}
 }

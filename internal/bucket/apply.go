@@ -2,7 +2,10 @@ package bucket
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"ration/internal/day"
 )
@@ -95,7 +98,45 @@ func (a *applier) apply(before *State) error {
 			return err
 		}
 	}
-	return a.eachRun(a.applyRun)
+	return a.applyRuns()
+}
+
+// An admittedRun is a load's rows of one run, once days_per_year has been applied.
+type admittedRun struct {
+	run     day.Run
+	days    day.Range
+	sent    []DayRows
+	numbers [][]uint32 // what admit returned
+	bound   uint32     // State.Numbers just after that
+}
+
+// applyRuns admits each run while it stores the one before. Admitting uses only the State's numbers and kept days, and storing only the rest.
+func (a *applier) applyRuns() error {
+	admitted := make(chan admittedRun, 1)
+	stages, ctx := errgroup.WithContext(context.Background())
+	stages.Go(func() error {
+		defer close(admitted)
+		return a.eachRun(func(run day.Run, days day.Range, sent []DayRows) error {
+			numbers, err := a.admit(run, sent)
+			if err != nil {
+				return err
+			}
+			select {
+			case admitted <- admittedRun{run, days, sent, numbers, a.state.Numbers()}:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	})
+	stages.Go(func() error {
+		for one := range admitted {
+			if err := a.storeRun(one); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return stages.Wait()
 }
 
 func (a *applier) eachRun(visit func(run day.Run, days day.Range, sent []DayRows) error) error {
@@ -132,15 +173,12 @@ func (a *applier) noteKeys(_ day.Run, _ day.Range, sent []DayRows) error {
 	return nil
 }
 
-func (a *applier) applyRun(run day.Run, days day.Range, sent []DayRows) error {
+func (a *applier) storeRun(admitted admittedRun) error {
+	run, days, sent, numbers := admitted.run, admitted.days, admitted.sent, admitted.numbers
 	if err := a.makeRoom(run); err != nil {
 		return err
 	}
-	numbers, err := a.admit(run, sent)
-	if err != nil {
-		return err
-	}
-	e := a.state.edit(a.load.Table, run, a.files)
+	e := a.state.editAs(a.load.Table, admitted.bound, run, a.files)
 	replacesRun := (a.load.Kind == ReplaceAll || a.load.Kind == Adopt) && e.part.withRows&^maskOf(days) == 0
 	if replacesRun && a.tallies == nil {
 		e.clear()

@@ -86,6 +86,8 @@ func (f *inventedFiles) Write(data []byte) (Name, error) {
 	name, err := f.memoryFiles.Write(data)
 	if isSegment := len(data) > 8<<20; isSegment {
 		if f.segments = append(f.segments, name); len(f.segments) > 2 {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
 			delete(f.files, f.segments[len(f.segments)-3])
 		}
 	}

@@ -12,6 +12,7 @@ import (
 type Name = [sha256.Size]byte
 
 // Files is where a bucket's files are kept. The caller of each method that reads or writes supplies it.
+// It must be safe for concurrent use.
 type Files interface {
 	// Read returns a whole file. The bucket neither changes the bytes nor keeps them after its own method returns.
 	Read(name Name) ([]byte, error)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math"
+	"sync"
 	"testing"
 
 	"ration/internal/day"
@@ -15,6 +16,7 @@ var allHashes = Range{0, math.MaxUint64}
 
 // memoryFiles keeps files in a map, and counts the bytes that pass.
 type memoryFiles struct {
+	mutex                   sync.Mutex
 	files                   map[Name][]byte
 	readBytes, writtenBytes int
 }
@@ -22,6 +24,8 @@ type memoryFiles struct {
 func newFiles() *memoryFiles { return &memoryFiles{files: map[Name][]byte{}} }
 
 func (m *memoryFiles) Read(name Name) ([]byte, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	data, found := m.files[name]
 	if !found {
 		return nil, errors.New("no such file")
@@ -31,6 +35,8 @@ func (m *memoryFiles) Read(name Name) ([]byte, error) {
 }
 
 func (m *memoryFiles) Write(data []byte) (Name, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	name := sha256.Sum256(data)
 	m.files[name] = data
 	m.writtenBytes += len(data)

@@ -8,7 +8,6 @@ import (
 	"github.com/dchest/siphash"
 
 	"ration/internal/day"
-	"ration/internal/segment"
 )
 
 // drawLots puts the rivals in the order in which they get a patient's free places.
@@ -37,16 +36,39 @@ func (c *chooser) drawLots(patient uint64, of day.Day, taken int) {
 func (c *chooser) rank(patient uint64, of day.Day, r row) uint64 {
 	hash := mix(patient, uint64(uint32(of)))
 	for column := range c.allColumns {
-		switch value := r.value(column); {
-		case value > at(c.firstNulls, column): // a code or a column that was added
-			hash = mix(hash, uint64(column+1)<<32|uint64(value))
-		case value > 0:
-			hash = mix(hash, uint64(value-1))
-		case column < len(c.firstNulls):
-			hash = mix(hash, uint64(c.firstNulls[column]))
-		}
+		hash = c.mixValue(hash, column, r.value(column))
 	}
 	return mix(hash, r.key())
+}
+
+func (c *chooser) mixValue(hash uint64, column int, value uint32) uint64 {
+	word := uint64(column+1)<<32 | uint64(value) // for a code or a column that was added
+	if column >= len(c.firstNulls) {
+		if value == 0 {
+			return hash
+		}
+	} else if null := c.firstNulls[column]; value <= null {
+		word = uint64(min(value-1, null)) // NULL is 0, which wraps around
+	}
+	return mix(hash, word)
+}
+
+// sumRanks adds up the ranks of a day's rows. It goes column by column, so that no multiplication waits for the one before.
+func (c *chooser) sumRanks(sent DayRows) (sum uint64) {
+	hashes := make([]uint64, len(sent.Patients))
+	for row, patient := range sent.Patients {
+		hashes[row] = mix(patient, uint64(uint32(sent.Day)))
+	}
+	for column := range c.allColumns {
+		values := at(sent.Codes, column)
+		for row, hash := range hashes {
+			hashes[row] = c.mixValue(hash, column, at(values, row))
+		}
+	}
+	for row, hash := range hashes {
+		sum += mix(hash, at(sent.Keys, row))
+	}
+	return sum
 }
 
 func mix(hash, word uint64) uint64 {
@@ -60,10 +82,7 @@ func (c *chooser) describe(sent DayRows, tally *Tally) {
 		return
 	}
 	if c.load.Kind != AppendRepeats {
-		rows := &segment.Rows{Keys: sent.Keys, Values: sent.Codes}
-		for position, patient := range sent.Patients {
-			tally.RowsHash += c.rank(patient, sent.Day, row{rows: rows, position: int32(position)})
-		}
+		tally.RowsHash = c.sumRanks(sent)
 	}
 	for _, position := range c.load.Table.NumericColumns() {
 		least, sum := c.load.Table.Columns[position].Min, 0.0

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"ration/internal/bucket"
@@ -24,7 +25,7 @@ type patientHistory struct {
 	random  *rand.Rand
 	jobs    map[string]historyJob // that have been planned, by any history
 	state   *bucket.State
-	files   historyFiles
+	files   *historyFiles
 
 	counters           map[uint32]*slicing.Counters // by column
 	base, forTime      float64                      // of each day, since every load and every job covers all days
@@ -38,13 +39,16 @@ var (
 	historyDays = day.Range{First: searchDays.First, Last: searchDays.First + 2}
 )
 
-type historyFiles map[bucket.Name][]byte
+type historyFiles struct{ files sync.Map }
 
-func (f historyFiles) Read(name bucket.Name) ([]byte, error) { return f[name], nil }
+func (f *historyFiles) Read(name bucket.Name) ([]byte, error) {
+	data, _ := f.files.Load(name)
+	return data.([]byte), nil
+}
 
-func (f historyFiles) Write(data []byte) (bucket.Name, error) {
+func (f *historyFiles) Write(data []byte) (bucket.Name, error) {
 	name := sha256.Sum256(data)
-	f[name] = data
+	f.files.Store(name, data)
 	return name, nil
 }
 
@@ -193,7 +197,7 @@ var historyQueries = []string{
 func runHistory(seed uint64, mistake string, jobs map[string]historyJob) (toNoise, toTiming float64) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	h := &patientHistory{
-		mistake: mistake, random: r, jobs: jobs, state: bucket.Empty(bucket.Range{Last: math.MaxUint64}), files: historyFiles{},
+		mistake: mistake, random: r, jobs: jobs, state: bucket.Empty(bucket.Range{Last: math.MaxUint64}), files: new(historyFiles),
 		counters: map[uint32]*slicing.Counters{}, everKept: map[day.Day]bool{},
 	}
 	// One query is asked of each value in turn, since that spends no more than one job does.
