@@ -58,10 +58,21 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 	reading := table.Options{Encoding: named, Multiline: options.Multiline, Key: d.unit, Wanted: append([]string{d.unit, d.date}, d.numbers...)}
 	if info, _ := os.Stat(path); info == nil || !info.IsDir() && !info.Mode().IsRegular() {
 		err = errors.New("a pipe can't be read twice")
+	} else if d.kind.isOfPatients {
+		d.rows = sample{} // which has no days to fit
 	} else if d.unit == "" || d.date == "" {
 		err = errors.New("no one column is clearly the patient or the day")
 	} else {
-		d.rows, d.highestHash, err = readSample(ctx, path, reading, options.DateFormat)
+		formats := []string{options.DateFormat}
+		if d.kind.isMonthly() {
+			formats = append(formats, "YYYY-MM", "YYYYMM")
+		}
+		for _, format := range formats {
+			if d.rows, d.highestHash, err = readSample(ctx, path, reading, format); err == nil {
+				d.dateFormat = format
+				break
+			}
+		}
 	}
 	if err != nil && options.Unfitted != nil {
 		options.Unfitted(fmt.Errorf("%s: %w", path, err))
@@ -134,6 +145,7 @@ const (
 type draft struct {
 	name        string
 	unit, date  string // their headings, or empty if those are unclear
+	kind        draftKind
 	dateFormat  string
 	idForm      string // the setting that the IDs need, if any
 	columns     []draftColumn
@@ -152,8 +164,16 @@ type draftColumn struct {
 
 func newDraft(name string, header []string) *draft {
 	unit, date := likeliest(header, unitPatterns), likeliest(header, dayPatterns)
-	d := &draft{name: name, unit: unit, date: date, rowsPerDay: 1}
-	seen := map[string]string{sqlName(unit): table.Signs(unit), sqlName(date): table.Signs(date)} // the signs of each name's heading
+	d := &draft{name: name, unit: unit, date: date, kind: kindOf(name, header), rowsPerDay: 1}
+	if d.kind.isOfPatients && unit == "" {
+		d.unit = likeliest(header, patterns(`^id$`))
+	}
+	seen := map[string]string{sqlName(d.unit): table.Signs(d.unit)} // the signs of each name's heading
+	if d.kind.hasDay() {
+		seen[sqlName(date)] = table.Signs(date)
+	} else {
+		d.date = d.kind.start
+	}
 	for _, heading := range header {
 		name := sqlName(heading)
 		signs, taken := seen[name]
@@ -165,7 +185,10 @@ func newDraft(name string, header []string) *draft {
 			continue
 		}
 		seen[name] = table.Signs(heading)
+		dated, isDate := d.kind.guessDate(heading)
 		switch at := slices.IndexFunc(guesses, func(g guess) bool { return g.name.MatchString(name) }); {
+		case isDate:
+			d.columns = append(d.columns, draftColumn{name, heading, dated})
 		case at >= 0:
 			d.columns = append(d.columns, draftColumn{name, heading, guesses[at]})
 			if guesses[at].usualMax > 0 {

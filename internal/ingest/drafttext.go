@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"ration/internal/schema"
@@ -17,13 +16,14 @@ func draftText(tables []*draft) []byte {
 	if slices.ContainsFunc(tables, func(d *draft) bool { return d.rows == nil }) {
 		origin = "The rows were not read, so the limits and bounds are only the usual ones."
 	}
-	limits := pooled(tables).fitDays()
+	ofEvents := slices.DeleteFunc(slices.Clone(tables), func(d *draft) bool { return !d.kind.hasDay() })
+	limits, isPlain := pooled(ofEvents).fitDays(), len(tables) == 1 && len(ofEvents) == 1
 	days := fmt.Sprint("days_per_year: ", limits.DaysPerYear)
 	if limits.Burst != schema.DefaultBurst(limits.DaysPerYear) {
 		days += fmt.Sprint(", burst: ", limits.Burst)
 	}
-	first, name := tables[0], "records"
-	if len(tables) == 1 {
+	first, name := append(ofEvents, tables...)[0], "records"
+	if isPlain {
 		name, days = first.name, fmt.Sprintf("rows_per_day: %d, %s", first.rowsPerDay, days)
 	}
 	text := fmt.Appendf(nil, `# A draft: check every line.
@@ -37,13 +37,15 @@ unlock: paced
 # "ration load --dry-run" shows how many rows other limits would drop.
 unit: {column: %s, %s}
 `, origin, name, role(first.unit, "patient_id")+first.idForm, days)
-	if len(tables) == 1 {
+	if isPlain {
 		return append(append(text, first.dayAndColumns()...), derivedHelp...)
 	}
 	text = append(text, "tables:\n"...)
 	declareSharedIDs(tables)
 	for _, d := range tables {
-		text = fmt.Appendf(text, "  %s:\n    rows_per_day: %d\n", d.name, d.rowsPerDay)
+		if text = fmt.Appendf(text, "  %s:\n", d.name); d.kind.hasDay() {
+			text = fmt.Appendf(text, "    rows_per_day: %d\n", d.rowsPerDay)
+		}
 		if d.unit != first.unit {
 			text = fmt.Appendf(text, "    unit: {source: %q}\n", cmp.Or(d.unit, headerWanted))
 		}
@@ -76,11 +78,7 @@ func declareSharedIDs(tables []*draft) {
 var ofOnePatient = regexp.MustCompile(`^(visit|visit_occurrence|encounter|stay|hadm|admission|claim)_id$`)
 
 func (d *draft) dayAndColumns() string {
-	format := ""
-	if d.dateFormat != "" {
-		format = ", format: " + strconv.Quote(d.dateFormat)
-	}
-	text := fmt.Appendf(nil, "day: {column: %s, zone: UTC%s}\ncolumns:\n", role(d.date, "visit_date"), format)
+	text := []byte(d.kindText() + "columns:\n")
 	undecided := slices.Clone(d.undecided)
 	for _, c := range d.columns {
 		if c.guess.usualMax == noUsualMax && !d.rows.holdsNumbers(slices.Index(d.numbers, c.heading)) {
@@ -105,10 +103,12 @@ func (d *draft) dayAndColumns() string {
 	return string(text)
 }
 
-// bounds returns the settings that a column needs if it is a number.
+// bounds returns the settings that a column needs if it is a number or a date.
 func (d *draft) bounds(c draftColumn) string {
 	number := slices.Index(d.numbers, c.heading)
-	if number < 0 {
+	if c.guess.declaration == dateType {
+		return d.format()
+	} else if number < 0 {
 		return ""
 	}
 	least, most := -d.rows.fitBound(number, 0, -1), d.rows.fitBound(number, c.guess.usualMax, +1)

@@ -40,7 +40,7 @@ func findHeader(top []table.Row) ([]string, error) {
 	}
 	for i, row := range slices.Backward(top) {
 		names := row.Fields
-		hasUnit, hasDay := anyFits(names, unitPatterns), anyFits(names, dayPatterns)
+		hasUnit, hasDay := anyFits(names, unitPatterns), anyFits(names, dayPatterns) || anyFits(names, timePatterns)
 		if !hasUnit && !hasDay || slices.ContainsFunc(names, isValue) {
 			continue
 		}
