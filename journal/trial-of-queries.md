@@ -35,5 +35,5 @@ different ranges, and the path from a node's planner to a waiting job. No test r
 - A misspelt value inside an aggregate is [paid for](../test/known/cases/misspelt-value-pays.py). The manual of 0.3.0 promises an answer with a note there, and no answer costs nothing.
 - A late plain change can undo another plain one. [No node can tell them apart](bugs/late-plain-change.md).
 - A contradiction that takes too many steps to prove pays, as `cost > age AND age > stay AND stay > cost` does. A filter can spell any Boolean formula, so no bounded search finds them all.
-- Three filters that 0.3.0 answered rightly are refused, with the advice to cast to `date`: a timestamp's text under `LIKE '2026-03%'` or as `varchar(7)`, and the text of `NULLIF(date, timestamp)`.
+- The text of `NULLIF(date, timestamp)`, which 0.3.0 answered rightly, is refused, with the advice to cast to `date`. Two such filters have since been let through: a timestamp under `LIKE '2026-03%'` or as `varchar(7)`.
 - A waiting job that must wait for the upgrade keeps its place, so other jobs on its days can wait behind it until then.

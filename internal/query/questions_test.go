@@ -74,6 +74,7 @@ func TestTheSampleQuestionsAgreeWithPostgreSQL(t *testing.T) {
 		// Two questions read the table of patients alone. They are asked of members, as their refusal advises.
 		queries = append(queries, regexp.MustCompile(`FROM patients (GROUP|WHERE)`).ReplaceAllString(question.SQL, "FROM (SELECT * FROM patients WHERE patient_id IN (SELECT patient_id FROM enrollment)) p $1"))
 	}
+	queries = append(queries, strings.Split(strings.TrimSuffix(string(must(os.ReadFile("testdata/measures.sql"))), ";\n"), ";\n")...)
 	files := map[string]string{
 		"vocabulary": "code,name,chapter\na,one,I\nb,two,I\nc,three,II\nd,three,II\n", "contraindications": "drug_code,dx_code\na,b\na,d\ne,b\n", "code_sets": "set_name,code\n",
 	}

@@ -36,7 +36,9 @@ type Binder struct {
 func (b Binder) Bind(e *syntax.Expr) *Node {
 	before := *b.Steps
 	b.spend(e, 1)
-	n := b.bind(e)
+	inner := b
+	inner.cutToDate = textCutToDate(e)
+	n := inner.bind(e)
 	b.spend(e, n.folding+max(0, n.Size-(before-*b.Steps)))
 	n.folding = 0
 	if b.CheckCast != nil {

@@ -66,8 +66,8 @@ var builtins040 = map[string]builtin{
 }
 
 func (b Binder) call(e *syntax.Expr) *Node {
-	if b.Rules.Has(Sampler040) && (e.Text == "extract" || e.Text == "date_part") && len(e.Args) == 2 && isForm(e.Args[1], syntax.Call, "age") {
-		return b.yearsOfAge(e)
+	if b.Rules.Has(Sampler040) && (e.Text == "extract" || e.Text == "date_part") && len(e.Args) == 2 && isPeriod(e.Args[1]) {
+		return b.partOfPeriod(e)
 	}
 	simple, isSimple := ofOneNumber[e.Text]
 	f, known := builtins[e.Text]
@@ -103,7 +103,6 @@ func (b Binder) call(e *syntax.Expr) *Node {
 	case !known || len(e.Args) < f.fewest || len(e.Args) > f.most:
 		syntax.Refuse(syntax.WrongType, e.Offset, "%s does not take %d arguments: give it %s", e.Text, len(e.Args), f.arity())
 	}
-	b.cutToDate = textCutToDate(e)
 	args := b.all(e.Args)
 	if n := b.revisedCall(e.Text, args); n != nil {
 		return n
@@ -202,24 +201,6 @@ func datePart(parts map[string]*Function, t Type, args []*Node) *Node {
 		syntax.Refuse(syntax.Unsupported, args[0].Offset, "name one of these parts of a date: '%s'", strings.Join(slices.Sorted(maps.Keys(parts)), "', '"))
 	}
 	return apply(f, t, Coerce(args[1], Date))
-}
-
-// yearsOfAge binds EXTRACT(year FROM AGE(later, earlier)). With both dates as numbers such as 20261201, that is their difference in ten thousands.
-func (b Binder) yearsOfAge(e *syntax.Expr) *Node {
-	dates := b.all(e.Args[1].Args)
-	if len(dates) != 2 || strings.TrimSuffix(strings.ToLower(e.Args[0].Text), "s") != "year" {
-		refuseAge(e.Offset)
-	}
-	difference := arithmetic("-", apply(dateDigits, Integer, Coerce(dates[0], Date)), apply(dateDigits, Integer, Coerce(dates[1], Date)))
-	years := arithmetic("/", difference, integer(10_000, e.Offset))
-	if e.Text == "extract" {
-		return convert(years, Numeric)
-	}
-	return convert(years, Float)
-}
-
-func refuseAge(offset int) {
-	syntax.Refuse(syntax.Unsupported, offset, "only the whole years between two dates can be taken from AGE: write EXTRACT(year FROM AGE(day, birth_date)), or subtract the dates")
 }
 
 // makeDate gives NULL for a month or a day that the calendar lacks.

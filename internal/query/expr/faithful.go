@@ -94,7 +94,7 @@ func (b Binder) noteCast(n *Node, to Type) {
 // have the same parts. They differ as text, and in a subtraction, which gives an interval.
 func (b Binder) refuseUnfaithful(e *syntax.Expr) {
 	switch {
-	case isForm(e, syntax.Cast, "text", "varchar") && e != b.cutToDate, isForm(e, syntax.Operator, "||"), isForm(e, syntax.Call, "concat"),
+	case isForm(e, syntax.Cast, "text", "varchar") && e != b.cutToDate && (len(e.Args) != 2 || !isWholeWithin(e.Args[1], 1, dateLength)), isForm(e, syntax.Operator, "||"), isForm(e, syntax.Call, "concat"),
 		isForm(e, syntax.Operator, "-") && !IsTimestamp(e):
 		if i := slices.IndexFunc(e.Args, IsTimestamp); i >= 0 {
 			syntax.Refuse(syntax.Unsupported, e.Args[i].Offset, "in PostgreSQL this is a timestamp, whose text has a time of day and whose differences are intervals: "+
@@ -146,16 +146,21 @@ func IsTimestamp(e *syntax.Expr) bool {
 	return isForm(e, syntax.Cast, "timestamp", "timestamptz")
 }
 
-// textCutToDate returns the first argument of a call that keeps nothing past its tenth character, or nil.
+const dateLength = len("2026-12-01")
+
+// datePrefix matches a pattern of LIKE that tests nothing past a date's text.
+var datePrefix = regexp.MustCompile(`^[\d_-]{0,10}%$`)
+
+// textCutToDate returns the first argument of a call or a test that reads nothing past its tenth character, or nil.
 // A timestamp's text starts with its date's, so LEFT(timestamp::text, 7) is right.
-func textCutToDate(call *syntax.Expr) *syntax.Expr {
-	const length = len("2026-12-01")
+func textCutToDate(e *syntax.Expr) *syntax.Expr {
 	switch {
-	case call.Text == "left" && isWholeWithin(call.Args[1], 0, length):
-		return call.Args[0]
-	case isForm(call, syntax.Call, "substr", "substring") && len(call.Args) == 3:
-		if start, err := strconv.Atoi(call.Args[1].Text); err == nil && isWholeWithin(call.Args[2], 0, length+1-start) {
-			return call.Args[0]
+	case isForm(e, syntax.Call, "left") && len(e.Args) == 2 && isWholeWithin(e.Args[1], 0, dateLength),
+		isForm(e, syntax.Operator, "like", "ilike") && e.Args[1].Kind == syntax.String && datePrefix.MatchString(e.Args[1].Text):
+		return e.Args[0]
+	case isForm(e, syntax.Call, "substr", "substring") && len(e.Args) == 3:
+		if start, err := strconv.Atoi(e.Args[1].Text); err == nil && isWholeWithin(e.Args[2], 0, dateLength+1-start) {
+			return e.Args[0]
 		}
 	}
 	return nil

@@ -41,7 +41,7 @@ func (p *parser) precedence() int {
 		return comparison
 	case "between", "in", "like", "ilike", "similar":
 		return membership
-	case "||", "~", "~*", "!~", "!~*":
+	case "||", "~", "~*", "!~", "!~*", "@>", "<@", "&&":
 		return concatenation
 	case "+", "-":
 		return addition
@@ -117,6 +117,9 @@ func (p *parser) infix(left *Expr, level int) *Expr {
 			return p.quantified(left, t, negated)
 		}
 		return p.notIf(negated, p.membership(left, t))
+	}
+	if t.is("@>") || t.is("<@") || t.is("&&") {
+		return p.ranges(left, t, p.expr(level+1))
 	}
 	if level == concatenation && t.text != "||" {
 		p.needs040 = true

@@ -90,7 +90,10 @@ func (b *binder) joinSources(s *syntax.Source, outer, beside *scope) (*Relation,
 	} else {
 		beside = &scope{beside, leftNames.columns, leftNames.tables}
 	}
-	right, rightNames := b.source(s.Right, outer, beside)
+	right, rightNames, within := b.rowSeries(s.Right, outer, beside)
+	if right == nil {
+		right, rightNames = b.source(s.Right, outer, beside)
+	}
 	if s.Join == "left" || s.Join == "full" {
 		right = b.pad(right, rightNames)
 	}
@@ -105,7 +108,7 @@ func (b *binder) joinSources(s *syntax.Source, outer, beside *scope) (*Relation,
 	join.Kind = joinKinds[s.Join]
 	names.columns, join.Conditions = b.merge(s, leftNames.columns, rightNames.columns)
 	on := &block{binder: b, scope: names}
-	join.Conditions = append(join.Conditions, on.conditions(s.On, "ON")...)
+	join.Conditions = slices.Concat(join.Conditions, within, on.conditions(s.On, "ON"))
 	if s.Join == "right" {
 		left, right = right, left
 	}

@@ -124,7 +124,7 @@ func (b *binder) series(written *Expr, name string, beside *scope) *Result {
 	if written.Text != "generate_series" || len(written.Args) < 2 || len(written.Args) > 3 {
 		syntax.Refuse(syntax.Unsupported, written.Offset, "the only function that can stand in FROM is %s: use that, or VALUES", example)
 	}
-	args := b.constants(written.Args, beside, "a series cannot depend on a row: join one of constants, as in JOIN "+example+" g(m) ON m BETWEEN ... AND ...")
+	args := b.constants(written.Args, beside, "a series can depend on a row only if it starts at date_trunc of a declared date, and steps by that unit: join one of constants, as in JOIN "+example+" g(m) ON m BETWEEN ... AND ...")
 	args = append(args, &Expr{Kind: syntax.Number, Offset: written.Offset, Text: "1"})
 	r, ends := b.relation(Public, written.Offset), [][]*Expr{{args[0]}, {args[1]}, {args[2]}}
 	if b.typeOf(args[0]).Type.IsNumber() {

@@ -1,0 +1,70 @@
+package tree
+
+import (
+	"slices"
+	"strings"
+
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// A series of a row's own months, as in generate_series(date_trunc('month', start_date), end_date, '1 month'), is
+// a join to the series of all months that the schema allows there, on the month's being between the row's two ends.
+
+// rowSeries binds such a series, and returns the conditions of that join. It returns no relation for any other source.
+func (b *binder) rowSeries(s *syntax.Source, outer, beside *scope) (_ *Relation, _ *scope, conditions []*Expr) {
+	if s.Call == nil || s.Call.Text != "generate_series" || len(s.Call.Args) != 3 || !startsOnItsStep(s.Call.Args[0], s.Call.Args[2]) {
+		return nil, nil, nil
+	}
+	k := &block{binder: b, scope: beside}
+	first, last := k.resolve(s.Call.Args[0], anyValue), k.resolve(s.Call.Args[1], anyValue)
+	if last.Kind == syntax.String {
+		last = &Expr{Kind: syntax.Cast, Offset: last.Offset, Text: "date", Args: []*Expr{last}}
+	}
+	earliest, latest := b.declaredRange(first).Low, b.declaredRange(last).High
+	if isConstant(first) && isConstant(last) || k.subqueries != nil || earliest.IsNull() || latest.IsNull() {
+		return nil, nil, nil
+	}
+	whole, call := *s, *s.Call
+	whole.Call, call.Args = &call, []*Expr{b.constantLike(first, earliest), b.constantLike(last, latest), call.Args[2]}
+	r, names := b.source(&whole, outer, beside)
+	each := names.columns[0].Expr
+	return r, names, []*Expr{operator(">=", each, first), operator("<=", each, last)}
+}
+
+// startsOnItsStep reports whether every row's series is a part of the same one.
+func startsOnItsStep(first, step *Expr) bool {
+	for first.Kind == syntax.Cast && (first.Text == "date" || first.Text == "timestamp") {
+		first = first.Args[0]
+	}
+	if step.Kind == syntax.Cast && len(step.Args) == 1 {
+		step = step.Args[0]
+	}
+	unit, isOne := strings.CutPrefix(strings.TrimSuffix(strings.ToLower(step.Text), "s"), "1 ")
+	isTruncated := first.Kind == syntax.Call && first.Text == "date_trunc" && len(first.Args) == 2 && first.Args[0].Kind == syntax.String && strings.EqualFold(first.Args[0].Text, unit)
+	return step.Kind == syntax.String && isOne && isTruncated
+}
+
+// declaredRange bounds a date that is computed from stored columns of type date. Its ends are NULL for any other expression.
+func (b *binder) declaredRange(e *Expr) expr.Range {
+	var columns []*Column
+	var ranges []expr.Range
+	isOther := func(part *Expr) bool {
+		c := ColumnOf(part)
+		if c == nil || slices.Contains(columns, c) {
+			return false
+		} else if c.Of.Op != Table || c.Position < FirstDeclared {
+			return true
+		}
+		declared := &c.Of.Table.Columns[c.Position-FirstDeclared]
+		bounds := expr.Between(expr.Whole(declared.Min), expr.Whole(declared.Max))
+		bounds.HasNull = true
+		columns, ranges = append(columns, c), append(ranges, bounds)
+		return declared.Type != schema.Date
+	}
+	if e.Find(isOther) != nil || e.Find(IsAggregate) != nil || b.typeOf(e).Type != expr.Date {
+		return expr.Only(expr.Null)
+	}
+	return b.compile(layoutOf(columns), e)[0].Bound(ranges)
+}
