@@ -34,7 +34,7 @@ Those are its loads, erasures, checkpoints, schema updates, expected sources and
 | A reclaim gives back days that a job has read meanwhile. | A reclaim rests on the ledger as it was then, so it is never repeated. A history that has one after the fork is not regained. I first overlooked this. |
 | Sound rows are given up for absent ones. | Every file of the lost history was just found on some node. Repair then copies it to its keepers. |
 | The node dies half-way, or several nodes do this at once. | Each step is chosen by the dataset's present state. Any node with that history, or a longer one, goes on from there. |
-| A steward repeats a load that was regained. | The status reports the regaining before its first step. |
+| A steward repeats a load that was regained. | The status reports the regaining before its first step, with the time of its last load. |
 
 ## When both histories have changed a dataset
 
@@ -42,3 +42,5 @@ Nothing is regained then. A load reads each bucket's list of patients, so the si
 
 A schema update or an expected source needs no file. After one of those, after a lost reclaim, or with a holder that had yet to fetch its files, earlier rows can still be lost.
 `ration status` then names their days, and the newer files stay until a steward loads those days again.
+
+Until the regaining, usually for a second or two, the status can call those days lost. The nodes can't yet tell that from a true loss.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +37,8 @@ type lostPath struct {
 	end *Dataset
 	// steps has the change that followed each state.
 	steps map[rowsState]*catalogpb.Entry
+	// isBegun says that this node has reported the regaining. It then goes to the end, even past a state whose files are whole.
+	isBegun bool
 }
 
 // RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.
@@ -57,7 +60,7 @@ func (c *Catalog) RegainLoads(findsAllFiles func(context.Context, *Dataset) bool
 func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *Dataset) bool) {
 	history, err := readHistory(path)
 	if err == nil {
-		isSettled := func(lost lostPath) bool { return c.regain(lost, findsAllFiles) }
+		isSettled := func(lost *lostPath) bool { return c.regain(lost, findsAllFiles) }
 		for open := lostPaths(c.FirstView(), decodeEntries(history), c.View().Forks.Common); len(open) > 0; {
 			if open = slices.DeleteFunc(open, isSettled); !c.sleep(pollInterval) {
 				return
@@ -71,7 +74,7 @@ func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *D
 }
 
 // lostPaths follows a lost history from a view. Up to the version common, the catalog has the same entries.
-func lostPaths(view *View, history []*catalogpb.Entry, common uint64) (paths []lostPath) {
+func lostPaths(view *View, history []*catalogpb.Entry, common uint64) (paths []*lostPath) {
 	steps := map[uint32]map[rowsState]*catalogpb.Entry{}
 	for _, entry := range history {
 		next := view.replay(entry)
@@ -89,29 +92,30 @@ func lostPaths(view *View, history []*catalogpb.Entry, common uint64) (paths []l
 		view = next
 	}
 	for _, dataset := range view.Datasets() {
-		if !dataset.KeepsBlocks() {
-			paths = append(paths, lostPath{dataset, steps[dataset.ID]})
+		if !dataset.KeepsBlocks() && len(dataset.Loads) > 0 {
+			paths = append(paths, &lostPath{end: dataset, steps: steps[dataset.ID]})
 		}
 	}
 	return paths
 }
 
 // regain leads a dataset along a lost path if only the files at its end are whole. It returns false if it is to be called again.
-func (c *Catalog) regain(lost lostPath, findsAllFiles func(context.Context, *Dataset) bool) (isSettled bool) {
+func (c *Catalog) regain(lost *lostPath, findsAllFiles func(context.Context, *Dataset) bool) (isSettled bool) {
 	view := c.View()
 	dataset := view.DatasetByID(lost.end.ID)
 	// A vault must have a checkpoint's files before the catalog names them.
-	if dataset == nil || lost.steps[dataset.rowsState()] == nil || view.Vault != nil || findsAllFiles(c.ctx, dataset) {
+	if dataset == nil || lost.steps[dataset.rowsState()] == nil || view.Vault != nil || !lost.isBegun && findsAllFiles(c.ctx, dataset) {
 		return true
 	}
 	if !findsAllFiles(c.ctx, lost.end) {
 		return false
 	}
-	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself: "+
-		"don't make them again", dataset.Schema.Name)
+	last := time.UnixMilli(lost.end.Loads[len(lost.end.Loads)-1].unixMillis).UTC()
+	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself, "+
+		"up to that of %s: don't make them again", dataset.Schema.Name, last.Format(time.RFC3339))
 	report := &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: loss}}
 	_, err := c.commit(c.ctx, ClusterActor, &catalogpb.Entry{Id: fmt.Appendf(nil, "regain %x", lost.end.rowsState()), Change: report})
-	for err == nil {
+	for lost.isBegun = true; err == nil; {
 		view = c.View()
 		dataset = view.DatasetByID(dataset.ID)
 		step := lost.steps[dataset.rowsState()]
