@@ -6,6 +6,13 @@ import (
 	"ration/internal/privacy"
 )
 
+// stepsUnknown is the estimate of a claim that only the first level allows. The first step that sees demand sets
+// every level anew, and nobody can foresee how. It ranks after every estimate but "never".
+const stepsUnknown = math.MaxInt32 - 1
+
+// IsTooEarly reports whether the verdict's Steps say nothing yet.
+func (v *Verdict) IsTooEarly() bool { return v.Steps == stepsUnknown }
+
 // estimate is a Verdict's Steps and ByChance.
 type estimate struct {
 	steps    uint32
@@ -37,6 +44,9 @@ func (t *terms) estimate(r *run, i int, own *account) estimate {
 		return estimate{math.MaxInt32, byLevel}
 	}
 	steps := stepsFor(spent + needed - r.unlocked[i])
+	if t.advances && !byLevel && t.cost <= t.MaxAdvance() && r.levels[i] == t.cap/firstLevelParts {
+		return estimate{steps: stepsUnknown}
+	}
 	if t.advances && !byLevel {
 		// Steps repay advances first, and then only surplus raises the ceiling.
 		unlocked, advance := max(r.unlocked[i], spent), min(t.loan+needed-t.cost, t.MaxAdvance())

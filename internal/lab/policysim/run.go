@@ -135,7 +135,7 @@ func (r *replay) arrive(index int) {
 	case verdict == nil:
 		r.grant(index, job.At)
 	case !verdict.Final():
-		if !verdict.ByChance {
+		if !verdict.ByChance && !verdict.IsTooEarly() {
 			r.Estimates[index] = float32(float64(verdict.Steps) * r.stepSeconds)
 		}
 		r.enqueue(index)

@@ -64,6 +64,8 @@ type Score struct {
 	Waits [3]float64 `json:"wait_seconds"`
 	// Sooner counts the queued jobs that ran over a step before the time that they were told, among those who were told one.
 	Sooner Count `json:"ran_before_named_time"`
+	// OnTime counts the jobs that ran within a step of that time, among those that had the patience.
+	OnTime Count `json:"ran_by_named_time"`
 
 	// Load is what was asked over the sum of all caps.
 	Load float64 `json:"load"`
@@ -121,8 +123,10 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 		if job.Cost > w.share() && jobsOf[job.Analyst] <= rare {
 			s.Large.add(answered)
 		}
-		if outcome.Estimates[index] > 0 {
-			s.Sooner.add(wait < float64(outcome.Estimates[index])-w.Header.DaySeconds/budget.StepsPerDay)
+		if named, step := float64(outcome.Estimates[index]), w.Header.DaySeconds/budget.StepsPerDay; named > 0 {
+			if s.Sooner.add(wait < named-step); job.At+named+step <= job.Deadline {
+				s.OnTime.add(wait <= named+step)
+			}
 		}
 	}
 	s.addAnalysts(w.Analysts, perAnalyst)

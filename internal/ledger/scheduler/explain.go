@@ -61,6 +61,10 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 		wait = 0
 	}
 	start := describeStart(wait, patience, verdict.ByChance)
+	if verdict.IsTooEarly() {
+		start = "No time can be named until the scheduler has seen this dataset's first jobs, which takes up to " +
+			describeDuration(time.Duration(settings.DayMillis())*time.Millisecond/budget.StepsPerDay) + ". Look again then."
+	}
 	if settings.GetPolicy() == budget.PolicyDPFN {
 		start, wait = "Under this dataset's policy, budget is unlocked only as more jobs arrive for those days, so nobody can tell when it will run.", 0
 	}

@@ -1,12 +1,12 @@
 package scheduler
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"ration/internal/budget"
-	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
@@ -45,7 +45,12 @@ func TestEstimateMatchesAnEvenPace(t *testing.T) {
 
 func TestExplainNamesOnlyWhatUnlockingWillDo(t *testing.T) {
 	book := openBook(privacy.One, &budget.Settings{Analysts: 1000})
-	book.Unlock(&budget.Step{Number: 1, Outlook: &budget.Outlook{BaseRate: 1000}})
+	book.Charge(claim(2, 0, 99, privacy.One/4))
+	first := claim(1, 0, 99, privacy.One/20)
+	if _, message, wait := Explain(book.Check(first), first, time.Hour, book.Settings()); wait != 0 || !strings.Contains(message, "up to 60 minutes. Look again") {
+		t.Errorf("before any step, got %q and %v", message, wait)
+	}
+	book.Unlock(&budget.Step{Number: 1, Unlocked: make([]int64, 100), Levels: slices.Repeat([]int64{int64(privacy.One / 9)}, 100), Outlook: &budget.Outlook{BaseRate: 1000}})
 	for _, c := range []struct {
 		cost     privacy.Rho
 		patience time.Duration
@@ -56,7 +61,6 @@ func TestExplainNamesOnlyWhatUnlockingWillDo(t *testing.T) {
 		{privacy.One / 20, 2 * time.Hour, "ahead of it in about 60 minutes, and later jobs may go first. A", true},
 		{privacy.One / 20, time.Minute, "may go first, so it will probably expire, at no cost. A", true},
 	} {
-		book.Charge(claim(2, 0, 99, privacy.One/4-book.Blocks(day.Range{})[0].Spent))
 		wide := claim(1, 0, 99, c.cost)
 		if _, message, wait := Explain(book.Check(wide), wide, c.patience, book.Settings()); !strings.Contains(message, c.want) || (wait > 0) != c.named {
 			t.Errorf("got %q and %v, want %q", message, wait, c.want)
