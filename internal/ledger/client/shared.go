@@ -30,14 +30,23 @@ func sharedRequest(read *pb.ReadShared) *pb.Request {
 	return &pb.Request{Kind: &pb.Request_Shared{Shared: read}}
 }
 
+// ErrForgotten says that a shard's list of purchases does not start with those that the caller has.
+var ErrForgotten = errors.New("the shard has forgotten some purchases")
+
 // Purchases returns the jobs that have bought shared tables for a run of days, in the order in which their
-// answers were stored or given up, and without the first skip. After an error it returns those that it has read.
-func (c *Client) Purchases(ctx context.Context, dataset uint32, run day.Run, skip int) (jobs []*Job, err error) {
+// answers were stored or given up, and without the first skip, of which the last was submitted at skippedMillis.
+// After an error it returns those that it has read.
+func (c *Client) Purchases(ctx context.Context, dataset uint32, run day.Run, skip int, skippedMillis int64) (jobs []*Job, err error) {
 	for more := true; more; {
-		read := &pb.ReadShared{Dataset: dataset, Run: int32(run), Skip: uint64(skip + len(jobs))}
+		read := &pb.ReadShared{Dataset: dataset, Run: int32(run), Skip: uint64(skip + len(jobs)), SkippedMillis: skippedMillis}
+		if len(jobs) > 0 {
+			read.SkippedMillis = jobs[len(jobs)-1].SubmittedMillis
+		}
 		reply, err := c.ask(ctx, run.Shard(c.Shards()), required, sharedRequest(read))
 		if err != nil {
 			return jobs, err
+		} else if reply.Status == pb.Status_STATUS_STALE {
+			return nil, ErrForgotten
 		}
 		jobs, more = append(jobs, jobsInPages(reply)...), reply.Next != 0
 	}

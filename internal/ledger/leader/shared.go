@@ -18,13 +18,15 @@ func (l *leader) deriveWaiting(from caller, key pb.Key, encoded []byte) {
 	})
 }
 
-// readShared needs no barrier: a list of purchases only grows, and a node that lacks one does without it.
+// readShared needs no barrier: a node that lacks a purchase does without it.
 func (l *leader) readShared(from caller, read *pb.ReadShared) {
 	switch {
 	case read.Uses:
 		l.reply(from, &pb.Reply{SharedUses: l.Dataset(read.Dataset).SharedUses()})
 	case read.WaitingFrom != 0:
 		l.queueLongRead(from, func() *pb.Reply { return l.WaitingPage(read) })
+	case !l.KnowsSkipped(read):
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_STALE})
 	case l.HasPurchases(read):
 		l.queueLongRead(from, func() *pb.Reply { return l.Purchases(read) })
 	default:

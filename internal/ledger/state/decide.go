@@ -186,7 +186,7 @@ func (s *Shard) setFinal(record *pb.Record) {
 		s.answers.noteArchived(record)
 	}
 	if record.Job.Claim.Analyst == pb.Buyer {
-		s.listPurchase(record.Job)
+		s.listPurchase(record)
 	}
 }
 

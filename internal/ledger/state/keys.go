@@ -44,7 +44,7 @@ const (
 	prefixUnlisted   = 'u' // index shard, from format 3 on a mark and the time, analyst, ID → Listing
 	prefixArrivals   = 'n' // page → Listings, of this home's jobs
 	prefixUnvaulted  = 'z' // → Unvaulted, once there is a vault; 0, number → Record
-	prefixPurchases  = 't' // dataset, run → how many; dataset, run, place → the ID of a job that bought a shared table
+	prefixPurchases  = 't' // dataset, run → how many; dataset, run, place → the time and the ID of a job that bought a shared table
 	prefixForward    = 'f' // shard, term, sequence → Forward
 )
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -24,11 +25,20 @@ func (s *Shard) purchaseCount(dataset uint32, run day.Run) uint64 {
 	return count
 }
 
-func (s *Shard) listPurchase(job *pb.Job) {
+func (s *Shard) listPurchase(record *pb.Record) {
+	job := record.Job
 	dataset, run := job.Claim.Dataset, job.Claim.Days().First.Run()
 	count := s.purchaseCount(dataset, run)
-	s.store.Set(purchasesKey(dataset, run, count), []byte(job.Id))
+	s.store.Set(purchasesKey(dataset, run, count), append(stampOf(record.SubmittedMillis), job.Id...))
 	s.store.Set(purchasesKey(dataset, run), binary.AppendUvarint(nil, count+1))
+}
+
+// stampOf returns what a list has before a purchase's ID.
+func stampOf(submittedMillis int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(submittedMillis)) }
+
+// KnowsSkipped reports whether the purchases that a reader has are the start of the list. A rollback can forget some.
+func (s *Shard) KnowsSkipped(read *pb.ReadShared) bool {
+	return read.Skip == 0 || bytes.HasPrefix(s.store.Get(purchasesKey(read.Dataset, day.Run(read.Run), read.Skip-1)), stampOf(read.SkippedMillis))
 }
 
 // HasPurchases reports whether Purchases would return any.
@@ -44,7 +54,7 @@ func (s *Shard) Purchases(read *pb.ReadShared) *pb.Reply {
 			reply.Next = place
 			break
 		}
-		id := s.store.Get(purchasesKey(read.Dataset, run, place))
+		id := s.store.Get(purchasesKey(read.Dataset, run, place))[len(stampOf(0)):]
 		reply.Pages = append(reply.Pages, slices.Clone(s.Stored(pb.Key{Analyst: pb.Buyer, ID: string(id)})))
 	}
 	return reply

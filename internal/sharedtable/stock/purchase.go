@@ -61,13 +61,14 @@ type purchase struct {
 	revision uint64               // of the schema
 	answer   *client.StoredAnswer // nil if the job was abandoned
 
-	cells atomic.Pointer[cells]
+	submittedMillis int64
+	cells           atomic.Pointer[cells]
 	// unreadableAt is when its answer last could not be read, in Unix nanoseconds.
 	unreadableAt atomic.Int64
 }
 
 func purchaseOf(job *client.Job) (*purchase, error) {
-	p := &purchase{cost: job.Claim.Cost, revision: job.Revision()}
+	p := &purchase{cost: job.Claim.Cost, revision: job.Revision(), submittedMillis: job.SubmittedMillis}
 	var noises []privacy.Noise
 	if err := errors.Join(json.Unmarshal(job.Noise, &noises), json.Unmarshal(job.Text, &p.Request)); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ package stock
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,7 @@ type runList struct {
 // sortedRun is a list as one version of the catalog sees it.
 type sortedRun struct {
 	dataset *catalog.Dataset
-	count   int
+	last    *purchase
 	days    [day.RunDays]Day
 }
 
@@ -134,7 +135,7 @@ func (s *Stock) Refresh(ctx context.Context, dataset uint32, days day.Range, max
 				r.listed.Store(s.list(ctx, dataset, run, slices.Clip(r.listed.Load().all)))
 			}
 			failed.CompareAndSwap(false, r.listed.Load().failed)
-			grown.CompareAndSwap(false, len(r.listed.Load().all) > len(before.all))
+			grown.CompareAndSwap(false, last(r.listed.Load().all) != last(before.all))
 		})
 	}
 	asking.Wait()
@@ -144,7 +145,11 @@ func (s *Stock) Refresh(ctx context.Context, dataset uint32, days day.Range, max
 func (s *Stock) list(ctx context.Context, dataset uint32, run day.Run, known []*purchase) *runList {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
-	jobs, failure := s.Ledger.Purchases(ctx, dataset, run, len(known))
+	jobs, failure := s.Ledger.Purchases(ctx, dataset, run, len(known), last(known).submittedMillis)
+	if errors.Is(failure, client.ErrForgotten) {
+		known = nil
+		jobs, failure = s.Ledger.Purchases(ctx, dataset, run, 0, 0)
+	}
 	for _, job := range jobs {
 		bought, err := purchaseOf(job)
 		if err != nil {
@@ -154,6 +159,16 @@ func (s *Stock) list(ctx context.Context, dataset uint32, run day.Run, known []*
 	}
 	return &runList{known, time.Now(), failure != nil}
 }
+
+// last returns an empty purchase, always the same one, for an empty list.
+func last(all []*purchase) *purchase {
+	if len(all) == 0 {
+		return noPurchase
+	}
+	return all[len(all)-1]
+}
+
+var noPurchase = new(purchase)
 
 // Days returns what is known of each of some days.
 func (s *Stock) Days(dataset *catalog.Dataset, days day.Range) []Day {
@@ -167,10 +182,10 @@ func (s *Stock) Days(dataset *catalog.Dataset, days day.Range) []Day {
 func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
 	r := s.run(dataset.ID, run)
 	all := r.listed.Load().all
-	if known := r.sorted.Load(); known != nil && known.dataset == dataset && known.count == len(all) {
+	if known := r.sorted.Load(); known != nil && known.dataset == dataset && known.last == last(all) {
 		return known
 	}
-	sorted := &sortedRun{dataset: dataset, count: len(all)}
+	sorted := &sortedRun{dataset: dataset, last: last(all)}
 	for _, p := range all {
 		of := &sorted.days[p.From-run.Days().First]
 		of.all = append(of.all, p)

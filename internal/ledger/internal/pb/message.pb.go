@@ -96,7 +96,7 @@ const (
 	Status_STATUS_UNREADABLE Status = 5
 	// A shared table was not bought.
 	Status_STATUS_NO_ROOM Status = 45
-	// The node that answered from shared tables has missed a load or a change of settings.
+	// The node that answered from shared tables has missed a load or a change of settings, or knows purchases that were forgotten.
 	Status_STATUS_STALE Status = 46
 	// Nothing was logged, since the job can be an excerpt of Reply.source.
 	Status_STATUS_HAS_WHOLE Status = 47
@@ -2068,7 +2068,9 @@ type ReadShared struct {
 	// It asks for the SharedUses instead.
 	Uses bool `protobuf:"varint,4,opt,name=uses,proto3" json:"uses,omitempty"`
 	// Unless this is 0, it asks instead for the Records of the waiting jobs that allow reuse, from this ticket on.
-	WaitingFrom   uint64 `protobuf:"varint,5,opt,name=waiting_from,json=waitingFrom,proto3" json:"waiting_from,omitempty"`
+	WaitingFrom uint64 `protobuf:"varint,5,opt,name=waiting_from,json=waitingFrom,proto3" json:"waiting_from,omitempty"`
+	// When the last that is skipped was submitted. If the list has another there, or none, the reply is STATUS_STALE.
+	SkippedMillis int64 `protobuf:"varint,6,opt,name=skipped_millis,json=skippedMillis,proto3" json:"skipped_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2134,6 +2136,13 @@ func (x *ReadShared) GetUses() bool {
 func (x *ReadShared) GetWaitingFrom() uint64 {
 	if x != nil {
 		return x.WaitingFrom
+	}
+	return 0
+}
+
+func (x *ReadShared) GetSkippedMillis() int64 {
+	if x != nil {
+		return x.SkippedMillis
 	}
 	return 0
 }
@@ -3042,14 +3051,15 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x18\n" +
 	"\atickets\x18\x02 \x03(\x04R\atickets\x12\x16\n" +
 	"\x06doomed\x18\x03 \x03(\x04R\x06doomed\x12\x14\n" +
-	"\x05blind\x18\x04 \x03(\rR\x05blind\"\x83\x01\n" +
+	"\x05blind\x18\x04 \x03(\rR\x05blind\"\xaa\x01\n" +
 	"\n" +
 	"ReadShared\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x11R\x03run\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
-	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\"\x8e\n" +
+	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\x8e\n" +
 	"\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +

@@ -2189,6 +2189,11 @@ func (m *ReadShared) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMillis))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.WaitingFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingFrom))
 		i--
@@ -3833,6 +3838,9 @@ func (m *ReadShared) SizeVT() (n int) {
 	}
 	if m.WaitingFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitingFrom))
+	}
+	if m.SkippedMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8791,6 +8799,25 @@ func (m *ReadShared) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitingFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMillis", wireType)
+			}
+			m.SkippedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMillis |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15225,6 +15252,25 @@ func (m *ReadShared) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitingFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMillis", wireType)
+			}
+			m.SkippedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMillis |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
