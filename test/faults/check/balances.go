@@ -128,3 +128,15 @@ func (c *checker) checkClosing(name string, d *dataset) {
 		}
 	}
 }
+
+// fits reports whether a job fits some balances, whole or by its slice. The tally must have every answer. Its counters
+// are those of a balance that has all of its spend and no hold, since every job adds something to the base.
+func (t *tally) fits(j *job, blocks []client.Block) bool {
+	blocks, onBase := slices.Clone(blocks), t.mostOnBase()
+	for i, b := range blocks {
+		if spend := t.byDay[b.Day]; b.Held == 0 && b.Spent == spend.total() {
+			blocks[i].Spent -= max(0, j.request.Cost-t.mostRise(spend, b.Day, j, onBase))
+		}
+	}
+	return j.request.Fits(blocks)
+}

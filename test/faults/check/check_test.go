@@ -208,3 +208,21 @@ func TestDoctoredRecordsBreakExactlyTheirRule(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobThatFitsOnlyByItsSliceIsStarved(t *testing.T) {
+	onBand := func(band int) *record.Request {
+		return &record.Request{Days: days, Cost: 2 * cost, LeastAmount: band * record.BandWidth, OneBand: true}
+	}
+	paid := &job{request: onBand(0), answer: &answer{days: days, charged: 2 * cost, slice: receiptSlice{Cost: 2*cost - 1}}}
+	blocks := []client.Block{{Day: days.First, Unlocked: limit, Spent: 2 * cost}, {Day: days.Last, Unlocked: limit, Spent: 2 * cost}}
+	for band, want := range []int{0, 1} {
+		waits := &job{request: onBand(band), sightings: []sighting{{state: waiting, start: time.Hour}}, final: sighting{end: never}}
+		c := &checker{report: newReport()}
+		c.checkProgress("d", &dataset{
+			loads: []record.Event{{Days: days, Ready: true}}, jobs: []*job{paid, waits}, readings: []reading{{start: progressLimit, end: progressLimit, blocks: blocks}},
+		})
+		if len(c.report.Violations) != want {
+			t.Errorf("a job on band %d gives %v", band, c.report.Violations)
+		}
+	}
+}

@@ -223,12 +223,14 @@ func (c *checker) layoutsDuring(from, to time.Duration) (layouts []record.Event)
 
 // checkProgress is promise 5: five minutes into the calm, no job that fits still waits.
 func (c *checker) checkProgress(name string, d *dataset) {
+	all := newTally(d, func(j *job) time.Duration { return j.sent })
+	all.advance(never)
 	for _, r := range d.readings {
 		if r.start-progressLimit < c.calm {
 			continue
 		}
 		for _, j := range d.jobs {
-			if slices.ContainsFunc(j.sightings, func(s sighting) bool { return s.state == waiting && s.start > r.end }) && j.request.Fits(r.blocks) {
+			if slices.ContainsFunc(j.sightings, func(s sighting) bool { return s.state == waiting && s.start > r.end }) && all.fits(j, r.blocks) {
 				c.violate("starved", "%s fits %s, and still waits at %v", j.name, name, r.end)
 			}
 		}
