@@ -10,9 +10,9 @@ const (
 	mostGrowth = 1 << 18
 	// An analyst stops once they have added one part in growthParts of what the run has left.
 	growthParts = 32
-	// A claim on one value adds only two steps, so those stop later. One account may well ask about
-	// 20,000 codes, or about 200 facilities every day.
-	oneValueParts = 4
+	// A slice of up to smallSpans adds few steps for each job that is paid, so those stop later. That is any list of so
+	// many codes, or any range of up to 512 values. One account may well ask about 20,000 codes, or about 200 facilities every day.
+	smallSpans, smallParts = 16, 4
 )
 
 // OnBase reports whether the book would put all of a new claim's cost on the base, though the claim has a slice.
@@ -22,8 +22,8 @@ func (b *Book) OnBase(claim Claim) bool {
 		return false
 	}
 	parts := int64(growthParts)
-	if ranges := claim.Sliced.Slice.Ranges(); len(ranges) == 1 && ranges[0].First == ranges[0].Last {
-		parts = oneValueParts
+	if claim.Sliced.Slice.Spans() <= smallSpans {
+		parts = smallParts
 	}
 	for _, r := range b.overlapping(claim.Days) {
 		if own := (postedAccounts{claim.Analyst}).on(r); parts*own.growth >= mostGrowth-r.growth { // growth is never in a note

@@ -8,15 +8,15 @@ import (
 )
 
 func TestOneAnalystCannotSwellTheDaysCounters(t *testing.T) {
-	for width, mostSteps := range map[uint32]int64{1: mostGrowth / oneValueParts, 2: mostGrowth / growthParts} {
+	for width, mostSteps := range map[uint32]int64{1: mostGrowth / smallParts, 1022: mostGrowth / growthParts} {
 		onCode := func(analyst Analyst, days day.Range, code uint32) Claim {
-			return onValues(analyst, days, 2, 1, 4*code, 4*code+width-1)
+			return onValues(analyst, days, 2, 1, 1024*code+1, 1024*code+width)
 		}
 		b := openBook(privacy.One, &Settings{Immediate: true})
 		for code := range uint32(mostSteps) {
 			b.Charge(onCode(1, days(1, 1), code))
 		}
-		if steps := b.byKey[counterKey{tally: tallyUsed, column: 1}].Steps(); steps > mostSteps {
+		if steps := b.byKey[counterKey{tally: tallyUsed, column: 1}].Steps(); steps > mostSteps+int64(2*width) {
 			t.Errorf("slices of %d values: the counters have %d steps", width, steps)
 		}
 		for _, book := range []*Book{b, Assemble(b.Export(b.Span(), []Analyst{1, 2}))} {
@@ -27,16 +27,16 @@ func TestOneAnalystCannotSwellTheDaysCounters(t *testing.T) {
 	}
 }
 
-func TestABusyAnalystKeepsSlicesOfOneValue(t *testing.T) {
+func TestABusyAnalystKeepsSmallSlices(t *testing.T) {
 	for _, test := range []struct {
-		name     string
-		values   uint32
-		mornings day.Day
-	}{{"20,000 codes", 20_000, 1}, {"200 facilities each day for ten weeks", 200, 70}} {
+		name          string
+		values, width uint32
+		mornings      day.Day
+	}{{"20,000 codes", 20_000, 1, 1}, {"200 facilities each day for ten weeks", 200, 1, 70}, {"7,000 ranges of ten codes", 7_000, 10, 1}} {
 		b := openBook(privacy.One, &Settings{Immediate: true})
 		for first := range test.mornings {
 			for value := range test.values {
-				claim := onValues(1, day.Range{First: first, Last: first + 29}, 1000+privacy.Rho(first), 1, value, value)
+				claim := onValues(1, day.Range{First: first, Last: first + 29}, 1000+privacy.Rho(first), 1, value*test.width, (value+1)*test.width-1)
 				if b.OnBase(claim) || b.Charge(claim) != nil {
 					t.Errorf("%s: value %d gets no slice on morning %d", test.name, value, first)
 					break

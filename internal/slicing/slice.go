@@ -103,6 +103,16 @@ func (s Slice) Ranges() (ranges []Range) {
 	return ranges
 }
 
+// Spans returns how many nodes of Counters a charge on the slice adds to.
+func (s Slice) Spans() (count int) {
+	for _, r := range s.Ranges() {
+		for range r.spans() {
+			count++
+		}
+	}
+	return count
+}
+
 func (s Slice) cutNumber() (number uint32, rest Slice) {
 	long, size := binary.Uvarint([]byte(s[:min(len(s), binary.MaxVarintLen32)]))
 	if size <= 0 {

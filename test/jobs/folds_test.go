@@ -1,10 +1,15 @@
 package jobs
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/slicing"
 	"ration/internal/testing/clustertest"
 )
 
@@ -46,6 +51,39 @@ tables:
 	for _, failure := range verifiers(t, c.Cluster, "clinic", nil, append([]byte(answers), job.Raw...)) {
 		if failure != "" {
 			t.Error(failure)
+		}
+	}
+}
+
+func TestBothVerifiersAcceptChargesThatLostTheirSlices(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 60, schema.Immediate)
+	const jobs = 32
+	var answers []byte
+	for number := range jobs {
+		var ranges []string
+		for i := range slicing.MaxRanges {
+			from := 780 * i
+			ranges = append(ranges, fmt.Sprintf("cost BETWEEN %d AND %d", from, from+700))
+		}
+		request := count(days, "0.01")
+		request.From, request.To = days.First+day.Day(number), days.Last-day.Day(number%2)
+		request.SQL = "SELECT COUNT(*) FROM visits WHERE "+strings.Join(ranges, " OR ")
+		answers = append(answers, submit(t, cluster.Admin, fmt.Sprint(number), request, http.StatusOK).Body...)
+	}
+	var export bytes.Buffer
+	clustertest.Must(t, cluster.Admin.ExportAudit(t.Context(), "visits", &export))
+	if onBase := bytes.Count(export.Bytes(), []byte(`"on_base":true`)); onBase == 0 || onBase == jobs {
+		t.Fatalf("%d charges are on the base", onBase)
+	}
+	for _, failure := range verifiers(t, cluster, "visits", export.Bytes(), answers) {
+		if failure != "" {
+			t.Error(failure)
+		}
+	}
+	for _, failure := range verifiers(t, cluster, "visits", bytes.Replace(export.Bytes(), []byte(`,"on_base":true`), nil, 1), answers) {
+		if failure == "" {
+			t.Error("a verifier accepts a charge that was moved from the base to its slice")
 		}
 	}
 }

@@ -193,21 +193,31 @@ func TestDemandChoosesSharedTablesAndJobsWithoutReuseAreNoDemand(t *testing.T) {
 	ask := func(sql string, reuse bool) client.JobRequest {
 		return client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE " + sql, From: days.Last - 29, To: days.Last, Error: "100", Reuse: &reuse, Patience: new(0.0)}
 	}
+	var analysts []*client.Client
 	for i := range 16 {
 		token := apitypes.NewTokenText()
 		_, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: fmt.Sprint("analyst", i), Roles: []string{"analyst"}, Token: token})
 		clustertest.Must(t, err)
-		for j, request := range []client.JobRequest{
-			ask(fmt.Sprintf("facility = 'F%03d'", i+1), true), ask(fmt.Sprintf("region = 'R%02d'", i%12+1), false), ask(fmt.Sprintf("diagnosis = 'A%02d'", i), true),
-		} {
-			_, err := cluster.Admin.WithToken(token).SubmitRaw(t.Context(), fmt.Sprint(j), request, 0)
-			clustertest.Must(t, err)
-		}
+		analysts = append(analysts, cluster.Admin.WithToken(token))
 	}
 	cluster.Run("dataset", "shared-tables", "visits", "--forbid", "diagnosis", "--percent", "50")
 	cluster.Run("dataset", "policy", "visits", "--day-seconds", "3")
-	another := ask("facility = 'F123'", true)
-	awaitFree(t, cluster.Through(2), another)
+	another, round := ask("facility = 'F123'", true), 0
+	clustertest.Await(t, func() error { // demand lasts only a week of those days, so the analysts keep asking
+		for i, analyst := range analysts {
+			for j, request := range []client.JobRequest{
+				ask(fmt.Sprintf("facility = 'F%03d'", i+1), true), ask(fmt.Sprintf("region = 'R%02d'", i%12+1), false), ask(fmt.Sprintf("diagnosis = 'A%02d'", i), true),
+			} {
+				_, err := analyst.SubmitRaw(t.Context(), fmt.Sprint(round, "-", j), request, 0)
+				clustertest.Must(t, err)
+			}
+		}
+		round++
+		if quote := quoteOf(t, cluster.Through(2), another); !quote.FromSharedTables {
+			return fmt.Errorf("the quote is %+v", quote)
+		}
+		return nil
+	})
 	tables, err := cluster.Admin.SharedTables(t.Context(), "visits")
 	if err != nil || len(tables.SharedTables) != 1 || tables.SharedTables[0].Name != "count by facility" || tables.SharedTables[0].Source != "demand" {
 		t.Errorf("got %+v, %v", tables, err)
