@@ -154,7 +154,16 @@ func (d *Dataset) Gaps(days day.Range) []Gap {
 // HasExpectedSources reports whether a table is loaded on a day, by every source that is now expected to load it.
 func (d *Dataset) HasExpectedSources(table int, of day.Day) bool {
 	days := day.Range{First: of, Last: of}
-	return d.MissingDay(table, days) == nil && !slices.ContainsFunc(d.sourceGaps(days, d.expected), func(gap Gap) bool { return gap.Table == table })
+	for _, loaded := range d.eachDay(days) {
+		if d.expected != nil && !loaded.arrived.hasAll(d.expected.feeds) {
+			for i := range d.expected.list {
+				if e := &d.expected.list[i]; !loaded.arrived.has(e.feed) && e.Table == table && e.Days.Contains(of) {
+					return false
+				}
+			}
+		}
+	}
+	return d.MissingDay(table, days) == nil
 }
 
 func (d *Dataset) sourceGaps(days day.Range, expected *expectations) (gaps []Gap) {
