@@ -1,6 +1,8 @@
 package bucket
 
 import (
+	"errors"
+	"maps"
 	"slices"
 
 	"ration/internal/day"
@@ -28,17 +30,22 @@ func (e *editor) ownersOf() (*owners, error) {
 	if e.part.owners != nil {
 		return e.part.owners, nil
 	}
-	found := new(owners)
-	for left := e.part.withRows; left != 0; left &= left - 1 {
-		open, err := e.day(left.first(e.part.run))
+	if err := errors.Join(e.readFile(), e.readAdditions()); err != nil {
+		return nil, err
+	}
+	all := slices.Concat(slices.Concat(slices.Collect(maps.Values(e.additions))...), slices.Concat(slices.Collect(maps.Values(e.part.changed))...))
+	if e.merged != nil {
+		merged, err := e.merged.Owners()
 		if err != nil {
 			return nil, err
 		}
-		for _, c := range open {
-			for position, number := range c.Patients {
-				found.patients.Add(int(number))
-				found.sources.Add(int(at(c.Sources, position)))
-			}
+		all = all.with(merged)
+	}
+	found := new(owners)
+	for _, c := range all {
+		for position, number := range c.Patients {
+			found.patients.Add(int(number))
+			found.sources.Add(int(at(c.Sources, position)))
 		}
 	}
 	e.part.owners = found

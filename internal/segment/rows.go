@@ -54,6 +54,20 @@ func (s *Segment) Rows(d day.Day) (Rows, error) {
 	return rows, nil
 }
 
+// Owners decodes only the patients and the sources, of all days.
+func (s *Segment) Owners() (Rows, error) {
+	count := s.Len(s.Days)
+	if count == 0 {
+		return Rows{}, nil
+	}
+	patients, patientsErr := s.planes(s.patients)
+	sources, sourcesErr := s.planes(s.labels[labelSource])
+	if err := cmp.Or(patientsErr, sourcesErr); err != nil {
+		return Rows{}, err
+	}
+	return Rows{Patients: patients.Get(0, count), Sources: sources.Get(0, count)}, nil
+}
+
 // storedRows is Rows as the planes hold them, with no list missing.
 type storedRows struct {
 	patients []uint32
