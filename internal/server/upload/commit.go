@@ -79,7 +79,7 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 	if err := s.countCopies(ctx, c); err != nil {
 		return reply, err
 	}
-	place, err := s.queue.wait(ctx, c.Dataset)
+	place, err := s.queue.wait(ctx, c.Dataset, segmentstore.IsLarge(c.load))
 	if err != nil {
 		return reply, err
 	}

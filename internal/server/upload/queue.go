@@ -36,6 +36,7 @@ type Queue struct {
 
 type queued struct {
 	id      uint64
+	isLarge bool
 	askedAt time.Time
 	woken   chan struct{} // gets a value when the place may have become the first
 }
@@ -44,6 +45,7 @@ type queueRequest struct {
 	Dataset uint32
 	Place   uint64
 	Leaves  bool
+	IsLarge bool
 	// CatalogVersion is the newest that a node has as it leaves. The next in the queue waits for it.
 	CatalogVersion uint64
 }
@@ -66,7 +68,7 @@ func NewQueue(self transport.NodeID, network catalog.Network, catalog *catalog.C
 	return q
 }
 
-// serve is the keeper's side. It adds a place that it doesn't know at the end.
+// serve is the keeper's side. It adds any place that it doesn't know.
 func (q *Queue) serve(ctx context.Context, request queueRequest) queueReply {
 	reply, woken := q.update(request)
 	if reply.IsFirst || request.Leaves {
@@ -88,7 +90,8 @@ func (q *Queue) update(request queueRequest) (_ queueReply, woken <-chan struct{
 	places := q.places[request.Dataset]
 	index := slices.IndexFunc(places, func(p *queued) bool { return p.id == request.Place })
 	if index < 0 {
-		index, places = len(places), append(places, &queued{id: request.Place, woken: make(chan struct{}, 1)})
+		index = entrance(places, request.IsLarge)
+		places = slices.Insert(places, index, &queued{id: request.Place, isLarge: request.IsLarge, woken: make(chan struct{}, 1)})
 	}
 	own := places[index]
 	own.askedAt = time.Now()
@@ -104,6 +107,21 @@ func (q *Queue) update(request queueRequest) (_ queueReply, woken <-chan struct{
 		}
 	}
 	return queueReply{len(places) > 0 && places[0] == own, q.lastVersion}, own.woken
+}
+
+// entrance returns where a load joins a queue. A small one passes all large ones but the first. So a
+// night's feeds wait for one part of a history and not for all, and a stream of them can't keep that part waiting.
+func entrance(places []*queued, isLarge bool) int {
+	large := 0
+	for index, p := range places {
+		if p.isLarge {
+			large++
+		}
+		if large == 2 && !isLarge {
+			return index
+		}
+	}
+	return len(places)
 }
 
 // ask puts a request to the keeper, which is the first node that is up. If the keeper is silent, the place counts as the first.
@@ -132,8 +150,8 @@ type place struct {
 }
 
 // wait returns once the caller may try a load of a dataset. The caller must leave the place.
-func (q *Queue) wait(ctx context.Context, dataset uint32) (place, error) {
-	p := place{queue: q, request: queueRequest{Dataset: dataset, Place: rand.Uint64()}}
+func (q *Queue) wait(ctx context.Context, dataset uint32, isLarge bool) (place, error) {
+	p := place{queue: q, request: queueRequest{Dataset: dataset, Place: rand.Uint64(), IsLarge: isLarge}}
 	for {
 		reply := q.ask(ctx, p.request)
 		if ctx.Err() != nil {

@@ -73,7 +73,7 @@ func (s *Service) withdraw(ctx context.Context, w withdrawal) error {
 }
 
 func (s *Service) decideWithdrawal(ctx context.Context, w withdrawal) (load catalog.Load, _ error) {
-	place, err := s.queue.wait(ctx, w.dataset)
+	place, err := s.queue.wait(ctx, w.dataset, false)
 	if err != nil {
 		return load, err
 	}

@@ -23,7 +23,8 @@ const (
 	routineDays = 62
 )
 
-func isLarge(load catalog.Load) bool { return load.Days.Len() > routineDays }
+// IsLarge reports whether a load covers more days than a night's would.
+func IsLarge(load catalog.Load) bool { return load.Days.Len() > routineDays }
 
 // steering is what the latest round of maintenance to begin wants on this node.
 type steering struct {
@@ -143,7 +144,7 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp
 	}
 	toFetch := missing
 	for _, dataset := range datasetsOf(view) {
-		if s.isGrowing(dataset) || slices.ContainsFunc(headOf(dataset).loads(dataset), isLarge) && !s.hasLostFiles(dataset) {
+		if s.isGrowing(dataset) || slices.ContainsFunc(headOf(dataset).loads(dataset), IsLarge) && !s.hasLostFiles(dataset) {
 			missing += len(bucketsOf(dataset))
 		}
 	}

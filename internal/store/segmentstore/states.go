@@ -177,7 +177,7 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 			return nil, files.ctx.Err()
 		}
 	}
-	err = s.work(files.ctx, isLarge(load), func() (err error) {
+	err = s.work(files.ctx, IsLarge(load), func() (err error) {
 		if after == nil {
 			after, err = before.Apply(applied, files)
 		}
@@ -192,7 +192,7 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 	s.states.mutex.Lock()
 	defer s.states.mutex.Unlock()
 	l.states[load.Version] = &recent[*bucket.State]{after, time.Now()}
-	if isLarge(load) { // such states share little memory
+	if IsLarge(load) { // such states share little memory
 		earlier := those(slices.Sorted(maps.Keys(l.states)), func(version uint64) bool { return version < load.Version })
 		for _, version := range earlier[:max(0, len(earlier)-mostEarlierStates)] {
 			delete(l.states, version)

@@ -70,7 +70,7 @@ func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.
 				if request.Data, err = json.Marshal(trialRequest{own, givesUp && lost[b] != nil}); err != nil {
 					return err
 				}
-				reply, err := s.tryBucket(ctx, p.keepers(b), request, isLarge(load))
+				reply, err := s.tryBucket(ctx, p.keepers(b), request, IsLarge(load))
 				if err != nil {
 					return err
 				}
@@ -174,7 +174,7 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	s.states.mutex.Unlock()
 	var after *bucket.State
 	trial = Trial{Hashes: b.hashes(), GivesUpFiles: asked.GivesUpFiles}
-	err = s.work(ctx, isLarge(load), func() (err error) {
+	err = s.work(ctx, IsLarge(load), func() (err error) {
 		files := s.filesOf(ctx, dataset, b, base, load)
 		if after, trial.Tallies, err = before.Try(applied, files); err == nil {
 			trial.Unreached, err = before.FindUnreached(withAllParcels(applied, load), anyParcels{files, &load})
