@@ -47,6 +47,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The store for segments](segment-store.md)
+- [Trying the store for segments, and the migration](trial-of-the-store.md)
 - [Scans of billions of rows, on many nodes](scans-at-scale.md)
 - [Erasing patients, days and datasets](erasure.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
