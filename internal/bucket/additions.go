@@ -9,8 +9,8 @@ import (
 	"ration/internal/segment"
 )
 
-// A history often comes in many loads, each with all days of other patients. Such a load needs none of the stored rows, so it
-// leaves them unread and puts its own beside them. That changes when a segment is written, and never what it holds.
+// A history often comes in many loads, each of which covers all days. Such a load puts its rows beside the stored ones, and doesn't
+// even read those unless it has some of their patients. That changes when a segment is written, and never what it holds.
 
 // An addition is rows that a run holds beside those of its file. It is immutable.
 type addition struct {
@@ -69,10 +69,19 @@ func (o *owners) with(source uint32, numbers [][]uint32) *owners {
 	return next
 }
 
+// addsBeside reports whether the load may leave its rows beside the stored ones. A night's loads are quicker to share their few days in memory.
+func (a *applier) addsBeside() bool {
+	return (a.load.Kind == Replace || !a.load.Kind.Folds()) && a.load.Days.Len() > day.RunDays
+}
+
+// extends reports whether a day has all rows of another that has some, and then more. It must have been made from that one.
+func (d openDay) extends(before openDay) bool {
+	return len(before) > 0 && len(d) > len(before) && d[:len(before)].len() == before.len()
+}
+
 // bystanders returns the owners of a run's rows if the load can neither remove any of those nor has to count them, and otherwise nil.
-// It is nil for a night's load too, which is quicker to read its few days.
 func (a *applier) bystanders(e *editor) *owners {
-	if a.load.Kind.Folds() && a.load.Kind != Replace || a.load.Days.Len() <= day.RunDays || e.part.withRows == 0 {
+	if !a.addsBeside() || e.part.withRows == 0 {
 		return nil
 	}
 	o, err := e.ownersOf()

@@ -8,7 +8,13 @@ import (
 	"ration/internal/segment"
 )
 
-func TestAHistoryInPartsReadsNoSegmentAgain(t *testing.T) {
+func TestAHistoryInPartsWritesNoSegmentAgain(t *testing.T) {
+	t.Run("other patients", func(t *testing.T) { loadInParts(t, 10) })
+	t.Run("shared patients", func(t *testing.T) { loadInParts(t, 5) })
+}
+
+// loadInParts gives each part ten patients, whose numbers start a stride after the last part's.
+func loadInParts(t *testing.T, stride int) {
 	const parts, days = 12, 100
 	dataset, files := newDataset(100, 14), newFiles()
 	lazy, eager := Empty(allHashes), Empty(allHashes)
@@ -16,7 +22,7 @@ func TestAHistoryInPartsReadsNoSegmentAgain(t *testing.T) {
 		for _, table := range dataset.Tables {
 			var rows []DayRows
 			for of := range days {
-				rows = append(rows, visitsOf(day.Day(of), hashOf(10*part+of%10)))
+				rows = append(rows, visitsOf(day.Day(of), hashOf(stride*part+of%10)))
 			}
 			load := loadOf(table, Replace, files, rows...)
 			load.Source = uint32(1 + part)
@@ -25,7 +31,7 @@ func TestAHistoryInPartsReadsNoSegmentAgain(t *testing.T) {
 			before, readBytes := lazy, files.readBytes
 			lazy, _ = try(t, lazy, load, files)
 			lazy = must(lazy.Unburden(files))
-			if read := files.readBytes - readBytes; part > 1 && read != len(files.files[load.Parcels[0].Name]) {
+			if read := files.readBytes - readBytes; stride == 10 && part > 1 && read != len(files.files[load.Parcels[0].Name]) {
 				t.Errorf("part %d read %d bytes, which is more than its parcel", part, read)
 			}
 			for key, stored := range before.parts {

@@ -207,7 +207,10 @@ func (a *applier) storeRun(admitted admittedRun) error {
 		if a.tallies != nil && a.load.Kind == Replace {
 			tally.Unnamed = before.countUnnamed()
 		}
-		if after, changed := a.chooser.choose(before, rows, numbers[i], tally); changed {
+		switch after, changed := a.chooser.choose(before, rows, numbers[i], tally); {
+		case changed && a.addsBeside() && after.extends(before):
+			e.add(rows.Day, after[len(before):])
+		case changed:
 			e.set(rows.Day, before, after)
 		}
 		if a.load.Kind == Adopt && !rows.isListed {
