@@ -36,3 +36,13 @@ These were 8% of the cohort mix's jobs, and 35% of its work on a bucket of 126 m
 
 Reading ahead and the first page of marks held against the code, by reading alone. One doubt is open. The 160 ns for a patient-day were measured when every row missed the cache, so that the misses overlapped.
 A row that alone passes now misses by itself, and [a cohort query](patients-executor.md) pays 500 ns for such a read. `bench/rowtime` has not yet timed that row.
+
+**The doubt was right.** One row in 1,024 that counted, with a cold line, added 163 to 227 ns with 64 groups, and 366 to 446 ns with 512. So the first page of marks (commit dbed47f2) was priced too low, and is gone.
+Paying 500 ns would have doubled these jobs' delays under a real cap, which is more than the scan had gained. This rule replaces it:
+
+**Rows that count wait in a queue.** Every row is written to the queue's next place, and only a row that counts moves that place on. When the queue has passed a random length, and at the end, its marks are set together. Each batch starts with 32 dummy entries, which add 0 at random places.
+
+1. A row's own work is one write to the queue, which is in the nearest cache, by the same instructions whether or not it counts.
+2. A row that counts adds one entry to a batch that has at least 32 other reads of memory. Those reads overlap, so it adds the time between two reads, and not a whole read's wait. A patient-day's other rows lead to the same cache line. `BenchmarkAQueuedMark` measures this against the 160 ns that are paid.
+3. A batch's length is drawn afresh from 256 to 511 entries. So a row raises the chance of another batch by at most 1 in 256, and a batch's dummies take about 1 µs, which is 4 ns for that row. Every row pays at least 7.
+4. The last batch is set before the scan's delay begins.
