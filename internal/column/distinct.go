@@ -52,7 +52,7 @@ func (c *compiler) newDistinct(t *tally, s slots) counter {
 		measure:  t.measures[Count],
 		cells:    s.allCells(),
 		slots:    slices.Concat(c.masked(number{high}, s.mask), c.masked(s.number, c.present)),
-		patients: c.markedPatients(s.mask),
+		patients: c.masked(c.patientPlanes(), c.present),
 	}
 }
 

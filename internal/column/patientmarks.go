@@ -7,36 +7,21 @@ import (
 )
 
 // patientMarks has a bit for each patient and group. A patient's bits share a cache line, so all
-// of a patient's rows that count lead to one place. See markedPatients for the others.
+// of a patient's rows lead to one place.
 type patientMarks struct {
 	seen      []uint64 // bit patient<<groupBits + group
 	used      int      // the words of seen in which a patient can have a bit
 	groupBits uint
-	warm      int // the words of seen that are kept in the cache
 	warmer    warmer
+	queue     *markQueue // nil if the marks are few enough to be kept in the cache
 }
-
-// nearMarkBits numbers the marks of a table's first page.
-const nearMarkBits = 15
 
 func newPatientMarks(groups int, patients uint32) *patientMarks {
 	m := &patientMarks{seen: resident[uint64](markWords(groups, patients)), groupBits: uint(bits.Len(uint(groups - 1)))}
-	m.used, m.warm = ceilingDivide(int(patients)<<m.groupBits, 64), len(m.seen)
-	if groups > mostWarmGroups {
-		m.warm = min(m.warm, (1<<nearMarkBits+mostMarkedGroups)/64)
+	if m.used = ceilingDivide(int(patients)<<m.groupBits, 64); groups > mostWarmGroups {
+		m.queue = newMarkQueue(m.seen)
 	}
 	return m
-}
-
-// markedPatients returns each row's patient. If the marks are too many for the cache, a row that doesn't count is given a
-// patient of the first page, which stays there. journal/scans-at-scale.md argues that the price of time covers that.
-func (c *compiler) markedPatients(counts wire) []maskedOperand {
-	planes := c.patientPlanes()
-	near := len(planes)
-	if c.groups > mostWarmGroups && c.groups <= mostMarkedGroups {
-		near = min(near, nearMarkBits-bits.Len(uint(c.groups-1)))
-	}
-	return slices.Concat(c.masked(planes[:near], c.present), c.masked(planes[near:], c.and(counts, c.present)))
 }
 
 // markWords leaves room for every number that the patients' planes can spell. A row that
@@ -48,6 +33,15 @@ func markWords(groups int, patients uint32) int {
 func (m *patientMarks) add(patients, lanes []uint32, cells []int32, offset uint32) {
 	seen, groupBits := m.seen, m.groupBits&63
 	patients = patients[:len(lanes)]
+	if q := m.queue; q != nil {
+		length := q.length
+		for i, lane := range lanes {
+			tag := uint64(tagOf(lane, cells, offset))
+			q.entries[length%queueRoom], length = uint64(patients[i])<<groupBits<<1+tag, length+uint(tag&1)
+		}
+		q.reach(length)
+		return
+	}
 	for i, lane := range lanes {
 		tag := uint64(tagOf(lane, cells, offset))
 		bit := uint64(patients[i])<<groupBits + tag>>1
@@ -55,13 +49,20 @@ func (m *patientMarks) add(patients, lanes []uint32, cells []int32, offset uint3
 	}
 }
 
-func (m *patientMarks) keepWarm() { m.warmer.keepWarm(m.seen[:m.warm]) }
+func (m *patientMarks) keepWarm() {
+	if m.queue == nil {
+		m.warmer.keepWarm(m.seen)
+	}
+}
 
 // finish counts the set bits at each of a cache line's 512 positions. It adds every eighth bit of a word
 // at once, in bytes, which it empties before they can overflow.
 func (m *patientMarks) finish(cells []Cell, proceed func() bool) bool {
 	const lineWords = mostMarkedGroups / 64
 	const everyEighth, wordsPerRound, roundsPerPause = 0x0101010101010101, lineWords * math.MaxUint8, 32
+	if m.queue != nil {
+		m.queue.flush()
+	}
 	var counts [mostMarkedGroups]uint64
 	for round := 0; round*wordsPerRound < m.used; round++ {
 		if round%roundsPerPause == 0 && !proceed() {
@@ -111,8 +112,7 @@ func (c *compiler) newMarkCounter(t *tally, keys []digit) counter {
 		g := c.grouping(d.Key)
 		cell, counts = c.addTimes(cell, g.group, uint64(d.stride)), c.and(counts, g.found)
 	}
-	low := c.masked(slices.Concat(number{counts}, cell.resized(groupBits)), c.present)
-	return &markCounter{measure: t.measures[Count], lanes: slices.Concat(low, c.markedPatients(counts))}
+	return &markCounter{measure: t.measures[Count], lanes: c.masked(slices.Concat(number{counts}, cell.resized(groupBits), c.patientPlanes()), c.present)}
 }
 
 func (m *markCounter) add(w *worker, t *totals) {
@@ -122,11 +122,20 @@ func (m *markCounter) add(w *worker, t *totals) {
 	for first := 0; first < w.chunks*chunkRows; first += stepRows {
 		lanes := w.lanes[:min(stepRows, w.chunks*chunkRows-first)]
 		w.kernels.deal(&w.dealt[0], first/chunkRows, lanes)
-		w.whileFetching(first, len(lanes), func(row int) { setMarks(marks.seen, lanes[row:row+fetchRows], uint64(t.offset)) })
+		w.whileFetching(first, len(lanes), func(row int) { marks.set(lanes[row:row+fetchRows], uint64(t.offset)) })
 	}
 }
 
-func setMarks(seen []uint64, lanes []uint32, offset uint64) {
+func (m *patientMarks) set(lanes []uint32, offset uint64) {
+	if q := m.queue; q != nil {
+		length := q.length
+		for _, lane := range lanes {
+			q.entries[length%queueRoom], length = uint64(lane)+offset<<1, length+uint(lane&1)
+		}
+		q.reach(length)
+		return
+	}
+	seen := m.seen
 	for _, lane := range lanes {
 		bit := uint64(lane>>1) + offset
 		seen[bit/64] |= uint64(lane&1) << (bit % 64)
