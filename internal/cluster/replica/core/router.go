@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	unreachableTicks = 20      // of searching in vain
-	slowSearchTicks  = 4       // between rounds of questions after that
-	maxWaitingBytes  = 4 << 20 // of one group's messages during a search
+	unreachableTicks = 20 // of searching in vain
+	slowSearchTicks  = 4  // between rounds of questions after that
+	// widestSearch bounds a round of questions to any nodes. If every node asked every other about each
+	// shard that is electing, a large cluster would have no time left to elect.
+	widestSearch    = 32
+	maxWaitingBytes = 4 << 20 // of one group's messages during a search
 )
 
 // Router takes messages to the groups' leaders. It needs no disk, so a node
@@ -146,7 +149,7 @@ func (r *Router) Tick() {
 		}
 		// A new leader announces itself to those who have asked.
 		if route.searchTicks%unreachableTicks == unreachableTicks/2 {
-			r.askEach(route, r.nodes()) // a group stays on its old nodes until the wanted ones have joined it
+			r.askEach(route, r.someNodes(route.searchTicks/unreachableTicks)) // a group stays on its old nodes until the wanted ones have joined it
 		} else if route.searchTicks%2 == 0 && route.searchTicks < unreachableTicks || route.searchTicks%slowSearchTicks == 0 {
 			r.ask(route)
 		}
@@ -253,6 +256,15 @@ func (r *Router) search(route *route) {
 		route.leader, route.searchTicks = 0, 0
 	}
 	r.ask(route)
+}
+
+// someNodes returns a part of all nodes, and in the next round the next part.
+func (r *Router) someNodes(round int) []NodeID {
+	parts := slices.Collect(slices.Chunk(r.nodes(), widestSearch))
+	if len(parts) == 0 {
+		return nil
+	}
+	return parts[round%len(parts)]
 }
 
 func (r *Router) ask(route *route) { r.askEach(route, r.placement[route.group]) }

@@ -101,3 +101,25 @@ func TestRouterKeepsALeaderBehindABrokenLinkOnlyWhileItAnswers(t *testing.T) {
 		t.Fatal("a leader that has stopped answering counts as reachable")
 	}
 }
+
+func TestALongSearchReachesEveryNodeOfALargeClusterAFewAtATime(t *testing.T) {
+	var nodes []NodeID
+	for node := range NodeID(200) {
+		nodes = append(nodes, node+1)
+	}
+	sent, asked := new(recorder), map[string]bool{}
+	router := NewRouter(1000, sent, Placement{0: {1, 2}}, func() []NodeID { return nodes }, func(GroupID) {})
+	router.Leader(0)
+	for range 10 * unreachableTicks {
+		sent.lines = nil
+		if router.Tick(); len(sent.lines) > widestSearch {
+			t.Fatalf("%d nodes are asked at once", len(sent.lines))
+		}
+		for _, line := range sent.lines {
+			asked[line] = true
+		}
+	}
+	if len(asked) != len(nodes) {
+		t.Errorf("%d nodes were asked", len(asked))
+	}
+}
