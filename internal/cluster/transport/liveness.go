@@ -119,11 +119,11 @@ func (t *Transport) monitor() {
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
 	var peers []*peer
-	for beats := 0; ; {
+	for {
 		beaten := false
 		select {
 		case <-ticker.C:
-			beaten, beats = true, beats+1
+			beaten, t.beats = true, t.beats+1
 		case <-t.changed:
 		case <-t.ctx.Done():
 			return
@@ -140,7 +140,7 @@ func (t *Transport) monitor() {
 			}
 			p.report(watchers, silenceWatchers)
 		}
-		if beaten && beats%compareBeats == 0 {
+		if beaten && t.beats%compareBeats == 0 {
 			t.compareLateness(peers)
 		}
 	}

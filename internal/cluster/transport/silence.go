@@ -4,6 +4,8 @@ package transport
 // found that out for itself, a job would wait once for every part and every lost node that it
 // meets. So the first to miss a node warns all the others, and each part asks Silent.
 
+const warningBeats = 20
+
 // Silent is true from when a node has owed a sign of life for half a second, or is not Up, until it
 // is heard again. Work that another node can do should then move there. Only a fault makes a node silent.
 func (t *Transport) Silent(node NodeID) bool {
@@ -24,8 +26,13 @@ func (t *Transport) OnSilent(watcher func(node NodeID)) {
 // That is later than OnSilent if there was a warning, and is for what a mistake would make dear. It must not block.
 func (t *Transport) OnQuiet(watcher func(node NodeID)) { t.onQuiet.Store(&watcher) }
 
-// warnOf tells the connected nodes that one has gone quiet.
+// warnOf tells the connected nodes that one has gone quiet. That takes a packet for each, so it is done
+// in at most one beat of every warningBeats. In an overload, many nodes can seem quiet again and again.
 func (t *Transport) warnOf(quiet NodeID) {
+	if t.beats != t.warnedAt && t.beats < t.warnedAt+warningBeats {
+		return
+	}
+	t.warnedAt = t.beats
 	for _, node := range t.Acquaintances() {
 		lane := t.peer(node).lanes[urgent]
 		if !t.Silent(node) && lane.newest() != nil {

@@ -84,6 +84,8 @@ type Transport struct {
 	servers  [256]atomic.Pointer[func(context.Context, NodeID, []byte) ([]byte, error)]
 	// lateness is this node's, and usualLateness the median of all nodes'. Both are nanoseconds.
 	lateness, usualLateness atomic.Int64
+	// Only the monitor uses these.
+	beats, warnedAt int
 
 	mutex           sync.RWMutex
 	addresses       map[NodeID]string
@@ -109,11 +111,12 @@ func New(config Config) (*Transport, error) {
 		}
 	}
 	t := &Transport{
-		config:  config,
-		self:    NodeID(self),
-		tls:     tlsConfig,
-		peers:   map[NodeID]*peer{},
-		changed: make(chan struct{}, 1),
+		config:   config,
+		self:     NodeID(self),
+		tls:      tlsConfig,
+		peers:    map[NodeID]*peer{},
+		changed:  make(chan struct{}, 1),
+		warnedAt: -warningBeats,
 	}
 	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol}, verifyProtocol
 	t.ctx, t.cancel = context.WithCancel(context.Background())
