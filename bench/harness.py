@@ -137,11 +137,11 @@ def write_trace(spec, seed=None):
     return path
 
 
-def replay(trace, environment, rows=0, clients=None, flags=()):
+def replay(trace, environment, rows=0, clients=None):
     """Returns the report of `ration bench`, also when one of its checks failed."""
     options = ["--rows", rows * setting("EXACT", 1), "--timeout", "30s", "--wait", setting("WAIT", "0s")]
     options += ["--clients", setting("CLIENTS", 0) if clients is None else clients]
-    command = pinned(ration(), "bench", trace, *options, *flags, "--json")
+    command = pinned(ration(), "bench", trace, *options, "--json")
     return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE).stdout)
 
 
