@@ -66,3 +66,26 @@ The bounds held, and so did the sum of the two limits on days. The reading found
 
 On a running node, 1,000 patients had a row only in the table of patients. Sixteen queries that would count them were all refused, among them outer joins, `NOT IN`, `EXCEPT` and scalar subqueries.
 Seven joins and counts of spans gave the exact numbers, without those patients. A steward could declare a shared table of either kind of table, which no job could use. That is now refused.
+
+## The time of a query of spans
+
+A program's shift *d* supposed that each of a patient's days could bring the dearest day's work. But a day with spans, joined to twelve months, is dear, and three years have only three such days.
+The executor already bounds a patient's time in two ways: *k*·*p* for *k* days, and a total *T*. A patient with *k* days has paid for a time of √(*n*·*k*)·*d*.
+The lesser of two numbers is at most the root of their product, so with a first cost *f* the time is at most *f* + √(*k*·*p*·*T*) ≤ √*k*·(*f* + √(*p*·*T*)). So *d* = (*f* + √(*p*·*T*))/√*n* is enough, and a job takes the lesser of that and the old shift.
+
+| Over three years, at ρ = 0.0001 | Jitter before | After |
+|---|---|---|
+| Members in each of 36 months | 308 ms | 85 ms |
+| A monthly rate of tests (analysis 13 of the manual) | 287 ms | 133 ms |
+| Member-months (analysis 15) | 91 ms | 50 ms |
+| Every month of every span | Refused | 610 ms |
+| The manual's first ten analyses | 25 to 45 ms | The same |
+
+## What was measured
+
+With 200,000 synthetic patients over three years, at ρ = 0.0001, visits by sex have an interval of ± 4,611 whether the sex comes from the visit or from a join to `patients`.
+Members by sex have ± 139, and 2.3 million member-months, beside a count of visits, ± 2,356.
+
+I wrote 30 measures in the manner of HEDIS, AHRQ and OHDSI, in the spellings that analysts use. At first 24 ran. Five more needed a series of a span's own months, the month of `AGE`, a timestamp under `LIKE`, a difference of timestamps, and `daterange`.
+One is still refused: `(ARRAY_AGG(code ORDER BY day))[1]`. So is a top-k over facility and diagnosis together, whose 111 million cells need a sparse result.
+Two of the 30 sample questions count the table of patients alone. They ran while that table had a nominal day, and now run only among members.
