@@ -59,10 +59,10 @@ func TestNoPatientMakesABatchGetFreshMemory(t *testing.T) {
 
 func TestTheShiftPaysForAFirstRowWhateverDaysThePatientHas(t *testing.T) {
 	t.Parallel()
-	p := price{nanoseconds: amount{perDay: 200}, vectors: 50, coldReads: 30}
-	for _, n := range []int{1, 20, 1000} {
+	for _, c := range []struct{ n, perDay, total int }{{1, 200, 200}, {20, 200, 4000}, {1000, 200, 200_000}, {1000, 90_000, 270_000}, {20, 90_000, 100_000}} {
+		p, n := price{nanoseconds: amount{int64(c.perDay), int64(c.total)}, vectors: 50, coldReads: 30}, c.n
 		for k := 1; k <= n; k++ {
-			takes := firstRunTime + 50*firstLoopTime + 30*coldTime + 200*k
+			takes := firstRunTime + 50*firstLoopTime + 30*coldTime + min(c.perDay*k, c.total)
 			if paid := math.Sqrt(float64(n*k)) * float64(p.shift(n)); paid < float64(takes) {
 				t.Fatalf("%d of %d days take %d ns, and pay for %.0f", k, n, takes, paid)
 			}

@@ -89,10 +89,12 @@ func (p *price) accesses(count, tableBytes int64) int64 {
 //
 // With a shift of d, each day is charged for n·d², so a patient with k days has paid for a time of √(n·k)·d.
 // They take at most first + k·perDay. If that is paid for at k = 1 and at k = n, it is at every k between.
+// They also take at most first + total, and the lesser of k·perDay and total is at most √(k·perDay·total). That is far less for spans.
 func (p *price) shift(n int) int64 {
 	first := float64(firstRunTime + p.vectors*firstLoopTime + p.coldReads*coldTime)
 	perDay, days := float64(p.nanoseconds.perDay), float64(max(1, n))
-	return int64(math.Ceil(max((first+perDay)/math.Sqrt(days), first/days+perDay) * marginPercent / 100))
+	byDay, byTotal := max((first+perDay)/math.Sqrt(days), first/days+perDay), (first+math.Sqrt(perDay*float64(p.nanoseconds.total)))/math.Sqrt(days)
+	return int64(math.Ceil(min(byDay, byTotal) * marginPercent / 100))
 }
 
 // loops adds loops over rows, each of which may fill a vector.

@@ -14,6 +14,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/segment"
 )
 
 // memberDays have three New Year's Days, and end within a year.
@@ -268,5 +269,24 @@ func TestQueriesThatNoDayCouldPayForAreRefused(t *testing.T) {
 	}
 	if _, err := Prepare(must(Parse(enrolled)), members, wardDays, hugeRho); err == nil {
 		t.Error("spans were read from a day in November")
+	}
+}
+
+func TestAPatientsRowWithANewerCodeIsLeftOut(t *testing.T) {
+	t.Parallel()
+	updated := *members.Tables[patientsTable]
+	updated.Columns = slices.Clone(updated.Columns)
+	updated.Columns[0].Values = []string{"a", "b", "x", "new"}
+	build := func(table *schema.Schema, of day.Day, values ...[]uint32) []*segment.Segment {
+		rows := segment.Rows{Patients: []uint32{1, 2, 3}, Sources: make([]uint32, 3), Values: values}
+		return []*segment.Segment{must(segment.Build(table, segment.Header{Table: table.Position, Days: day.Range{First: of, Last: of}, Patients: 8}, map[day.Day]segment.Rows{of: rows}))}
+	}
+	stored, zeros := make(cohort.Segments, len(members.Tables)), make([]uint32, 3)
+	stored[1], stored[patientsTable] = build(members.Tables[1], wardDays.First, zeros, zeros, zeros), build(&updated, day.Undated, []uint32{1, 3, 4}, zeros, zeros)
+	for where, want := range map[string]uint64{"TRUE": 3, "p.code IS NULL": 1, "p.code IS NOT NULL": 1, "p.code <> 'a'": 1} {
+		plan := planMembers("SELECT COUNT(*) FROM drugs JOIN patients p USING (patient_id) WHERE " + where)
+		if got := must(cohort.Run(members.Tables, plan.Program, stored)).Cells(0)[0].Low; got != want {
+			t.Errorf("%d rows have %s, want %d", got, where, want)
+		}
 	}
 }

@@ -108,7 +108,7 @@ func TestATableOfPatientsTakesEveryKindOfChange(t *testing.T) {
 	p.refuses("--correct", "load", "plan", p.file("patient_id,sex\n1,M\n"), "--table", "patients", "--append")
 
 	p.load("patients", "patient_id,sex\n1,M\n", "--correct")
-	p.expect(visitsBySex, `[["F",0],["M",3]]`)
+	p.expect(visitsBySex, `[["F",0],["M",3]]`) // and not the earlier answer again
 	p.load("patients", "patient_id,sex\n6,F\n", "--source", "north")
 	p.load("patients", "patient_id\n2\n", "--delete")
 	p.expect(visitsBySex, `[["F",1],["M",2]]`)
@@ -153,6 +153,11 @@ func TestEnrolmentCountsEachSpanOnceAndMembersWithNoEvent(t *testing.T) {
 		p.load("months", fmt.Sprintf("patient_id,month\n1,%s01\n1,%[1]s02\n7,%[1]s02\n", year), "--from", year+"-01-01", "--to", year+"-12-31")
 	}
 	p.expect("SELECT COUNT(*), COUNT(*) FILTER (WHERE month = '2026-02-01') FROM months", `[[6,2]]`)
+
+	p.Run("dataset", "retire", "plan", "--through", "2025-12-31", "--yes")
+	p.load("patients", "patient_id,sex\n4,F\n", "--correct")
+	p.load("enrolment", spans, "--from", "2026-01-01", "--to", "2026-12-31")
+	p.expect(membersBySex, `[["F",3],["M",1]]`, "--from", "2026-01-01", "--to", "2026-12-31")
 	p.audit()
 }
 
