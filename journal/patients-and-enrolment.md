@@ -20,7 +20,7 @@ It has at most one row for each patient, and no day. Nothing pays for that row b
 | The answer is PostgreSQL's. | The planner refuses a query in which a patient with no dated row could count, such as `patients LEFT JOIN visits`. Privacy does not rest on that refusal. |
 
 A patient who is only in this table has no kept day, and still takes a number in their bucket. They lose one [reserve](reserve-for-sizes.md), as a patient with one day does.
-Spreading a column takes time for each row, once for each time that a node opens the segment. No job pays for that. An analyst who can push the segment out of a node's memory can have it repeated, so the manual lists it as a limit.
+Spreading a column takes time for each row, and no job pays for that. The arrays stay with the segment's header for as long as the node has the file, so an analyst cannot have that work repeated. They take 4 bytes for each number and column, which no pool counts.
 
 | Option | Why not |
 |---|---|

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"ration/client"
 	"ration/internal/ingest"
@@ -27,9 +28,7 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 		return none, err
 	}
 	// A ticket has what is needed to hash IDs, and the cluster stores nothing for it.
-	table := described.Schema.Tables[0]
-	tomorrow := table.Day.Today() + 1 // today may be retired
-	ticket, err := cluster.BeginLoad(ctx, dataset, client.LoadRequest{Table: table.Name, From: &tomorrow, To: &tomorrow, SendsAllRows: true, IDRules: schema.OneFormIDRules})
+	ticket, err := cluster.BeginLoad(ctx, dataset, anyLoad(described))
 	if err != nil {
 		return none, err
 	}
@@ -46,4 +45,24 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 		return none, fmt.Errorf("%s: %w", path, err)
 	}
 	return cluster.Erase(ctx, dataset, request)
+}
+
+// anyLoad returns a request for which the cluster gives a ticket.
+func anyLoad(dataset client.Dataset) client.LoadRequest {
+	tables := dataset.Schema.Tables
+	table := tables[max(0, slices.IndexFunc(tables, func(table *schema.Schema) bool { return !table.HasSpans() }))]
+	first := table.Day.Today() + 1 // today may be retired
+	last := first
+	if table.HasSpans() { // whose load covers all loaded years
+		first = first.NewYear(0)
+		if loaded := dataset.Loaded; len(loaded) > 0 {
+			first = (loaded[0].From - 1).NewYear(1)
+			last = max(first, loaded[len(loaded)-1].To)
+		}
+	}
+	request := client.LoadRequest{Table: table.Name, SendsAllRows: true, IDRules: schema.OneFormIDRules}
+	if !table.IsUndated() {
+		request.From, request.To = &first, &last
+	}
+	return request
 }

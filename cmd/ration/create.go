@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -128,7 +129,7 @@ func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 	for _, number := range numbers {
 		for _, days := range exampleDays {
 			for _, halfWidth := range exampleErrors {
-				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared.Tables[0], days, halfWidth)
+				counts := declared.DayCap() / privacy.Rho(number) / countPrice(exampleTable(declared), days, halfWidth)
 				buys = append(buys, purchase{number, days, halfWidth, int64(counts)})
 			}
 		}
@@ -153,7 +154,7 @@ func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 	printTable(w, []string{"Cap", describeCap(declared)}, [][]string{{"Protects", declared.Unit.String()}, {"At most", describeWorstLoss(declared, nil)}})
 	counts := "counts"
 	if len(declared.Tables) > 1 {
-		counts += " of " + declared.Tables[0].Name
+		counts += " of " + exampleTable(declared).Name
 	}
 	fmt.Fprintf(w, "\nWith an equal share, each analyst can ask for about so many %s that include any one day, ever:\n", counts)
 	heading, perRow := []string{"ANALYSTS"}, len(exampleDays)*len(exampleErrors)
@@ -169,4 +170,9 @@ func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 	}
 	printTable(w, heading, rows)
 	fmt.Fprintln(w, "A column gives the days that a count adds together, and its 95% error. GROUP BY gives a whole table for about the price of one count.")
+}
+
+// exampleTable returns the first table whose rows can be counted alone.
+func exampleTable(declared *schema.Dataset) *schema.Schema {
+	return declared.Tables[max(0, slices.IndexFunc(declared.Tables, func(table *schema.Schema) bool { return !table.IsUndated() }))]
 }

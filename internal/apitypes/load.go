@@ -46,8 +46,8 @@ var LoadRefusals = map[string]int{
 
 // LoadRequest begins a load.
 type LoadRequest struct {
-	From         *day.Day       `json:"from" doc:"First day, included."`
-	To           *day.Day       `json:"to" doc:"Last day, included."`
+	From         *day.Day       `json:"from" doc:"First day, included. It is null for a table of patients, whose rows are uploaded under 0001-01-01."`
+	To           *day.Day       `json:"to" doc:"Last day, included. It is null for a table of patients."`
 	Table        string         `json:"table,omitempty" doc:"Needed if the dataset has several."`
 	Source       string         `json:"source,omitempty" doc:"Whose rows these are. The load then changes no other source's."`
 	Revision     *uint64        `json:"revision,omitempty" doc:"Of the schema under which the rows are coded, from an earlier ticket. Default: the newest."`

@@ -18,7 +18,7 @@ func (p *plan) addDay() (header string, err error) {
 		header, first.optional = "a table of patients has no day", true
 	} else if s.HasSpans() {
 		start, end := &s.Columns[s.Index(s.Day.Span.Start)], &s.Columns[s.Index(s.Day.Span.End)]
-		if known := (day.Range{First: day.Day(start.Min), Last: day.Day(min(start.Max, end.Max))}); known.Intersect(p.options.Days) != p.options.Days {
+		if known := (day.Range{First: day.Day(start.Min), Last: day.Day(min(start.Max, end.Max))}); known.Intersect(p.options.Days) != p.options.Days && !p.options.OnlyKeys {
 			return "", fmt.Errorf("the bounds of %s and %s allow only spans within %s; load no other day", start.Name, end.Name, known)
 		}
 		header = start.Sources()[0]

@@ -282,7 +282,7 @@ func TestAPatientsRowWithANewerCodeIsLeftOut(t *testing.T) {
 		return []*segment.Segment{must(segment.Build(table, segment.Header{Table: table.Position, Days: day.Range{First: of, Last: of}, Patients: 8}, map[day.Day]segment.Rows{of: rows}))}
 	}
 	stored, zeros := make(cohort.Segments, len(members.Tables)), make([]uint32, 3)
-	stored[1], stored[patientsTable] = build(members.Tables[1], wardDays.First, zeros, zeros, zeros), build(&updated, day.Undated, []uint32{1, 3, 4}, zeros, zeros)
+	stored[1], stored[patientsTable] = build(members.Tables[1], wardDays.First, zeros, zeros, zeros), build(&updated, day.Undated, []uint32{0, 2, 4}, zeros, zeros)
 	for where, want := range map[string]uint64{"TRUE": 3, "p.code IS NULL": 1, "p.code IS NOT NULL": 1, "p.code <> 'a'": 1} {
 		plan := planMembers("SELECT COUNT(*) FROM drugs JOIN patients p USING (patient_id) WHERE " + where)
 		if got := must(cohort.Run(members.Tables, plan.Program, stored)).Cells(0)[0].Low; got != want {

@@ -187,3 +187,26 @@ func TestALostTableOfPatientsIsNamedUntilItIsLoadedAgain(t *testing.T) {
 	p.expect(visitsBySex, `[["F",0],["M",3]]`)
 	p.AwaitHealthy()
 }
+
+func TestADatasetNeedsNoTableOfEvents(t *testing.T) {
+	t.Parallel()
+	const visits, patients = "  visits: {day: {column: day}, rows_per_day: 1, columns: {urgent: {type: boolean}}}\n", "  patients: {one_row_per: patient, columns: {sex: {type: category, values: [F, M]}}}\n"
+	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
+	p.Run("dataset", "create", p.file(strings.Replace(membersSchema, visits+patients, "", 1)))
+	p.load("enrolment", spans, bothYears...)
+	p.Run("erase", "plan", "--patients", p.file("patient_id\n3\n"))
+	p.Run("dataset", "update", p.file(strings.Replace(membersSchema, visits, "", 1)))
+	for source, sex := range []string{"F", "M"} { // which know the same patients
+		file := "patient_id,sex\n"
+		for patient := range 400 {
+			file += fmt.Sprintf("%d,%s\n", patient+1, sex)
+		}
+		p.load("patients", file, "--source", fmt.Sprint(source))
+	}
+	p.Run("erase", "plan", "--patients", p.file("patient_id\n4\n"))
+	p.expect(membersBySex, `[["F",2],["M",0]]`)
+	p.Run("dataset", "access", "plan", "--table", "enrolment", "--column", "first_day", "--nobody")
+	p.expect("SELECT COUNT(*) FROM enrolment", `[[3]]`)
+	p.refuses("no column", append([]string{"query", "--rho", "1", "SELECT COUNT(*) FROM enrolment WHERE plan = 1"}, bothYears...)...)
+	p.audit()
+}

@@ -73,6 +73,9 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	if t.Kind.GoesByKey() {
 		guarded.Displaced = max(guarded.Displaced, int64(tally.Changed+tally.Removed))
 	}
+	if t.load.IsUndated() { // a row is dropped only if its patient has one already, as from another source
+		guarded.Repeated, guarded.Dropped = guarded.Repeated+guarded.Dropped, 0
+	}
 	t.tallies[index] = t.tallies[index].Plus(guarded)
 	sum := &t.days[index]
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
