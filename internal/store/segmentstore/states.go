@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
@@ -35,6 +36,8 @@ type states struct {
 
 	mutex sync.Mutex // also guards the maps of each line
 	lines map[lineKey]*line
+
+	lists map[*bucket.State]fileList // which only maintenance uses
 }
 
 type bucketKey struct {
@@ -332,12 +335,37 @@ func (s *Store) pruneStates(view *catalog.View) (used []key) {
 		}
 	}
 	x.mutex.Unlock()
-	for state, dataset := range remaining {
-		for _, file := range state.Files() {
-			used = append(used, key{name: file.Name, dataset: dataset})
+	return x.filesOf(remaining)
+}
+
+// A fileList is the names of some of a dataset's files, one after another.
+type fileList struct {
+	dataset uint32
+	names   unique.Handle[string]
+}
+
+// filesOf returns the files that some states read, given the dataset of each. A night leaves
+// hundreds of states that read the same files, so each state is listed once, and each list read once.
+func (x *states) filesOf(datasets map[*bucket.State]uint32) (files []key) {
+	lists, distinct := map[*bucket.State]fileList{}, map[fileList]bool{}
+	for state, dataset := range datasets {
+		list, isKnown := x.lists[state]
+		if !isKnown {
+			var names []byte
+			for _, file := range state.Files() {
+				names = append(names, file.Name[:]...)
+			}
+			list = fileList{dataset, unique.Make(string(names))}
+		}
+		lists[state], distinct[list] = list, true
+	}
+	x.lists = lists
+	for list := range distinct {
+		for name := range slices.Chunk([]byte(list.names.Value()), len(bucket.Name{})) {
+			files = append(files, key{name: bucket.Name(name), dataset: list.dataset})
 		}
 	}
-	return used
+	return files
 }
 
 // forget drops what was derived for a bucket. No other node need have the files that deriving wrote, so if one is damaged they are all made again.
