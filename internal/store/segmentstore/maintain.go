@@ -17,6 +17,8 @@ const (
 	parallelFetches = 4
 	// leastRoundPause keeps a stream of loads from causing a round each.
 	leastRoundPause = 20 * time.Millisecond
+	// Where there are many files the pause is so many times as long as listing them took.
+	pausesPerSurvey = 8
 	// Each scrub reads this many bytes of files that were not read for limits.scrubAge.
 	scrubBytes = 128 << 20
 	// A night's loads come all the time, so a node stays healthy while they are merged. A load of more days than this is waited for.
@@ -49,7 +51,9 @@ func (s *Store) maintain() (pause time.Duration) {
 	ended := s.shelf.endedTasks()
 	view := s.view()
 	s.doubtSilentHolders()
+	began := time.Now()
 	surveys := s.surveyAll(view)
+	rest := min(max(leastRoundPause, pausesPerSurvey*time.Since(began)), s.limits.round/10)
 	wanted, status := map[key]bool{}, Status{Version: view.Version}
 	for _, v := range surveys {
 		for _, file := range v.wanted {
@@ -91,7 +95,7 @@ func (s *Store) maintain() (pause time.Duration) {
 	}
 	status.Missing, status.AwaitsMerge = s.countMissing(view, surveys, status.Missing > 0)
 	s.report.Store(&status)
-	if sleep(s.ctx, leastRoundPause) != nil || isDone && status.Missing+status.Surplus+condemned == 0 {
+	if sleep(s.ctx, rest) != nil || isDone && status.Missing+status.Surplus+condemned == 0 {
 		return s.limits.round
 	}
 	return s.limits.round / 10
