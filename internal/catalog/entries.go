@@ -10,6 +10,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"ration/internal/catalog/catalogpb"
 )
 
@@ -129,7 +131,21 @@ func (l entryLog) idAt(version uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeEntry(entries[0]).Id, nil
+	return idOf(entries[0]), nil
+}
+
+// idOf reads just the ID of an encoded entry. Every poll needs one, and an entry may have megabytes.
+func idOf(entry []byte) []byte {
+	const idField = 2
+	for {
+		field, _, size := protowire.ConsumeField(entry)
+		if size < 0 {
+			return nil
+		} else if field == idField {
+			return decodeEntry(entry[:size]).Id
+		}
+		entry = entry[size:]
+	}
 }
 
 func (l entryLog) last() *catalogpb.Entry { return decodeEntry(l.recent[len(l.recent)-1]) }

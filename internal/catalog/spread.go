@@ -139,7 +139,7 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 	for timeout := replyTimeout; ; {
 		asked := time.Now()
 		version := c.View().Version
-		reply, err := c.exchange(c.ctx, peer, timeout, &catalogpb.Exchange{Version: version})
+		reply, err := c.exchange(c.ctx, peer, timeout, encode(&catalogpb.Exchange{Version: version}))
 		if errors.Is(err, context.DeadlineExceeded) {
 			timeout *= 2
 			continue
@@ -173,7 +173,7 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 	return unknownAge
 }
 
-func (c *Catalog) exchange(ctx context.Context, peer transport.NodeID, timeout time.Duration, request *catalogpb.Exchange) (*catalogpb.Exchange, error) {
+func (c *Catalog) exchange(ctx context.Context, peer transport.NodeID, timeout time.Duration, request []byte) (*catalogpb.Exchange, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// A paused peer is known to be down long before the longer timeouts.
@@ -183,7 +183,7 @@ func (c *Catalog) exchange(ctx context.Context, peer transport.NodeID, timeout t
 		}
 		cancel()
 	}).Stop()
-	payload, err := c.config.Network.Call(ctx, peer, transport.Catalog, encode(request))
+	payload, err := c.config.Network.Call(ctx, peer, transport.Catalog, request)
 	if err != nil {
 		return nil, err
 	}
@@ -280,9 +280,10 @@ func (c *Catalog) announce(ctx context.Context, version uint64, nodes []transpor
 		return // the version is so old that it is no news
 	}
 	var calls sync.WaitGroup
+	encoded := encode(announcement)
 	for _, peer := range c.up(nodes) {
 		// A node that misses this polls within a second of being reachable.
-		calls.Go(func() { _, _ = c.exchange(ctx, peer, announceTimeout, announcement) })
+		calls.Go(func() { _, _ = c.exchange(ctx, peer, announceTimeout, encoded) })
 	}
 	calls.Wait()
 }
