@@ -66,3 +66,27 @@ One bit gets out. A hidden column's name in a comment changes whether an answer 
 
 The manual promises that no job which is *charged* after an erasure counts the patients, and says that shared tables stay. That is the right choice: ending them would have each day buy them again from the fifth of its cap that
 is left, so a few nightly opt-outs would use up every day. But an analyst got a new answer, with intervals, that a paid job would contradict. Such an answer now has a note.
+
+## Time in the cohort executor: nothing seen beyond the price, at a low power
+
+By reading, each step that one row can cause has a random place: a page, a batch, a slab, and the room for the fullest shelf. A sort's passes follow from domains. Rows and the delay count alike towards a slice and a stint of 5 ms.
+
+`bench/cohort-timing` then ran for 30 minutes on four clusters, each pinned to one core, with its data in memory. The machine's load average was 50 to 900 on 32 cores. The patient had 16 rows on every day that the limits allow.
+The four queries were a fold, a radix sort, binary searches and pairs, over 1, 14 and 364 days, with the patient passing alone or among 3,000 others. A case fails if |z| passes what its jobs paid for by 4.6.
+
+| Cluster | Cases | Pairs in each | Most by which \|z\| passed what was paid for |
+|---|---|---|---|
+| One node, a huge cap, the job's own time | 22 | 3,120 | 2.4 |
+| The same, the longest wait of another analyst's jobs | 16 | 2,247 | 1.4 |
+| Three nodes, (10, 10⁻⁷) | 2 | 1,448 | 0.8 |
+| One node with a planted spin of at least 500 ns for each kept row | 6 | 9,203 | 22.9, over 364 days |
+
+**The power.** The planted spin moved a year's job by 2,654 µs where 301 were paid for, and was caught. Over 14 days it moved 346 µs where 51 were paid for, which was just at the limit. Over one day, and by probes, it was not caught.
+Without it, a year's patient moved the radix sort by 163 µs and the searches by 458, where 301 and 655 were paid for. The medians are known to about ± 200 µs on one day, where 11 to 28 are paid for. So this rules out steps of a few hundred
+microseconds, and leaves smaller ones to `bench/patienttime`. Under the real cap the delay left ± 12 ms or more.
+
+**Telling rows from the delay.** The proof assumes that a second request cannot. So another run timed each of a second analyst's first 20 jobs, beside a job of pairs for which the patient is priced at 1.7 ms. In 3,795 pairs no position had |z| above 1.9.
+A probe took 4 ms on this machine, so that is a weak test, and it had no planted leak.
+
+**A false trail.** The 14 cases of one day together had z = −4.3, as if the patient made a job faster. Each case had only 32 texts, and a node keeps plans in slots by a hash, so the same texts probably always lost their slot.
+The benchmark now varies its texts. On three new clusters, 24 such cases of about 1,740 pairs together had z = +2.1 where 2.9 was paid for, and their spread was that of chance. Those runs took 3.5 minutes.

@@ -34,7 +34,7 @@ These were 8% of the cohort mix's jobs, and 35% of its work on a bucket of 126 m
 
 ## A second reading
 
-Reading ahead and the first page of marks held against the code, by reading alone. One doubt is open. The 160 ns for a patient-day were measured when every row missed the cache, so that the misses overlapped.
+Reading ahead and the first page of marks held against the code, by reading alone. One doubt is open. The 160 ns for a patient-day were set when every row missed the cache, so that the misses overlapped.
 A row that alone passes now misses by itself, and [a cohort query](patients-executor.md) pays 500 ns for such a read. `bench/rowtime` has not yet timed that row.
 
 **The doubt was right.** One row in 1,024 that counted, with a cold line, added 163 to 227 ns with 64 groups, and 366 to 446 ns with 512. So the first page of marks (commit dbed47f2) was priced too low, and is gone.
