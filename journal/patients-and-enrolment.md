@@ -67,6 +67,8 @@ The bounds held, and so did the sum of the two limits on days. The reading found
 On a running node, 1,000 patients had a row only in the table of patients. Sixteen queries that would count them were all refused, among them outer joins, `NOT IN`, `EXCEPT` and scalar subqueries.
 Seven joins and counts of spans gave the exact numbers, without those patients. A steward could declare a shared table of either kind of table, which no job could use. That is now refused.
 
+The lower shift holds too. The least jitter of the proof takes *n*·*d* for a whole patient, which is still at least their time. And *n*·*d*² still never falls as *n* grows, on which the noisy count for memory rests.
+
 ## The time of a query of spans
 
 A program's shift *d* supposed that each of a patient's days could bring the dearest day's work. But a day with spans, joined to twelve months, is dear, and three years have only three such days.

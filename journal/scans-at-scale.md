@@ -46,3 +46,5 @@ Paying 500 ns would have doubled these jobs' delays under a real cap, which is m
 2. A row that counts adds one entry to a batch that has at least 32 other reads of memory. Those reads overlap, so it adds the time between two reads, and not a whole read's wait. A patient-day's other rows lead to the same cache line. `BenchmarkAQueuedMark` measures this against the 160 ns that are paid.
 3. A batch's length is drawn afresh from 256 to 511 entries. So a row raises the chance of another batch by at most 1 in 256, and a batch's dummies take about 1 µs, which is 4 ns for that row. Every row pays at least 7.
 4. The last batch is set before the scan's delay begins.
+
+The queue's argument held on a second reading of its code. That reading repeated no measurement.
