@@ -18,3 +18,42 @@ The thresholds and their noise are as before. An empty bucket has no secret seed
 | Fix the buckets in the entry that creates the dataset | A second rule, and no help before a backfill of an existing dataset |
 | Cut by the stated size, and let areas open as patients arrive | 500,000 patients who come in many loads get 789,000 numbers, which is past the 750,000 at which a bucket is cut. The target would have 80 buckets. |
 | **Also size the first area for the stated patients** | 641,000 numbers and 40 buckets. Chosen |
+
+## Rows beside the segment
+
+A load of more than 28 days that removes nothing from a run leaves that run's segment as it is. Its rows become an *addition*: in memory at first, and in a file of the node's own once a bucket has a million such rows. The next checkpoint folds all additions into the segment.
+
+The load must still know which places each of its patients has left. So a run remembers the patients and the sources of its rows, in one bit each. If a day's patients are all strangers to the run, and the load can't remove any of its rows, nothing is read.
+
+**Why every copy still agrees.** A day's rows are a set, and a segment's bytes follow from that set. The rule decides each patient alone, so a stranger's verdict is the same on an empty day as on the full one. Additions are derived state, like all else after a checkpoint:
+no manifest names one, and a node that loses one derives it again. `history_test.go` now also sends parts of histories, and still compares a copy that never merges with one that does so at random.
+
+**What it shows.** A scan never reads an addition. It gets the same segment as before, built in memory or written first. Whether a load shares patients with earlier ones changes the time of its commit, which already followed its rows.
+
+| Option | Verdict |
+|---|---|
+| One load with many senders | Its catalog entry would list 460,000 parcels, and hospitals don't send their pasts on one day. |
+| Several segments for a run | Every scan would pay for it, and the number of segments would follow the rows. |
+| Tell strangers by the record of kept days | That is one for all tables, so a patient's labs always meet their visits. |
+| A mask of days for each table, run and patient | About 300 MB a bucket, against 35 MB for one bit |
+| **One bit for each table, run and patient** | Chosen |
+
+Checkpoints had the same fault. One followed every half second of quiet, so one could follow each part and write everything again. The quiet is now twice the last merge's time, up to 4 s, and under a stream of loads the wait is five times that time.
+The random part of the wait grows with it. The longest wait shows a merge's time five times as large, so one patient moves it by some tens of microseconds, and the random part is then at least half a second.
+
+### What I got wrong
+
+I expected the rows to be the cost. At ten years a part has only a few rows for each day and bucket, and the fixed costs were larger. These runs loaded 40 parts of three tables, 50 million rows in all, into one node on a very busy machine.
+
+| Build | Buckets | Processor time of the node | Its peak memory, with no limit set |
+|---|---|---|---|
+| Additions as a map of days (9a87c54d) | 40 | 1,729 s | 6.4 GB |
+| Additions as bytes, small lists sorted by comparing, and only three earlier states kept | 5 | 170 s | 1.8 GB |
+
+The two differ in their buckets too, so they don't show what each change gained. In the first, 27% of the time went to counting the unmerged rows of every run before each run. In the second it was still 21%, and a counter has since replaced it.
+
+## What is left
+
+- Parts that share patients with earlier ones write nothing again, but they read the runs that they meet. That work still grows with the square of the number of parts.
+- Commits are serial, and each has a cost for every day and bucket. So a few large parts load sooner than many small ones.
+- A job on many days of an unmerged history has it merged first. A stream of such jobs during a backfill brings the rewriting back.

@@ -16,6 +16,7 @@ type record struct {
 
 	first day.Run
 	runs  []*keptDays // from first on; nil until read
+	last  day.Run     // no later run has a mark
 	err   error       // the first failure to read, after which no verdict counts
 
 	// Room that is used again:
@@ -29,12 +30,14 @@ func newRecord(s *State, unit schema.Unit, loaded day.Range, files Files) *recor
 		return &record{unit: unit}
 	}
 	first, last := loaded.First.Run(), max(loaded.First, loaded.Last).Run()
+	recorded := first
 	for run := range s.kept {
-		first, last = min(first, run), max(last, run)
+		first, recorded = min(first, run), max(recorded, run)
 	}
+	last = max(last, recorded)
 	return &record{
 		state: s, files: files, unit: unit, limit: newDayLimit(unit),
-		first: first, runs: make([]*keptDays, last-first+1), marks: make([]marks, last-first+1),
+		first: first, last: recorded, runs: make([]*keptDays, last-first+1), marks: make([]marks, last-first+1),
 	}
 }
 
@@ -83,6 +86,7 @@ func (r *record) admit(run day.Run, visitors []visitor, everybody dayMask, allPa
 
 func (r *record) admitSorted(run day.Run, everybody dayMask) {
 	before := r.run(run)
+	r.last = max(r.last, run)
 	kept, doubted := make([]numberedMask, 0, len(r.sorted)), []numberedMask(nil)
 	for i := range r.sorted {
 		v := &r.sorted[i]
@@ -133,7 +137,7 @@ func (r *record) passing(run day.Run, v *visitor, known marks) (passes dayMask) 
 // It stops after a stretch of runs that repays a full debt more than it costs. Any debt reaches 0 somewhere in such a
 // stretch, so days beyond it change nothing. Only a patient who has been at the limit for years needs years of the record.
 func (r *record) gather(limit *dayLimit, number uint32, run, step day.Run) (furthest day.Run, marked int) {
-	for net := int64(0); net > -limit.size && uint(run+step-r.first) < uint(len(r.runs)); {
+	for net := int64(0); net > -limit.size && (step < 0 && run > r.first || step > 0 && run < r.last); {
 		run += step
 		days, known := run.Days(), r.run(run).of(number)
 		count := (known.kept | known.doubted).len()
