@@ -39,3 +39,39 @@ The hashes let somebody test a guess at the source's words or numbers. Those num
 
 The argument for privacy held. Five ways to a wrong answer were checked against the code, and it has none of them: a job's own limits, which apply over all groups; codes that were added between the two plans; labels
 from a lookup that is hidden; the intervals of picked rows; and percentiles. A mean that was cut to its bounds seemed to break the search for its count. It does not, since its interval is worked out from the cut value too.
+
+## Options
+
+| Need | Taken | Set aside |
+|---|---|---|
+| The numbers to work from | Those that the stored answer shows. It needs no new storage, and a restore has it. | Storing every noisy statistic beside each answer. A top ten could then be a source too, and so could variances. But it doubles the answer store, and a top ten of 70,000 codes would keep 70,000 numbers. |
+| Finding the source | The home's reply to the submission itself | A read before each job, which would add a round trip to every job that pays |
+| Telling that two queries agree | Their scans: filters and keys as sets of codes | Their words. `age > 17` and `age >= 18` would differ, and so would dbplyr's subqueries. |
+| Wider intervals for a picked mean | The least count that gives the interval shown. In the test they are within 2% of those from the true statistics, and never narrower. | Leaving means out |
+
+None of the others was built. Fingerprints cost a job 11 to 18 µs, on a machine at a load of 100, and nothing under `--reuse off`.
+
+One row has a slice and its whole answer has none, so the same ρ pays a little less for time and buys a little less noise. A job that gives ρ or ε for some rows therefore accepts 1% more noise. One that gives an error gets no such allowance.
+
+## What a second reader found
+
+They found no leak, and five ways to a wrong answer.
+
+| Way | Why it does not happen |
+|---|---|
+| With a job's own limits on a patient, `WHERE sex = 'F'` is not a row of `GROUP BY sex`. | Such a job runs a program, and those have no fingerprint. |
+| The source was planned before a column gained values. | The fingerprint covers every declared value of the table. |
+| Equal scans have other labels, perhaps from a hidden lookup. | Groups are matched by number, and the job's own plan labels them. |
+| Picked rows need wider intervals than the stored ones. | They are worked out again from the noise's scales. |
+| A shown mean or variance is rounded or clamped. | A mean is copied. Variances and percentiles have no excerpts. |
+
+## psql
+
+A session already ran the whole query for one that ends in `LIMIT`, unless noisy values picked the rows and either intervals or `ration.error` were set. It now always does, and works the top rows out itself.
+Under `ration.error` the whole query is asked at the smaller error that the top rows need. Either query first looks whether the analyst has paid for the other, so both orders pay once, also with reuse off.
+
+## What is left
+
+- A job that already waits is not answered by a whole answer that is paid for later.
+- The job must have all of the source's aggregates, and no others.
+- Cohorts have no excerpts outside psql, since a derived table's columns mean nothing outside its plan.

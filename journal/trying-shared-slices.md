@@ -37,3 +37,14 @@ Jobs on ranges or lists of values still have the lower limit.
   1,178 and 1,174 replies of `budget_exhausted`, and 1 and 4 days spent to the cap. `starved` still judges by a job's whole cost, so it misses a job that fits only by its slice.
 - `TestAnAnalystsCountersAreBounded` had been cut to one fold, which could not show that the count of ranges starts again. It has two again.
 - The planted second founding now removes two guards, and seed 57 catches it. Removing only the first guard failed no test in the replica packages, so one was added.
+
+## Later
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| The first estimate in a rush | It took the first level for granted, and the first step to see demand lowers that. In the simulator, none of 691 jobs of a rush ran by the time named, and none of 6 with only three analysts. | A job that only the first level allows is told no time, and to look again after the step. |
+| Lists and ranges lost their slices after about 4,000 values. | Only a single value had the higher limit. | Any slice of up to 16 spans has it. To add two million steps over three years then takes about 64,000 paid jobs (calculated). The loss is still for good. |
+| `starved` missed a job that fits only by its slice. | | It takes off what the receipts show that the slice saves. |
+
+In twelve rushes of 1 to 899 analysts, over 1 to 48 hours, 9 jobs are now told a time within 20 hours, and none of those ran by it. Nearly all the others are told that they will probably expire, and under 4% of 899 analysts' do run.
+On `weekly`, 52 of 64 ran within a step of their time. So a stated time is now rare, and still only an estimate.

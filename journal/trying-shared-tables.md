@@ -34,7 +34,7 @@ No attack was found that releases more than is charged. These were followed thro
 - **Sparing other tables' counters in a fold.** A day's spend adds up each column by itself, and a load moves no stored row of another table to another value.
 
 Two things follow from the design, and a steward should know them. A small limit does not bound what an analyst learns from free answers. And with no vault, a rollback that forgets purchases has them bought again with no analyst's help.
-One weakness was reasoned and not reproduced: a node that outlives such a rollback keeps its longer list of purchases until it restarts, and misses as many new ones.
+One weakness was reasoned and not reproduced: a node that outlives such a rollback keeps its longer list of purchases until it restarts, and misses as many new ones. A node now names its last purchase when it asks for more, and starts again if the shard has another in that place.
 
 ## A second reading of three fault tests
 
@@ -94,6 +94,6 @@ A week's count at one facility, beside 29 shared tables, on three nodes of four 
 
 So the aims of 3 ms and 10,000 are met, but not by this change. At a load of 72 the old code had 3.8 ms and 8,167. With the standard mix's uneven analysts, three runs each gave 9,126 to 9,377 before and 8,865 to 9,398 after. What limits that was not found.
 
-## Not built
+## Later
 
-A paid answer's top ten, or one of its rows, is still not free. Such an answer has other bytes than the one that was charged, so it needs a receipt that names its source without naming who paid, and a rule in both verifiers.
+[Excerpts](excerpts.md) make a paid answer's top ten free, and [six more mechanisms](trying-for-more-answers.md) were tried for the missed aims.

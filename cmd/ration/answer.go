@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/apitypes"
 )
 
 func addCSVFlag(command *cobra.Command) {
@@ -127,19 +128,11 @@ func printAnswerNotes(w io.Writer, job *client.Job, price *client.Price) {
 	case job.Reused:
 		fmt.Fprintf(w, "Job %s reused an earlier release, free.\n", job.ID)
 	case job.Charged > 0 && job.From != nil && job.To != nil:
-		fmt.Fprintf(w, "Job %s cost %s.\n", job.ID, describeCharge(job.Charged, *job.From, *job.To))
+		fmt.Fprintf(w, "Job %s cost %s.\n", job.ID, apitypes.DescribeCharge(job.Charged, *job.From, *job.To))
 	}
 	if price != nil {
-		fmt.Fprintf(w, "That is %s, charged on %s.\n", describeParts(*price), describeSlice(price.Slice))
+		fmt.Fprintln(w, printable(price.Sentence()))
 	}
-}
-
-func describeCharge(cost client.Rho, from, to client.Day) string {
-	days := client.Range{First: from, Last: to}
-	if from == to {
-		return fmt.Sprintf("ρ = %s on %s", cost, days)
-	}
-	return fmt.Sprintf("ρ = %s on each of %d days, %s", cost, days.Len(), days)
 }
 
 func isNoisy(job *client.Job, column int) bool {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"ration/client"
+	"ration/internal/apitypes"
 )
 
 // pricePatience is how long an answer that has arrived waits for the description of its price.
@@ -27,23 +27,6 @@ func priceOf(ctx context.Context, cluster *client.Client, job *client.Job) *clie
 	return &price
 }
 
-// percent writes a fraction to three digits, with no exponent.
-func percent(fraction float64) string {
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(100*fraction, 'g', 3, 64), 64)
-	return strconv.FormatFloat(rounded, 'f', -1, 64) + "%"
-}
-
-func describeParts(price client.Price) string {
-	return fmt.Sprintf("%s of your share and %s of a day's cap", percent(price.PartOfShare), percent(price.PartOfCap))
-}
-
-func describeSlice(slice *client.Slice) string {
-	if slice == nil {
-		return "all rows"
-	}
-	return printable(slice.Column + " " + slice.Values)
-}
-
 // printSlices writes the base and each column's largest counter, with the column's fullest values under it.
 func printSlices(w io.Writer, budget client.SliceBudget) {
 	if len(budget.Columns) == 0 {
@@ -51,7 +34,7 @@ func printSlices(w io.Writer, budget client.SliceBudget) {
 		return
 	}
 	amount := func(rho client.Rho) string {
-		return fmt.Sprintf("%s (%s)", rho, percent(float64(rho)/float64(budget.Cap)))
+		return fmt.Sprintf("%s (%s)", rho, apitypes.Percent(float64(rho)/float64(budget.Cap)))
 	}
 	rows := [][]string{{amount(budget.Base.OnFullestDay), amount(budget.Base.Largest), "the base: all rows"}}
 	for _, column := range budget.Columns {

@@ -144,10 +144,13 @@ func waitReporter(command *cobra.Command, cluster *client.Client, request client
 	return func(job *client.Job) {
 		if job.Reason != nil && job.Reason.Code != told {
 			told = job.Reason.Code
-			if quote, err := cluster.Quote(command.Context(), request); err == nil {
+			quote, err := cluster.Quote(command.Context(), request)
+			if err == nil {
 				job.Offer = quote.Offer
 			}
-			printWaiting(command.ErrOrStderr(), job)
+			if printWaiting(command.ErrOrStderr(), job); quote.Hint != "" {
+				fmt.Fprintln(command.ErrOrStderr(), printable(quote.Hint))
+			}
 		}
 	}
 }
@@ -183,29 +186,17 @@ func pointAt(sql string, position int) string {
 	return fmt.Sprintf("  %s\n  %s^\n", printable(string(text[start:end])), strings.Repeat(" ", at-start))
 }
 
-func describeOffer(offer *client.Offer) string {
-	var text string
-	switch {
-	case offer == nil:
-		return ""
-	case offer.Error != "":
-		text = fmt.Sprintf("These days can pay for --error %s now.\n", offer.Error)
-	case offer.Epsilon != "":
-		text = fmt.Sprintf("These days can pay up to --epsilon %s now.\n", offer.Epsilon)
-	case offer.Rho > 0:
-		text = fmt.Sprintf("These days can pay up to --rho %s now.\n", offer.Rho)
-	}
-	if free := offer.Free; free != nil {
-		for flag, amount := range map[string]string{"error": free.Error.String(), "epsilon": free.Epsilon.String(), "rho": free.Rho.String()} {
-			if amount != "" {
-				text += fmt.Sprintf("It is free with --%s %s.\n", flag, amount)
-			}
-		}
-	}
-	if offer.From != nil && offer.To != nil {
-		text += fmt.Sprintf("This cost would run now with --from %s --to %s.\n", offer.From, offer.To)
+func describeOffer(offer *client.Offer) (text string) {
+	for _, sentence := range offer.Sentences(func(field, value string) string { return "--" + field + " " + value }) {
+		text += sentence + "\n"
 	}
 	return text
+}
+
+func printQuote(w io.Writer, quote client.Quote) {
+	facts := quote.Facts()
+	printTable(w, facts[0], facts[1:])
+	fmt.Fprint(w, describeOffer(quote.Offer))
 }
 
 func newQuote() *cobra.Command {
@@ -228,56 +219,6 @@ func newQuote() *cobra.Command {
 		}
 		return printResult(command, quote, func(w io.Writer) { printQuote(w, quote) })
 	})
-}
-
-func printQuote(w io.Writer, quote client.Quote) {
-	var rows [][]string
-	if price := quote.Price; price.Cap > 0 { // a node of release 0.3.0 gives none
-		open := fmt.Sprintf("up to ρ = %s for you now, on these days and rows", quote.Available)
-		rows = [][]string{{"", describeParts(price)}, {"Slice", describeSlice(price.Slice)}, {"Open", open}}
-	}
-	for _, column := range quote.Errors {
-		accuracy := "depends on the size of each group"
-		if column.Error != nil {
-			accuracy = "± " + strconv.FormatFloat(*column.Error, 'f', -1, 64) + " (95%)"
-		}
-		rows = append(rows, []string{"Error", column.Column + ": " + accuracy})
-	}
-	wait := "it would not run now"
-	if quote.RunsNow {
-		wait = "none: it would run now"
-	}
-	rows = append(rows, []string{"Wait", wait})
-	if quote.RunsNow && !quote.Reused {
-		rows = append(rows, []string{"Left", describeLeft(quote.MoreLikeThis)})
-	}
-	if quote.Reason != nil {
-		rows = append(rows, []string{"Why", quote.Reason.Message})
-	}
-	if quote.NotFree != "" {
-		rows = append(rows, []string{"Not free", quote.NotFree})
-	}
-	if quote.Hint != "" {
-		rows = append(rows, []string{"Hint", quote.Hint})
-	}
-	for _, note := range quote.Notes {
-		rows = append(rows, []string{"Note", note})
-	}
-	cost := describeCharge(quote.Cost, quote.From, quote.To)
-	if quote.FromSharedTables {
-		cost = "free, as shared tables answer it. With --reuse=false: " + cost
-	} else if quote.Reused {
-		cost = "free, as an earlier release answers it. With --reuse=false: " + cost
-	}
-	printTable(w, []string{"Cost", cost}, rows)
-	fmt.Fprint(w, describeOffer(quote.Offer))
-}
-
-func describeLeft(jobs int64) string {
-	if jobs == 0 {
-		return "no more like this one: it takes most or all of what is open to you on these days now"
-	}
-	return fmt.Sprintf("about %d more like this one are open to you on these days now", jobs)
 }
 
 // numberFlag keeps a number's text, so that a cost loses no digit on its way.

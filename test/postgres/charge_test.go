@@ -173,3 +173,31 @@ func TestACancelledQueryPaysNothingAndCanBeSentAgain(t *testing.T) {
 	clustertest.Must(t, <-ended)
 	f.expectSpent("8000")
 }
+
+func TestAPriceCanBeRead(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
+	c, oneFacility := f.connect(1, "SET ration.rho = 1"), count+"AND facility = 'F001'"
+	shown := func(sql string) string {
+		t.Helper()
+		results, err := c.PgConn().Exec(t.Context(), sql).ReadAll()
+		clustertest.Must(t, err)
+		return fmt.Sprintf("%s", results[len(results)-1].Rows)
+	}
+	f.expect(c, oneFacility, "")
+	f.awaitNotice("of a day's cap, charged on facility F001.")
+	quote := shown("SET ration.rho = 8000; EXPLAIN " + oneFacility)
+	for _, want := range []string{"of your share", "would not run now", "All 200 values of facility", "can pay up to (SET ration.rho", "It is free with (SET ration.rho = '1')"} {
+		if !strings.Contains(quote, want) {
+			t.Errorf("the quote lacks %q: %s", want, quote)
+		}
+	}
+	f.expect(c, "SET ration.patience = 0;"+oneFacility, "53400")
+	f.awaitNotice("It is free with")
+	f.expectSpent("1")
+
+	f.Run("dataset", "shared-tables", "visits", "--declare", "count by sex", "--rho", "100")
+	if tables := shown("SHOW SHARED TABLES IN visits"); !strings.Contains(tables, "count by sex declared 100") {
+		t.Errorf("the shared tables are %s", tables)
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/schema"
 	"ration/internal/server/door/signon"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/upload"
@@ -25,7 +26,7 @@ import (
 
 // Jobs is the job service. Its errors are *apitypes.Error or *catalog.Error.
 type Jobs interface {
-	SharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error)
+	SharedTablesFor(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, hidden schema.Hidden) (apitypes.SharedTables, error)
 	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
 	RetryAtDoor(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration, refusal error) (pipeline.Outcome, error)
 	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)

@@ -34,33 +34,7 @@ func (s *Server) getSharedTables(c *call, _ none) (apitypes.SharedTables, error)
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
-	end, err := s.Admission.Read(c.context())
-	if err != nil {
-		return apitypes.SharedTables{}, err
-	}
-	defer end()
-	list, err := s.Jobs.SharedTables(c.context(), dataset)
-	if !c.user.Roles.Has(catalog.Steward) && !c.user.Roles.Has(catalog.Auditor) {
-		list.SharedTables = forAnalysts(list.SharedTables, dataset.Settings)
-	}
-	if hidden := c.hiddenIn(dataset); hidden != nil {
-		list.Forbidden = []string{}
-		list.SharedTables = slices.DeleteFunc(list.SharedTables, func(shown apitypes.SharedTable) bool {
-			shared, err := query.ParseSharedTable(shown.Name, dataset.Schema)
-			return err != nil || shared.HasHidden(hidden)
-		})
-	}
-	return list, err
-}
-
-// forAnalysts hides how often others have asked, and the shared tables that no job may use.
-func forAnalysts(all []apitypes.SharedTable, settings *budget.Settings) []apitypes.SharedTable {
-	for i := range all {
-		all[i].Jobs = 0
-	}
-	return slices.DeleteFunc(all, func(shown apitypes.SharedTable) bool {
-		return settings.GetReuse() != budget.Reuse_REUSE_ANYONE && shown.Source != "declared"
-	})
+	return s.Jobs.SharedTablesFor(c.context(), c.user, dataset, c.hiddenIn(dataset))
 }
 
 func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes.SharedTables, error) {
@@ -84,7 +58,7 @@ func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes
 	if err != nil {
 		return apitypes.SharedTables{}, err
 	}
-	return s.Jobs.SharedTables(c.context(), dataset)
+	return s.Jobs.SharedTablesFor(c.context(), c.user, dataset, nil)
 }
 
 func applySharing(dataset *schema.Dataset, settings *budget.Settings, change apitypes.SharingChange) error {

@@ -11,9 +11,9 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
-	"ration/internal/day"
 	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 	"ration/internal/shipping"
 	"ration/internal/store/segmentstore"
 )

@@ -38,7 +38,12 @@ func (s *session) commandOf(sql tokens) (command, error) {
 		return action(strings.ToUpper(verb), func() {}), nil
 	case "set":
 		return s.setCommand(rest)
+	case "explain":
+		return s.explainCommand(questionOf(forPlanner(rest)))
 	case "show":
+		if dataset, ok := rest.cut("shared", "tables", "in"); ok {
+			return s.sharedTablesCommand(dataset.at(0).Text), nil
+		}
 		return s.showCommand(rest)
 	case "reset":
 		return s.resetCommand("RESET", settingName(rest), false), nil

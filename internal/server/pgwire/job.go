@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,9 +20,6 @@ import (
 
 // waitStep is how long a session waits for a job before it looks whether its client is still there.
 const waitStep = 5 * time.Second
-
-var errNoCost = refuse(stateNotReady, "no cost is set, and no earlier answer makes this query free: "+
-	"first say what it may cost, as in SET ration.rho = 0.001, or set ration.epsilon or ration.error")
 
 func (s *session) jobCommand(q question) (command, error) {
 	described, err := s.Describe(s.request.ctx, q.sql)
@@ -97,20 +95,12 @@ func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 	return s.Jobs.AtLeastCost(s.request.ctx, request), nil
 }
 
-// checkFree asks for a quote. That stores nothing, so a tool that browses leaves no trail of refused jobs.
-func (s *session) checkFree(request apitypes.JobRequest) error {
-	quote, err := s.Jobs.Quote(s.request.ctx, s.user, request)
-	if err == nil && !quote.Reused {
-		err = errNoCost
-	}
-	return err
-}
-
 // runJob returns an answered job, or an error.
 func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (pipeline.Outcome, error) {
 	if request.ReuseOnly {
-		if err := s.checkFree(request); err != nil {
-			return pipeline.Outcome{}, err
+		// A quote stores nothing, so a tool that browses leaves no trail of refused jobs.
+		if quote, err := s.Jobs.Quote(s.request.ctx, s.user, request); err != nil || !quote.Reused {
+			return pipeline.Outcome{}, cmp.Or(err, noCost(quote))
 		}
 	}
 	if s.wanted.Err() != nil {
@@ -125,7 +115,7 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 		}
 	}
 	if err == nil && outcome.State == apitypes.Waiting {
-		s.notice("Job %s waits. %s", outcome.ID, outcome.Reason.Message)
+		s.notice("Job %s waits. %s%s", outcome.ID, outcome.Reason.Message, s.advice(request))
 		outcome, err = s.await(wanted, outcome.ID)
 	}
 	if err != nil || outcome.State == apitypes.Answered {
@@ -134,6 +124,9 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 	ended := &refusal{stateNoBudget, outcome.Reason.Message, "Reason: " + outcome.Reason.Code + ". Job " + outcome.ID + " is " + string(outcome.State) + "."}
 	if outcome.State == apitypes.Cancelled {
 		ended.state = stateCancelled
+	}
+	if outcome.State == apitypes.Refused {
+		ended.detail += s.advice(request)
 	}
 	if outcome.State != apitypes.Abandoned {
 		ended.detail += " Sending the query again makes a new job."
@@ -210,7 +203,7 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q que
 	case outcome.Repeated:
 		s.notice("Charged rho 0: job %s has already paid %v for this answer.", outcome.ID, outcome.Charged)
 	default:
-		s.notice("Charged rho %v on each day from %v to %v: job %s.", outcome.Charged, outcome.From, outcome.To, outcome.ID)
+		s.notice("Charged rho %v on each day from %v to %v: job %s. %s", outcome.Charged, outcome.From, outcome.To, outcome.ID, s.Jobs.PriceOf(outcome).Sentence())
 	}
 	for _, note := range answer.Notes {
 		s.notice("%s", note)

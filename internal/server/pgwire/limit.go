@@ -43,7 +43,7 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 	ctx, isLimited := s.request.ctx, q.whole != q.sql
 	limited, whole := request, request
 	if whole.SQL = q.whole; isLimited {
-		if err := s.checkFree(request); !errors.Is(err, errNoCost) {
+		if quote, err := s.Jobs.Quote(ctx, s.user, request); err != nil || quote.Reused {
 			return cut{request: request}, err // an earlier answer to the query as it is written will do
 		}
 	} else if limited.SQL += " LIMIT 1"; request.Error == "" || !q.isSorted {

@@ -27,6 +27,9 @@ type Outcome struct {
 	Answer []byte
 	// Repeated is set by SubmitUnnamed if an earlier request had the job decided, so that this one paid nothing.
 	Repeated bool
+
+	dataset *catalog.Dataset
+	claim   budget.Claim
 }
 
 // states gives each state of a job its name in the API.
@@ -83,7 +86,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		return Outcome{}, err
 	}
 	claim := stored.Claim
-	outcome := Outcome{Job: apitypes.Job{
+	outcome := Outcome{dataset: dataset, claim: claim, Job: apitypes.Job{
 		ID: stored.ID, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
 		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset.Settings),
 	}}

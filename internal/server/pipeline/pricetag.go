@@ -29,6 +29,11 @@ func (s *Service) Price(ctx context.Context, user *catalog.User, id string) (api
 	return s.Accounts.Price(dataset, stored.Claim), nil
 }
 
+// PriceOf is Price for a job that the caller has just been told of.
+func (s *Service) PriceOf(job Outcome) apitypes.Price {
+	return s.Accounts.Price(job.dataset, job.claim)
+}
+
 const hiddenCountersNote = "Analysts of this dataset are not shown what others have asked about, so this quote assumes that no value is fuller than those of its slice. " +
 	"The job may have more room than the quote says."
 

@@ -9,18 +9,50 @@ import (
 	"slices"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/schema"
 	"ration/internal/sharedtable"
 	"ration/internal/sharedtable/stock"
 )
 
 var errUnlisted = apitypes.Errorf(http.StatusServiceUnavailable, "no_majority", "A ledger shard did not list its shared tables in time. Try again.")
 
-// SharedTables describes a dataset's shared tables.
-func (s *Service) SharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error) {
+// SharedTablesFor describes those of a dataset's shared tables that a user may see.
+func (s *Service) SharedTablesFor(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, hidden schema.Hidden) (apitypes.SharedTables, error) {
+	end, err := s.Admission.Read(ctx)
+	if err != nil {
+		return apitypes.SharedTables{}, err
+	}
+	defer end()
+	list, err := s.sharedTables(ctx, dataset)
+	if !user.Roles.Has(catalog.Steward) && !user.Roles.Has(catalog.Auditor) {
+		list.SharedTables = forAnalysts(list.SharedTables, dataset.Settings)
+	}
+	if hidden != nil {
+		list.Forbidden = []string{}
+		list.SharedTables = slices.DeleteFunc(list.SharedTables, func(shown apitypes.SharedTable) bool {
+			shared, err := query.ParseSharedTable(shown.Name, dataset.Schema)
+			return err != nil || shared.HasHidden(hidden)
+		})
+	}
+	return list, err
+}
+
+// forAnalysts hides how often others have asked, and the shared tables that no job may use.
+func forAnalysts(all []apitypes.SharedTable, settings *budget.Settings) []apitypes.SharedTable {
+	for i := range all {
+		all[i].Jobs = 0
+	}
+	return slices.DeleteFunc(all, func(shown apitypes.SharedTable) bool {
+		return settings.GetReuse() != budget.Reuse_REUSE_ANYONE && shown.Source != "declared"
+	})
+}
+
+func (s *Service) sharedTables(ctx context.Context, dataset *catalog.Dataset) (apitypes.SharedTables, error) {
 	sharing, days := dataset.Settings.GetSharing(), dataset.LoadedDays()
 	list := apitypes.SharedTables{Percent: sharing.GetPercent(), Forbidden: append([]string{}, sharing.GetForbidden()...), SharedTables: []apitypes.SharedTable{}}
 	if !sharing.GetHasOrdered() {

@@ -283,7 +283,8 @@ function describeQuote(quote, edit) {
     ]),
     quote.runs_now && !quote.reused && quote.more_like_this === 0 && notice("warn", "This takes most or all of what is open to you on these days now. Another job like it would not run."),
     quote.reason && notice("warn", quote.reason.message, offerButtons(quote.offer, edit)),
-    quote.not_free && notice("info", `It is not free. ${quote.not_free}`, !quote.reason && offerButtons(quote.offer, edit)),
+    (quote.not_free || quote.offer?.free && !quote.reason) &&
+      notice("info", `It is not free. ${quote.not_free ?? "An earlier answer is less accurate than it asks."}`, !quote.reason && offerButtons(quote.offer, edit)),
     quote.hint && notice("info", quote.hint),
     (quote.notes ?? []).map((note) => notice("info", note)),
   ];

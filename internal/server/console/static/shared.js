@@ -16,7 +16,7 @@ export async function sharedCards(path, mayChange, signal) {
     shown = sharing;
     problem.replaceChildren();
     const drop = (name) => button("Drop", () => change({ drop: [name] }).catch(showFailure(problem)), { ariaLabel: `Drop ${name}` });
-    const row = (t) => [el("code", t.name), t.source, rough(t.rho), number(t.days), rough(t.spent), number(t.jobs), mayChange && t.source === "declared" && drop(t.name)];
+    const row = (t) => [el("code", t.name), t.source, rough(t.rho), number(t.days), rough(t.spent), t.jobs > 0 ? number(t.jobs) : "–", mayChange && t.source === "declared" && drop(t.name)];
     refill(list,
       table([["Shared table", "wide"], "Source", ["A day (ρ)", "number"], ["Days", "number"], ["Spent in all (ρ)", "number"], ["Jobs answered", "number"], ""],
         sharing.shared_tables.map(row), "No shared table is declared, and demand has chosen none."),
