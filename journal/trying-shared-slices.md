@@ -42,7 +42,7 @@ Jobs on ranges or lists of values still have the lower limit.
 
 | Fault | Cause | Rule now |
 |---|---|---|
-| The first estimate in a rush | It took the first level for granted, and the first step to see demand lowers that. In the simulator, none of 691 jobs of a rush ran by the time named, and none of 6 with only three analysts. | A job that only the first level allows is told no time, and to look again after the step. |
+| The first estimate in a rush | It took the first level for granted, and the first step to see demand lowers that. In the simulator, none of 691 jobs of a rush ran by the time named, and none of 6 with only three analysts. | A job that is judged by the first level is told no time, and to look again after the step. |
 | Lists and ranges lost their slices after about 4,000 values. | Only a single value had the higher limit. | Any slice of up to 16 spans has it. To add two million steps over three years then takes about 64,000 paid jobs (calculated). The loss is still for good. |
 | `starved` missed a job that fits only by its slice. | | It takes off what the receipts show that the slice saves. |
 

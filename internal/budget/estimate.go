@@ -6,7 +6,7 @@ import (
 	"ration/internal/privacy"
 )
 
-// stepsUnknown is the estimate of a claim that only the first level allows. The first step that sees demand sets
+// stepsUnknown is the estimate of a claim that is judged by the first level. The first step that sees demand sets
 // every level anew, and nobody can foresee how. It ranks after every estimate but "never".
 const stepsUnknown = math.MaxInt32 - 1
 
@@ -44,7 +44,7 @@ func (t *terms) estimate(r *run, i int, own *account) estimate {
 		return estimate{math.MaxInt32, byLevel}
 	}
 	steps := stepsFor(spent + needed - r.unlocked[i])
-	if t.advances && !byLevel && t.cost <= t.MaxAdvance() && r.levels[i] == t.cap/firstLevelParts {
+	if t.advances && t.cost <= t.MaxAdvance() && r.levels[i] == t.cap/firstLevelParts {
 		return estimate{steps: stepsUnknown}
 	}
 	if t.advances && !byLevel {
