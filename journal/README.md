@@ -36,6 +36,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Why two sides of a partition can both use an ID](one-id-two-sides.md)
 - [Who gets a free answer, and how that is recorded](free-answers.md)
 - [Working an answer out from a paid one](excerpts.md)
+- [Six tries for more answers](trying-for-more-answers.md)
 - [An archive for keys that come in no order](archive.md)
 - [Does the cluster still stop at ten million jobs?](long-history.md)
 - [Auditing a ledger that does not hold still](audit.md)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/internal/lab/synth"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -71,6 +72,19 @@ func TestWhatAPaidAnswerHoldsIsFree(t *testing.T) {
 		}
 	}
 
+	first := submit(t, other, "top", top, http.StatusOK)
+	for id := 1; id <= 3; id++ {
+		cluster.Kill(id)
+		cluster.Restart(id)
+		cluster.AwaitServing(id)
+	}
+	if retry := submit(t, other, "top", top, http.StatusOK); !bytes.Equal(retry.Body, first.Body) {
+		t.Errorf("after restarts a retry got %s, not %s", retry.Body, first.Body)
+	}
+	cluster.Run("dataset", "policy", "visits", "--limit", "grace=0")
+	submit(t, other, "barred", top, http.StatusUnprocessableEntity)
+	cluster.Run("dataset", "policy", "visits", "--limit", "grace=none")
+
 	// A job that asks for more is offered what there is.
 	for _, finer := range []client.JobRequest{requestOf(byRegion), top} {
 		finer.Rho = "0.5"
@@ -97,5 +111,11 @@ func TestWhatAPaidAnswerHoldsIsFree(t *testing.T) {
 		if i == 1 && run(cluster.Admin, "own", top).Charged != 0 {
 			t.Error("an excerpt of one's own answer pays")
 		}
+	}
+
+	cluster.Run("dataset", "policy", "visits", "--reuse", "anyone")
+	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 100, Seed: 2})
+	if run(cluster.Admin, "reloaded", oneRow).Charged == 0 {
+		t.Error("an excerpt is of the rows before a load")
 	}
 }
