@@ -1,6 +1,8 @@
 package policysim
 
 import (
+	"strings"
+
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/budget"
@@ -130,7 +132,14 @@ func (r *replay) arrive(index int) {
 		r.arriveUnderDPFN(index)
 		return
 	}
-	r.demand.Observe(job.Claim)
+	if r.cheapen(index) {
+		r.GrantedAt[index], r.Reused[index] = job.At, true
+		return
+	}
+	if !strings.Contains(trial, "once") || !unpaid[job.Claim] {
+		r.demand.Observe(job.Claim)
+	}
+	unpaid[job.Claim] = true
 	switch verdict := r.book.Grant(job.Claim); {
 	case verdict == nil:
 		r.grant(index, job.At)
@@ -157,6 +166,11 @@ func (r *replay) enqueue(index int) {
 
 func (r *replay) grant(index int, now float64) {
 	r.GrantedAt[index] = now
+	delete(unpaid, r.Jobs[index].Claim)
+	if done := granted[index]; done != nil {
+		done()
+		return
+	}
 	if key, reusable := r.release(&r.Jobs[index]); reusable {
 		r.released[key] = max(r.released[key], r.Jobs[index].Cost)
 	}
@@ -170,3 +184,5 @@ func (r *replay) release(job *Job) (key release, reusable bool) {
 	}
 	return key, job.question != 0 && scope != budget.Reuse_REUSE_OFF
 }
+
+var unpaid = map[budget.Claim]bool{}
