@@ -230,17 +230,3 @@ func (t *SharedTable) reach(measure int) float64 {
 }
 
 func (t *SharedTable) width() int64 { return int64(t.schema.Columns[t.summed].Size()) - 1 }
-
-// Union returns the shared table with the bands of two that have the same columns, or nil if they divide a category differently.
-func (t *SharedTable) Union(other *SharedTable) *SharedTable {
-	axes := slices.Clone(t.axes)
-	for i, a := range other.axes {
-		if t.schema.Columns[a.column].Numeric() {
-			axes[i] = bandedAxis(t.schema, a.column, slices.Concat(a.starts, axes[i].starts))
-		} else if a.name != axes[i].name {
-			return nil
-		}
-	}
-	union, _ := newSharedTable(t.schema, axes, t.summed, t.measures) // nil after an error
-	return union
-}

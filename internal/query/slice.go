@@ -33,20 +33,12 @@ func sliceOf(table *schema.Schema, scan *column.Scan) (narrowest slicing.Slice) 
 	}
 	steps := mostSliceSteps
 	codes := codesPassing(&column.Filter{Op: column.OpAnd, Children: []*column.Filter{scan.Where, measured}}, &steps)
-	var second slicing.Slice
 	for _, index := range slices.Sorted(maps.Keys(codes)) {
 		if index == column.DayColumn || len(codes[index]) == 0 {
 			continue
 		}
-		if slice := toSlice(table, index, codes[index]); crowdOf(table, slice) < crowdOf(table, narrowest) {
-			narrowest, second = slice, narrowest
-		} else if breadthOf(table, slice) < breadthOf(table, second) {
-			second = slice
-		}
-	}
-	if second != "" && breadthOf(table, narrowest) >= pairFrom {
-		if pair := pairOf(table, narrowest, second); breadthOf(table, pair) <= pairGain*breadthOf(table, narrowest) {
-			return pair
+		if slice := toSlice(table, index, codes[index]); breadthOf(table, slice) < breadthOf(table, narrowest) {
+			narrowest = slice
 		}
 	}
 	return narrowest
@@ -153,9 +145,6 @@ func breadthOf(table *schema.Schema, slice slicing.Slice) float64 {
 	if slice == "" {
 		return 1
 	}
-	if known, isPair := pairBreadths.Load(slice); isPair {
-		return known.(float64)
-	}
 	values := 0.0
 	for _, r := range slice.Ranges() {
 		values += float64(r.Last-r.First) + 1
@@ -197,10 +186,6 @@ func (p storedRows) bestSlice() slicing.Slice {
 // restrictTo has the scan test the slice by itself, whatever
 // its other filters are, so a mistake in finding a slice can give a wrong answer but never a leak.
 func (p storedRows) restrictTo(slice slicing.Slice) error {
-	if slice.Column() >= 1<<31 {
-		p.Slice = slice
-		return nil
-	}
 	if err := checkSlice(p.table, slice); err != nil {
 		return err
 	}

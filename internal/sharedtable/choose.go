@@ -4,10 +4,8 @@ package sharedtable
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 
 	"ration/internal/budget"
@@ -108,20 +106,6 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests 
 		byName[own.Name].requests = append(byName[own.Name].requests, question{Request: request, Question: asked, cells: own.Cells})
 	}
 	candidates := mostWanted(slices.Collect(maps.Values(byName)), mostCandidates)
-	var unionCells float64
-	if _, err := fmt.Sscanf(os.Getenv("TRIAL"), "unions:%g", &unionCells); err == nil {
-		for i, first := range candidates {
-			for _, other := range candidates[i+1:] {
-				if first.requests == nil || analystsOf(other.requests) < 2 || !first.shared.HasColumnsOf(other.shared) {
-					continue
-				}
-				union := first.shared.Union(other.shared)
-				if union != nil && !slices.ContainsFunc(slices.Concat(first.requests, other.requests), func(q question) bool { return float64(union.Cells) > unionCells*float64(q.cells) }) {
-					first.shared, first.requests, other.requests = union, append(first.requests, other.requests...), nil
-				}
-			}
-		}
-	}
 	// Bands at 18 and 65 also answer those who ask about children alone.
 	for _, coarse := range slices.Backward(candidates) {
 		for _, fine := range candidates {

@@ -1,8 +1,6 @@
 package policysim
 
 import (
-	"strings"
-
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/budget"
@@ -132,14 +130,7 @@ func (r *replay) arrive(index int) {
 		r.arriveUnderDPFN(index)
 		return
 	}
-	if r.cheapen(index) {
-		r.GrantedAt[index], r.Reused[index] = job.At, true
-		return
-	}
-	if !strings.Contains(trial, "once") || !unpaid[job.Claim] {
-		r.demand.Observe(job.Claim)
-	}
-	unpaid[job.Claim] = true
+	r.demand.Observe(job.Claim)
 	switch verdict := r.book.Grant(job.Claim); {
 	case verdict == nil:
 		r.grant(index, job.At)
@@ -166,11 +157,6 @@ func (r *replay) enqueue(index int) {
 
 func (r *replay) grant(index int, now float64) {
 	r.GrantedAt[index] = now
-	delete(unpaid, r.Jobs[index].Claim)
-	if done := granted[index]; done != nil {
-		done()
-		return
-	}
 	if key, reusable := r.release(&r.Jobs[index]); reusable {
 		r.released[key] = max(r.released[key], r.Jobs[index].Cost)
 	}
@@ -184,5 +170,3 @@ func (r *replay) release(job *Job) (key release, reusable bool) {
 	}
 	return key, job.question != 0 && scope != budget.Reuse_REUSE_OFF
 }
-
-var unpaid = map[budget.Claim]bool{}

@@ -23,8 +23,6 @@ type sharedTables struct {
 type tried struct {
 	plan   *query.Plan
 	isFree bool
-	// lacks is the part of the precision asked for that shared tables do not give.
-	lacks float64
 }
 
 // newSharedTables returns nil if a replay has none.
@@ -42,14 +40,10 @@ func (s *sharedTables) try(asked request) tried {
 	if known {
 		return found
 	}
-	found.lacks = 1
 	found.plan, _ = asked.plan(s.dataset) // Load has planned it
 	if question, days := found.plan.Question(s.dataset), found.plan.Days; question != nil && int(days.Last) < len(s.held) {
 		blend := question.Blend(s.held[days.First : days.Last+1])
 		found.isFree = blend != nil && blend.Suffices()
-		if blend != nil {
-			found.lacks = max(0.01, 1-1/blend.Shortfall())
-		}
 	}
 	s.today[asked] = found
 	return found
