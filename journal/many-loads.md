@@ -27,9 +27,29 @@ A shard that has missed forgotten loads is sent only each day's first load, last
 | Its file | 37 MB | 370 MB |
 | Its start | 1.5 s | 10.7 s |
 
+## Why the log is not compacted yet
+
+These rest on the log, and a compaction must keep each of them.
+
+| What | What it needs | Under a snapshot at version *V* |
+|---|---|---|
+| A pin | The loads after the oldest checkpoint, each day's last load, and the hash of the history at that load | The view has all of these, so a snapshot of the view is enough. The hash is a chain, and goes on from its last value. |
+| Deciding a load once | The outcome of every proposal, refusals too | A late copy of a commit may come at any time. Outcomes must stay, or tickets must expire before *V*. |
+| Guarded changes | The version at which each subject last changed | The group's machine folds these from the log, so the snapshot must hold them too. |
+| Detecting a rollback | The ID of the entry at any version that a peer may be at | Two histories that part before *V* can be told apart by a chained hash of IDs. But nobody could then find where they part, or salvage the loads of the lost one. |
+| A node that is far behind | Every entry since its version | It must be sent the snapshot, and must first prove that its own history is a prefix. The chained hash at its version is gone unless every ID is kept. |
+| The vault | A restore replays the shipped log | The snapshot must be shipped before any entry is dropped. |
+| An audit | Every change, with its author and time | An export could no longer list the loads before *V*. That is a promise to auditors, and not a cache. |
+
+So entries can't be deleted without giving up part of the audit and of the repair after a rollback. What is safe is a snapshot that only speeds up a start: the log stays the truth, and the snapshot names a version and that entry's ID, and is ignored if the log has another.
+It needs a format for the whole view, and is not built.
+
+A profile of the start showed that 30% of it listed every missing source of a day, only to learn whether there was one. Stopping at the first took five starts on one year's log from 11.2 s of processor time to 7.8 s, on a very busy machine.
+A quarter of the rest decodes the entries. Most of the remainder copies pages for versions that nobody will read.
+
 ## What is not solved
 
-A start still replays every entry, and a member of the catalog's group does so twice. The file keeps each load's list of parcels, at about 60 bytes a bucket. An audit export lists every load.
+A start still replays every entry, and a member of the catalog's group does so twice. The file keeps each load's list of parcels, at about 60 bytes a bucket. With 40 buckets and three tables, ten years of nights would take about 6 GB. An audit export lists every load.
 
 | Set aside | Why |
 |---|---|
