@@ -19,7 +19,7 @@ const (
 	firstPingBeats = 5
 	pingBeats      = 8  // between later pings
 	quietBeats     = 10 // of silence before the peer counts as silent
-	warnedBeats    = 2  // the same, after a warning
+	warnedBeats    = 3  // the same after a warning, of which the first may be cut short
 	downBeats      = 20 // of silence before the peer counts as down
 	hangUpBeats    = 80 // of silence before dialling anew, as TCP's retries grow minutes apart
 	// One connection can die while the others live, so each lane also owes a sign of life of its own.
@@ -42,6 +42,7 @@ type liveness struct {
 	// Only the monitor uses these.
 	idleBeats                    int // since something arrived
 	silentBeats                  int // 0 unless the peer owes us a sign of life
+	beatsWarned                  int // since a warning, if nothing has arrived
 	reportedDown, reportedSilent bool
 }
 
@@ -191,7 +192,7 @@ func (p *peer) beat() {
 		lane.beat(awaiting)
 	}
 	if p.heard.Swap(false) {
-		p.idleBeats, p.silentBeats = 0, 0
+		p.idleBeats, p.silentBeats, p.beatsWarned = 0, 0, 0
 		p.quiet.Store(false) // the last beat may have set it just after the peer was heard
 		if p.unanswered.Load() > streamBytes {
 			p.quickestLane().offer(frame{verb: verbPong})
@@ -210,7 +211,10 @@ func (p *peer) beat() {
 
 func (p *peer) followSilence() {
 	t := p.transport
-	if p.silentBeats >= quietBeats || p.warnedOf.Load() && p.silentBeats >= warnedBeats {
+	if p.warnedOf.Load() {
+		p.beatsWarned++
+	}
+	if p.silentBeats >= quietBeats || p.beatsWarned >= warnedBeats {
 		p.quiet.Store(true)
 		p.giveUpJobs()
 	}
