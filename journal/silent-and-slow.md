@@ -10,7 +10,7 @@ The transport says two things about each peer, and every part of a node asks it.
 
 | A peer is | When | Then |
 |---|---|---|
-| **silent** | It has owed a sign of life for 500 ms, or for 100 ms after another node has warned of that. A node that is down is silent too. | Its work moves at once, and it gets no more. |
+| **silent** | It has owed a sign of life for 500 ms, or for 100 ms after another node has warned of it. A node that is down is silent too. | Its work moves at once, and it gets no more. |
 | **slow** | It wakes from sleeps over twice as late as the median node, plus 8 ms. | It gets no new work that another node can do. Nothing moves. |
 
 ## Why this is safe
@@ -32,3 +32,13 @@ is already safe to repeat. The rules that do rest on a node's absence, such as t
 **Nothing about rows.** Silence depends on no row. A node's lateness is the time by which a sleeping goroutine overslept. Scans can add to that only by keeping
 cores busy, and a core's busy time is what a job's delay hides and its charge pays for. An analyst sees one bit of a mean of it, in the header that says that
 a node is busy. They could already measure the same lateness far better, by timing requests of their own.
+
+## Questions for separate machines
+
+On one machine all nodes share the cores and there is no tunnel, so these need 200 of them. Each variant is this code with one constant changed.
+
+1. When a zone loses power at 2,000 jobs/s, is any job refused, and is the slowest under 2 s?
+2. At 2,000 and 10,000 jobs/s, what do relays (`leastNodes`), the hub (`leastShardsForHub`) and reserves (`isBusy` in `tickReserves`) each gain in the p99 and the peak?
+3. Does an overload alone still move a leader? If so, its log says why: "handing a group over" means that the tunnel's share of the core was taken for a pause,
+   and a follower's "won an election" without that means that the leader was silent for half a second.
+4. Is a node that is merely one of the slower machines taken for slow at the peak? The header `Ration-Busy` from a node that is neither a leader nor a relay would show it.
