@@ -48,3 +48,34 @@ Paying 500 ns would have doubled these jobs' delays under a real cap, which is m
 4. The last batch is set before the scan's delay begins.
 
 The queue's argument held on a second reading of its code. That reading repeated no measurement.
+
+A queued row adds 8 to 17 ns, and a batch's dummies take 0.9 to 1.5 µs. On one bucket of 126 million rows, `patients-by` fell from 195 ms a job to 40. The machine was less busy for the second run, in which the unchanged `patients` fell from 32 to 22.
+
+## The newest days of a large dataset
+
+Two jobs in three read only the newest month. At 5 billion rows that month is too large to copy to every node, so each of those jobs called 40 groups. A call cost the nodes about 1 ms with hardly any rows: a quarter is the delay
+under a huge cap, and the rest is spread over system calls, compiling the scan, and the scheduler. No one part was worth removing, so the calls had to go.
+
+The newest days now have further copies, placed as if the dataset had five groups. Each node has a fifth of them, about 100 to 170 MB by calculation. They only save calls: a node that lacks one says so, and the keeper is asked.
+On 40 nodes with one replica and few rows, in two runs each, a job on the newest week cost all nodes 32 ms, and one on an older week 58 and 53. Idle nodes account for about 10 ms of each.
+
+## Wrong guesses, and things left alone
+
+| Guess | What a profile showed |
+|---|---|
+| Forty dense results of 74,000 groups need packing. | On 40 nodes, encoding them took 9 ms a job in all, merging them 6, and drawing the noise 10. The median job took 198 ms on a busy machine. The tree of two levels is enough. |
+| Maintenance grows with the files. | It does, and with 40 buckets of five years it takes 0.2% of a core. An idle node takes 2.5% among 40, and about 4% among 200. |
+| A poll of the catalog is free. | Each one decoded the newest entry to find its ID, and a schema with 74,000 codes has 3 MB. A member of the catalog's group had allocated 2 GB for that, and one peaked at 1.3 GB of memory with hardly any rows. A poll now reads only the ID, and an announcement is encoded once. |
+
+A range of codes, such as `diagnosis >= 'A10'`, takes about 7 ms to plan, because the planner tests each of the 74,000.
+
+Two hundred nodes on eight shared cores never finished their founding. Each sent 700 messages a second to find leaders, and took slow peers for dead. With the whole machine they were healthy after 23 and 57 seconds.
+
+## What 200 nodes should do, by calculation
+
+| | On one bucket of 126 million rows | For 40 groups on 200 such cores |
+|---|---|---|
+| A job of the cohort mix, under a huge cap | About 30 ms of a core, with AVX-512 | 1.2 core-seconds, so 50 jobs/s take 30% of the cores, and 100 take 60% |
+| Its delay under (10, 10⁻⁷) | About 0.11 s, weighted by the shapes' medians | 5.6 core-seconds with the scan, so at most 35 jobs/s |
+
+So a real cap misses the aim of 50 jobs/s, and no faster scan can mend that. Only a smaller shift, or [one delay for several jobs](paying-once-for-size.md#other-ideas), would.

@@ -20,6 +20,16 @@ type stop struct {
 	asked sync.Map // has each span that was prefetched
 }
 
+// A route links the stops of one table and bucket.
+type route struct{ last *stop }
+
+func (r *route) add(next *stop) {
+	if r.last != nil {
+		r.last.next = next
+	}
+	r.last = next
+}
+
 // readAhead prefetches the counterparts of a stop's section in the stops after it. It never waits for the disk.
 func (s *shelf) readAhead(from *stop, offset int) {
 	header := from.file.header.Load()

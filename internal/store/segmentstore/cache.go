@@ -42,8 +42,8 @@ type reading struct {
 	held       []*section // of the current file
 }
 
-// openFile returns one of a bucket's segments, and first fetches it if the node lacks it. It becomes the stop after last.
-func (r *reading) openFile(files *bucketFiles, file bucket.File, last **stop) (*segment.Segment, error) {
+// openFile returns one of a bucket's segments, and first fetches it if the node lacks it. It becomes the route's last stop.
+func (r *reading) openFile(files *bucketFiles, file bucket.File, route *route) (*segment.Segment, error) {
 	c := r.shelf.find(key{name: file.Name, dataset: files.dataset.ID})
 	if c == nil {
 		if _, err := files.Read(file.Name); err != nil {
@@ -63,10 +63,7 @@ func (r *reading) openFile(files *bucketFiles, file bucket.File, last **stop) (*
 		return nil, r.shelf.noteDamage(c, err)
 	}
 	if err == nil {
-		if *last != nil {
-			(*last).next = here
-		}
-		*last = here
+		route.add(here)
 	}
 	return opened, err
 }

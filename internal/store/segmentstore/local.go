@@ -145,7 +145,7 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 		if err != nil {
 			return err
 		}
-		var lastStop *stop
+		var stops route
 		for _, part := range parts {
 			if len(pieces) == len(l.pieces) || !l.followsPatients() {
 				pieces = append(pieces, l.newPiece())
@@ -153,7 +153,7 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 			last := pieces[len(pieces)-1]
 			var opened *segment.Segment
 			if file, isWritten := part.File(); isWritten {
-				opened, err = last.reading.openFile(files, file, &lastStop)
+				opened, err = last.reading.openFile(files, file, &stops)
 			} else {
 				opened, err = s.build(files, at.base, part)
 			}
