@@ -146,6 +146,21 @@ func (e *editor) readAdditions() (err error) {
 	return nil
 }
 
+// rowsToBuild returns what segment.Build needs of a day, once the part's file has been read.
+func (e *editor) rowsToBuild(of day.Day) (segment.Rows, error) {
+	if _, isChanged := e.part.changed[of]; !isChanged && e.merged != nil {
+		if err := e.readAdditions(); err != nil {
+			return segment.Rows{}, err
+		}
+		if further := e.additions[of].joined(); e.merged.CanSplice(e.part.schema, e.part.header, of, further) {
+			further.AreFurther = true
+			return further, nil
+		}
+	}
+	rows, err := e.day(of)
+	return rows.joined(), err
+}
+
 // spill returns the Part with the additions that it has in memory moved to one file.
 func (p *Part) spill(files Files) (*Part, error) {
 	next, pieces := *p, [][]byte{appendUint32s(nil, additionFormat)}

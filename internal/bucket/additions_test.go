@@ -58,3 +58,16 @@ func TestADaysRanksAreSummedAsEachRowIsRanked(t *testing.T) {
 		t.Errorf("got %x, want %x", got, sum)
 	}
 }
+
+func TestALateRowInALargeDayGivesTheSameBytesHoweverItIsMerged(t *testing.T) {
+	table, files, crowd := newDataset(100, 14).Tables[0], newFiles(), make([]uint64, 200)
+	for i := range crowd {
+		crowd[i] = hashOf(i)
+	}
+	first := must(Empty(allHashes).Apply(loadOf(table, Replace, files, visitsOf(0, crowd...), visitsOf(40, crowd...)), files))
+	late := loadOf(table, AppendRepeats, files, visitsOf(0, hashOf(500)), visitsOf(40, crowd[7]))
+	spliced := must(restarted(first, files).Apply(late, files))
+	if spliced.UnmergedRows() != 2 || !bytes.Equal(manifestOf(spliced, files), manifestOf(must(first.Apply(late, files)), files)) {
+		t.Errorf("%d rows are in memory, or the bytes differ", spliced.UnmergedRows())
+	}
+}

@@ -175,11 +175,10 @@ func (p *Part) Build(files Files) (*segment.Segment, error) {
 	days := map[day.Day]segment.Rows{}
 	for of := p.Days().First; of <= p.Days().Last; of++ {
 		if _, isChanged := p.changed[of]; isChanged || p.added&maskOfDay(of) != 0 {
-			rows, err := e.day(of)
-			if err != nil {
+			var err error
+			if days[of], err = e.rowsToBuild(of); err != nil {
 				return nil, err
 			}
-			days[of] = rows.joined()
 		}
 	}
 	if e.merged == nil {

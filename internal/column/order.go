@@ -146,16 +146,25 @@ func (c *compiler) runCells(keys []digit) []int32 {
 	return cells
 }
 
-// Sort puts some rows in this order, stably, and returns each run's length too. The columns hold
-// stored numbers, and rows lists each position in them once.
-func (o *Order) Sort(columns [][]uint32, rows []uint32) (sorted, runLengths []uint32) {
-	runOf := make([]uint32, len(rows))
+// SortedBy lists the sorting columns.
+func (o *Order) SortedBy() []int { return o.sortedBy }
+
+// RunsOf returns the run of each of some rows. It reads only the sorting columns, which hold stored numbers.
+func (o *Order) RunsOf(columns [][]uint32, rows int) []uint32 {
+	runOf := make([]uint32, rows)
 	for i, column := range o.sortedBy {
 		radix := uint32(o.radixes[i])
 		for row, code := range columns[column] {
 			runOf[row] = runOf[row]*radix + code
 		}
 	}
+	return runOf
+}
+
+// Sort puts some rows in this order, stably, and returns each run's length too. The columns hold
+// stored numbers, and rows lists each position in them once.
+func (o *Order) Sort(columns [][]uint32, rows []uint32) (sorted, runLengths []uint32) {
+	runOf := o.RunsOf(columns, len(rows))
 	sorted, runLengths = make([]uint32, len(runOf)), make([]uint32, o.Runs())
 	for _, run := range runOf {
 		runLengths[run]++

@@ -35,7 +35,7 @@ type builder struct {
 	rows   int
 }
 
-// piece is one day of new rows, or some days of an earlier segment.
+// piece is one day of new rows, or some days of an earlier segment, or one day of both.
 type piece struct {
 	days day.Range
 	rows *storedRows
@@ -71,6 +71,10 @@ func (b *builder) build(days map[day.Day]Rows, earlier []*Segment) (*Segment, er
 	for _, p := range b.pieces {
 		if p.from == nil {
 			s.putDay(p.days, p.rows)
+		} else if p.rows != nil {
+			if err := s.spliceDay(p.days, p.from, p.rows); err != nil {
+				return nil, err
+			}
 		} else if err := s.copyDays(p.days, p.from); err != nil {
 			return nil, err
 		}
@@ -83,23 +87,25 @@ func (b *builder) planDay(d day.Day, days map[day.Day]Rows, earlier []*Segment) 
 	p := piece{days: day.Range{First: d, Last: d}}
 	rows, given := days[d]
 	for _, s := range earlier {
-		if !given && s.Days.Contains(d) {
+		if (!given || rows.AreFurther) && s.Days.Contains(d) {
 			p.from = s
 		}
 	}
-	if p.from != nil && (p.from.Patients > b.header.Patients || !slices.Equal(p.from.period.Shape, b.period.Shape)) {
+	if p.from != nil && !given && (p.from.Patients > b.header.Patients || !slices.Equal(p.from.period.Shape, b.period.Shape)) {
 		if rows, err = p.from.Rows(d); err != nil {
 			return err
 		}
 		p.from = nil
 	}
-	if p.from == nil {
+	if p.from != nil {
+		b.rows += p.from.Len(p.days)
+	}
+	if p.from == nil || given {
 		p.rows, err = rows.stored(b.table, b.header.Patients)
 		b.pieces, b.rows = append(b.pieces, p), b.rows+len(rows.Patients)
 		return err
 	}
-	b.rows += p.from.Len(p.days)
-	if last := len(b.pieces) - 1; last >= 0 && b.pieces[last].from == p.from {
+	if last := len(b.pieces) - 1; last >= 0 && b.pieces[last].from == p.from && b.pieces[last].rows == nil {
 		b.pieces[last].days.Last = d
 	} else {
 		b.pieces = append(b.pieces, p)
@@ -109,15 +115,16 @@ func (b *builder) planDay(d day.Day, days map[day.Day]Rows, earlier []*Segment) 
 
 // widen makes room for a piece's labels.
 func (b *builder) widen(p piece) error {
-	for label, width := range b.widths {
+	for label := range b.widths {
 		if p.from != nil {
 			planes, err := p.from.planes(p.from.labels[label])
 			if err != nil {
 				return err
 			}
-			b.widths[label] = max(width, planes.Used(p.from.rowsOf(p.days)))
-		} else if len(p.rows.patients) > 0 {
-			b.widths[label] = max(width, bits.Len32(slices.Max(p.rows.labels[label])))
+			b.widths[label] = max(b.widths[label], planes.Used(p.from.rowsOf(p.days)))
+		}
+		if p.rows != nil && len(p.rows.patients) > 0 {
+			b.widths[label] = max(b.widths[label], bits.Len32(slices.Max(p.rows.labels[label])))
 		}
 	}
 	return nil
@@ -144,12 +151,7 @@ func (s *Segment) putDay(d day.Range, rows *storedRows) {
 	canonical := rows.canonical()
 	for o, order := range s.period.Orders {
 		sorted, runLengths := order.Sort(rows.columns, canonical)
-		sections, numbers := s.columns[o], rows.columns
-		if o == 0 {
-			sections = slices.Concat(sections, s.labels[:], []*section{s.patients})
-			numbers = slices.Concat(numbers, rows.labels[:], [][]uint32{rows.patients})
-		}
-		column.Put(s.writable(sections...), numbers, sorted, first)
+		column.Put(s.writable(s.sectionsOf(o)...), rows.numbersOf(o), sorted, first)
 		ends, end := s.runEnds(s.runStarts[o], s.data[s.runStarts[o].offset:], d), uint32(first)
 		for run, length := range runLengths {
 			end += length

@@ -19,6 +19,8 @@ type Rows struct {
 	// Values has each column's value numbers: 0 for NULL, and otherwise the code plus 1.
 	// Columns past its end are all NULL.
 	Values [][]uint32
+	// AreFurther has Build keep the earlier segment's rows of the day beside these. It needs CanSplice.
+	AreFurther bool
 }
 
 // Rows decodes a day. It has the columns of the revision that the segment was built under, and
