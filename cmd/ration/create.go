@@ -129,7 +129,7 @@ func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 	for _, number := range numbers {
 		for _, days := range exampleDays {
 			for _, halfWidth := range exampleErrors {
-				counts := declared.DayCap() / privacy.Rho(number) / countPrice(exampleTable(declared), days, halfWidth)
+				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared, days, halfWidth)
 				buys = append(buys, purchase{number, days, halfWidth, int64(counts)})
 			}
 		}
@@ -138,12 +138,12 @@ func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 }
 
 // countPrice returns more than any cap if the count cannot be had.
-func countPrice(table *schema.Schema, days, halfWidth int) privacy.Rho {
-	statement, err := query.Parse(`SELECT COUNT(*) FROM "` + table.Name + `"`)
+func countPrice(declared *schema.Dataset, days, halfWidth int) privacy.Rho {
+	statement, err := query.Parse(`SELECT COUNT(*) FROM "` + exampleTable(declared).Name + `"`)
 	if err != nil {
 		return privacy.MaxRho + 1
 	}
-	plan, err := query.Prepare(statement, schema.Of(table), day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
+	plan, err := query.Prepare(statement, declared, day.Range{Last: day.Day(days - 1)}, privacy.Ask{Error: json.Number(strconv.Itoa(halfWidth))})
 	if err != nil {
 		return privacy.MaxRho + 1
 	}
