@@ -71,6 +71,7 @@ type run struct {
 type Book struct {
 	cap           privacy.Rho
 	shard, shards int
+	allShards     int  // the cluster's, even if the book is a copy of several
 	scratch       bool // it is a copy for trying claims on: see Assemble
 	settings      *Settings
 	totalWeight   int64
@@ -95,7 +96,7 @@ type Book struct {
 // holds every day.
 func NewBook(cap privacy.Rho, shard, shards int) *Book {
 	return &Book{
-		cap: cap, shard: shard, shards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts,
+		cap: cap, shard: shard, shards: shards, allShards: shards, newest: math.MinInt32, freshLevel: cap / firstLevelParts,
 		votes: map[uint32][]uint32{}, rates: map[Analyst]uint64{}, notes: map[Analyst]*notes{}, counters: newCounters(), changed: true,
 	}
 }

@@ -882,7 +882,9 @@ type Snapshot struct {
 	// Only in a checkpoint.
 	KeptFolds []*KeptFold `protobuf:"bytes,42,rep,name=kept_folds,json=keptFolds,proto3" json:"kept_folds,omitempty"`
 	// Never in a checkpoint.
-	Queue         []*Waiting `protobuf:"bytes,43,rep,name=queue,proto3" json:"queue,omitempty"`
+	Queue []*Waiting `protobuf:"bytes,43,rep,name=queue,proto3" json:"queue,omitempty"`
+	// How many the cluster has. It comes with counters, and is never in a checkpoint.
+	Shards        uint32 `protobuf:"varint,44,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1008,13 @@ func (x *Snapshot) GetQueue() []*Waiting {
 		return x.Queue
 	}
 	return nil
+}
+
+func (x *Snapshot) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 // Waiting is what the waiting jobs of one class of costs need of each day of a run.
@@ -1766,7 +1775,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05votes\x18( \x03(\v2\x14.ration.budget.VotesR\x05votes\"7\n" +
 	"\x05Votes\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\rR\x06values\"\xba\x04\n" +
+	"\x06values\x18\x02 \x03(\rR\x06values\"\xd2\x04\n" +
 	"\bSnapshot\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\x03R\x03cap\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.ration.budget.SettingsR\bsettings\x12\x16\n" +
@@ -1781,7 +1790,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\fsliced_holds\x18) \x03(\v2\x19.ration.budget.SlicedHoldR\vslicedHolds\x126\n" +
 	"\n" +
 	"kept_folds\x18* \x03(\v2\x17.ration.budget.KeptFoldR\tkeptFolds\x12,\n" +
-	"\x05queue\x18+ \x03(\v2\x16.ration.budget.WaitingR\x05queue\"G\n" +
+	"\x05queue\x18+ \x03(\v2\x16.ration.budget.WaitingR\x05queue\x12\x16\n" +
+	"\x06shards\x18, \x01(\rR\x06shards\"G\n" +
 	"\aWaiting\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x14\n" +

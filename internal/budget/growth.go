@@ -25,7 +25,9 @@ func (b *Book) OnBase(claim Claim) bool {
 	if claim.Sliced.Slice.Spans() <= smallSpans {
 		parts = smallParts
 	}
-	for _, r := range b.overlapping(claim.Days) {
+	// Each shard counts a claim's steps on the last of its own runs, so an earlier one that is full does not matter.
+	counted := day.Range{First: (claim.Days.Last.Run() - day.Run(b.allShards-1)).Days().First, Last: claim.Days.Last}
+	for _, r := range b.overlapping(claim.Days.Intersect(counted)) {
 		if own := (postedAccounts{claim.Analyst}).on(r); parts*own.growth >= mostGrowth-r.growth { // growth is never in a note
 			return true
 		}

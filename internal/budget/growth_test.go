@@ -45,3 +45,22 @@ func TestABusyAnalystKeepsSmallSlices(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnalystHasSlicesAgainOnceTheirJobsEndInALaterRun(t *testing.T) {
+	const shards = 2
+	b := NewBook(privacy.One, 0, shards)
+	b.Configure(&Settings{Immediate: true})
+	b.Open(days(0, 4*day.RunDays), 1, 4*day.RunDays)
+	for code := uint32(0); !b.OnBase(onValues(1, days(1, 1), 2, 1, 1, 1022)); code++ {
+		b.Charge(onValues(1, days(1, 1), 2, 1, 1024*code+1, 1024*code+1022))
+	}
+	snapshot := b.Export(b.Span(), []Analyst{1})
+	b.ExportCounters(snapshot, b.Span(), nil)
+	for _, book := range []*Book{b, Assemble(snapshot)} {
+		for last, want := range map[day.Day]bool{shards*day.RunDays - 1: true, shards * day.RunDays: false} {
+			if book.OnBase(onValues(1, day.Range{Last: last}, 2, 1, 1, 1022)) != want {
+				t.Errorf("a claim up to day %d is on the base: %v", last, !want)
+			}
+		}
+	}
+}

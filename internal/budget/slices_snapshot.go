@@ -56,6 +56,7 @@ func (c Claim) holdState() *SlicedHold {
 // ExportCounters adds some days' counters to a snapshot, with their columns' votes. A scratch book that lacks them judges a sliced
 // claim as if its days had just been folded. It must not be given them twice.
 func (b *Book) ExportCounters(snapshot *Snapshot, days day.Range, columns []*Outline) {
+	snapshot.Shards = uint32(b.allShards)
 	b.exportTallies(snapshot, days, columns, tallyUsed, tallySpent)
 	for _, column := range columns {
 		b.exportVotes(snapshot, column.Column)

@@ -146,6 +146,7 @@ func Assemble(snapshots ...*Snapshot) *Book {
 			b.absorbHeader(snapshot)
 		}
 		b.newest = max(b.newest, day.Day(snapshot.Newest))
+		b.allShards = max(b.allShards, int(snapshot.Shards))
 		b.absorbRuns(snapshot)
 		b.absorbCounters(snapshot)
 		b.absorbQueue(snapshot)
