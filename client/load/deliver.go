@@ -69,6 +69,9 @@ func (l *loader) attempt(ctx context.Context, ticket apitypes.LoadTicket) (*Repo
 	if request.Parts, err = l.uploadParts(ctx, ticket.ID); err == nil {
 		err = l.rows.CheckCrowding()
 	}
+	if apitypes.HasCode(err, apitypes.CodeLoadPublished) && !l.options.DryRun { // by another resume of the same try
+		return l.finish(ctx, ticket, request)
+	}
 	if err != nil || l.options.DryRun {
 		defer l.abandon(ctx, ticket.ID)
 	}

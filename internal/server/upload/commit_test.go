@@ -287,6 +287,27 @@ func TestResumingAgainAddsNothingAfterAnotherLoadCameBetween(t *testing.T) {
 	c.expect("[[1] [2]]")
 }
 
+func TestAResumeThatAnotherOvertakesDuringItsUploadSucceeds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.options.Repeats = load.KeepRepeats
+	c.loseCommit(false, true, "a,2020-12-01,1")
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if r.Method == http.MethodPut {
+			c.intercept.Store(nil)
+			if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil {
+				t.Error(err)
+			}
+		}
+		serve()
+	}))
+	report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1")
+	if c.check(err); !report.Resumed {
+		t.Error("the report claims the other's rows")
+	}
+	c.expect("[[1]]")
+}
+
 func TestAnotherDatasetRefusesALoadsID(t *testing.T) {
 	t.Parallel()
 	c, other := newCluster(t), newCluster(t)
