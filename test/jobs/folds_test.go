@@ -68,7 +68,7 @@ func TestBothVerifiersAcceptChargesThatLostTheirSlices(t *testing.T) {
 		}
 		request := count(days, "0.01")
 		request.From, request.To = days.First+day.Day(number), days.Last-day.Day(number%2)
-		request.SQL = "SELECT COUNT(*) FROM visits WHERE "+strings.Join(ranges, " OR ")
+		request.SQL = "SELECT COUNT(*) FROM visits WHERE " + strings.Join(ranges, " OR ")
 		answers = append(answers, submit(t, cluster.Admin, fmt.Sprint(number), request, http.StatusOK).Body...)
 	}
 	var export bytes.Buffer

@@ -19,7 +19,7 @@ func rush(analysts int, hours, fewestShares, mostShares float64) *Workload {
 	w := &Workload{Header: workload.Header{Blocks: blocks, DaySeconds: 24 * hour}, Cap: privacy.One, Analysts: make([]string, accounts)}
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range 4 * analysts {
-		at := hours*hour*float64(i)/float64(4*analysts)
+		at := hours * hour * float64(i) / float64(4*analysts)
 		shares := fewestShares * math.Pow(mostShares/fewestShares, random.Float64())
 		days := day.Range{First: day.Day(blocks - []int{7, 30, 90}[random.IntN(3)]), Last: blocks - 1}
 		claim := budget.Claim{Analyst: budget.Analyst(random.IntN(analysts)), Days: days, Cost: privacy.Rho(shares * float64(w.share()))}

@@ -34,7 +34,9 @@ func (s *Shard) listPurchase(record *pb.Record) {
 }
 
 // stampOf returns what a list has before a purchase's ID.
-func stampOf(submittedMillis int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(submittedMillis)) }
+func stampOf(submittedMillis int64) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(submittedMillis))
+}
 
 // KnowsSkipped reports whether the purchases that a reader has are the start of the list. A rollback can forget some.
 func (s *Shard) KnowsSkipped(read *pb.ReadShared) bool {

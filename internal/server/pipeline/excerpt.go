@@ -14,7 +14,7 @@ import (
 // An excerpt is an answer that is worked out from one that was paid for, such as its top ten. See journal/excerpts.md.
 
 const (
-	// A job waits up to wholePatience for a whole answer that is still to be stored, and asks every wholePoll.
+	// A job waits up to wholePatience for a whole answer that is still to be stored, and asks again after at least wholePoll.
 	wholePatience, wholePoll = 5 * time.Second, 20 * time.Millisecond
 	// Reading an answer's cells takes about this much for each of its bytes.
 	readGrowth, readByteTime = 16, 30 * time.Nanosecond
@@ -31,7 +31,7 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 		case !isHeld:
 			return stored, err
 		case whole.Stored == nil && time.Since(start) < wholePatience:
-			err = admission.Sleep(ctx, wholePoll)
+			err = admission.Sleep(ctx, max(wholePoll, time.Since(start)/2))
 		default:
 			if request.Derived, err = s.excerpt(ctx, p, whole.Release); request.Derived == nil {
 				request.Wholes = client.Search{}
