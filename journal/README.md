@@ -63,6 +63,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Counting distinct patients without telling which rows matched](distinct-patients.md)
 - [Totals, shared scans and faster kernels](scan-speed.md)
 - [Waiting less for memory](scan-memory.md)
+- [Two hundred machines](200-machines.md)
 - [Sending scans to holders that have room](scan-routing.md)
 
 ## Loading
