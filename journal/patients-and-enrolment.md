@@ -88,6 +88,6 @@ The lesser of two numbers is at most the root of their product, so with a first 
 With 200,000 synthetic patients over three years, at ρ = 0.0001, visits by sex have an interval of ± 4,611 whether the sex comes from the visit or from a join to `patients`.
 Members by sex have ± 139, and 2.3 million member-months, beside a count of visits, ± 2,356.
 
-I wrote 30 measures in the manner of HEDIS, AHRQ and OHDSI, in the spellings that analysts use. At first 24 ran. Five more needed a series of a span's own months, the month of `AGE`, a timestamp under `LIKE`, a difference of timestamps, and `daterange`.
-One is still refused: `(ARRAY_AGG(code ORDER BY day))[1]`. So is a top-k over facility and diagnosis together, whose 111 million cells need a sparse result.
+I wrote 30 measures in the manner of HEDIS, AHRQ and OHDSI, in the spellings that analysts use. At first 24 ran. The other six needed the first element of `ARRAY_AGG`, a series of a span's own months, the month of `AGE`, a timestamp under `LIKE`, a difference of timestamps, and `daterange`.
+A top-k over facility and diagnosis together is still refused, since its 111 million cells need a sparse result.
 Two of the 30 sample questions count the table of patients alone. They ran while that table had a nominal day, and now run only among members.

@@ -190,6 +190,8 @@ func (p *parser) prefix() *Expr {
 		return p.call()
 	case t.isName():
 		return p.column()
+	case t.is("(") && p.second().is("array_agg"):
+		return p.firstOfGroup()
 	case p.accept("("):
 		e := p.expr(lowest)
 		if p.accept(",") {
@@ -363,7 +365,7 @@ func (p *parser) call() *Expr {
 		p.expect("in")
 		e.Args = []*Expr{p.expr(lowest), sought}
 	case t.is("array_agg") || t.is("string_agg"):
-		Refuse(RawRows, t.offset, "a list of rows' values cannot be made: for a patient's last value, write SELECT DISTINCT ON (patient_id) ... ORDER BY patient_id, day DESC")
+		refuseList(t.offset)
 	case p.accept("*"):
 		clauses.Star = true
 	case !p.peek().is(")"):

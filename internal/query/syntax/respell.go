@@ -132,3 +132,26 @@ func (p *parser) unnest() *Source {
 	p.flat = false
 	return source
 }
+
+// firstOfGroup reads (array_agg(value ORDER BY ...))[1], as the greatest of a group's values of first_value(value).
+func (p *parser) firstOfGroup() *Expr {
+	p.expect("(")
+	at := p.take().offset
+	p.expect("(")
+	first := p.node(Call, at, "first_value", p.expr(lowest))
+	if !p.accept("order") {
+		refuseList(at)
+	}
+	first.Clauses, p.flat = &Clauses{Over: &Window{Order: p.orderBy(), From: -Unbounded, OfGroup: true}}, false
+	for _, text := range []string{")", ")", "[", "1", "]"} {
+		if t := p.take(); t.text != text || t.kind != symbol && t.kind != number {
+			refuseList(at)
+		}
+	}
+	return p.node(Call, at, "max", first)
+}
+
+func refuseList(offset int) {
+	Refuse(RawRows, offset, "a list of rows' values cannot be made: for a patient's last value, write (array_agg(value ORDER BY day DESC))[1], "+
+		"or SELECT DISTINCT ON (patient_id) ... ORDER BY patient_id, day DESC")
+}

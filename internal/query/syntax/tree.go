@@ -146,6 +146,8 @@ type Window struct {
 	// It counts Rows, or else it is a distance in the value of Order, and then includes the rows that tie.
 	Rows     bool
 	From, To int
+	// OfGroup says that it is applied before its SELECT's GROUP BY, whose keys are its Partition.
+	OfGroup bool
 
 	base token // the name of the window that it extends, until the parser has found that
 }

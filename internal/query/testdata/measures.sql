@@ -98,3 +98,9 @@ SELECT COUNT(*) FILTER (WHERE daterange(start_date, end_date) && daterange('2026
   COUNT(*) FILTER (WHERE NOT DATE '2026-03-01' <@ daterange(start_date, NULL)) AS later FROM enrollment;
 -- Months of age at a visit, which can be negative.
 SELECT EXTRACT(month FROM AGE(day, end_day)) AS months, date_trunc('month', day)::varchar(7) AS month, COUNT(*) FROM visits GROUP BY 1, 2;
+-- The first and the last drug, by way of arrays.
+SELECT first_drug, last_drug, COUNT(*) FROM (SELECT (ARRAY_AGG(code ORDER BY day, code))[1] AS first_drug, (array_agg(code ORDER BY day DESC, code NULLS FIRST))[1] AS last_drug
+  FROM drugs WHERE days_supply > 5 GROUP BY patient_id) t GROUP BY 1, 2;
+-- The latest result of each test, and the one before each visit.
+SELECT code, AVG(latest) FROM (SELECT code, (ARRAY_AGG(value ORDER BY day DESC, value))[1] AS latest, COUNT(*) AS n FROM results GROUP BY patient_id, code) t WHERE n > 1 GROUP BY 1;
+SELECT COUNT(*) FROM visits v WHERE (SELECT (ARRAY_AGG(days_supply ORDER BY day DESC, days_supply))[1] FROM drugs d WHERE d.patient_id = v.patient_id AND d.day < v.day) > 30;

@@ -28,6 +28,7 @@ type block struct {
 
 func (b *binder) plainSelect(s *syntax.Select, outer *scope) *Result {
 	k := b.newBlock(s, outer)
+	k.addWindowsOfGroups()
 	if calls := k.aggregateCalls(); calls != nil || s.GroupBy != nil || s.Sets != nil || s.Having != nil {
 		k.group(s, outer, calls)
 	}
@@ -162,6 +163,23 @@ func (k *block) rewrite(replace func(*Expr) *Expr) {
 			list[i] = list[i].Rewrite(replace)
 		}
 	}
+}
+
+// addWindowsOfGroups applies the windows that stand inside aggregates: see syntax.Window.
+func (k *block) addWindowsOfGroups() {
+	k.rewrite(func(e *Expr) *Expr {
+		if !isWindow(e) || !e.Over.OfGroup {
+			return nil
+		}
+		for _, part := range e.Parts() {
+			refuseAggregates(part, "another aggregate")
+		}
+		own, window := *e, *e.Over
+		window.Partition, window.OfGroup, own.Clauses = k.keys, false, &syntax.Clauses{Over: &window}
+		k.attachThoseRead([]*Expr{&own})
+		k.Input = k.relation(Window, e.Offset, k.Input)
+		return k.define(k.Input, e.Text, &own)
+	})
 }
 
 func (k *block) addWindows() {
