@@ -15,6 +15,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Paying once for a segment's size](paying-once-for-size.md)
 - [A reserve in the cap for the sizes of storage](reserve-for-sizes.md)
 - [Running a patient's operators in a bounded time](patients-executor.md)
+- [An index by code](index-by-code.md)
 - [Slices](slices.md)
 - [Means, variances and percentiles from noisy integers](derived-statistics.md)
 - [Intervals for rows that noise picks](picked-rows.md)
