@@ -33,6 +33,7 @@ type Checked struct {
 	reads  []bool // by column
 
 	readsPatients bool
+	narrowing     *narrowing
 }
 
 // Check checks a scan, which must not change afterwards.
@@ -42,7 +43,7 @@ func Check(s *schema.Schema, scan *Scan) (*Checked, error) {
 		return nil, fmt.Errorf("compile scan: %w", err)
 	}
 	distinct := slices.ContainsFunc(scan.Measures, func(m Measure) bool { return m.Kind == Distinct })
-	return &Checked{c.domains, scan, scan.Groups(), c.reads, distinct}, nil
+	return &Checked{c.domains, scan, scan.Groups(), c.reads, distinct, scan.narrowing(s)}, nil
 }
 
 // checker refuses a Scan that has no meaning or is past a limit.

@@ -18,6 +18,24 @@ func (m *maker) SetDays(days int)      { m.days = days }
 func (m *maker) Rows(count int) Rows   { return m.rows(count) }
 func (m *maker) Scan() *Scan           { return m.scan() }
 
+// Widen makes the first column a category that has an index.
+func (m *maker) Widen() {
+	m.schema.Columns[0] = schema.Column{Name: "c0", Type: schema.Category, Values: make([]string, pick(m, 1025, 2047, 4095, 8000, 74_000))}
+}
+
+// Narrowed returns a filter that also asks for a few codes of the first column.
+func (m *maker) Narrowed(f *Filter) *Filter {
+	few := &Filter{Op: OpOr}
+	for range 1 + m.IntN(4) {
+		first := m.code(0)
+		few.Children = append(few.Children, In(0, Span{first, first + pick[uint32](m, 0, 0, 1, 30)}))
+	}
+	if f == nil || m.IntN(2) == 0 {
+		return few
+	}
+	return &Filter{Op: OpAnd, Children: []*Filter{f, few}}
+}
+
 // Revised returns a maker for a later revision of the table, with more values and perhaps another column.
 func (m *maker) Revised() *Maker {
 	table := *m.schema

@@ -29,6 +29,9 @@ type kernels struct {
 	// of a chunk may come out in any order, as long as it is always the same.
 	deal func(planes *maskedPlanes, firstChunk int, lanes []uint32)
 
+	// encode is the inverse of decode, for 32 planes that are stride bytes apart. The lanes are a multiple of encodeRows, and not none.
+	encode func(planes []byte, stride int, lanes []uint32)
+
 	// pack copies the lanes whose bits are set in mask, and returns their number. The lanes are whole
 	// chunks. It may write anywhere in packed, which is as long as they are.
 	pack func(packed, lanes []uint32, mask []uint64) int
@@ -122,6 +125,7 @@ var portable = kernels{
 	countPairs: countPairs,
 	decode:     decode,
 	deal:       deal,
+	encode:     encode,
 	pack:       pack,
 	packBits:   packBits,
 	lookUp:     lookUp,

@@ -24,6 +24,7 @@ var avx512 = kernels{
 		decodeAVX512(&padded, padToBytes(&padded, planes), firstChunk, lanes, mask)
 	},
 	deal:           dealAVX512,
+	encode:         encodeAVX2,
 	pack:           packAVX512,
 	packBits:       packBitsBMI2,
 	lookUp:         lookUpAVX512,
@@ -46,6 +47,7 @@ var avx2 = kernels{
 		decodeAVX2(&padded, padToBytes(&padded, planes), firstChunk, lanes, mask)
 	},
 	deal:           dealAVX2,
+	encode:         encodeAVX2,
 	pack:           packAVX2,
 	packBits:       packBitsBMI2,
 	lookUp:         lookUp,
@@ -80,6 +82,9 @@ var setBitPositions = func() (table [256][8]uint8) { //nolint:unused // Only ass
 	}
 	return table
 }()
+
+//go:noescape
+func encodeAVX2(planes []byte, stride int, lanes []uint32)
 
 //go:noescape
 func packBitsBMI2(packed, rows, mask *vector)

@@ -238,3 +238,14 @@ func TestPackBitsKeepsTheBitsInTheMask(t *testing.T) {
 		return got == want
 	})
 }
+
+func TestEncode(t *testing.T) {
+	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		planes, lanes := Planes{make([]byte, 32*tileBytes), 32, tileBytes}, make([]uint32, encodeRows*(1+random.IntN(9)))
+		for i := range lanes {
+			lanes[i] = random.Uint32()
+		}
+		k.encode(planes.Data, planes.Stride, lanes)
+		return slices.Equal(planes.Get(0, len(lanes)+1), append(lanes, 0))
+	})
+}

@@ -13,6 +13,7 @@ import (
 type Period struct {
 	Shape  Shape
 	Orders []Order // Shape.Orders()
+	Index  *Index  // IndexOf the period
 	Days   day.Range
 	// DayStarts has each day's first row, and then the number of rows.
 	DayStarts []uint32
@@ -22,6 +23,13 @@ type Period struct {
 
 // Sections supplies the stored parts of a Period. A scan asks only for those that it reads.
 type Sections interface {
+	PlaneSections
+	// Index returns the bytes of the period's Index, if it has one.
+	Index() ([]byte, error)
+}
+
+// PlaneSections supplies a period's rows in the order of their days.
+type PlaneSections interface {
 	// Column returns a column's planes in one order. Their stride is ScanStride.
 	Column(order, column int) (Planes, error)
 	// Patients returns the planes of the patients' numbers, in the first order.

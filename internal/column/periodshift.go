@@ -16,6 +16,10 @@ const (
 	sharedCacheShift = 20 * time.Nanosecond
 	// listedShift is an entry of patientLists, apart from its group's counter.
 	listedShift = 40 * time.Nanosecond
+	// excerptShift is for a row of an excerpt, which is counted, sorted and turned into planes.
+	excerptShift = 3 * time.Nanosecond
+	// excerptSpanShift is for the two branches that end a span of an excerpt's bins.
+	excerptSpanShift = 10 * time.Nanosecond
 )
 
 // periodShift is Shift for a scan of periods. With no keys or measures, it covers a Selection's filter.
@@ -23,6 +27,9 @@ func (r *reads) periodShift(s *Scan) time.Duration {
 	row := periodRowShift + time.Duration(s.Instructions/instructionsPerNanosecond+r.planes()/planesPerNanosecond)
 	row += time.Duration(r.lookups) * accessShift(r.lookups <= mostWarmLookups && !r.wideLookups)
 	patientDay := patientDayShift
+	if n := s.narrowing(r.schema); n != nil {
+		row, patientDay = row+excerptShift, patientDay+time.Duration(min(r.schema.Unit.RowsPerDay, len(n.spans)))*excerptSpanShift
+	}
 	groups, warm := s.Groups(), r.keepsWarm(s)
 	for i := range s.Measures {
 		switch {

@@ -29,6 +29,9 @@ type coding struct {
 
 func (c *Checked) layoutOf(p *Period) (layout, error) {
 	l := layout{orders: p.Orders, codings: make([]coding, len(c.reads)), patients: c.patientPlanesOf(p)}
+	if c.narrowing != nil { // one program then suits both a period and its excerpt
+		l.orders = []Order{{runColumn: noColumn}}
+	}
 	for column, planned := range ShapeOf(c.schema) {
 		switch {
 		case !c.reads[column]:
@@ -85,7 +88,12 @@ func (c *compiler) storedSpans(column int, spans []Span) []Span {
 	if !c.coding(column).values {
 		return spans
 	}
-	null, stored := c.null(column), make([]Span, 0, len(spans)+1)
+	return valueSpans(spans, c.null(column))
+}
+
+// valueSpans returns the value numbers of the codes in some spans.
+func valueSpans(spans []Span, null uint32) []Span {
+	stored := make([]Span, 0, len(spans)+1)
 	if holds(spans, null) {
 		stored = append(stored, Span{})
 	}

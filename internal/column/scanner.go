@@ -140,7 +140,7 @@ func (p *Pass) Add(period *Period, sections Sections) error {
 		p.partial.worker = next.program.newWorker(p.partial)
 		p.partial.worker.distinct, p.partial.worker.steps = p.distinct, next.program.dither(stepsPerPause)
 	}
-	return p.partial.worker.addPeriod(period, sections, p.proceed)
+	return p.partial.worker.addStored(period, sections, p.proceed)
 }
 
 // Finish brings the partial result up to date. That work grows with the rows, so it comes before the scan's delay.

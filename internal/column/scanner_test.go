@@ -61,10 +61,14 @@ type history struct {
 	segments  []*segment.Segment
 	days      []segment.Rows
 	patients  uint32
+	indexed   bool // whether the questions are such as an index serves
 }
 
 func newHistory(seed uint64) *history {
 	h := &history{Maker: column.NewMaker(seed)}
+	if h.indexed = seed%3 == 0; h.indexed {
+		h.Widen()
+	}
 	second := h.Revised()
 	h.revisions = []*column.Maker{h.Maker, second, second.Revised()}
 	for range 1 + h.IntN(3) {
@@ -90,6 +94,12 @@ func (h *history) ask() (*schema.Schema, *column.Scan, []column.Rows) {
 	revision.SetDays(end - first)
 	scan := revision.Scan()
 	scan.Days = day.Range{First: day.Day(first), Last: day.Day(end - 1)}
+	if h.indexed {
+		scan.Where, scan.Measures = revision.Narrowed(scan.Where), append(scan.Measures, column.Measure{Kind: column.Distinct})
+		for m := 1; m < len(scan.Measures); m++ {
+			scan.Measures[m].Where = revision.Narrowed(scan.Measures[m].Where)
+		}
+	}
 	var planned []column.Rows
 	for _, rows := range h.days[first:end] {
 		planned = append(planned, asPlanned(revision.Table(), rows))

@@ -19,6 +19,7 @@ type Selection struct {
 	choices []Choice
 	columns []int // of all the choices
 	days    bool  // whether any choice wants them
+	none    Batch // of the first choice. It lets the caller pause.
 }
 
 // Choice asks a Selection for the patients of some rows, and perhaps for more of those rows.
@@ -41,11 +42,13 @@ type Batch struct {
 // BatchRows bounds the rows of a Batch.
 const BatchRows = tileRows
 
-// NewSelection checks the choices, which must not change afterwards. In their filters DayColumn counts from days.First.
+// NewSelection checks one or more choices, which must not change afterwards. In their filters DayColumn counts from days.First.
 func NewSelection(table *schema.Schema, days day.Range, choices ...Choice) (*Selection, error) {
-	s, scan := &Selection{choices: choices}, &Scan{Days: days}
+	s, scan, either := &Selection{choices: choices}, &Scan{Days: days}, &Filter{Op: OpOr}
+	s.none.Values = make([][]uint32, len(choices[0].Columns))
 	for _, choice := range choices { // as measures, they are checked and count as read
 		s.days, scan.Measures = s.days || choice.Days, append(scan.Measures, Measure{Where: choice.Where})
+		either.Children = append(either.Children, choice.Where)
 		for _, column := range choice.Columns {
 			if !slices.Contains(s.columns, column) {
 				s.columns, scan.Measures = append(s.columns, column), append(scan.Measures, Measure{Kind: Sum, Column: column})
@@ -56,7 +59,7 @@ func NewSelection(table *schema.Schema, days day.Range, choices ...Choice) (*Sel
 	if err != nil {
 		return nil, err
 	}
-	checked.readsPatients = true
+	checked.readsPatients, checked.narrowing = true, narrowingOf(table, either)
 	s.scanner = NewScanner(checked)
 	s.scanner.compile = s.compile
 	return s, nil
@@ -104,7 +107,7 @@ func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) boo
 		g.worker = suited.program.newWorker(nil)
 		g.worker.gathering = g
 	}
-	err = g.worker.addPeriod(period, sections, func() bool { return true })
+	err = g.worker.addStored(period, sections, func() bool { return use(&s.none) })
 	g.use, g.worker.stopped = nil, false
 	gatherings.Put(g)
 	return err

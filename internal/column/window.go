@@ -69,13 +69,15 @@ func (w *window) runRows(rows, runs []uint32) []uint32 {
 }
 
 // addPeriod adds the days of a period that the scan asks for. It fetches all its sections before it reads a row.
-func (w *worker) addPeriod(p *Period, sections Sections, proceed func() bool) error {
+func (w *worker) addPeriod(p *Period, sections PlaneSections, proceed func() bool) error {
 	runStarts, err := w.fetch(sections)
 	defer func() { w.window = window{} }()
 	if err != nil {
 		return err
 	}
-	w.runs = p.Orders[w.order].Runs()
+	if w.runs = int(w.lastRun) + 1; w.runs == 1 {
+		runStarts = p.DayStarts
+	}
 	for left := p.Days.Intersect(w.scan.Days); left.Len() > 0; left.First += day.Day(w.days) {
 		w.firstDay, w.days = uint32(left.First-w.scan.Days.First), 1
 		w.moveCells(w.firstDay)
@@ -92,7 +94,7 @@ func (w *worker) addPeriod(p *Period, sections Sections, proceed func() bool) er
 }
 
 // fetch puts the planes that the program reads in the window.
-func (w *worker) fetch(sections Sections) (runStarts []uint32, err error) {
+func (w *worker) fetch(sections PlaneSections) (runStarts []uint32, err error) {
 	w.window = window{columns: make([]Planes, len(w.reads))}
 	for _, plane := range w.stored {
 		switch {
@@ -106,7 +108,7 @@ func (w *worker) fetch(sections Sections) (runStarts []uint32, err error) {
 			return nil, err
 		}
 	}
-	if !w.readsRuns {
+	if !w.readsRuns || w.lastRun == 0 {
 		return nil, nil
 	}
 	return sections.RunStarts(w.order)

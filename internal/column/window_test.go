@@ -68,6 +68,7 @@ func (s samePlanes) low(count int) (Planes, error) {
 
 func (s samePlanes) Column(_, column int) (Planes, error) { return s.low(s.Shape[column].Planes()) }
 func (s samePlanes) Patients() (Planes, error)            { return s.low(PatientPlanes(s.Period.Patients)) }
+func (s samePlanes) Index() ([]byte, error)               { return nil, nil }
 func (s samePlanes) RunStarts(int) ([]uint32, error)      { return s.DayStarts, nil }
 
 func TestADayThatDidNotPayChoosesNoAddress(t *testing.T) {
@@ -123,7 +124,7 @@ func TestSegmentsHaveASmallerShiftThanDayBlocks(t *testing.T) {
 	}
 	table := tableOf(-74_000)
 	table.OnSegments, table.Unit.RowsPerDay = true, 16
-	if shift := (&Scan{Where: In(0, Span{5, 900}), Measures: []Measure{{Kind: Distinct}}}).Shift(table); shift > 16*10*time.Nanosecond {
+	if shift := (&Scan{Where: In(0, Span{5, 900}), Measures: []Measure{{Kind: Distinct}}}).Shift(table); shift > 16*(10*time.Nanosecond+excerptShift)+excerptSpanShift {
 		t.Errorf("a count of patients has a shift of %v for 16 rows", shift)
 	}
 }

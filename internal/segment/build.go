@@ -79,6 +79,9 @@ func (b *builder) build(days map[day.Day]Rows, earlier []*Segment) (*Segment, er
 			return nil, err
 		}
 	}
+	if index := s.index; index != nil {
+		s.period.Index.Put(s.data[index.offset:], s.spareRows(s.spareRange), &s.period, s.writable(s.patients)[0], s.writable(s.columns[0]...))
+	}
 	return s, s.seal()
 }
 
@@ -165,6 +168,9 @@ func (s *Segment) copyDays(days day.Range, from *Segment) error {
 	first, count := s.rowsOf(days)
 	fromFirst, _ := from.rowsOf(days)
 	for i, section := range s.sections {
+		if section == s.index {
+			continue
+		}
 		data, err := from.fetch(from.sections[i])
 		if err != nil {
 			return err

@@ -20,6 +20,7 @@ type contents struct {
 	columns   [][]*section // by order and column; nil where the order lacks the column
 	runStarts []*section   // by order
 	patients  *section
+	index     *section // or nil
 	labels    [labels]*section
 	size      int // of the file
 
@@ -35,7 +36,7 @@ const (
 	labels
 )
 
-// section is whole pages of a file. It holds planes, or the starts of an order's runs.
+// section is whole pages of a file. It holds planes, the starts of an order's runs, or the index.
 type section struct {
 	offset, length int
 	checksum       uint32
@@ -44,10 +45,10 @@ type section struct {
 }
 
 func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint16) *contents {
-	period.Orders = period.Shape.Orders()
+	period.Orders, period.Index = period.Shape.Orders(), column.IndexOf(&period)
 	c := &contents{period: period, widths: widths, spareRange: spareRange}
 	add := func(s section) *section {
-		s.length = wholePages(s.planes * s.stride)
+		s.length = wholePages(s.length + s.planes*s.stride)
 		if s.runs > 0 {
 			s.length = wholePages(4 * (period.Days.Len()*s.runs + 1))
 		}
@@ -69,6 +70,9 @@ func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint
 	c.patients = add(section{planes: column.PatientPlanes(period.Patients), stride: stride})
 	for label, width := range widths {
 		c.labels[label] = add(section{planes: width, stride: column.TightStride(rows)})
+	}
+	if period.Index != nil {
+		c.index = add(section{length: period.Index.Bytes(stride)})
 	}
 	c.size = c.headerBytes()
 	for _, s := range c.sections {
@@ -93,10 +97,13 @@ func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 var errChecksum = fmt.Errorf("%w: wrong checksum", column.ErrDamaged)
 
-// checkSection refuses a damaged section. Scans use run starts as positions in memory, so those must also make sense.
+// checkSection refuses a damaged section. Scans use run starts and the index's directory as positions in memory, so those must also make sense.
 func (c *contents) checkSection(s *section, data []byte) error {
 	if checksum(data) != s.checksum {
 		return errChecksum
+	}
+	if s == c.index && !c.period.Index.IsSound(aligned(data)) {
+		return fmt.Errorf("%w: its index lists rows that it lacks", column.ErrDamaged)
 	}
 	if s.runs == 0 {
 		return nil

@@ -1,0 +1,198 @@
+package column
+
+import (
+	"encoding/binary"
+	"sync"
+	"unsafe"
+)
+
+// excerpt is the rows of a period that a narrowing leaves, taken from its index. It is a period itself, whose days are unsorted.
+type excerpt struct {
+	Period
+	index     *Index
+	data      []byte   // the index's
+	bins      []Span   // that are taken
+	newBins   []uint16 // by record of a span: how many bins start there. It is zeros between spans.
+	next      []uint32 // by day
+	low, high []uint32 // the halves of the entries
+	planes    []byte   // one for each bit of an entry
+	stride    int
+
+	proceed   func() bool
+	untilRest int  // the rows before the next call of proceed
+	touched   byte // so that the compiler keeps the reads
+}
+
+var excerpts = sync.Pool{New: func() any { return new(excerpt) }}
+
+const (
+	// excerptRows are handled between two pauses, in a few microseconds.
+	excerptRows = 2048
+	// encodeRows are turned into planes at a time.
+	encodeRows = 64
+)
+
+// addStored adds a period, by way of its index if it can. A bin mixes the period's days, so all of them must have paid.
+func (w *worker) addStored(p *Period, sections Sections, proceed func() bool) error {
+	if w.narrowing == nil || p.Index == nil || p.Index.column != w.narrowing.column || !p.Index.holds(w.stored) ||
+		p.Days.Intersect(w.scan.Days) != p.Days {
+		return w.addPeriod(p, sections, proceed)
+	}
+	data, err := sections.Index()
+	if err != nil {
+		return err
+	}
+	e := excerpts.Get().(*excerpt)
+	defer excerpts.Put(e)
+	if !e.take(w.Program, p, data, proceed) {
+		return ErrStopped
+	}
+	return w.addPeriod(&e.Period, e, proceed)
+}
+
+// take makes the planes, unless proceed stops it.
+func (e *excerpt) take(program *Program, p *Period, data []byte, proceed func() bool) bool {
+	x, starts := p.Index, resized(e.DayStarts, 1<<p.Index.dayBits+1)
+	e.Period, e.index, e.data, e.proceed, e.untilRest = *p, x, data, proceed, 1+program.dither(excerptRows)
+	e.DayStarts = starts
+	defer func() { e.data, e.proceed = nil, nil }()
+	e.makeRoom(x.room(data))
+	e.findBins(program.narrowing.spans, program.dither(chunkBytes))
+
+	clear(starts)
+	for _, bins := range e.bins {
+		if !e.eachPart(bins, e.countDays) {
+			return false
+		}
+	}
+	accumulate(starts)
+	e.next = append(e.next[:0], starts[:len(starts)-1]...)
+	for _, bins := range e.bins {
+		if !e.sortBins(bins) {
+			return false
+		}
+	}
+	rows := ((int(starts[len(starts)-1])+program.dither(encodeRows))/encodeRows + 1) * encodeRows
+	for first := 0; first < rows; {
+		end := min(rows, first+ceilingDivide(e.untilRest, encodeRows)*encodeRows)
+		program.kernels.encode(e.planes[first/8:], e.stride, e.low[first:end])
+		program.kernels.encode(e.planes[32*e.stride+first/8:], e.stride, e.high[first:end])
+		if !e.worked(end - first) {
+			return false
+		}
+		first = end
+	}
+	return true
+}
+
+// makeRoom follows the room in the index, and not its rows.
+func (e *excerpt) makeRoom(records int) {
+	if records += 2 * encodeRows; len(e.low) < records {
+		e.low, e.high, e.stride = resident[uint32](records), resident[uint32](records), ScanStride(records)
+		e.newBins, e.planes = resident[uint16](records), resident[byte](64*e.stride)
+	}
+}
+
+// findBins also reads a byte before and a byte after each span's records, at distances that add up to a cache line.
+// The lead is random, so where the records lie doesn't change the mean number of lines that are read.
+func (e *excerpt) findBins(spans []Span, lead int) {
+	x, directory := e.index, e.index.directory(e.data)
+	e.bins = e.bins[:0]
+	free := uint32(0) // two spans can share a bin of a later revision
+	for _, span := range spans {
+		if first, last := max(free, span.First>>x.shift), min(span.Last>>x.shift, uint32(x.bins-1)); first <= last {
+			e.bins, free = appendSpan(e.bins, Span{first, last}), last+1
+		}
+	}
+	for _, bins := range e.bins {
+		e.touched += e.data[x.firstBit(directory[bins.First])/8-lead] + e.data[x.firstBit(directory[bins.Last+1])/8+8+chunkBytes-lead]
+	}
+}
+
+// eachPart gives out the records of some bins, with pauses. It reports whether to go on.
+func (e *excerpt) eachPart(bins Span, use func(first, end uint32)) bool {
+	directory := e.index.directory(e.data)
+	for first, end := directory[bins.First], directory[bins.Last+1]; first < end; {
+		count := min(end-first, uint32(e.untilRest))
+		use(first, first+count)
+		if first += count; !e.worked(int(count)) {
+			return false
+		}
+	}
+	return true
+}
+
+// sortBins first notes where each bin starts, so that no loop ends with a bin. One row could decide a branch there.
+func (e *excerpt) sortBins(bins Span) bool {
+	starts, bin := e.index.directory(e.data)[bins.First:bins.Last+2], bins.First
+	for _, start := range starts[1:] {
+		e.newBins[start-starts[0]]++
+	}
+	done := e.eachPart(bins, func(first, end uint32) { bin = e.sortByDay(bin, e.newBins[first-starts[0]:end-starts[0]], first) })
+	for _, start := range starts[1:] {
+		e.newBins[start-starts[0]] = 0
+	}
+	return done
+}
+
+func (e *excerpt) worked(rows int) bool {
+	if e.untilRest -= rows; e.untilRest > 0 {
+		return true
+	}
+	e.untilRest += excerptRows
+	return e.proceed()
+}
+
+// bitsFrom returns at least 57 bits. A sound directory keeps them within the index.
+func bitsFrom(data unsafe.Pointer, bit uint) uint64 {
+	return *(*uint64)(unsafe.Add(data, bit/8)) >> (bit % 8)
+}
+
+func (e *excerpt) countDays(first, end uint32) {
+	data, counts, step := unsafe.Pointer(&e.data[0]), e.DayStarts[1:], e.index.recordBits
+	for at, endBit := e.index.firstBit(first), e.index.firstBit(end); at < endBit; at += step {
+		counts[int(bitsFrom(data, uint(at)))&(len(counts)-1)]++
+	}
+}
+
+// sortByDay takes a record for each of newBins, and returns the bin of the last.
+func (e *excerpt) sortByDay(bin uint32, newBins []uint16, first uint32) uint32 {
+	data, next, low, high, step := unsafe.Pointer(&e.data[0]), e.next, e.low, e.high[:len(e.low)], uint(e.index.recordBits)&63
+	record, at := uint64(1)<<step-1, uint(e.index.firstBit(first))
+	for _, count := range newBins {
+		bin += uint32(count)
+		entry := bitsFrom(data, at)&record | uint64(bin)<<step
+		place := &next[int(entry)&(len(next)-1)]
+		row := *place
+		*place, low[row], high[row] = row+1, uint32(entry), uint32(entry>>32)
+		at += step
+	}
+	return bin
+}
+
+func (e *excerpt) planesFrom(bit, count int) (Planes, error) {
+	return Planes{e.planes[bit*e.stride:], count, e.stride}, nil
+}
+
+func (e *excerpt) Column(_, column int) (Planes, error) {
+	return e.planesFrom(e.index.firstBits[column], e.Shape[column].Planes())
+}
+
+func (e *excerpt) Patients() (Planes, error) {
+	return e.planesFrom(e.index.dayBits, PatientPlanes(e.Period.Patients))
+}
+
+func (e *excerpt) RunStarts(int) ([]uint32, error) { return e.DayStarts, nil }
+
+func encode(planes []byte, stride int, lanes []uint32) {
+	for at := 0; len(lanes) > 0; at, lanes = at+8, lanes[encodeRows:] {
+		var matrix bitMatrix
+		for i := range matrix {
+			matrix[i] = uint64(lanes[i]) | uint64(lanes[i+32])<<32
+		}
+		matrix.transpose()
+		for bit, word := range matrix {
+			binary.LittleEndian.PutUint64(planes[bit*stride+at:], word)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package column
+
+import (
+	"testing"
+
+	"ration/internal/day"
+)
+
+// indexedPlanes counts the reads of its index.
+type indexedPlanes struct {
+	samePlanes
+	reads *int
+}
+
+func (s indexedPlanes) Index() ([]byte, error) {
+	*s.reads++
+	data := make([]byte, s.Period.Index.Bytes(ScanStride(len(s.numbers))))
+	s.Period.Index.Put(data, 0, s.Period, must(s.Patients()), []Planes{must(s.Column(0, 0)), must(s.Column(0, 1))})
+	return data, nil
+}
+
+func TestAnIndexIsReadOnlyForFewCodesAndIfAllItsDaysPaid(t *testing.T) {
+	table := tableOf(-74_000, 1<<31-1)
+	period := &Period{Shape: ShapeOf(table), Orders: ShapeOf(table).Orders(), Days: day.Range{First: 1, Last: 3}, DayStarts: []uint32{0, 1, 2, 3}, Patients: 1 << 17}
+	period.Index = IndexOf(period)
+	few := In(0, Span{0, 99})
+	for name, c := range map[string]struct {
+		days           day.Range
+		where          *Filter
+		kind           Kind
+		reads, counted int
+	}{
+		"all days":               {day.Range{First: 1, Last: 3}, few, Distinct, 1, 3},
+		"more days":              {day.Range{First: 0, Last: 9}, few, Distinct, 1, 3},
+		"not the first day":      {day.Range{First: 2, Last: 9}, few, Distinct, 0, 2},
+		"not the last day":       {day.Range{First: 0, Last: 2}, few, Distinct, 0, 2},
+		"many codes":             {period.Days, In(0, Span{0, 20_000}), Distinct, 0, 3},
+		"all but some codes":     {period.Days, &Filter{Op: OpNot, Children: []*Filter{In(0, Span{6, 73_000})}}, Distinct, 0, 1},
+		"a column that it lacks": {period.Days, &Filter{Op: OpAnd, Children: []*Filter{few, In(1, Span{7, 7})}}, Distinct, 0, 1},
+		"a count of rows":        {period.Days, few, Count, 0, 3},
+	} {
+		checked, reads := must(Check(table, &Scan{Days: c.days, Where: c.where, Measures: []Measure{{Kind: c.kind}}})), 0
+		partial := checked.NewPartial()
+		pass := NewScanner(checked).Start(partial, period.Patients, func() bool { return true })
+		must(0, pass.Add(period, indexedPlanes{samePlanes{period, []uint32{6, 7, 8}}, &reads}))
+		must(0, pass.Finish())
+		if counted := int(partial.Cells(0)[0].Low); reads != c.reads || counted != c.counted {
+			t.Errorf("%s: read the index %d times, and counted %d", name, reads, counted)
+		}
+	}
+}

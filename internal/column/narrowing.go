@@ -1,0 +1,125 @@
+package column
+
+import (
+	"slices"
+
+	"ration/internal/schema"
+)
+
+// narrowing says that a scan needs only the rows that have certain numbers in its table's indexed column.
+// It follows from the scan and the schema. journal/index-by-code.md argues why a scan may then skip the others.
+type narrowing struct {
+	column int
+	spans  []Span // of stored numbers; ascending and disjoint
+}
+
+// A row of an excerpt takes several times as long as a row that is scanned, and each span takes two reads of memory.
+const leastNarrowing, mostNarrowingSpans = 8, 128
+
+// narrowing returns nil for a scan that decodes no patient. Such a scan is about as fast as an excerpt, and no filter changes its work.
+// A scan with no measures stands for a Selection.
+func (s *Scan) narrowing(table *schema.Schema) *narrowing {
+	if len(s.Measures) == 0 {
+		return narrowingOf(table, s.Where)
+	}
+	if !slices.ContainsFunc(s.Measures, func(m Measure) bool { return m.Kind == Distinct }) {
+		return nil
+	}
+	counted := &Filter{Op: OpOr}
+	for _, m := range s.Measures {
+		counted.Children = append(counted.Children, m.Where)
+	}
+	return narrowingOf(table, &Filter{Op: OpAnd, Children: []*Filter{s.Where, counted}})
+}
+
+// narrowingOf returns nil unless an index is worth reading for the rows that pass a filter.
+func narrowingOf(table *schema.Schema, f *Filter) *narrowing {
+	shape := ShapeOf(table)
+	n := &narrowing{column: shape.indexedColumn()}
+	if n.column == noColumn {
+		return nil
+	}
+	finder := binFinder{n.column, shape[n.column].Size, shape[n.column].binShift(), map[*Filter]*binSet{}}
+	bins, count := finder.passing(f), uint32(0)
+	if bins == nil {
+		return nil
+	}
+	for bin := range finder.null>>finder.shift + 1 {
+		if bins[bin/64]>>(bin%64)&1 == 1 {
+			n.spans, count = appendSpan(n.spans, Span{bin << finder.shift, (bin+1)<<finder.shift - 1}), count+1
+		}
+	}
+	if len(n.spans) > mostNarrowingSpans || leastNarrowing*count > finder.null>>finder.shift {
+		return nil
+	}
+	return n
+}
+
+// binSet has a bit for each bin. A nil set has them all.
+type binSet [1 << mostBinBits / 64]uint64
+
+type binFinder struct {
+	column int
+	null   uint32
+	shift  int
+	found  map[*Filter]*binSet // since filters may be shared
+}
+
+// passing returns the bins in which a row may pass a filter.
+func (b *binFinder) passing(f *Filter) (bins *binSet) {
+	bins, known := b.found[f]
+	switch {
+	case f == nil || known:
+		return bins
+	case f.Op == OpIn && f.Column == b.column:
+		bins = b.binsOf(f.Spans)
+	case f.Op == OpAnd:
+		bins = b.passingAll(f.Children)
+	case f.Op == OpOr:
+		bins = b.passingAny(f.Children)
+	case f.Op == OpFalse:
+		bins = new(binSet)
+	}
+	b.found[f] = bins
+	return bins
+}
+
+func (b *binFinder) binsOf(codes []Span) *binSet {
+	bins := new(binSet)
+	for _, span := range valueSpans(codes, b.null) {
+		for bin := span.First >> b.shift; bin <= span.Last>>b.shift; bin++ {
+			bins[bin/64] |= 1 << (bin % 64)
+		}
+	}
+	return bins
+}
+
+func (b *binFinder) passingAll(filters []*Filter) (bins *binSet) {
+	for _, f := range filters {
+		own := b.passing(f)
+		if own == nil {
+			continue
+		}
+		if bins == nil {
+			bins = new(*own)
+		}
+		for at := range bins {
+			bins[at] &= own[at]
+		}
+	}
+	return bins
+}
+
+func (b *binFinder) passingAny(filters []*Filter) *binSet {
+	bins := new(binSet)
+	for _, f := range filters {
+		own := b.passing(f)
+		if own == nil {
+			return nil
+		}
+		for at := range bins {
+			bins[at] |= own[at]
+		}
+	}
+	return bins
+}
