@@ -38,8 +38,8 @@ no manifest names one, and a node that loses one derives it again. `history_test
 | A mask of days for each table, run and patient | About 300 MB a bucket, against 35 MB for one bit |
 | **One bit for each table, run and patient** | Chosen |
 
-Checkpoints had the same fault. One followed every half second of quiet, so one could follow each part and write everything again. The quiet is now twice the last merge's time, up to 4 s, and under a stream of loads the wait is five times that time.
-The random part of the wait grows with it. The longest wait shows a merge's time five times as large, so one patient moves it by some tens of microseconds, and the random part is then at least half a second.
+Checkpoints had the same fault. One followed every half second of quiet, so one could follow each part and write everything again. The quiet is now twice the last merge's time, up to 20 s, and under a stream of loads the wait is five times that time.
+A first bound of 4 s was too low: with parts of 50 million rows from two loaders, a checkpoint still followed nearly every load. The random part of the wait grows with it. The longest wait shows a merge's time five times as large, so one patient moves it by some tens of microseconds, and the random part is then at least half a second.
 
 ### What I got wrong
 
@@ -50,10 +50,11 @@ I expected the rows to be the cost. At ten years a part has only a few rows for 
 | Additions as a map of days (9a87c54d) | 40 | 1,729 s | 6.4 GB |
 | Additions as bytes, small lists sorted by comparing, and only three earlier states kept | 5 | 170 s | 1.8 GB |
 
-The two differ in their buckets too, so they don't show what each change gained. In the first, 27% of the time went to counting the unmerged rows of every run before each run. In the second it was still 21%, and a counter has since replaced it.
+The two differ in their buckets too, so they don't show what each change gained. In the first, 27% of the time went to counting the unmerged rows of every run before each run. In the second it was still 21%, and a counter has since replaced it. A later run with that counter took 151 s and 1.7 GB.
 
 ## What is left
 
 - Parts that share patients with earlier ones write nothing again, but they read the runs that they meet. That work still grows with the square of the number of parts.
+- A keeper holds the kept days of all its patients in memory. That took about 0.9 KB a patient during a backfill of ten years, so 4 GiB suit about 2 million patients.
 - Commits are serial, and each has a cost for every day and bucket. So a few large parts load sooner than many small ones.
 - A job on many days of an unmerged history has it merged first. A stream of such jobs during a backfill brings the rewriting back.

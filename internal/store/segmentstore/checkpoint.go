@@ -26,7 +26,7 @@ const (
 	longestWait = 30 * time.Second
 	// Both grow with the time of the last merge, so that a history in many loads isn't rewritten for each.
 	quietMerges, waitedMerges = 2, 5
-	longestQuietTime          = 4 * time.Second
+	longestQuietTime          = 20 * time.Second
 )
 
 // checkpointer moves each dataset's checkpoints on, while its node leads. Each dataset has its own goroutine, so a large one holds up no other.
