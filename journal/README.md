@@ -78,6 +78,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Timestamps that stand for dates](midnights.md)
 - [Applying loads inside a bucket](applying-loads.md)
 - [A first history of five billion rows](first-history.md)
+- [What a load costs on segments](speed-of-loads.md)
 - [When a load may take stored rows away](replacing-rows.md)
 - [One row for each key of a source](one-row-for-a-key.md)
 - [Giving back days that no job has read](reclaiming-days.md)
