@@ -53,6 +53,13 @@ and a price would no longer follow from its request. With blocks of days as well
 
 Exact Gaussian accounting was not tried, since [the discrete Gaussian does not satisfy it](accounting.md#not-built). An error already buys the widest noise whose exact interval meets it.
 
+## Where it stands
+
+On seeds that nothing was tried on, `reporting`'s fourth week has 61.3%, 62.3% and 59.2% at 1,500 a day (701 to 703), and 55.0% and 56.6% at 30,000. `exploring` has 8.7% at 30,000, over 20 days of seed 701.
+Three nodes with four shards replayed 28 days of 15 seconds each, on seed 704. They answered 62.0% of the fourth week, where the simulator gave 62.2%, and no charge or spend was wrong.
+
+About 0.6% of `reporting`'s jobs contradict themselves, as in `diagnosis = 'F18' AND diagnosis = 'G13'`. The planner refuses those free, and they count as unanswered in all these figures.
+
 ## Wrong guesses
 
 - **That repeats hid a large gain.** At 30,000 a day a standing question comes six times, and each refused try counts towards its analyst's rate. Counting them once gave 0.4.
