@@ -21,6 +21,8 @@ These are processor seconds for 60 million visits from Parquet, with `days_per_y
 
 The last column is an estimate. No step stands out, and three keepers do the last three steps each. So with three copies the nodes use about four times the processor time of 0.3.0's, and **a large load is still slower than there.**
 
+These are all runs of that load on three nodes, in seconds. Release 0.3.0 took 35, 33 and 26. This design took 67 before the changes below, 54 after most of them, and then 40 and 36. The machine grew quieter meanwhile, so that fall is not their gain.
+
 ## What changed
 
 | Change | What it gained by itself |
@@ -37,7 +39,8 @@ The last column is an estimate. No step stands out, and three keepers do the las
 
 One row for each of 64 days, which had 450,000 rows of 256 columns each, took 9 to 14 s to commit. The trial decoded all 29 million rows, and the merge built them again.
 With [additions](first-history.md#rows-beside-the-segment) the trial reads only the patients and the sources, and the commit took 2 s. But a count then still had no answer within 10 s, because of the merge.
-So a day that gains under one row in 64, all of new patients, is now spliced: the stored rows are copied bit by bit around the new ones.
+So a day that gains under one row in 64, all of new patients, is now spliced: the stored rows are copied bit by bit around the new ones. The count was then exact 5 s after the append began, and the node had used 6 s of processor time.
+A late row of a patient who has one on that day already still has the whole day built again.
 
 ## Set aside
 

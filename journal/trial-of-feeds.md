@@ -63,4 +63,4 @@ so one sender's file no longer replaces all senders' lost rows unasked.
 The [one bit](loads-that-do-not-collide.md#what-a-sources-token-learns) that a source's token learns is enough to ask about a patient, and only the hits are limited to ten a day. Noise on the bound would not hide it,
 since a file can name the same patient on thousands of days. The known issues list it.
 
-A small append to very large days is slow. One row for each of 64 days, which had 450,000 rows of 256 columns each, took 9 to 14 s and 65 s of processor time. A count was answered 18 s later.
+A small append to very large days was slow, [and no longer is](speed-of-loads.md#late-rows-in-large-days). One row for each of 64 days, which had 450,000 rows of 256 columns each, took 9 to 14 s and 65 s of processor time. A count was answered 18 s later.
