@@ -21,8 +21,9 @@ const TickInterval = 50 * time.Millisecond
 // Network may lose, repeat, reorder and delay messages. Its methods do not block.
 type Network interface {
 	Send(to NodeID, kind transport.Kind, payload []byte)
-	// Up is a hint, on which only speed depends.
+	// Up and Slow are hints, on which only speed depends.
 	Up(node NodeID) bool
+	Slow(node NodeID) bool
 }
 
 // Runner does a Node's work that needs time. Its methods do not block.

@@ -122,18 +122,25 @@ func (r *replica) tickReserves() {
 	if isBusy && !l.handingOver && len(r.members.VotersOutgoing) == 0 {
 		followers = slices.DeleteFunc(slices.Clone(r.members.Voters), func(id uint64) bool { return match[id] == 0 })
 	}
-	standing := func(id uint64) uint64 {
-		if slices.ContainsFunc(l.reserves.held, func(h heldAppend) bool { return h.to == id }) {
-			return match[id]
-		}
-		return match[id] + leadToSwap
-	}
+	standing := func(id uint64) uint64 { return l.reserves.standing(id, match[id], r.node.Network) }
 	slices.SortFunc(followers, func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(standing(b), standing(a)), r.preference(a)-r.preference(b))
 	})
 	needed := min(len(followers), len(r.members.Voters)/2)
 	r.setReserves(followers[:needed], followers[needed:], match)
 	l.chain.setChain(followers[:needed])
+}
+
+// standing is higher for a follower that should sooner be served at once. A slow node
+// comes last, since it may have caught up in a moment when it ran.
+func (x *reserves) standing(follower, match uint64, network Network) uint64 {
+	switch {
+	case network.Slow(nodeOf(follower)):
+		return 0
+	case slices.ContainsFunc(x.held, func(h heldAppend) bool { return h.to == follower }):
+		return match
+	}
+	return match + leadToSwap
 }
 
 // setReserves passes on what is held, through the followers that are served at once if it can.

@@ -10,11 +10,13 @@ import (
 
 // recorder lists what a router sends, and when it announces a leader.
 type recorder struct {
-	lines []string
-	down  NodeID
+	lines      []string
+	down, slow NodeID
 }
 
 func (r *recorder) Up(node NodeID) bool { return node != r.down }
+
+func (r *recorder) Slow(node NodeID) bool { return node == r.slow }
 
 func (r *recorder) Send(to NodeID, _ transport.Kind, payload []byte) {
 	m, _ := decodeMessage(payload)
