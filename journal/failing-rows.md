@@ -1,0 +1,27 @@
+# Scattering only the rows that pass
+
+## The problem
+
+A *scatter* adds each row to its group's slot, one store at a time. Scatters were 24% of a full node's time on varied queries, and they ran at the rate of the core's stores.
+Yet most of those stores added 0, because a row that failed the filter was added too. That rule is older than [the price of time](scan-time.md). It made a scan's time independent of its filter,
+but never of its rows, so every job pays for a row's time anyway.
+
+## The design
+
+A scatter decodes every row, as before. Vector instructions then pack the rows that pass into a queue, and the queue is scattered in batches of 128. What is left over waits for the next step.
+
+## Time
+
+The claim is unchanged: a patient's rows of one day move the mean time by at most the shift, and days that did not pay move nothing. No price changes.
+
+1. **Whether a row passes follows from that row alone.** A plain scan's filter reads no other row. So adding a row adds at most one entry to each tally's queue, and takes none away.
+2. **That entry does what every row did before:** one addition to one slot. The shift already has that, at 5 ns in a table that is kept warm, and 160 ns in any other. A row that fails now costs less than its price.
+3. **Packing has no branch on a row.** It runs the same instructions for any rows. Its stores start wherever the queue ends, and some such places straddle two cache lines.
+4. **Batches are evened out.** A queue starts with a secret number of empty entries, the sum of two fresh draws below 128. So its length modulo 128 is uniform at every step, with the row or without.
+   The mean number of batches then rises by 1/128 for each entry, and the mean cost of the stores in point 3 doesn't move. A row changes the number of batches of any one step with a chance of 1/128, so the branches that it can make
+   the processor guess wrongly are well within the 20 ns of a patient-day.
+5. **No row is the first.** Every queue ends with one batch that is filled up with empty entries, so the scatter's code runs even if no row passes. Tables are written when a scan starts, and kept warm as before.
+6. **Days that did not pay** are masked before the queue, like rows that fail.
+
+**What changes.** A scan is now quicker when few rows pass, as a cohort query always was. Its time is thus a noisy count of the rows that pass, where it was one of all rows. Both are counts that a patient moves by their own rows alone, and
+that is what the delay hides and the job pays for.
