@@ -227,17 +227,24 @@ func timeDuckDB(b *testing.B) []float64 {
 	return best
 }
 
+var workloads = []string{"mix", "filters", "cells", "shapes", "varied"}
+
+func scansOf(kind string) (scans []*column.Scan) {
+	_, jobs, err := workload.Generate(kind, workload.Options{Seed: *benchmarkSeed, Blocks: threeYears.Len(), Analysts: 100, Rate: 1000, Seconds: 4, Rho: 1e-6})
+	if err != nil {
+		panic(err)
+	}
+	for j := range jobs {
+		scans = append(scans, plan(j.SQL, day.Range{First: threeYears.First + day.Day(j.First), Last: threeYears.First + day.Day(j.Last)}))
+	}
+	return scans
+}
+
 // BenchmarkWorkloads runs the scans of traces, on as many cores as -cpu says.
 func BenchmarkWorkloads(b *testing.B) {
-	for _, kind := range []string{"mix", "filters", "cells", "shapes", "varied"} {
-		_, jobs, err := workload.Generate(kind, workload.Options{Seed: *benchmarkSeed, Blocks: len(blocks()), Analysts: 100, Rate: 1000, Seconds: 4, Rho: 1e-6})
-		if err != nil {
-			b.Fatal(err)
-		}
-		var scans []*column.Scan
-		for j := range jobs {
-			scans = append(scans, plan(j.SQL, day.Range{First: threeYears.First + day.Day(j.First), Last: threeYears.First + day.Day(j.Last)}))
-		}
+	blocks()
+	for _, kind := range workloads {
+		scans := scansOf(kind)
 		b.Run(kind, func(b *testing.B) {
 			var done, days atomic.Int64
 			began := processorSeconds()

@@ -89,6 +89,21 @@ func BenchmarkSegments(b *testing.B) {
 	}
 }
 
+// BenchmarkSegmentWorkloads runs the scans of traces on one core.
+func BenchmarkSegmentWorkloads(b *testing.B) {
+	buckets()
+	for _, kind := range workloads {
+		scans := scansOf(kind)
+		b.Run(kind, func(b *testing.B) {
+			began, done := processorSeconds(), 0
+			for ; b.Loop(); done++ {
+				segmentJob(scans[done%len(scans)])
+			}
+			b.ReportMetric((processorSeconds()-began)*1e6/float64(done), "core-µs/job")
+		})
+	}
+}
+
 func BenchmarkReader(b *testing.B) {
 	for _, c := range []struct {
 		name, where string
