@@ -82,6 +82,8 @@ func queries() [][2]string {
 		{"pairs", "SELECT region, SUM(wait_minutes) FROM visits GROUP BY 1"},
 		{"scatter", "SELECT age, payer, COUNT(*) FROM visits GROUP BY 1, 2"},
 		{"cold scatter", "SELECT facility, wait_minutes, COUNT(*) FROM visits GROUP BY 1, 2"},
+		{"queued scatter", "SELECT age, payer, AVG(cost) FROM visits WHERE wait_minutes <> 599 GROUP BY 1, 2"},
+		{"cold queued scatter", "SELECT facility, wait_minutes, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2"},
 		{"stretches", "SELECT " + everyOther + ", visit_type, COUNT(*) FROM visits GROUP BY 1, 2"},
 		{"squared stretches", "SELECT " + everyOther + ", VARIANCE(length_of_stay) FROM visits GROUP BY 1"},
 		{"sorted squares", "SELECT visit_type, payer, sex, VARIANCE(wait_minutes) FROM visits GROUP BY 1, 2, 3"},

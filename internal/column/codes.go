@@ -37,7 +37,7 @@ func (c *compiler) planCodes(t *tally, s slots, sorted []digit) plan {
 }
 
 func (c codeCounter) flush(t *totals) {
-	c.addCopies(t)
+	c.collect(t)
 	for slot, cell := range c.cells {
 		if cell == noCell {
 			continue

@@ -39,6 +39,10 @@ type kernels struct {
 	// packBits is pack for single bits. It is given a packed of zeros.
 	packBits func(packed, rows, mask *vector)
 
+	// keep copies the lanes whose flags have a bit set, and returns their number. It takes a multiple of fetchRows lanes.
+	// It may write anywhere in as much of kept, which may overlap the lanes if it starts no later than they do.
+	keep func(kept, lanes, flags []uint32, bit uint, ahead []*vector) int
+
 	// lookUp sets a bit of rows for each lane, to the bit of members that the lane
 	// names. The lanes are whole chunks.
 	lookUp func(members []uint64, lanes []uint32, rows []uint64)
@@ -128,6 +132,7 @@ var portable = kernels{
 	encode:     encode,
 	pack:       pack,
 	packBits:   packBits,
+	keep:       keep,
 	lookUp:     lookUp,
 	weighRows:  weighRows,
 	lookUpPage: func(planes *[pageBits]*vector, members *page, rows *vector, _ []*vector) {
@@ -251,6 +256,15 @@ func pack(packed, lanes []uint32, mask []uint64) (count int) {
 	for row, lane := range lanes {
 		packed[count] = lane
 		count += int(mask[row/64] >> (row % 64) & 1)
+	}
+	return count
+}
+
+func keep(kept, lanes, flags []uint32, bit uint, _ []*vector) (count int) {
+	for row, lane := range lanes {
+		flag := flags[row]
+		kept[count] = lane
+		count += int(flag >> (bit & 31) & 1)
 	}
 	return count
 }

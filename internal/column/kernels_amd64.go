@@ -26,6 +26,7 @@ var avx512 = kernels{
 	deal:           dealAVX512,
 	encode:         encodeAVX2,
 	pack:           packAVX512,
+	keep:           keepAVX512,
 	packBits:       packBitsBMI2,
 	lookUp:         lookUpAVX512,
 	weighRows:      weighRowsAVX512,
@@ -49,6 +50,7 @@ var avx2 = kernels{
 	deal:           dealAVX2,
 	encode:         encodeAVX2,
 	pack:           packAVX2,
+	keep:           keepAVX2,
 	packBits:       packBitsBMI2,
 	lookUp:         lookUp,
 	weighRows:      weighRowsAVX2,
@@ -94,6 +96,12 @@ func packAVX2(packed, lanes []uint32, mask []uint64) int
 
 //go:noescape
 func packAVX512(packed, lanes []uint32, mask []uint64) int
+
+//go:noescape
+func keepAVX2(kept, lanes, flags []uint32, bit uint, ahead []*vector) int
+
+//go:noescape
+func keepAVX512(kept, lanes, flags []uint32, bit uint, ahead []*vector) int
 
 //go:noescape
 func executeAVX2(code []instruction, operands, ahead []*vector)

@@ -154,6 +154,18 @@ func TestScatters(t *testing.T) {
 	})
 }
 
+func TestKeepPacksInPlace(t *testing.T) {
+	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
+		room, bit := make([]uint32, queueRows+fetchRows*(1+random.IntN(8))), random.UintN(32)
+		for i := range room {
+			room[i] = random.Uint32()
+		}
+		lanes, kept := room[queueRows:], room[random.IntN(queueRows+1):]
+		want := slices.DeleteFunc(slices.Clone(lanes), func(lane uint32) bool { return lane>>bit&1 == 0 })
+		return slices.Equal(kept[:k.keep(kept, lanes, lanes, bit, randomVectors(random, 3))], want)
+	})
+}
+
 func TestLookUpPage(t *testing.T) {
 	eachKernel(t, func(k *kernels, random *rand.Rand) bool {
 		planes, first := randomVectors(random, 2+pageBits)[2:], random.Uint32N(200)

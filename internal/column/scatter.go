@@ -8,16 +8,17 @@ import (
 )
 
 // scatterCounter suits many groups. It decodes each row's slot and adds to that
-// slot's totals. A row that fails the filter adds 0 to its own slot, so the
-// filter doesn't change which memory is touched.
+// slot's totals. A row that doesn't count adds 0, unless it is left out of a queue.
 type scatterCounter struct {
-	cells []int32
+	kernels *kernels
+	cells   []int32
 	// The slots lie above the values if both fit one lane, and values is then nil.
 	slots, values []maskedOperand
 	packing       packing
 	entries       int // of the table, for each slot: a half word to count, or one or two words to sum
 	copies        int
 	tableEntries  int
+	isQueued      bool // see addQueued
 }
 
 // maskedOperand is a plane that counts as clear outside a mask.
@@ -73,12 +74,14 @@ func (c *compiler) planScatter(t *tally, s slots, sorted []digit) plan {
 
 func (c *compiler) newScatter(s slots, codes number, squares bool, sorted []digit) *scatterCounter {
 	counter := &scatterCounter{
-		cells:   s.cells,
-		slots:   c.masked(s.number, c.present), // the lanes past the last row all go to slot 0
-		values:  c.masked(append(slices.Clip(codes), high), s.mask),
-		packing: packing{codeBits: uint(len(codes)), countShift: uint(len(codes) + spareBits(len(codes), squares))},
-		entries: 1,
-		copies:  1,
+		kernels:  c.kernels,
+		cells:    s.cells,
+		slots:    c.masked(s.number, c.present), // the lanes past the last row all go to slot 0
+		values:   c.masked(append(slices.Clip(codes), high), s.mask),
+		packing:  packing{codeBits: uint(len(codes)), countShift: uint(len(codes) + spareBits(len(codes), squares))},
+		entries:  1,
+		copies:   1,
+		isQueued: c.scan.Where != nil,
 	}
 	if squares {
 		counter.entries = 2
@@ -112,9 +115,9 @@ func (s *scatterCounter) onlyCounts() bool { return s.packing.codeBits == 0 }
 
 func (s *scatterCounter) size() counterSize {
 	if s.onlyCounts() {
-		return counterSize{ceilingDivide(s.tableEntries, 2), math.MaxUint32}
+		return counterSize{ceilingDivide(s.tableEntries, 2) + queueRows, math.MaxUint32}
 	}
-	return counterSize{s.tableEntries, 1 << (s.packing.countShift - s.packing.codeBits)}
+	return counterSize{s.tableEntries + queueRows, 1 << (s.packing.countShift - s.packing.codeBits)}
 }
 
 // halfWords views words as twice as many uint32s.
@@ -128,22 +131,30 @@ func (s *scatterCounter) add(w *worker, t *totals) {
 	}
 	w.dealt[0].set(s.slots, w.operands)
 	w.dealt[1].set(s.values, w.operands)
+	if s.isQueued {
+		s.addQueued(w, t)
+		return
+	}
 	for first := 0; first < w.chunks*chunkRows; first += stepRows {
 		slots := w.lanes[:min(stepRows, w.chunks*chunkRows-first)]
-		values, ahead := slots, w.takeShare(first)
+		values := slots
 		w.kernels.deal(&w.dealt[0], first/chunkRows, slots)
 		if s.values != nil {
 			values = w.lanes[stepRows:][:len(slots)]
 			w.kernels.deal(&w.dealt[1], first/chunkRows, values)
 		}
-		switch {
-		case s.onlyCounts():
-			w.kernels.scatterCounts(halfWords(t.words), slots, &s.packing, ahead)
-		case s.entries == 1:
-			w.kernels.scatterSums(t.words, slots, values, &s.packing, ahead)
-		default:
-			w.kernels.scatterMoments(t.words, slots, values, &s.packing, ahead)
-		}
+		s.scatter(t, slots, values, w.takeShare(first))
+	}
+}
+
+func (s *scatterCounter) scatter(t *totals, slots, values []uint32, ahead []*vector) {
+	switch {
+	case s.onlyCounts():
+		s.kernels.scatterCounts(halfWords(t.words), slots, &s.packing, ahead)
+	case s.entries == 1:
+		s.kernels.scatterSums(t.words, slots, values, &s.packing, ahead)
+	default:
+		s.kernels.scatterMoments(t.words, slots, values, &s.packing, ahead)
 	}
 }
 
@@ -158,8 +169,11 @@ func (p *maskedPlanes) set(list []maskedOperand, operands []*vector) {
 	}
 }
 
-// addCopies leaves the totals in the first copy. The limit on rows holds for all of them together.
-func (s *scatterCounter) addCopies(t *totals) {
+// collect leaves the totals in the first copy. The limit on rows holds for all copies together.
+func (s *scatterCounter) collect(t *totals) {
+	if s.isQueued {
+		s.drain(t)
+	}
 	counts, stride := halfWords(t.words), int(s.packing.copyStride)
 	for other := 1; other < s.copies; other++ {
 		if s.onlyCounts() {
@@ -171,7 +185,7 @@ func (s *scatterCounter) addCopies(t *totals) {
 }
 
 func (s *scatterCounter) flush(t *totals) {
-	s.addCopies(t)
+	s.collect(t)
 	counts := halfWords(t.words)
 	for slot, cell := range s.cells {
 		switch {

@@ -14,7 +14,7 @@ type worker struct {
 	fillers  []runFiller // by computed input
 	warmers  []warmer    // likewise
 	totals   []totals    // by tally
-	lanes    []uint32    // two steps' worth
+	lanes    []uint32    // two steps' worth, and two queues'
 	lists    [2][]*vector
 	dealt    [2]maskedPlanes // a scatter's slots and values
 	lastRows []uint32        // scratch for a runCounter
@@ -45,6 +45,7 @@ type totals struct {
 	stretch         int                      // for a runCounter: the first that has not ended in the window
 	stretchEnds     []uint32                 // and the row after each stretch of each day
 	warmer                                   // for a scatterCounter
+	queued          int                      // likewise: its rows that wait for their batch
 	offset          int                      // what the day adds to a cell's position
 	cells           [SumOfSquares + 1][]Cell // by kind; nil if it isn't asked for
 	patients        *patientSet
@@ -77,7 +78,7 @@ const leastWorkerWords = 32 << 10
 const mostKeptWords = 4 * leastWorkerWords
 
 func (p *Program) workerWords() int {
-	words := stepRows + (1+p.machine.operands)*tileWords
+	words := queueRows + stepRows + (1+p.machine.operands)*tileWords
 	for i := range p.tallies {
 		words += p.tallies[i].counter.size().words + pairWords
 	}
@@ -106,7 +107,7 @@ func (p *Program) newWorker(partial *Partial) *worker {
 		return taken
 	}
 
-	w.lanes, w.lastTile = halfWords(take(stepRows)), (*vector)(take(tileWords))
+	w.lanes, w.lastTile = halfWords(take(queueRows+stepRows)), (*vector)(take(tileWords))
 	for i := range w.operands {
 		if w.operands[i] = (*vector)(take(tileWords)); i < len(constants) {
 			*w.operands[i] = constants[i]

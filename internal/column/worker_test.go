@@ -6,48 +6,67 @@ import (
 	"testing"
 )
 
-// traced returns kernels that write down how much work they are given, and for
-// a scatter, which slots it touches.
-func traced(k kernels, trace *[]string) *kernels {
+// traced returns kernels that write down how much work they are given. Scatters only count their lanes.
+func traced(k kernels, trace *[]string, scattered *int) *kernels {
 	note := func(what ...any) { *trace = append(*trace, fmt.Sprintln(what...)) }
-	noteSlots := func(lanes []uint32, shift uint) {
-		slots := slices.Clone(lanes)
-		for i := range slots {
-			slots[i] >>= shift
-		}
-		note("scatter", slots)
+	k.keep = func(kept, lanes, flags []uint32, bit uint, _ []*vector) int {
+		note("keep", len(lanes))
+		return keep(kept, lanes, flags, bit, nil)
 	}
 	k.execute = func(code []instruction, operands, _ []*vector) { note("execute", code); execute(code, operands, nil) }
 	k.countPairs = func(quads []quad, _ []*vector, chunks int, _ []uint64, _ []*vector) { note("pairs", quads, chunks) }
 	k.weighRows = func(planes []*vector, _ *vector, lastRows []uint32, _ []uint64, _ []*vector) {
 		note("weigh", len(planes), lastRows)
 	}
-	k.scatterCounts = func(_, lanes []uint32, _ *packing, _ []*vector) { noteSlots(lanes, 1) }
-	k.scatterSums = func(_ []uint64, slots, _ []uint32, p *packing, _ []*vector) { noteSlots(slots, p.slotShift) }
+	k.scatterCounts = func(_, lanes []uint32, _ *packing, _ []*vector) { *scattered += len(lanes) }
+	k.scatterSums = func(_ []uint64, slots, _ []uint32, _ *packing, _ []*vector) { *scattered += len(slots) }
 	k.scatterMoments = k.scatterSums
 	return &k
 }
 
-func TestTheWorkIsTheSameWhicheverRowsMatch(t *testing.T) {
+func TestARowThatMatchesAddsOnlyOneLaneToEachScatter(t *testing.T) {
 	const rowCount = 10_000
+	matches := []int{0, 1, fetchRows, rowCount}
 	s := tableOf(2, -40, 111, 21, -6)
 	var blocks []*Block
-	for _, matching := range []int{0, 1, rowCount} {
+	for _, matching := range matches {
 		rows := randomRows(s, rowCount)
 		clear(rows.Codes[0])
+		for _, codes := range rows.Codes[1:] {
+			for row := range codes {
+				codes[row] %= 6 // so that none is NULL or outside its key
+			}
+		}
 		copy(rows.Codes[0], slices.Repeat([]uint32{1}, matching))
 		blocks = append(blocks, mustBlock(s, rows))
 	}
 	for _, k := range everyPlan()[:5] {
 		for _, key := range []Key{{Column: 1, Groups: 40}, {Column: 2, Groups: 111}, {Column: 4, Groups: 6}} {
 			scan := &Scan{Where: In(0, Span{1, 1}), Keys: []Key{key}, Measures: append(moments(3)[:2], Measure{Kind: Count})}
-			traces := make([][]string, len(blocks))
+			traces, lanes := make([][]string, len(blocks)), make([]int, len(blocks))
 			for i, block := range blocks {
-				program := must(compile(s, scan, traced(*k, &traces[i])))
-				program.dither = func(int) int { return 0 }
-				program.Add(program.NewPartial(), 0, block)
-				if len(traces[i]) == 0 || !slices.Equal(traces[i], traces[0]) {
-					t.Fatalf("costs %v, key %d: the work on block %d differs", k.costs, key.Column, i)
+				program, queues := must(compile(s, scan, traced(*k, &traces[i], &lanes[i]))), 0
+				for _, tally := range program.tallies {
+					if _, scatters := tally.counter.(interface{ drain(*totals) }); scatters {
+						queues++
+					}
+				}
+				// The two draws of a queue's start add up to each remainder once.
+				for draw := range fetchRows {
+					calls, partial := 0, program.NewPartial()
+					program.dither = func(limit int) int {
+						if limit != fetchRows {
+							return 0
+						}
+						calls++
+						return calls % 2 * draw
+					}
+					traces[i] = nil
+					program.Add(partial, 0, block)
+					partial.Settle()
+				}
+				if len(traces[i]) == 0 || !slices.Equal(traces[i], traces[0]) || lanes[i] != queues*fetchRows*(fetchRows+matches[i]) {
+					t.Fatalf("costs %v, key %d: the work on block %d differs, with %d lanes in %d queues", k.costs, key.Column, i, lanes[i], queues)
 				}
 			}
 		}
