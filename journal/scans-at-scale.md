@@ -69,7 +69,7 @@ On 40 nodes with one replica and few rows, in two runs each, a job on the newest
 
 A range of codes, such as `diagnosis >= 'A10'`, takes about 7 ms to plan, because the planner tests each of the 74,000.
 
-Two hundred nodes on eight shared cores never finished their founding. Each sent 700 messages a second to find leaders, and took slow peers for dead. With the whole machine they were healthy after 23 and 57 seconds.
+Two hundred nodes on eight shared cores never finished their founding. The one that was measured sent about 700 messages a second to find leaders, and all took slow peers for dead. With the whole machine they were healthy after 23 and 57 seconds.
 
 ## What 200 nodes should do, by calculation
 
