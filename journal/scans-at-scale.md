@@ -17,6 +17,19 @@ A core that lacked a column read it, scanned it, and only then asked for the nex
 
 The step of a page in a section's length stays unpriced, [as it was](segment-format.md#time).
 
+**What it gains.** These are seconds from a cold disk, for 10 million rows on one node with two threads. Each is the second and third of three runs, on a busy machine.
+
+| | A filtered count | The mean of a test | Its megabytes | A cohort |
+|---|---|---|---|---|
+| No reading ahead | 0.52; 0.40 | 0.68; 0.64 | 182 | 0.85; 0.77 |
+| Reading ahead | 0.14; 0.17 | 0.51; 0.43 | 281 | 0.72; 0.65 |
+| And the system's own reading ahead turned off (kept) | 0.14; 0.16 | 0.46; 0.44 | 180 | 0.84; 0.82 |
+
+The system probably took the fetched pages for a sequential read, and went on into the next column. [The run with a billion rows](../docs/performance.md#a-billion-rows) had the second design.
+It reached a third to two thirds of the disk's speed. In a profile of its cohort jobs, the collector took 26% of a node's time, since every section that doesn't stay in memory is a fresh allocation. Reusing those buffers is the next thing to try.
+
+**Loading** that billion slowed from 70 s for two parts to 130 s, because a checkpoint followed nearly every load and rewrote its table. A node's heap was 2.1 GB at 1.3 million patients, and 1.2 GB of it was their kept days.
+
 ## Patients in several groups
 
 A count of patients by region has 64 bits for each patient, which is 8 MB for a full bucket. Every row wrote to its patient's cache line, so every row missed the cache, although a usual filter passes one row in a hundred.
@@ -56,8 +69,13 @@ A queued row adds 8 to 17 ns, and a batch's dummies take 0.9 to 1.5 µs. On one 
 Two jobs in three read only the newest month. At 5 billion rows that month is too large to copy to every node, so each of those jobs called 40 groups. A call cost the nodes about 1 ms with hardly any rows: a quarter is the delay
 under a huge cap, and the rest is spread over system calls, compiling the scan, and the scheduler. No one part was worth removing, so the calls had to go.
 
-The newest days now have further copies, placed as if the dataset had five groups. Each node has a fifth of them, about 100 to 170 MB by calculation. They only save calls: a node that lacks one says so, and the keeper is asked.
+The newest days now have further copies, placed as if the dataset had five groups. Each node has a fifth of them, about 100 to 170 MB by calculation, before the index by code. They only save calls: a node that lacks one says so, and the keeper is asked.
 On 40 nodes with one replica and few rows, in two runs each, a job on the newest week cost all nodes 32 ms, and one on an older week 58 and 53. Idle nodes account for about 10 ms of each.
+
+## Sixty million visits
+
+On ten nodes with one replica, at 500 jobs/s of the standard mix, a job took 6.7 and 6.0 ms of the nodes' cores, and 6.9 and 6.3 under release 0.3.0, in turn. The median waits were 40 and 50 ms, against 22.
+A large load shared the disk meanwhile, so those waits need a quiet machine. A three-year count of patients took 92 ms at the median of seven.
 
 ## Wrong guesses, and things left alone
 

@@ -333,7 +333,11 @@ func (s *shelf) readCopy(c *fileCopy) ([]byte, error) {
 
 // readAt fills data from a file, and returns the file's date.
 func (s *shelf) readAt(c *fileCopy, data []byte, offset int, step func()) (modified time.Time, err error) {
-	file, err := s.disk.Open(s.path(c.key))
+	var options []vfs.OpenOption
+	if int64(len(data)) < c.sizeBytes { // or else the system reads on, into columns that the scan doesn't want
+		options = append(options, vfs.RandomReadsOption)
+	}
+	file, err := s.disk.Open(s.path(c.key), options...)
 	if err != nil {
 		return modified, err
 	}
