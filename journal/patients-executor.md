@@ -30,6 +30,9 @@ So could a move to a core that does not share that cache.
 Unlike a plain scan, a program does more work for a row that passes its filters. Doing equal work would cost every stored row the 40 ns and more of the worst one, where a row that fails now takes about one. The price does not need it,
 as it supposes that every row of the patient passes.
 
+Two rewrites follow from the program alone, so the price is still that of the loops that run. A criterion such as `NOT EXISTS`, with no condition between the two rows, takes no step: it clears patients' flags
+in a loop over all numbers, after its pass. All exclusions from one table share a reading. And where only patients are counted, a read of no columns is a fold.
+
 A table of patients is [looked up](patients-and-enrolment.md), after the anchors and only for anchored patients.
 
 ## The argument about failure

@@ -27,6 +27,7 @@ type Checked struct {
 	readings     []*Reading
 	shelved      []*Reading // some of those
 	needs        [][]*Reading
+	excluded     []*Reading // in which a patient must have no row
 	passes       []*Pass
 	steps, folds int
 	preparations []func()
@@ -43,11 +44,19 @@ func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
 		return nil, err
 	}
 	c := &compiler{tables: tables, steps: map[*Node]*step{}}
+	var tests criteria
+	if p.Root = tests.take(tables, p.Root); countsOnlyPatients(p) {
+		p.Root = withoutRepeats(p.Root, map[*Node]*Node{})
+	}
 	out, err := c.output(p)
 	if err != nil {
 		return nil, err
 	}
-	needs := c.needs(p.Anchors, out.rows.needs)
+	excluded, rootNeeds := each(tests.excluded, c.readingOfRows), out.rows.needs
+	for _, read := range tests.required {
+		rootNeeds = bothNeeds(rootNeeds, [][]*Reading{{c.readingOfRows(read)}})
+	}
+	needs := c.needs(p.Anchors, rootNeeds)
 	if len(needs[0]) == 0 {
 		return nil, errNoDays
 	}
@@ -65,7 +74,7 @@ func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
 		return nil, c.err
 	}
 	return &Checked{
-		price: c.price, readings: c.readings, needs: needs, passes: passes, steps: len(c.steps), folds: c.folds, preparations: c.preparations,
+		price: c.price, readings: c.readings, needs: needs, excluded: excluded, passes: passes, steps: len(c.steps), folds: c.folds, preparations: c.preparations,
 		tableBytes: c.tableBytes, batchRows: min(1+usualBatchWords/(1+c.words.perDay), mostBatchRows), output: out,
 		shelved: slices.DeleteFunc(slices.Clone(c.readings), func(r *Reading) bool { return !r.shelved }),
 	}, nil
@@ -88,10 +97,7 @@ func normalized(tables []*schema.Schema, given *Program) (*Program, error) {
 // patients is in no set, so it is read only once it is known who is wanted.
 func (c *compiler) needs(anchors []*Node, root [][]*Reading) [][]*Reading {
 	undated := func(r *Reading) bool { return !hasDays(r.Table) }
-	anchored := each(anchors, func(n *Node) *Reading {
-		r, _ := c.reading(&Node{Table: n.Table, Days: n.Days, Stored: n.Stored})
-		return r
-	})
+	anchored := each(anchors, c.readingOfRows)
 	if len(anchors) == 0 {
 		anchored = slices.DeleteFunc(slices.Clone(c.readings), undated)
 	}
@@ -116,9 +122,6 @@ func (c *Checked) Result() *column.Checked { return c.output.result }
 // Readings lists the program's passes over stored tables.
 func (c *Checked) Readings() []*Reading { return c.readings }
 
-// MostRows bounds one patient's rows in the derived table, before the Limits.
-func (c *Checked) MostRows() int64 { return c.output.rows.rows.total }
-
 // Shift bounds what a patient can add to the time of Add, for a privacy.Exposure with so many days. It follows
 // from the program and the schema, and is the same on every processor.
 func (c *Checked) Shift(days int) time.Duration { return time.Duration(c.shift(days)) }
@@ -140,7 +143,7 @@ func (c *Checked) roomBits() int64 {
 
 // placeBytes returns the memory that each number of a patient takes in the arrays of state.
 func placeBytes(readings []*Reading) int64 {
-	bytes := 1 + len(readings)
+	bytes := 1 + 2*len(readings) // a set of several readings needs flags of its own
 	for _, r := range readings {
 		for _, f := range r.folds {
 			bytes += int(truth(f.filtered))

@@ -42,9 +42,16 @@ func (c *compiler) fold(n *Node, list []Aggregate, neverEmpty bool) *fold {
 	f.rows = c.chunkStep(f, n)
 	for _, a := range list {
 		part, arg := foldPart{function: a.Function}, factsOf(1)
+		if a.Function == Count && a.Value != nil && a.Value.Kind == Constant && a.Value.Value != Null { // as in COUNT(1)
+			a.Value = nil
+		}
 		if a.Value != nil || a.Function > Count {
 			part.arg = c.value(a.Value, f.rows.shape)
 			arg = part.arg.facts
+			c.time(f.reading.days(), c.stateTime(1))
+			c.time(f.rows.rows, 2*loopTime)
+		}
+		if a.Function == Count && a.Value == nil {
 			c.time(f.reading.days(), c.stateTime(1))
 			c.time(f.rows.rows, 2*loopTime)
 		}

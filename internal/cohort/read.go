@@ -64,6 +64,12 @@ func (c *compiler) reading(n *Node) (*Reading, []int) {
 	})
 }
 
+// readingOfRows returns the reading that serves a Read, and asks it for no column.
+func (c *compiler) readingOfRows(n *Node) *Reading {
+	r, _ := c.reading(&Node{Table: n.Table, Days: n.Days, Stored: n.Stored})
+	return r
+}
+
 func (r *Reading) shape(places []int) shape {
 	return shape{r.rows(), each(places, func(place int) facts {
 		if place == column.DayColumn {

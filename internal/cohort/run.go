@@ -2,10 +2,11 @@ package cohort
 
 import (
 	"cmp"
-	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"ration/internal/column"
 	"ration/internal/schema"
@@ -123,7 +124,7 @@ func (w *worker) retire() {
 	w.home.Put(w)
 }
 
-// readAll makes the passes. After each, it stops wanting the patients who lack a row that they need, so that later passes shelve nothing of theirs.
+// readAll makes the passes. After each, it stops wanting the patients who lack a row that they need or have one that excludes them, so that later passes shelve nothing of theirs.
 func (w *worker) readAll(bucket Bucket) error {
 	needs := slices.Clone(w.needs)
 	for _, pass := range w.passes {
@@ -147,6 +148,11 @@ func (w *worker) readAll(bucket Bucket) error {
 			return err
 		}
 		needs = slices.DeleteFunc(needs, w.meet)
+		for _, r := range pass.readings {
+			if slices.Contains(w.excluded, r) {
+				w.keepWanted(asWords(w.seen[r.index]), math.MaxUint64)
+			}
+		}
 	}
 	return nil
 }
@@ -168,14 +174,31 @@ func (w *worker) meet(set []*Reading) bool {
 	if slices.ContainsFunc(set, func(r *Reading) bool { return w.seen[r.index] == nil }) {
 		return false
 	}
-	for at := 0; at < len(w.wanted); at += 8 { // eight patients at a time
-		var found uint64
+	found := asWords(w.seen[set[0].index])
+	if len(set) > 1 {
+		found = asWords(w.state.flags.zeros(len(w.wanted)))
 		for _, r := range set {
-			found |= binary.NativeEndian.Uint64(w.seen[r.index][at:])
+			for at, word := range asWords(w.seen[r.index]) {
+				found[at] |= word
+			}
 		}
-		binary.NativeEndian.PutUint64(w.wanted[at:], found&binary.NativeEndian.Uint64(w.wanted[at:]))
 	}
+	w.keepWanted(found, 0)
 	return true
+}
+
+// keepWanted stops wanting the patients whose flag, once flipped, is 0.
+func (w *worker) keepWanted(flags []uint64, flip uint64) {
+	wanted := asWords(w.wanted)[:len(flags)]
+	for at, word := range flags {
+		wanted[at] &= word ^ flip
+	}
+	w.pause()
+}
+
+// asWords returns whole shelves of flags, eight patients at a time.
+func asWords(flags []uint8) []uint64 {
+	return unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(flags))), len(flags)/8)
 }
 
 // startReading writes a reading's state just before its rows come, which leaves that state in the cache.
