@@ -4,22 +4,34 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 // patientMarks has a bit for each patient and group. A patient's bits share a cache line, so all
 // of a patient's rows lead to one place.
 type patientMarks struct {
-	seen      []uint64 // bit patient<<groupBits + group
-	used      int      // the words of seen in which a patient can have a bit
+	seen      []uint64  // bit patient<<groupBits + group
+	kept      *[]uint64 // seen, as spareMarks holds it
+	used      int       // the words of seen in which a patient can have a bit
 	groupBits uint
 	warmer    warmer
 	queue     *markQueue // nil if the marks are few enough to be kept in the cache
 }
 
+// spareMarks keeps marks that are all zeros, by the bits of their length.
+var spareMarks [64]sync.Pool
+
 func newPatientMarks(groups int, patients uint32) *patientMarks {
-	m := &patientMarks{seen: resident[uint64](markWords(groups, patients)), groupBits: uint(bits.Len(uint(groups - 1)))}
-	if m.used = ceilingDivide(int(patients)<<m.groupBits, 64); groups > mostWarmGroups {
+	words := markWords(groups, patients)
+	kept, _ := spareMarks[bits.Len(uint(words))].Get().(*[]uint64)
+	if kept == nil || len(*kept) != words {
+		kept = new(resident[uint64](words))
+	}
+	m := &patientMarks{seen: *kept, kept: kept, groupBits: uint(bits.Len(uint(groups - 1)))}
+	if m.used = ceilingDivide(int(patients)<<m.groupBits, 64*markBlockWords) * markBlockWords; groups > mostWarmGroups {
 		m.queue = newMarkQueue(m.seen)
+	} else {
+		clear(m.seen) // which brings spare marks into the cache
 	}
 	return m
 }
@@ -27,7 +39,7 @@ func newPatientMarks(groups int, patients uint32) *patientMarks {
 // markWords leaves room for every number that the patients' planes can spell. A row that
 // has no group may name a bit of the next patient, and leave it as it is, so there is room for one more.
 func markWords(groups int, patients uint32) int {
-	return ceilingDivide((1<<PatientPlanes(patients)+1)<<bits.Len(uint(groups-1)), 64)
+	return ceilingDivide(1<<PatientPlanes(patients)<<bits.Len(uint(groups-1)), 64*markBlockWords)*markBlockWords + markBlockWords
 }
 
 func (m *patientMarks) add(patients, lanes []uint32, cells []int32, offset uint32) {
@@ -55,34 +67,19 @@ func (m *patientMarks) keepWarm() {
 	}
 }
 
-// finish counts the set bits at each of a cache line's 512 positions. It adds every eighth bit of a word
-// at once, in bytes, which it empties before they can overflow.
+// finish counts the set bits at each of a cache line's 512 positions. It clears the marks meanwhile, and keeps them for another pass.
 func (m *patientMarks) finish(cells []Cell, proceed func() bool) bool {
-	const lineWords = mostMarkedGroups / 64
-	const everyEighth, wordsPerRound, roundsPerPause = 0x0101010101010101, lineWords * math.MaxUint8, 32
 	if m.queue != nil {
 		m.queue.flush()
 	}
 	var counts [mostMarkedGroups]uint64
-	for round := 0; round*wordsPerRound < m.used; round++ {
-		if round%roundsPerPause == 0 && !proceed() {
+	for round := range slices.Chunk(m.seen[:m.used], markRoundWords) {
+		if !proceed() {
 			return false
 		}
-		words := m.seen[round*wordsPerRound : min(m.used, (round+1)*wordsPerRound)]
-		for word := range lineWords {
-			var s0, s1, s2, s3, s4, s5, s6, s7 uint64
-			for at := word; at < len(words); at += lineWords {
-				w := words[at]
-				s0, s1, s2, s3 = s0+w&everyEighth, s1+w>>1&everyEighth, s2+w>>2&everyEighth, s3+w>>3&everyEighth
-				s4, s5, s6, s7 = s4+w>>4&everyEighth, s5+w>>5&everyEighth, s6+w>>6&everyEighth, s7+w>>7&everyEighth
-			}
-			for bit, sum := range [...]uint64{s0, s1, s2, s3, s4, s5, s6, s7} {
-				for position := 64*word + bit; position < 64*(word+1); position, sum = position+8, sum>>8 {
-					counts[position] += sum & math.MaxUint8
-				}
-			}
-		}
+		countPositions(&counts, round)
 	}
+	spareMarks[bits.Len(uint(len(m.seen)))].Put(m.kept)
 	for position, count := range counts {
 		if group := position & (1<<m.groupBits - 1); group < len(cells) {
 			cells[group].Low += count
@@ -90,6 +87,44 @@ func (m *patientMarks) finish(cells []Cell, proceed func() bool) bool {
 	}
 	return true
 }
+
+const (
+	markLineWords = mostMarkedGroups / 64
+	// A block is eight lines, and a round has few enough blocks for a byte to count them.
+	markBlockWords = 8 * markLineWords
+	markRoundWords = 128 * markBlockWords
+)
+
+// countPositions takes whole blocks, and clears them. It adds each block's lines with gates, into
+// counters of three bits for each position. What those carry is counted in bytes, for every eighth bit of a word at once.
+func countPositions(counts *[mostMarkedGroups]uint64, words []uint64) {
+	const everyEighth = 0x0101010101010101
+	var low [markLineWords]struct{ ones, twos, fours uint64 }
+	var eights [markLineWords][8]uint64
+	for ; len(words) > 0; words = words[markBlockWords:] {
+		block := (*[markBlockWords]uint64)(words)
+		for word := range markLineWords {
+			l, sums := &low[word], &eights[word]
+			ones, twoA := addBits(l.ones, block[word], block[word+8])
+			ones, twoB := addBits(ones, block[word+16], block[word+24])
+			twos, fourA := addBits(l.twos, twoA, twoB)
+			ones, twoA = addBits(ones, block[word+32], block[word+40])
+			ones, twoB = addBits(ones, block[word+48], block[word+56])
+			twos, fourB := addBits(twos, twoA, twoB)
+			fours, eight := addBits(l.fours, fourA, fourB)
+			l.ones, l.twos, l.fours = ones, twos, fours
+			sums[0], sums[1], sums[2], sums[3] = sums[0]+eight&everyEighth, sums[1]+eight>>1&everyEighth, sums[2]+eight>>2&everyEighth, sums[3]+eight>>3&everyEighth
+			sums[4], sums[5], sums[6], sums[7] = sums[4]+eight>>4&everyEighth, sums[5]+eight>>5&everyEighth, sums[6]+eight>>6&everyEighth, sums[7]+eight>>7&everyEighth
+		}
+		clear(block[:])
+	}
+	for position := range counts {
+		l, bit := &low[position/64], position%64
+		counts[position] += l.ones>>bit&1 + l.twos>>bit&1<<1 + l.fours>>bit&1<<2 + eights[position/64][bit%8]>>(bit&^7)&math.MaxUint8<<3
+	}
+}
+
+func addBits(a, b, c uint64) (sum, carry uint64) { return a ^ b ^ c, a&b | (a^b)&c }
 
 // markCounter is a quicker distinctCounter for simple keys. Gates work out each row's group, so that
 // one number names the row's bit of the patientMarks, above the bit that says whether the row counts.
