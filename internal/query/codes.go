@@ -3,6 +3,8 @@ package query
 import (
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 
 	"ration/internal/column"
 	"ration/internal/query/expr"
@@ -68,3 +70,21 @@ var codesOf = memo.Of(func(c *schema.Column) map[string]int {
 	}
 	return codes
 })
+
+// codesByText lists a category's codes in the order of their values.
+var codesByText = memo.Of(func(c *schema.Column) []uint32 {
+	codes := make([]uint32, len(c.Values))
+	for code := range codes {
+		codes[code] = uint32(code)
+	}
+	slices.SortFunc(codes, func(a, b uint32) int { return strings.Compare(c.Values[a], c.Values[b]) })
+	return codes
+})
+
+// codesStartingWith returns the codes whose values start with a text, in ascending order.
+func codesStartingWith(c *schema.Column, prefix string) []uint32 {
+	codes := codesByText(c)
+	codes = codes[sort.Search(len(codes), func(i int) bool { return c.Values[codes[i]] >= prefix }):]
+	codes = codes[:sort.Search(len(codes), func(i int) bool { return !strings.HasPrefix(c.Values[codes[i]], prefix) })]
+	return slices.Sorted(slices.Values(codes))
+}

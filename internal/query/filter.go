@@ -131,10 +131,8 @@ func (p *planner) prefixSteps(n *expr.Node) int { return len(p.table.Columns[n.R
 // prefixed returns the codes of a category that are LIKE a prefix and a %.
 func (p *planner) prefixed(n *expr.Node) (set []column.Span) {
 	c, prefix := &p.table.Columns[n.Reads-1], strings.TrimSuffix(n.Args[1].Value.Text(), "%")
-	for code, value := range c.Values {
-		if strings.HasPrefix(value, prefix) {
-			set = extend(set, column.Span{First: uint32(code), Last: uint32(code)})
-		}
+	for _, code := range codesStartingWith(c, prefix) {
+		set = extend(set, column.Span{First: code, Last: code})
 	}
 	if set == nil {
 		p.noteOf(c, "No declared value of %s starts with %.40q.", c.Name, prefix)
