@@ -66,6 +66,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Waiting less for memory](scan-memory.md)
 - [Two hundred machines](200-machines.md)
 - [Scattering only the rows that pass](failing-rows.md)
+- [Running totals on segments](running-totals.md)
 - [Sending scans to holders that have room](scan-routing.md)
 
 ## Loading

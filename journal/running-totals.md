@@ -1,0 +1,39 @@
+# Running totals on segments
+
+## The problem
+
+Scans were 57% of a full node's time on the standard mix, and four fifths of their rows belong to jobs of a year or more. Those scans wait for memory: the mix reads 2 bytes a row, or 12 MB a job.
+No kernel can change that. Dashboards have the same trouble, since their panels repeat a few forms of question with other constants, often over three years.
+
+Commit `c547455` had totals for day blocks, which [were not released](unreleased-work.md). Its `journal/running-totals.md` weighs the kinds of total. This is the same kind, with simpler rules for keeping them.
+
+## The design
+
+A *total* holds a scan's measures over a *stretch* of 112 or 28 days, with no filter. It has a cell for every combination of codes in the columns that the scan's filters and keys read, and
+each cell adds up all rows whose codes are at most its own. A range on a column is then the difference of two cells. So one total serves every scan with those columns and measures, its *kind*, whatever the constants.
+
+A total is a copy in one node's memory, of the buckets that the node scans together. It is never stored or sent, and a node that lacks one reads the rows.
+
+**Rent or buy.** Each kind counts the time that its scans have lost for want of totals. Once that covers the cost of one, the next scan builds its newest missing stretch, in place of its own pass over those days.
+
+## Why every count is right
+
+1. A total is named by its dataset, table, revision of the schema, buckets, kind and days, and by the version and history of the last load of any of those days.
+2. [A load changes rows only on its own days](segment-store.md#why-every-count-is-right), and an erasure is a load. So that name fixes the rows.
+3. A scan uses or builds a total only if that last load is no later than its own pin. The stretch then has the same rows at the pin.
+4. It does so only under the newest revision. So no row has a value that the total lacks a cell for.
+5. A total is kept only if all of its buckets were read. A scan with totals answers for all of its ready buckets or for none, so no bucket is counted by a total and again by another node.
+6. A day that is lost fails the scan as before, even if a total has it.
+
+## Time
+
+1. **Which totals exist follows from requests, loads and the schema.** Costs are estimated from the size class, and never from a count of rows. The room for totals is counted apart from that for rows.
+2. **Reading a total takes a time that no row can move.** The cells that are read follow from the query. Their values are only added and subtracted.
+3. **A total is built only by a charged job, from days that it paid for.** That pass replaces the job's own pass over those days, so each row is still read once.
+4. **Building has a wider delay.** A row's cell may be anywhere in 64 MiB. So building has a shift of its own, with a read of memory for each word of the cell, and its jitter is the job's times the ratio of that shift to the scan's.
+   A patient's day thus moves either pass by no more jitters than were paid for. The two passes divide the patient's days, which is [the case of many delays](../docs/privacy.md#why-a-delay-is-worth-its-price).
+5. **Building has no steps of its own.** Its tiles are those of any window. Every page is written before the first row is read, and the running sums take the same work for any rows.
+6. **A total appears only after that delay,** and the job holds its claim to the stretch until then. So no other request can see when the rows ended.
+7. **A long delay is part of the cost.** A job whose jitter is large finds building dear, and leaves it to others.
+
+**What this shows.** A quick scan tells an analyst that others have lately asked many wide questions about the same columns. It shows no constant, and nothing of the rows.
