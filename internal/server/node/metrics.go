@@ -140,6 +140,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	counter("blocks_fetched_total", "Copies of segments fetched.", blocks.Fetched)
 	counter("answer_reads_failed_total", "Reads of a stored answer that found no copy on any reachable node.",
 		g.answers.FailedReads())
+	gauge("totals_bytes", "Memory of the running totals that spare wide scans their rows.", float64(blocks.TotalsBytes), nil)
 	counter("scan_calls_total", "Calls to other nodes to scan their buckets.", blocks.Calls)
 	counter("scan_hedges_total", "Scan calls that failed, and were repeated elsewhere.", blocks.Failures)
 	for _, state := range []catalog.NodeState{catalog.Active, catalog.Draining, catalog.Lost} {

@@ -16,9 +16,9 @@ import (
 
 const (
 	// Estimates of time may not tell of the rows, so they take a day of the first size class to have typicalDayRows.
-	// column.Cost is several times too high, so these are fewer rows than such a day really has.
-	typicalDayRows = 10_000
-	leastRowTime   = time.Nanosecond
+	// column.Cost is several times too high, so such a day really has about realRowsFactor times as many.
+	typicalDayRows, realRowsFactor = 10_000, 5
+	leastRowTime                   = time.Nanosecond
 	// helpersBytes bounds the results that a scan's borrowed cores work on.
 	helpersBytes = 16 << 20
 	// partialCopies is how many results a scan is expected to have at once beside those: its total, and other nodes'.
@@ -67,8 +67,21 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	p, left := s.placementOf(view, dataset), batch{node: s.self}
 	local := &localScan{gather: g, rounds: 1, dayRows: typicalDayRows << (2 * at.base.SizeClass) / int64(len(at.base.Manifests))}
 	local.bucketRows = int64(s.limits.classRows(dataset.Schema, at.base.SizeClass)) / int64(len(at.base.Manifests))
+	var ready []bucketID
 	for _, b := range own.buckets {
-		if !b.isOf(dataset) || !g.isLastResort && !g.isReady(dataset, p, at, b) || local.addBucket(ctx, dataset, at, b) != nil {
+		if b.isOf(dataset) && (g.isLastResort || g.isReady(dataset, p, at, b)) {
+			ready = append(ready, b)
+		} else {
+			left.buckets = append(left.buckets, b)
+		}
+	}
+	local.division = s.totals.divide(g, dataset, ready, realRowsFactor*local.dayRows*int64(len(ready)))
+	defer func() { s.totals.end(&local.division, local.built) }()
+	for _, b := range ready {
+		if local.addBucket(ctx, dataset, at, b) != nil {
+			if local.kept != nil || local.building != nil { // a total has all of the ready buckets
+				return []batch{own}, nil
+			}
 			left.buckets = append(left.buckets, b)
 		}
 	}
@@ -118,9 +131,14 @@ type localScan struct {
 	rounds     int              // in which each piece is read
 	time       time.Duration    // estimated, of all pieces
 	scanner    *segment.Scanner // of a plain scan
+
+	division
+	toBuild []piece  // the segments of the total that is being built
+	built   []uint64 // its words, once it is whole
 }
 
 // A piece is what one core takes at a time: a whole bucket if the question follows patients, and otherwise one segment.
+// The zero piece is all of the scan's totals.
 type piece struct {
 	tables  cohort.Segments
 	reading *reading
@@ -147,10 +165,16 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 		}
 		var stops route
 		for _, part := range parts {
-			if len(pieces) == len(l.pieces) || !l.followsPatients() {
-				pieces = append(pieces, l.newPiece())
+			list, first := &pieces, part.Days().First
+			if l.keeps(first) {
+				continue
+			} else if l.builds(first) {
+				list = &l.toBuild
 			}
-			last := pieces[len(pieces)-1]
+			if len(pieces) == len(l.pieces) || !l.followsPatients() {
+				*list = append(*list, l.newPiece())
+			}
+			last := (*list)[len(*list)-1]
 			var opened *segment.Segment
 			if file, isWritten := part.File(); isWritten {
 				opened, err = last.reading.openFile(files, file, &stops)
@@ -181,7 +205,11 @@ func (l *localScan) bucketTime(patientNumbers uint32) time.Duration {
 	if l.program != nil {
 		return l.cohort.Time(int(patientNumbers), func(r *cohort.Reading) int64 { return rowsOn(r.Days) })
 	}
-	return max(time.Duration(rowsOn(l.days))*leastRowTime, l.cost.Time(rowsOn(l.days)))
+	rows := rowsOn(l.days)
+	for _, t := range l.kept {
+		rows -= rowsOn(t.days)
+	}
+	return max(time.Duration(rows)*leastRowTime, l.cost.Time(rows))
 }
 
 // A worker is what one core has added up.
@@ -199,6 +227,14 @@ func (w *worker) finish() {
 
 // run returns the result of all pieces, and for how long the first core worked on them.
 func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, error) {
+	if l.building != nil {
+		if err := l.buildTotal(ctx); err != nil {
+			return nil, 0, err
+		}
+	}
+	if len(l.kept) > 0 {
+		l.pieces = append(l.pieces, piece{})
+	}
 	s, shared := l.store, l.store.config.Admission
 	work := scanning.Spread[*worker]{
 		Cores: shared.Cores, Progress: &s.progress, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
@@ -242,6 +278,10 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 
 func (l *localScan) do(w *worker, index int, proceed func() bool) {
 	p := l.pieces[index]
+	if p.tables == nil {
+		l.addTotals(w.partial, proceed)
+		return
+	}
 	defer p.reading.release()
 	for round := 0; round < l.rounds && w.err == nil; round++ {
 		if l.program != nil {

@@ -11,6 +11,7 @@
 //   - checkpoint.go turns those loads into a new checkpoint, and cuts buckets that have grown.
 //   - maintain.go fetches the live files that belong on this node, and deletes all others.
 //   - gather.go sends a scan to one holder of each bucket, and local.go runs it there.
+//   - totals.go keeps sums of many days in memory, which spare scans those rows.
 //   - reach.go knows which files can't be found, so that no job on them is charged.
 //
 // Exact results travel only between nodes. A file's name and size come from rows, so they
@@ -95,6 +96,8 @@ type limits struct {
 
 	firstClassRows float64 // about where the first size class ends
 	popularRows    float64 // the most that a node copies of the newest days, by the size class
+
+	eagerTotals bool // builds each total at once, whether or not it pays
 }
 
 var standardLimits = limits{
@@ -112,6 +115,7 @@ type Store struct {
 	manifests  sync.Map // from a key to a *manifest
 	placements sync.Map // from a number of groups to a *placement
 	states     states
+	totals     totalsCache
 	doubts     doubts
 	leftovers  leftovers
 	peers      scanning.Peers
@@ -139,6 +143,7 @@ func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		config: config, self: config.Network.Self(), limits: limits, cannotStore: rate.Sometimes{Interval: time.Minute},
 		states:      states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
+		totals:      totalsCache{limitBytes: config.Memory.Limit() / totalsParts, isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
 		doubts:      doubts{buckets: map[bucketKey]doubt{}},
 		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(),
 	}
@@ -171,6 +176,10 @@ func open(config Config, limits limits) (*Store, error) {
 	s.repeat(s.searching, s.search)
 	s.repeat(s.checkpointing, newCheckpointer(s).step)
 	s.repeat(nil, s.scrub)
+	s.repeat(nil, func() time.Duration {
+		s.totals.sweep(s.view())
+		return sweepInterval
+	})
 	s.repeat(nil, func() time.Duration {
 		s.shelf.evict()
 		return limits.round
@@ -263,6 +272,8 @@ type Status struct {
 	Segments int // that belong on this node
 	// Since the node started: segments fetched, scan calls to other nodes, and those of them that failed.
 	Fetched, Calls, Failures uint64
+
+	TotalsBytes int64 // follows from requests and the schema
 }
 
 // LostDays are consecutive days of which no node has a sound copy.
@@ -276,6 +287,7 @@ func (s *Store) Status() Status {
 	status := *s.report.Load()
 	status.Lost, status.Fetched = s.lostDays(), s.fetched.Load()
 	status.Calls, status.Failures = s.peers.Counts()
+	status.TotalsBytes = s.totals.usedBytes()
 	return status
 }
 

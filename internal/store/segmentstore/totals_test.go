@@ -1,0 +1,90 @@
+package segmentstore
+
+import (
+	"testing"
+	"time"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+)
+
+func eagerTotals(c *cluster) { c.limits.eagerTotals = true }
+
+// sum checks a plain scan through node 1, and reports whether it read the disk.
+func (c *cluster) sum(pinned *catalog.View, days day.Range) (readsRows bool) {
+	c.t.Helper()
+	n, scan, dataset := c.node(1), scanOf(days), pinned.DatasetByID(1)
+	scan.Measures = scan.Measures[:2]
+	for _, held := range n.store.shelf.list() {
+		held.sections.Clear()
+	}
+	c.must(n.Await(n.ctx, pinned.Version))
+	before := n.readBytes.Load()
+	partial, want := must(n.store.Scan(n.ctx, dataset, 0, scan)), c.model.totals(dataset, days)
+	if count, sum := partial.Cells(0)[0].Low, partial.Cells(1)[0].Low; count != want[0] || sum != want[1] {
+		c.t.Errorf("%s at version %d has %d rows and a sum of %d, want %v", days, pinned.Version, count, sum, want[:2])
+	}
+	return n.readBytes.Load() > before
+}
+
+func (c *cluster) sumUntilTotalsServe(days day.Range) (scans int) {
+	c.t.Helper()
+	for c.sum(c.view(), days) {
+		if scans++; scans == 300 {
+			c.t.Fatalf("%s got no totals", days)
+		}
+	}
+	return scans
+}
+
+func TestTotalsAreBuiltOnceTheyPayAndDroppedOnceIdle(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		years := day.Range{First: 0, Last: 9*day.RunDays - 1}
+		c.must(c.load(1, years, bucket.Replace))
+		c.settle()
+		if scans := c.sumUntilTotalsServe(years); scans < 10 {
+			c.t.Errorf("%d scans bought all totals", scans)
+		}
+		if !c.sum(c.view(), day.Range{First: 1, Last: years.Last}) {
+			c.t.Error("a total stood for a day that the scan lacks")
+		}
+		time.Sleep((idleSweeps + 2) * sweepInterval)
+		if totals := &c.node(1).store.totals; totals.usedBytes() != 0 || len(totals.kinds) != 0 {
+			c.t.Errorf("%d bytes are left", totals.usedBytes())
+		}
+	})
+}
+
+func TestATotalServesOnlyThePinsThatHaveItsRows(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		for _, kind := range []bucket.Kind{bucket.AppendRepeats, bucket.Erase, bucket.Replace} {
+			c.sumUntilTotalsServe(allDays)
+			pinned, finish := c.charge()
+			c.must(c.load(1, map[bool]day.Range{true: allDays, false: oldDays}[kind == bucket.Erase], kind))
+			for range 4 {
+				c.sum(c.view(), allDays)
+				c.sum(pinned, allDays)
+			}
+			finish()
+			c.settle()
+		}
+	}, eagerTotals)
+}
+
+func TestTotalsKeepToTheirMemory(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		for range 5 {
+			c.sum(c.view(), allDays)
+		}
+		if used := c.node(1).store.totals.usedBytes(); used != 32 {
+			c.t.Errorf("totals take %d bytes", used)
+		}
+	}, eagerTotals, func(c *cluster) { c.memoryBytes = 40 * totalsParts })
+}
+
+func TestTotalsAreExactUnderFaults(t *testing.T) {
+	simulate(t, 4, 3, func(c *cluster) { c.storm(false) }, eagerTotals, func(c *cluster) { c.limits.firstClassRows = 1500 })
+}

@@ -1,0 +1,59 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"unsafe"
+
+	"ration/internal/column"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+)
+
+// buildTotal makes the total that the scan has claimed, on one core and with a delay of its own. The scan then uses it like any other.
+func (l *localScan) buildTotal(ctx context.Context) error {
+	s, d := l.store, &l.division
+	room, err := scanning.Allocate(s.config.Memory, d.building, int(d.building.bytes))
+	if err != nil {
+		return errors.Join(errUnread, err)
+	}
+	words := unsafe.Slice((*uint64)(unsafe.Pointer(&room[0])), d.plan.Words)
+	work := scanning.Spread[*worker]{
+		Cores: s.config.Admission.Cores, Progress: &s.progress, Pieces: 1, MostTotals: 1,
+		Typical: d.plan.BuildTime(d.building.days.Len()), Jitter: d.plan.BuildJitter(),
+		NewTotal: func() *worker { return new(worker) }, Rest: func(*worker) {},
+		Do: func(w *worker, _ int, proceed func() bool) {
+			w.pass = &segment.Pass{Pass: d.plan.StartBuilding(d.building.days, words, proceed)}
+			for _, p := range l.toBuild {
+				if w.err == nil {
+					w.err = w.pass.Add(p.tables[l.table][0])
+				}
+				p.reading.release()
+			}
+			w.finish()
+			w.err = errors.Join(w.err, d.plan.Accumulate(words, proceed))
+		},
+	}
+	workers, err := work.Run(ctx)
+	if err != nil {
+		return err
+	}
+	if workers[0].err != nil {
+		return errors.Join(errUnread, workers[0].err)
+	}
+	l.built, d.kept = words, append(d.kept, &total{days: d.building.days, words: words})
+	return nil
+}
+
+// addTotals adds the scan's totals to a result.
+func (l *localScan) addTotals(partial *column.Partial, proceed func() bool) {
+	adder := l.plan.NewAdder(partial)
+	for _, t := range l.kept {
+		if proceed() {
+			adder.Add(t.days, t.words)
+		}
+	}
+	adder.Flush()
+	runtime.KeepAlive(l)
+}
