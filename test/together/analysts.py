@@ -1,0 +1,103 @@
+"""Analysts, over HTTP and PostgreSQL's protocol. Each job is followed until it has ended."""
+
+import contextlib
+import itertools
+import json
+import random
+import re
+import time
+from typing import Any
+
+import psycopg2
+import questions
+from cluster import NODES
+from session import Session
+
+UNDECIDED = (0, 202, 429, 503)
+
+
+class Analyst:
+    def __init__(self, session: Session, name: str, datasets: list[Any], modest: bool = False) -> None:
+        self.session, self.name, self.datasets, self.modest = session, name, datasets, modest
+        self.token = session.user(name, "analyst")
+        self.numbers = itertools.count()
+        self.ended: list[tuple[str, str, Any]] = []
+
+    def cost(self, dataset: str) -> float:
+        if dataset == "wide":
+            return random.choice([1, 4, 16])
+        return 0.00002 if self.modest else random.choice([0.0005, 0.002, 0.006])
+
+    def send(self, job: str, dataset: str, body: Any, began: float, method: str = "PUT") -> int:
+        sent = time.time()
+        status, text = self.session.cluster.request(
+            method, f"/v1/jobs/{job}?wait=2", self.token, body if method == "PUT" else None
+        )
+        self.session.note(
+            "reply",
+            **{"analyst": self.name, "job": job, "dataset": dataset, "request": body, "method": method},
+            **{"began": began, "sent": sent, "status": status, "text": text},
+        )
+        return status
+
+    def follow(self, job: str, dataset: str, body: Any, began: float, method: str = "PUT") -> int:
+        while (
+            status := self.send(job, dataset, body, began, method)
+        ) in UNDECIDED and self.session.in_time():
+            time.sleep(0.1)
+        return status
+
+    def ask(self, dataset: str, request: dict[str, Any]) -> None:
+        body = {"rho": self.cost(dataset), "patience": 2 if dataset == "real" else 600, **request}
+        job, began = f"job-{next(self.numbers)}", time.time()
+        if random.random() < 0.03:
+            self.send(job, dataset, body, began, random.choice(["PUT", "DELETE"]))
+            self.send(job, dataset, body, began, "DELETE")
+        if self.follow(job, dataset, body, began) == 200:
+            self.send(job, dataset, body, began, random.choice(["PUT", "GET"]))
+            self.ended.append((job, dataset, body))
+
+    def step(self) -> None:
+        dataset = random.choice(self.datasets)
+        first, *others = questions.draw(dataset.name, dataset.newest)
+        rho = self.cost(dataset.name)
+        if random.random() < 0.1 and dataset.name == "wide":
+            self.ask_in_postgres(dataset.name, first | {"rho": rho})
+        else:
+            self.ask(dataset.name, first | {"rho": rho, "reuse": random.random() < 0.6})
+        for request in others:
+            self.ask(dataset.name, request | {"rho": rho / random.choice([1, 8])})
+
+    def ask_in_postgres(self, dataset: str, request: dict[str, Any]) -> None:
+        """The job is then read over HTTP, and the checker compares the two."""
+        options = " ".join(f"-c ration.{name}={request[name]}" for name in ("rho", "from", "to"))
+        began = time.time()
+        while self.session.in_time():
+            try:
+                address = {
+                    "host": "127.0.0.1",
+                    "port": self.session.cluster.postgres_port(random.randrange(NODES)),
+                }
+                login = {"user": self.name, "password": self.token, "options": options, "connect_timeout": 4}
+                with contextlib.closing(psycopg2.connect(**address, **login)) as connection:
+                    cursor = connection.cursor()
+                    cursor.execute(request["sql"])
+                    rows, notices = cursor.fetchall(), "".join(connection.notices)
+                break
+            except psycopg2.Error as error:
+                self.session.note("failure", command="postgres", error=f"{error.pgcode} {error}")
+                if error.pgcode not in (None, "53000", "58000"):
+                    return
+                time.sleep(0.1)
+        else:
+            raise RuntimeError(f"PostgreSQL's protocol never answered {request}")
+        job = re.search(r"pg-[\w-]+", notices)[0]
+        rows = json.loads(
+            json.dumps(rows, default=lambda cell: str(cell) if hasattr(cell, "day") else float(cell))
+        )
+        self.session.note("postgres", analyst=self.name, job=job, rows=rows)
+        self.follow(job, dataset, request, began, "GET")
+
+    def retry_all(self) -> None:
+        for job, dataset, body in self.ended:
+            self.follow(job, dataset, body, time.time())

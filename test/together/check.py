@@ -1,0 +1,338 @@
+"""Checks the record of a round against the promises. It uses none of Ration's code."""
+
+import json
+import re
+import sys
+from collections import Counter, defaultdict
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import model
+import plant
+from analysts import UNDECIDED
+from faults import MAJOR
+from session import SETTLE_SECONDS
+from truth import Truth
+
+SHARED_TABLES = 2147483647  # the user who buys them
+ROW_CHANGES = {"load", "append", "load_patients", "erase", "retire"}
+# A Gaussian count is this many half-widths from the truth less than once in ten billion times.
+SLACK = 3.4
+
+Events = list[dict[str, Any]]
+
+
+def read(path: Path) -> Events:
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def source_of(answer: dict[str, Any]) -> str:
+    release = answer["receipt"]["release"]
+    if "purchases" in release:
+        return "shared"
+    return "excerpt" if "whole_sha256" in release else "reused" if answer.get("reused") else "paid"
+
+
+class Checker:
+    def __init__(self, record: Events, exports: dict[str, Events]) -> None:
+        self.events: dict[str, Events] = defaultdict(list)
+        for event in record:
+            self.events[event["event"]].append(event)
+        self.violations: dict[str, list[str]] = defaultdict(list)
+        self.tally: Counter[str] = Counter()
+        self.answers: Events = []  # the first reply with each answer
+        self.uncharged: set[tuple[str, str]] = set()
+        self.check_replies()
+        self.check_the_rest()
+        for dataset, export in exports.items():
+            if export:
+                lines: dict[str, Events] = defaultdict(list)
+                for line in export:
+                    lines[line["type"]].append(line)
+                answers = [reply for reply in self.answers if reply["dataset"] == dataset]
+                changes = self.place_changes(dataset, lines["change"])
+                self.check_values(dataset, answers, changes)
+                self.check_charges(answers, lines)
+                self.check_spend(dataset, answers, changes, lines)
+                self.check_reclaims(dataset, answers, lines["change"])
+
+    def broken(self, rule: str, what: Any) -> None:
+        self.violations[rule].append(str(what))
+
+    def may_be_forgotten(self, reply: dict[str, Any]) -> bool:
+        """Whether it came in an outage of the vault that a restore followed."""
+        faults = self.events["fault"]
+        return any(
+            fault["began"] <= reply["time"]
+            and reply["sent"] <= fault["time"]
+            and (
+                fault["name"] == "restore_in_outage"
+                or ("vault" in fault["name"] and "restore" in later["name"])
+            )
+            for fault, later in zip(faults, [*faults[1:], {"name": ""}], strict=False)
+        )
+
+    def check_replies(self) -> None:
+        jobs = defaultdict(list)
+        for reply in self.events["reply"]:
+            jobs[reply["analyst"], reply["job"]].append(reply)
+        self.tally["jobs"] = len(jobs)
+        for job, replies in jobs.items():
+            final, is_resolved = None, False
+            for reply in replies:
+                body = json.loads(reply["text"] or "{}")
+                if reply["status"] in UNDECIDED or reply["status"] in (401, 403):
+                    if reply["status"] in (202, 503) and not body.get("reason", {}).get("message"):
+                        self.broken("no_reason", reply)
+                    continue
+                outcome = reply["text"] if body["state"] == "answered" else body["state"]
+                if final and outcome == final[0]:
+                    self.tally["identical retries"] += 1
+                    continue
+                if final and reply["status"] == 422 and "id" not in body:
+                    self.broken("retry_refused", reply)
+                    continue
+                if final and not self.may_be_forgotten(final[1]):
+                    self.broken("outcome_changed", f"{job}: {final[1]} and then {reply}")
+                if not final:
+                    self.check_wait(reply, replies)
+                # A refusal with no ID is of one request, and not of the job.
+                final, is_resolved = (outcome, reply) if "id" in body else None, True
+                if body["state"] == "answered":
+                    self.answers.append(reply | {"answer": body})
+                    self.tally[f"answers, {reply['dataset']}, {source_of(body)}"] += 1
+                    self.uncharged.discard(job)
+                else:
+                    self.check_ending(reply, body, replies)
+                    self.uncharged.add(job)
+            if not is_resolved and job[0] != "guest":
+                self.broken("unresolved", replies[-1])
+
+    def check_wait(self, reply: dict[str, Any], replies: Events) -> None:
+        """Time counts from the end of the last fault that could take a majority."""
+        ends = [f["time"] for f in self.events["fault"] if f["name"] in MAJOR and f["began"] < reply["time"]]
+        waited = reply["time"] - max([replies[0]["sent"], *ends])
+        self.tally["longest wait with majorities, in ms"] = max(
+            self.tally["longest wait with majorities, in ms"],
+            int(1000 * waited) * (reply["analyst"] != "guest"),
+        )
+        if waited > SETTLE_SECONDS and reply["analyst"] != "guest":
+            self.broken("starved", reply)
+
+    def check_ending(self, reply: dict[str, Any], body: dict[str, Any], replies: Events) -> None:
+        code = body.get("reason", {}).get("code")
+        self.tally[f"ended, {reply['dataset']}, {body['state']}, {code}"] += 1
+        asked = any(other["method"] == "DELETE" for other in replies) or reply["analyst"] == "guest"
+        retired = reply["request"]["from"] < model.FIRST_FED_DAY and "retired" in reply["text"]
+        ran_out = reply["dataset"] == "real" and (
+            body["state"] == "expired" or (reply["status"] == 422 and "id" in body)
+        )
+        if not (asked or retired or ran_out):
+            self.broken("wrong_refusal", reply)
+
+    def check_the_rest(self) -> None:
+        for problem in self.events["problem"]:
+            self.broken("problem", problem["what"])
+        for audit in self.events["audit"]:
+            self.tally["audits"] += 1
+            if audit["code"]:
+                self.broken("audit_failed", audit)
+        for knock in self.events["shut_out"]:
+            self.tally["requests after a withdrawal"] += 1
+            if knock["status"] in (200, 202):
+                self.broken("withdrawn_served", knock)
+        losses = [fault for fault in self.events["fault"] if re.search("restore|old_disk", fault["name"])]
+        for status in self.events["status"]:
+            alarm = re.search("frozen|decides nothing|restore|rolled back|lost", str(status["problems"]))
+            if alarm and not any(f["began"] < status["time"] and status["sent"] < f["time"] for f in losses):
+                self.broken("false_alarm", status)
+        rows = defaultdict(list)
+        for reply in self.answers:
+            rows[reply["analyst"], reply["job"]].append(reply["answer"]["rows"])
+        for query in self.events["postgres"]:
+            self.tally["answers over PostgreSQL's protocol"] += 1
+            forgotten = self.may_be_forgotten(query | {"sent": query["time"]})
+            if query["rows"] not in rows[query["analyst"], query["job"]] and not forgotten:
+                self.broken("postgres_differs", query)
+        for fault in self.events["fault"]:
+            self.tally["faults, " + fault["name"]] += 1
+        self.tally["changes, update"] = len(self.events["update"])
+
+    def place_changes(self, dataset: str, log: Events) -> list[tuple[int, dict[str, Any]]]:
+        """A user makes one change at a time, so an entry is of the first that they had confirmed after it."""
+        log = [entry for entry in log if entry.get("dataset") == dataset]
+        changes = [change for change in self.events["change"] if change["dataset"] == dataset]
+        placed = []
+        for entry in log:
+            if entry["kind"] not in ROW_CHANGES:
+                continue
+            mine = (
+                c
+                for c in changes
+                if c["actor"] == entry["actor"] and c["report"]["version"] >= entry["version"]
+            )
+            if not (change := next(mine, None)):
+                self.broken("late_change", entry)
+                continue
+            if change.get("from") and (change["from"], change["to"]) != (entry.get("from"), entry.get("to")):
+                self.broken("late_change", entry)
+            reclaimed = {e["from"] for e in log if e["kind"] == "reclaim" and e["version"] < entry["version"]}
+            dropped = "needs_reclaimed" in change and change["needs_reclaimed"] not in reclaimed
+            placed.append((entry["version"], change | {"rows": []} if dropped else change))
+        applied = Counter((change["actor"], change["time"]) for _, change in placed)
+        for change in changes:
+            self.tally[f"changes, {change.get('table', 'all')}, {change['kind']}"] += 1
+            unsure = sum(
+                failure.get("actor") == change["actor"]
+                and change["began"] < failure["time"] < change["time"]
+                and "nothing was" not in failure["error"]
+                for failure in self.events["failure"]
+            )
+            if not 0 < (times := applied[change["actor"], change["time"]]) <= 1 + unsure:
+                self.broken("applied_too_often" if times else "change_lost", change | {"rows": "..."})
+        return placed
+
+    def check_values(self, dataset: str, answers: Events, changes: list[tuple[int, dict[str, Any]]]) -> None:
+        truth, covered = Truth(dataset, changes), Counter()
+        for reply in answers:
+            answer, request = reply["answer"], reply["request"]
+            release, shared = answer["receipt"]["release"], source_of(answer) == "shared"
+            confirmed = [(version, change) for version, change in changes if change["time"] < reply["began"]]
+            if any(change["kind"] == "retire" and change["to"] >= answer["from"] for _, change in confirmed):
+                self.broken("retired_served", reply)
+            pinned = release["data_version"]
+            for rule, version in (("wrong_value", pinned), ("stale_value", max(pinned, confirmed[-1][0]))):
+                # Shared tables go on counting patients who were erased after they were bought.
+                least, most = truth.at(version, request), truth.at(version, request, unerased=shared)
+                misses, inside = compare(answer, request["sql"], least, most)
+                if misses:
+                    self.broken(rule, f"at version {version}, {misses[:4]}: {reply | {'answer': None}}")
+                    break
+            else:
+                covered.update(inside if source_of(answer) == "paid" else [])
+        self.tally[f"paid cells, {dataset}"] = covered.total()
+        self.tally[f"paid cells outside their intervals, {dataset}"] = covered[False]
+        if covered[False] > 0.06 * covered.total() + 3 * covered.total() ** 0.5:
+            self.broken("intervals_too_narrow", covered)
+
+    def check_charges(self, answers: Events, lines: dict[str, Events]) -> None:
+        users = [None] + [line["user"] for line in lines["change"] if line["kind"] in ("found", "add_user")]
+        charges = Counter(
+            (users[line["analyst"]], line["job"])
+            for line in lines["charge"]
+            if "job" in line and line["analyst"] != SHARED_TABLES
+        )
+        for job, count in charges.items():
+            if count > 1 or job in self.uncharged or job[1].startswith("out-"):
+                self.broken("wrong_charge", f"{job} has {count} charges")
+        for reply in answers:
+            paid = source_of(reply["answer"]) == "paid"
+            right = reply["answer"]["charged"] == paid * reply["request"]["rho"]
+            if not right or (
+                charges[reply["analyst"], reply["job"]] != paid and not self.may_be_forgotten(reply)
+            ):
+                self.broken("wrong_charge", reply)
+
+    def check_spend(
+        self, dataset: str, answers: Events, changes: list[Any], lines: dict[str, Events]
+    ) -> None:
+        """A day has spent its base, and the largest counter of each column between any two of its folds."""
+        folds = defaultdict(list)
+        for version, change in changes:
+            if change.get("from") and change["kind"] != "append":
+                for day in model.days(change["from"], change["to"]):
+                    folds[change["table"], day].append(version)
+        base, counters = Counter(), defaultdict(lambda: defaultdict(Counter))
+        releases = [
+            reply["answer"]["receipt"]["release"] for reply in answers if source_of(reply["answer"]) == "paid"
+        ]
+        for release in releases + [line for line in lines["charge"] if line["analyst"] == SHARED_TABLES]:
+            part = release.get("slice", {"cost": 0, "values": []})
+            for day in model.days(release["from"], release["to"]):
+                base[day] += Decimal(release["cost"]) - Decimal(part["cost"])
+                for first, last in part["values"]:
+                    table = model.TABLE_OF_COLUMN[part["column"]]
+                    generation = sum(version <= release["catalog_version"] for version in folds[table, day])
+                    for value in range(first, last + 1):
+                        counters[day][part["column"], generation][value] += Decimal(part["cost"])
+        blocks = {block["day"]: block for block in lines["block"]}
+        for day, spend in base.items():
+            spend += sum(max(counter.values()) for counter in counters[day].values())
+            cap, spent, held = (Decimal(blocks[day][name]) for name in ("cap", "spent", "held"))
+            self.tally[f"days with over 95% spent, {dataset}"] += spent > cap * Decimal("0.95")
+            if max(spend, spent + held) > cap:
+                self.broken("over_cap", f"{dataset}: answers cost {spend} on {blocks[day]}")
+            elif spend > spent + held:
+                self.broken("released_uncharged", f"{dataset}: answers cost {spend} on {blocks[day]}")
+
+    def check_reclaims(self, dataset: str, answers: Events, log: Events) -> None:
+        reclaims = [entry for entry in log if entry["kind"] == "reclaim" and entry["dataset"] == dataset]
+        for entry in reclaims:
+            # A job that is charged during a reclaim may read the days as they then are, without the rows.
+            emptied = max(
+                e["version"]
+                for e in log[: entry["version"] - 1]
+                if e.get("from") == entry["from"] and e["kind"] == "load" and e["dataset"] == dataset
+            )
+            for reply in answers:
+                release = reply["answer"]["receipt"]["release"]
+                overlaps = release["from"] <= entry["to"] and entry["from"] <= release["to"]
+                if overlaps and release["data_version"] < emptied:
+                    self.broken("read_day_reclaimed", f"{entry} after {reply}")
+        for attempt in self.events["reclaim"]:
+            if attempt["dataset"] == dataset:
+                self.tally["reclaims, " + ("confirmed" if attempt["confirmed"] else "refused")] += 1
+                if attempt["confirmed"] and all(entry["from"] != attempt["first"] for entry in reclaims):
+                    self.broken("change_lost", attempt)
+
+
+def compare(
+    answer: dict[str, Any], sql: str, least: list[tuple], most: list[tuple]
+) -> tuple[list[Any], list[bool]]:
+    """Returns the cells that noise can't explain, and whether each cell's interval has the truth."""
+    keys = len(re.split(r"COUNT\(|SUM\(|AVG\(", sql)[0].split(",")) - 1
+    lows, highs = ({tuple(map(str, row[:keys])): row[keys:] for row in rows} for rows in (least, most))
+    misses, inside = [], []
+    for row, intervals in zip(answer["rows"], answer["intervals"], strict=True):
+        key, empty = tuple(map(str, row[:keys])), [None] * (len(row) - keys)
+        cells = (
+            answer["columns"][keys:],
+            row[keys:],
+            intervals[keys:],
+            lows.pop(key, empty),
+            highs.get(key, empty),
+        )
+        for name, value, interval, low, high in zip(*cells, strict=True):
+            if value is None or None in interval or (name == "avg" and low is None):
+                continue
+            slack = SLACK * (max(value - interval[0], interval[1] - value) + (name != "avg") * 0.5)
+            inside.append(interval[0] <= (low or 0) <= interval[1])
+            if not (low or 0) - slack <= value <= (high or 0) + slack:
+                misses.append((key, value, interval, low))
+    if not re.search("HAVING|LIMIT", sql):
+        # A job keeps the schema that it was sent under, which may lack the newer facilities.
+        misses += [(key, "missing") for key in lows if not any(part.startswith("N") for part in key)]
+    return misses, inside
+
+
+def report(folder: Path, planting: bool = False) -> bool:
+    """Prints what a round did and which rules it broke, and says whether all held."""
+    record = read(folder / "record.jsonl")
+    exports = {dataset: read(folder / f"{dataset}.export") for dataset in model.CAPS}
+    checker = Checker(record, exports)
+    for name, count in sorted(checker.tally.items()):
+        print(f"{count:8} {name}")
+    if planting and not checker.violations:
+        expected = plant.spoil(record, exports)
+        for rule in expected - Checker(record, exports).violations.keys():
+            checker.broken("planted_fault_missed", rule)
+        print(f"{len(expected):8} planted faults")
+    for rule, cases in checker.violations.items():
+        print(f"BROKEN {rule}, {len(cases)} times:", *(case[:1500] for case in cases[:2]), sep="\n    ")
+    sys.stdout.flush()
+    return not checker.violations
+
+
+if __name__ == "__main__":
+    sys.exit(not report(Path(sys.argv[1]), "--plant" in sys.argv))

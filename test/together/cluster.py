@@ -1,0 +1,193 @@
+"""Real nodes in three zones with a vault on MinIO, and the ways in which clients reach them."""
+
+import hashlib
+import http.client
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from links import VAULT, Links
+
+NODES, SHARDS, REPLICAS, ZONES = 6, 4, 3, 3
+ALLOWANCE = "0.03"
+KEYS = {"AWS_ACCESS_KEY_ID": "together", "AWS_SECRET_ACCESS_KEY": "together-secret"}
+
+
+class Cluster:
+    """Nodes are numbered from 0 here, and from 1 in the product. It takes 3 ports a node, and 2 more."""
+
+    def __init__(self, binary: str, folder: Path, port: int) -> None:
+        self.binary, self.folder, self.port = binary, folder, port
+        self.processes: dict[Any, subprocess.Popen[bytes]] = {}
+        self.admin = ""
+        self.vault_port = port + 3 * NODES
+        pairs = {(a, b): self.http_port(b) + 1 for a in range(NODES) for b in range(NODES) if a != b}
+        self.links = Links(pairs | {(node, VAULT): self.vault_port for node in range(NODES)})
+
+    def http_port(self, node: int) -> int:
+        return self.port + 3 * node
+
+    def postgres_port(self, node: int) -> int:
+        return self.http_port(node) + 2
+
+    def config(self, node: int) -> Path:
+        return self.folder / "cluster/config" / f"node{node + 1}"
+
+    def data(self, node: int) -> Path:
+        return self.folder / "data" / f"node{node + 1}"
+
+    def found(self) -> None:
+        (self.folder / "minio/vault").mkdir(parents=True)
+        address = f"127.0.0.1:{self.vault_port}"
+        self._spawn(
+            "minio",
+            ["minio", "server", "--quiet", "--address", address, self.folder / "minio"],
+            MINIO_ROOT_USER=KEYS["AWS_ACCESS_KEY_ID"],
+            MINIO_ROOT_PASSWORD=KEYS["AWS_SECRET_ACCESS_KEY"],
+            MINIO_BROWSER="off",
+            MINIO_UPDATE="off",
+        )
+        while request(self.vault_port, "GET", "/minio/health/cluster")[0] != 200:
+            if self.processes["minio"].poll() is not None:
+                raise RuntimeError("MinIO has ended: see minio.log")
+            time.sleep(0.1)
+        hosts = [f"127.0.0.1:{self.http_port(node)}@zone{node % ZONES}" for node in range(NODES)]
+        self.admin = self.must(
+            *("init", "--dir", self.folder / "cluster", "--shards", SHARDS, "--replicas", REPLICAS),
+            *("--vault", f"s3://vault/ration?endpoint=http://{address}&region=local"),
+            *("--allowance", ALLOWANCE, *hosts),
+        )["admin_token"]
+        for node in range(NODES):
+            self._configure(node)
+            self.start(node)
+        if problems := self.await_health():
+            raise RuntimeError(f"the cluster did not form: {problems}")
+
+    def _configure(self, node: int) -> None:
+        file = self.config(node) / "node.yaml"
+        kept = re.sub(r"(?m)^(data_dir|url|tls_\w+|memory_mib|disks):.*\n", "", file.read_text())
+        peers = "".join(
+            f"  {peer + 1}: 127.0.0.1:{self.links.ports[node, peer]}\n"
+            for peer in range(NODES)
+            if peer != node
+        )
+        file.write_text(
+            f"{kept}data_dir: {self.data(node)}\ndisks: temporary\nmemory_mib: 2048\n"
+            f"url: http://127.0.0.1:{self.http_port(node)}\n"
+            f"postgres_listen: 127.0.0.1:{self.postgres_port(node)}\npeers:\n{peers}"
+        )
+        file = self.config(node) / "vault.yaml"
+        file.write_text(file.read_text().replace(f":{self.vault_port}", f":{self.links.ports[node, VAULT]}"))
+
+    def _spawn(self, name: Any, command: list[Any], **environment: str) -> None:
+        log = self.folder / (f"node{name + 1}.log" if isinstance(name, int) else f"{name}.log")
+        with log.open("ab") as out:
+            self.processes[name] = subprocess.Popen(
+                command, stdout=out, stderr=out, env=os.environ | {"GOMAXPROCS": "2"} | environment
+            )
+
+    def start(self, node: int) -> None:
+        self._spawn(node, [self.binary, "node", "--config", self.config(node)])
+
+    def kill(self, nodes: list[Any]) -> None:
+        ending = [self.processes.pop(node) for node in nodes]
+        for process in ending:
+            process.kill()
+        for process in ending:
+            process.wait()
+
+    def empty(self, node: int) -> None:
+        """Gives a stopped node a new machine."""
+        shutil.rmtree(self.data(node))
+        for mark in self.config(node).glob("mark*"):
+            mark.unlink()
+        self._forget(node)
+
+    def back_up(self, node: int) -> None:
+        """Takes a snapshot of a running node's disks."""
+        self.processes[node].send_signal(signal.SIGSTOP)
+        os.waitpid(self.processes[node].pid, os.WUNTRACED)
+        for part in (self.data(node), self.config(node)):
+            shutil.copytree(part, part.with_suffix(".old"))
+        self.processes[node].send_signal(signal.SIGCONT)
+
+    def roll_back(self, node: int) -> None:
+        """Boots a stopped node's machine from its snapshot."""
+        for part in (self.data(node), self.config(node)):
+            shutil.rmtree(part)
+            part.with_suffix(".old").rename(part)
+        self._forget(node)
+
+    def _forget(self, node: int) -> None:
+        for name in ("mark", "mark.catalog"):
+            prefix = hashlib.sha256(bytes(self.config(node) / name)).hexdigest()[:32]
+            for mark in Path(f"/dev/shm/ration-{os.getuid()}").glob(prefix + "*"):
+                mark.unlink()
+
+    def close(self) -> None:
+        self.kill(list(self.processes))
+        self.links.close()
+        for node in range(NODES):
+            self._forget(node)
+
+    def command(self, *words: Any, token: str = "", interrupt_after: float = 600) -> tuple[int, str, str]:
+        """Runs the ration command, and presses Ctrl-C if it lasts long enough."""
+        urls = [f"http://127.0.0.1:{self.http_port(node)}" for node in random.sample(range(NODES), NODES)]
+        settings = {"RATION_URL": ",".join(urls), "RATION_TOKEN": token or self.admin, "GOMAXPROCS": "2"}
+        with subprocess.Popen(
+            [self.binary, *map(str, words), "--json"],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            env=os.environ | KEYS | settings,
+        ) as process:
+            try:
+                out, error = process.communicate(timeout=interrupt_after)
+            except subprocess.TimeoutExpired:
+                process.send_signal(signal.SIGINT)
+                out, error = process.communicate()
+        return process.returncode, out, error
+
+    def must(self, *words: Any) -> Any:
+        code, out, error = self.command(*words)
+        if code:
+            raise RuntimeError(f"ration {words} failed: {error}")
+        return json.loads(out)
+
+    def request(self, method: str, path: str, token: str, body: Any = None) -> tuple[int, str]:
+        """Asks any node, dead or alive."""
+        return request(self.http_port(random.randrange(NODES)), method, path, token, body)
+
+    def await_health(self, seconds: float = 300) -> list[str]:
+        """Returns the problems that are left."""
+        deadline, problems = time.time() + seconds, ["no node gave a status"]
+        while time.time() < deadline:
+            status, text = self.request("GET", "/v1/status", self.admin)
+            if status == 200:
+                self.status = json.loads(text)
+                checking = [f"node {n['id']} is checking" for n in self.status["nodes"] if n.get("checking")]
+                if not (problems := self.status["problems"] + checking):
+                    return []
+            time.sleep(0.2)
+        return problems
+
+
+def request(port: int, method: str, path: str, token: str = "", body: Any = None) -> tuple[int, str]:
+    """The status is 0 if no reply came."""
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=4)
+    try:
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        connection.request(method, path, body and json.dumps(body), headers)
+        reply = connection.getresponse()
+        return reply.status, reply.read().decode()
+    except (OSError, http.client.HTTPException):
+        return 0, ""
+    finally:
+        connection.close()

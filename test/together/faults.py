@@ -1,0 +1,161 @@
+"""The faults. Each mends itself before it returns."""
+
+import json
+import random
+import signal
+import time
+from collections.abc import Callable
+
+from cluster import NODES, ZONES
+from links import VAULT
+from session import SETTLE_SECONDS, Session
+
+EVERY_NODE = list(range(NODES))
+# Each group keeps a majority through these, since it has one replica in each zone.
+MINOR = ["kill", "pause", "cut_zone", "cut_links", "empty_disk", "old_disk", "one_loses_vault"]
+MAJOR = [
+    "split",
+    "kill_all",
+    "vault_outage",
+    "restore_some",
+    "restore_all",
+    "restore_in_outage",
+    "restore_backups",
+]
+
+
+class Faults:
+    def __init__(self, session: Session, chance: random.Random, longest: float) -> None:
+        self.session, self.cluster, self.chance, self.longest = session, session.cluster, chance, longest
+
+    def strike(self, name: str) -> None:
+        began = time.time()
+        detail = getattr(self, name)()
+        self.session.note("fault", name=name, began=began, detail=detail)
+        for node in EVERY_NODE:
+            if (code := self.cluster.processes[node].poll()) is not None:
+                self.session.note("problem", what=f"node {node + 1} ended by itself with {code}")
+                self.cluster.start(node)
+
+    def watch(self) -> None:
+        sent = time.time()
+        status, text = self.cluster.request("GET", "/v1/status", self.cluster.admin)
+        if status == 200 and (problems := json.loads(text)["problems"]):
+            self.session.note("status", sent=sent, problems=problems)
+
+    def await_health(self) -> None:
+        if problems := self.cluster.await_health(SETTLE_SECONDS):
+            raise RuntimeError(f"the cluster did not recover: {problems}")
+
+    def _last(self) -> None:
+        time.sleep(self.chance.uniform(0.2, 1) * self.longest)
+
+    def _zone(self) -> list[int]:
+        return EVERY_NODE[self.chance.randrange(ZONES) :: ZONES]
+
+    def _cut(self, links: list[tuple[int, int]]) -> list[tuple[int, int]]:
+        self.cluster.links.cut(links)
+        self._last()
+        self.cluster.links.cut(links, False)
+        return links
+
+    def _apart(self, side: list[int]) -> list[int]:
+        self._cut([(a, b) for a in EVERY_NODE for b in EVERY_NODE if (a in side) != (b in side)])
+        return side
+
+    def _restart(self, nodes: list[int], change_disk: Callable[[int], None] | None = None) -> list[int]:
+        self.cluster.kill(nodes)
+        self._last()
+        for node in nodes:
+            if change_disk:
+                change_disk(node)
+            self.cluster.start(node)
+        return nodes
+
+    def kill(self) -> list[int]:
+        return self._restart(self._zone()[: self.chance.randint(1, 2)])
+
+    def kill_all(self) -> list[int]:
+        return self._restart(EVERY_NODE)
+
+    def pause(self) -> int:
+        node = self.chance.randrange(NODES)
+        self.cluster.processes[node].send_signal(signal.SIGSTOP)
+        self._last()
+        self.cluster.processes[node].send_signal(signal.SIGCONT)
+        return node
+
+    def cut_zone(self) -> list[int]:
+        return self._apart(self._zone())
+
+    def cut_links(self) -> list[tuple[int, int]]:
+        node, *others = self.chance.sample(EVERY_NODE, 4)
+        return self._cut([link for other in others for link in ((node, other), (other, node))])
+
+    def split(self) -> list[int]:
+        return self._apart(self.chance.sample(EVERY_NODE, NODES // 2))
+
+    def empty_disk(self) -> list[int]:
+        self.await_health()
+        nodes = self._restart([self.chance.randrange(NODES)], self.cluster.empty)
+        self.await_health()
+        return nodes
+
+    def _roll_back(self, nodes: list[int]) -> list[int]:
+        self.await_health()
+        for node in nodes:
+            self.cluster.back_up(node)
+        time.sleep(self.longest)
+        return self._restart(nodes, self.cluster.roll_back)
+
+    def old_disk(self) -> list[int]:
+        nodes = self._roll_back([self.chance.randrange(NODES)])
+        self.await_health()
+        return nodes
+
+    def one_loses_vault(self) -> list[tuple[int, int]]:
+        return self._cut([(self.chance.randrange(NODES), VAULT)])
+
+    def vault_outage(self) -> None:
+        self._cut([(node, VAULT) for node in EVERY_NODE])
+
+    def _restore(self, node: int, *groups: str) -> None:
+        words = ["restore", "--config", self.cluster.config(node), *groups, "--yes", "--wait", "2m"]
+        for _ in range(3):  # the manual says to repeat it
+            code, _, error = self.cluster.command(*words)
+            if not code:
+                break
+            self.session.note("failure", command="restore", error=error)
+        self.await_health()
+
+    def restore_some(self) -> list[str]:
+        """Two members of a group lose their disks, and each group that this freezes is restored."""
+        self.await_health()
+        catalog, shards = self.cluster.status["catalog"], self.cluster.status["shards"]
+        lost = set(self.chance.sample(self.chance.choice([catalog, *shards])["wanted"], 2))
+        groups = ["--catalog"] if lost <= set(catalog["wanted"]) else []
+        for number, shard in enumerate(shards):
+            if lost <= set(shard["wanted"]):
+                groups += ["--shard", str(number)]
+        self._restart([node - 1 for node in lost], self.cluster.empty)
+        self._restore(self.chance.randrange(NODES), *groups)
+        return groups
+
+    def restore_all(self) -> None:
+        self._restart(EVERY_NODE, self.cluster.empty)
+        self._restore(self.chance.randrange(NODES), "--all")
+
+    def restore_in_outage(self) -> None:
+        """Every disk is lost during an outage of the vault, so the restore forgets jobs."""
+        links = [(node, VAULT) for node in EVERY_NODE]
+        self.cluster.links.cut(links)
+        self._last()
+        self._restart(EVERY_NODE, self.cluster.empty)
+        self.cluster.links.cut(links, False)
+        self._restore(self.chance.randrange(NODES), "--all")
+
+    def restore_backups(self) -> None:
+        """Every machine is put back from a snapshot, and runs for a while before the restore."""
+        self._roll_back(EVERY_NODE)
+        self._last()
+        self._restore(self.chance.randrange(NODES), "--all")

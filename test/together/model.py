@@ -1,0 +1,106 @@
+"""The schema, and what the manual says that each change does to the rows."""
+
+import datetime
+from collections import defaultdict
+from typing import Any
+
+# Both datasets have the same tables. One cap buys nearly exact counts, and the other runs out.
+CAPS = {"wide": {"rho": 1000000}, "real": {"epsilon": 10, "delta": 1e-7}}
+FACILITIES = ["F1", "F2", "F3", "F4", "F5", "F6"]
+KINDS, TESTS, PLANS = ["emergency", "routine", "stay"], ["T1", "T2", "T3"], ["gold", "public"]
+ROWS_PER_DAY, BURST = 2, 8
+FIRST_DAY, FIRST_FED_DAY, NEW_YEAR = "2025-12-10", "2025-12-20", "2026-01-01"
+FIRST_NIGHT, LAST_NIGHT = "2026-02-10", "2026-03-31"
+# Each row of a table with days is [patient, day, key, ...].
+COLUMNS = {
+    "visits": ["patient_id", "day", "visit", "facility", "kind", "cost"],
+    "labs": ["patient_id", "day", "lab", "test", "value"],
+    "patients": ["patient_id", "sex", "born"],
+    "enrolment": ["patient_id", "plan", "start_date", "end_date"],
+}
+DATES = {"day", "born", "start_date", "end_date"}
+# The table of each column, as a slice numbers them from 1.
+TABLE_OF_COLUMN = [None, *["visits"] * 4, *["labs"] * 3, *["patients"] * 2, *["enrolment"] * 3]
+
+
+def after(day: str, days: int) -> str:
+    return str(datetime.date.fromisoformat(day) + datetime.timedelta(days))
+
+
+def days(first: str, last: str) -> list[str]:
+    count = (datetime.date.fromisoformat(last) - datetime.date.fromisoformat(first)).days + 1
+    return [after(first, offset) for offset in range(count)]
+
+
+def schema(name: str, facilities: list[str], patients: int) -> dict[str, Any]:
+    def category(values: list[str]) -> dict[str, Any]:
+        return {"type": "category", "values": values}
+
+    def events(key: str, **columns: Any) -> dict[str, Any]:
+        columns = {key: {"type": "id"}, **columns}
+        return {"day": {"column": "day"}, "rows_per_day": ROWS_PER_DAY, "key": key, "columns": columns}
+
+    number, date = (
+        {"type": "integer", "min": 0, "max": 9},
+        {"type": "date", "min": "1920-01-01", "max": "2039-12-31"},
+    )
+    return {
+        "name": name,
+        "cap": CAPS[name],
+        "unlock": "immediate" if name == "wide" else "paced",
+        "size": {"patients": patients, "rows": 100 * patients},
+        "unit": {"column": "patient_id", "days_per_year": 12, "burst": BURST},
+        "tables": {
+            "visits": events("visit", facility=category(facilities), kind=category(KINDS), cost=number),
+            "labs": events("lab", test=category(TESTS), value=number),
+            "patients": {"one_row_per": "patient", "columns": {"sex": category(["F", "M"]), "born": date}},
+            "enrolment": {
+                "span": {"start": "start_date", "end": "end_date"},
+                "rows_per_year": 4,
+                "columns": {
+                    "plan": category(PLANS),
+                    "start_date": date,
+                    "end_date": date | {"nullable": True},
+                },
+            },
+        },
+    }
+
+
+class Rows:
+    """One dataset's rows. Only the misdated patients ever meet a limit, and their loads say when."""
+
+    def __init__(self) -> None:
+        self.parts: dict[tuple[str, str], dict[Any, tuple]] = defaultdict(dict)  # by table and source
+        self.erased: set[int] = set()
+
+    def table(self, name: str) -> set[tuple]:
+        return {row for (table, _), part in self.parts.items() if table == name for row in part.values()}
+
+    def apply(self, change: dict[str, Any]) -> None:
+        if change["kind"] == "erase":
+            self.erased.update(change["patients"])
+            for part in self.parts.values():
+                _remove(part, lambda row: row[0] in self.erased)
+        elif change["kind"] != "retire":  # no later job may read a retired day, so its rows can stay
+            self._load(change)
+
+    def _load(self, change: dict[str, Any]) -> None:
+        table, kind = change["table"], change["kind"]
+        part = self.parts[table, change["source"]]
+        if kind == "replace":
+            _remove(part, lambda row: "day" not in COLUMNS[table] or change["from"] <= row[1] <= change["to"])
+        taken = set(self.erased)
+        if table == "patients":  # of two sources' rows, the first stays
+            taken |= {row[0] for row in self.table(table)} - set(part)
+        for row in map(tuple, change["rows"]):
+            key = {"patients": row[0], "enrolment": row}.get(table, row[2])
+            if kind == "delete":
+                part.pop(key, None)
+            elif row[0] not in taken:
+                part[key] = row
+
+
+def _remove(part: dict[Any, tuple], unwanted: Any) -> None:
+    for key in [key for key, row in part.items() if unwanted(row)]:
+        del part[key]

@@ -1,0 +1,134 @@
+"""Runs all of Ration's features together under faults, records what clients see, and checks the record.
+
+python3 run.py BINARY FOLDER [--seconds 180] [--rounds 10]
+python3 check.py FOLDER/round1      # checks a record again
+"""
+
+import argparse
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import check
+import model
+import questions
+from analysts import Analyst
+from cluster import Cluster
+from faults import MAJOR, MINOR, Faults
+from session import Session
+from stewards import Dataset, Feed, Gatekeeper, Keeper, Misdater, Registry
+
+VERIFIER = Path(__file__).resolve().parents[2] / "verifier/verify.py"
+
+
+def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset], list[Analyst]]:
+    datasets = [Dataset(session, name, chance.choice([2000, 3000000])) for name in model.CAPS]
+    feeds = [
+        Feed(session, dataset, table, number, count)
+        for dataset in datasets
+        for table, count in (("visits", 3), ("labs", 1))
+        for number in range(count)
+    ]
+    registries = [Registry(session, dataset, number) for dataset in datasets for number in range(2)]
+    with ThreadPoolExecutor(len(feeds)) as pool:
+        list(pool.map(lambda source: source.begin(), feeds + registries))
+    session.cluster.must(
+        "dataset", "unlock", "real", "--from", model.NEW_YEAR, "--to", datasets[1].newest, "--fraction", 1
+    )
+    analysts = [Analyst(session, f"wide{number}", datasets[:1]) for number in range(5)]
+    analysts += [Analyst(session, f"real{number}", datasets[1:], modest=number == 0) for number in range(7)]
+    paced = [
+        (analysts, 0.1),
+        (feeds, 3),
+        (registries, 6),
+        ([Keeper(session, dataset, "keeper") for dataset in datasets], 3),
+        ([Misdater(session, dataset) for dataset in datasets], 2),
+        ([Gatekeeper(session, datasets[0], analysts)], 1),
+    ]
+    for clients, pause in paced:
+        for client in clients:
+            session.repeat(client.step, pause * chance.uniform(0.7, 1.3))
+    return datasets, analysts
+
+
+def audit(session: Session, dataset: str) -> None:
+    export, answers = session.folder / f"{dataset}.export", session.folder / f"{dataset}.answers"
+    session.cluster.must("audit", "export", dataset, "--out", export)
+    replies = [event for event in check.read(session.folder / "record.jsonl") if event["event"] == "reply"]
+    texts = {
+        reply["text"].strip() for reply in replies if reply["status"] == 200 and reply["dataset"] == dataset
+    }
+    answers.write_text("".join(text + "\n" for text in texts))
+    for verifier in ([session.cluster.binary, "audit", "verify"], [sys.executable, VERIFIER]):
+        done = subprocess.run([*verifier, export, "--answers", answers], capture_output=True, text=True)
+        session.note("audit", dataset=dataset, code=done.returncode, said=(done.stdout + done.stderr)[-2000:])
+
+
+def settle(session: Session, datasets: list[Dataset], analysts: list[Analyst]) -> None:
+    for sql in questions.LAST_WORD:
+        first = model.NEW_YEAR if "enrolment" in sql else model.FIRST_FED_DAY
+        request = {"sql": sql.replace("@", "wide."), "from": first, "to": datasets[0].newest}
+        analysts[0].ask("wide", request | {"rho": 1500, "reuse": False})
+    with ThreadPoolExecutor(len(analysts)) as pool:
+        list(pool.map(Analyst.retry_all, analysts))
+    for dataset in datasets:
+        audit(session, dataset.name)
+
+
+def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
+    folder.mkdir(parents=True)
+    chance = random.Random(seed)
+    with contextlib.closing(Cluster(str(options.binary.resolve()), folder, options.port)) as cluster:
+        cluster.found()
+        session = Session(cluster, folder)
+        datasets, analysts = start_traffic(session, chance)
+        faults, end = Faults(session, chance, options.longest), time.time() + options.seconds
+        session.repeat(faults.watch, 0.3)
+        names = options.faults.split(",") if options.faults else []
+        try:
+            while names or time.time() < end:
+                time.sleep(chance.uniform(0.2, 1) * options.longest)
+                faults.strike(names.pop(0) if names else chance.choice(MINOR * 2 + MAJOR))
+            time.sleep(options.longest)
+            session.end()
+            faults.await_health()
+            settle(session, datasets, analysts)
+        except RuntimeError as error:
+            session.note("problem", what=str(error))
+            session.ending.set()
+            session.deadline = 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("folder", type=Path, help="a round that breaks a rule keeps its folder here")
+    parser.add_argument("--port", type=int, default=7400, help="the first of 20 free ports")
+    parser.add_argument("--seconds", type=float, default=180, help="how long a round has random faults")
+    parser.add_argument("--longest", type=float, default=8, help="the longest fault, in seconds")
+    parser.add_argument("--faults", help="the faults to begin with, of: " + ",".join(MINOR + MAJOR))
+    parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="chooses the faults")
+    parser.add_argument("--plant", action="store_true", help="also spoil the record, and expect that to show")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    failed = False
+    for seed in range(options.seed, options.seed + options.rounds):
+        folder = options.folder.resolve() / f"seed{seed}"
+        play(options, folder, seed)
+        print(f"== {folder}", flush=True)
+        if check.report(folder, options.plant):
+            shutil.rmtree(folder)
+        else:
+            failed = True
+    return failed
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,62 @@
+"""An independent count: DuckDB over the rows that the recorded changes left at each version."""
+
+import bisect
+import functools
+import re
+from typing import Any
+
+import duckdb
+import model
+import pandas
+
+FOREVER = 1 << 60
+
+
+class Truth:
+    def __init__(self, dataset: str, changes: list[tuple[int, dict[str, Any]]]) -> None:
+        """Changes has each recorded change under every version at which the export says that it applied."""
+        self.dataset, self.versions = dataset, [version for version, _ in changes]
+        self.database = duckdb.connect(config={"threads": 1})
+        self.count = functools.cache(self._count)
+        for prefix, kept in (("", changes), ("unerased_", [c for c in changes if c[1]["kind"] != "erase"])):
+            self._store(prefix, kept)
+
+    def _store(self, prefix: str, changes: list[tuple[int, dict[str, Any]]]) -> None:
+        rows = model.Rows()
+        born: dict[str, dict[tuple, int]] = {table: {} for table in model.COLUMNS}
+        lives: dict[str, list[tuple]] = {table: [] for table in model.COLUMNS}
+        for version, change in changes:
+            rows.apply(change)
+            for table in [change["table"]] if "table" in change else model.COLUMNS:
+                # Two sources may send equal spans, so each row goes with its source.
+                now = {
+                    (key, row) for key, part in rows.parts.items() if key[0] == table for row in part.values()
+                }
+                lives[table] += [(*old[1], born[table].pop(old), version) for old in born[table].keys() - now]
+                born[table] |= dict.fromkeys(now - born[table].keys(), version)
+        for table, columns in model.COLUMNS.items():
+            lives[table] += [(*row, version, FOREVER) for (_, row), version in born[table].items()]
+            self.database.register(
+                "frame", pandas.DataFrame(lives[table], columns=[*columns, "came", "went"])
+            )
+            typed = ", ".join(f"{name}::DATE AS {name}" if name in model.DATES else name for name in columns)
+            self.database.execute(
+                f"CREATE TABLE all_{prefix}{table} AS SELECT {typed}, came, went FROM frame"
+            )
+
+    def at(self, version: int, request: dict[str, Any], unerased: bool = False) -> list[tuple]:
+        """The rows of a query before any are picked."""
+        sql = re.sub(r" (HAVING|ORDER BY) .*", "", request["sql"]).replace(self.dataset + ".", "")
+        version = self.versions[bisect.bisect_right(self.versions, version) - 1]
+        return self.count(version, sql, request["from"], request["to"], "unerased_" if unerased else "")
+
+    def _count(self, version: int, sql: str, first: str, last: str, prefix: str) -> list[tuple]:
+        alive = f"came <= {version} AND went > {version}"
+        in_range = f"day BETWEEN '{first}' AND '{last}'"
+        overlaps = f"start_date <= '{last}' AND (end_date IS NULL OR end_date >= '{first}')"
+        tables = ", ".join(
+            f"{table} AS (FROM all_{prefix}{table} WHERE {alive} AND {condition})"
+            for table, condition in zip(model.COLUMNS, (in_range, in_range, "true", overlaps), strict=True)
+            if table in sql
+        )
+        return self.database.execute(f"WITH {tables} {sql}").fetchall()
