@@ -95,7 +95,7 @@ class Analyst:
         rows = json.loads(
             json.dumps(rows, default=lambda cell: str(cell) if hasattr(cell, "day") else float(cell))
         )
-        self.session.note("postgres", analyst=self.name, job=job, rows=rows)
+        self.session.note("postgres", analyst=self.name, job=job, rows=rows, sent=began)
         self.follow(job, dataset, request, began, "GET")
 
     def retry_all(self) -> None:

@@ -128,7 +128,9 @@ class Checker:
         ran_out = reply["dataset"] == "real" and (
             body["state"] == "expired" or (reply["status"] == 422 and "id" in body)
         )
-        if not (asked or retired or ran_out):
+        # An answer over PostgreSQL's protocol is read again with a GET.
+        forgotten = code == "unknown_job" and self.may_be_forgotten(reply | {"sent": reply["began"]})
+        if not (asked or retired or ran_out or forgotten):
             self.broken("wrong_refusal", reply)
 
     def check_the_rest(self) -> None:
@@ -152,7 +154,7 @@ class Checker:
             rows[reply["analyst"], reply["job"]].append(reply["answer"]["rows"])
         for query in self.events["postgres"]:
             self.tally["answers over PostgreSQL's protocol"] += 1
-            forgotten = self.may_be_forgotten(query | {"sent": query["time"]})
+            forgotten = self.may_be_forgotten(query)
             if query["rows"] not in rows[query["analyst"], query["job"]] and not forgotten:
                 self.broken("postgres_differs", query)
         for fault in self.events["fault"]:
@@ -189,8 +191,10 @@ class Checker:
                 and "nothing was" not in failure["error"]
                 for failure in self.events["failure"]
             )
-            if not 0 < (times := applied[change["actor"], change["time"]]) <= 1 + unsure:
-                self.broken("applied_too_often" if times else "change_lost", change | {"rows": "..."})
+            if not (times := applied[change["actor"], change["time"]]):
+                self.broken("change_lost", change | {"rows": "..."})
+            elif times > 1 + unsure and "table" in change:  # an erasure or a retirement is safe to repeat
+                self.broken("applied_too_often", change | {"rows": "..."})
         return placed
 
     def check_values(self, dataset: str, answers: Events, changes: list[tuple[int, dict[str, Any]]]) -> None:

@@ -165,15 +165,16 @@ class Cluster:
         """Asks any node, dead or alive."""
         return request(self.http_port(random.randrange(NODES)), method, path, token, body)
 
-    def await_health(self, seconds: float = 300) -> list[str]:
-        """Returns the problems that are left."""
+    def await_health(self, seconds: float = 300, loading: bool = False) -> list[str]:
+        """Returns the problems that are left. While loads keep coming, some are always yet to be merged."""
         deadline, problems = time.time() + seconds, ["no node gave a status"]
         while time.time() < deadline:
             status, text = self.request("GET", "/v1/status", self.admin)
             if status == 200:
                 self.status = json.loads(text)
                 checking = [f"node {n['id']} is checking" for n in self.status["nodes"] if n.get("checking")]
-                if not (problems := self.status["problems"] + checking):
+                problems = [p for p in self.status["problems"] if not (loading and "to be merged" in p)]
+                if not (problems := problems + checking):
                     return []
             time.sleep(0.2)
         return problems

@@ -44,7 +44,7 @@ class Faults:
             self.session.note("status", sent=sent, problems=problems)
 
     def await_health(self) -> None:
-        if problems := self.cluster.await_health(SETTLE_SECONDS):
+        if problems := self.cluster.await_health(SETTLE_SECONDS, loading=not self.session.ending.is_set()):
             raise RuntimeError(f"the cluster did not recover: {problems}")
 
     def _last(self) -> None:

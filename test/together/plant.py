@@ -32,7 +32,14 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
                 line[field] = "0"
     first("shut_out")["status"] = 200
     record.append(
-        {"event": "postgres", "time": 0, "analyst": reply["analyst"], "job": reply["job"], "rows": []}
+        {
+            "event": "postgres",
+            "time": 0,
+            "sent": 0,
+            "analyst": reply["analyst"],
+            "job": reply["job"],
+            "rows": [],
+        }
     )
     # A job is never resolved.
     record.append(reply | {"job": "lost", "status": 202, "text": json.dumps({"state": "waiting"})})
