@@ -1,5 +1,6 @@
 """Checks the record of a round against the promises. It uses none of Ration's code."""
 
+import itertools
 import json
 import re
 import sys
@@ -63,15 +64,11 @@ class Checker:
     def may_be_forgotten(self, reply: dict[str, Any]) -> bool:
         """Whether it came in an outage of the vault that a restore followed."""
         faults = self.events["fault"]
-        return any(
-            fault["began"] <= reply["time"]
-            and reply["sent"] <= fault["time"]
-            and (
-                fault["name"] == "restore_in_outage"
-                or ("vault" in fault["name"] and "restore" in later["name"])
-            )
-            for fault, later in zip(faults, [*faults[1:], {"name": ""}], strict=False)
-        )
+        outages = [(f["began"], f["detail"]) for f in faults if f["name"] == "restore_in_outage"]
+        for fault, later in itertools.pairwise(faults):
+            if "vault" in fault["name"] and later["name"] in ("restore_all", "restore_in_outage"):
+                outages.append((fault["began"], fault["time"]))
+        return any(began <= reply["time"] and reply["sent"] <= ended for began, ended in outages)
 
     def check_replies(self) -> None:
         jobs = defaultdict(list)

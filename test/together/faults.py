@@ -5,6 +5,8 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from cluster import NODES, ZONES
 from links import VAULT
@@ -16,6 +18,7 @@ MINOR = ["kill", "pause", "cut_zone", "cut_links", "empty_disk", "old_disk", "on
 MAJOR = [
     "split",
     "kill_all",
+    "two_at_once",
     "vault_outage",
     "restore_some",
     "restore_all",
@@ -74,6 +77,12 @@ class Faults:
 
     def kill(self) -> list[int]:
         return self._restart(self._zone()[: self.chance.randint(1, 2)])
+
+    def two_at_once(self) -> list[Any]:
+        first = self.chance.choice([self.kill, self.pause, self.kill_all])
+        second = self.chance.choice([self.cut_zone, self.cut_links, self.split, self.one_loses_vault])
+        with ThreadPoolExecutor() as pool:
+            return [first.__name__, second.__name__, *pool.map(lambda fault: fault(), [first, second])]
 
     def kill_all(self) -> list[int]:
         return self._restart(EVERY_NODE)
@@ -145,14 +154,16 @@ class Faults:
         self._restart(EVERY_NODE, self.cluster.empty)
         self._restore(self.chance.randrange(NODES), "--all")
 
-    def restore_in_outage(self) -> None:
-        """Every disk is lost during an outage of the vault, so the restore forgets jobs."""
+    def restore_in_outage(self) -> float:
+        """Every disk is lost during an outage of the vault, whose end this returns."""
         links = [(node, VAULT) for node in EVERY_NODE]
         self.cluster.links.cut(links)
         self._last()
         self._restart(EVERY_NODE, self.cluster.empty)
         self.cluster.links.cut(links, False)
+        ended = time.time()
         self._restore(self.chance.randrange(NODES), "--all")
+        return ended
 
     def restore_backups(self) -> None:
         """Every machine is put back from a snapshot, and runs for a while before the restore."""

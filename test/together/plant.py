@@ -3,6 +3,8 @@
 import json
 from typing import Any
 
+from questions import LAST_COST
+
 
 def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]) -> set[str]:
     """Returns the rules that must now be broken."""
@@ -11,14 +13,16 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
         return next(e for e in record if e["event"] == event and fields.items() <= e.items())
 
     # A retry gets other bytes.
-    reply = next(e for e in reversed(record) if e["event"] == "reply" and e["status"] == 200)
+    reply = next(
+        e for e in record if e["event"] == "reply" and e["status"] == 200 and e["request"]["rho"] == LAST_COST
+    )
     record.append(reply | {"text": reply["text"] + " ", "sent": float("inf")})
     # A load stores other rows than it was given.
     load = first("change", dataset="wide", table="labs")
     load["rows"] = load["rows"][::2]
     # A change is confirmed, and then forgotten.
     record.append(load | {"time": float("inf")})
-    # The second source of visits is loaded again at once, and jobs go on reading the old rows.
+    # A source's visits are removed at once, and jobs go on reading them.
     last = next(e for e in reversed(exports["wide"]) if e["type"] == "change")
     load = first("change", dataset="wide", table="visits") | {"actor": "nobody", "rows": []}
     record.append(load | {"report": {"version": last["version"] + 1}})

@@ -65,6 +65,7 @@ MEMBERS = [
 ]
 
 # At the end these are asked with almost no noise.
+LAST_COST = 1500
 LAST_WORD = [
     "SELECT day, facility, COUNT(*), SUM(cost) FROM @visits GROUP BY 1, 2",
     "SELECT day, test, COUNT(*), SUM(value) FROM @labs GROUP BY 1, 2",

@@ -1,7 +1,7 @@
 """Runs all of Ration's features together under faults, records what clients see, and checks the record.
 
 python3 run.py BINARY FOLDER [--seconds 180] [--rounds 10]
-python3 check.py FOLDER/round1      # checks a record again
+python3 check.py FOLDER/seed17     # checks a record again
 """
 
 import argparse
@@ -74,7 +74,7 @@ def settle(session: Session, datasets: list[Dataset], analysts: list[Analyst]) -
     for sql in questions.LAST_WORD:
         first = model.NEW_YEAR if "enrolment" in sql else model.FIRST_FED_DAY
         request = {"sql": sql.replace("@", "wide."), "from": first, "to": datasets[0].newest}
-        analysts[0].ask("wide", request | {"rho": 1500, "reuse": False})
+        analysts[0].ask("wide", request | {"rho": questions.LAST_COST, "reuse": False})
     with ThreadPoolExecutor(len(analysts)) as pool:
         list(pool.map(Analyst.retry_all, analysts))
     for dataset in datasets:
