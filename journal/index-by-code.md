@@ -31,3 +31,11 @@ The claim is still that a patient's rows of one day move the mean time by at mos
    So the index tells no more than [that size](segment-format.md#time) did, though its step is now up to 7 bytes for each row.
 
 **What changes.** A count of patients is now faster when its codes are rare, as a cohort query always was. Under a real cap the delay hides each patient's part in that. Other plain scans don't use the index.
+
+## A median's table is small
+
+This needs no index, but was found with it. A row paid 160 ns for any table of over 2,048 slots, as if it read memory. That limit is for sums, whose slot can take 128 bytes: two words, in eight copies.
+A count's slot takes 4 bytes, and a table of over 4,096 slots has one copy. So the 8,192 slots of a median take 32 KB, an eighth of what was already kept warm.
+
+**The rule.** On segments, a scan's tables are warm if they take at most 256 KB in all. They are then read every four tiles, as before, so a row finds its slot in the core's cache and pays 5 ns.
+Day blocks keep their prices, which stored jobs rest on.
