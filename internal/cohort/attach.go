@@ -69,7 +69,8 @@ func (c *compiler) attachSplit(left *step, right *Node, d *condition, list []Agg
 	if !needsPairs && len(d.left)+len(d.equalities)+len(d.limits) == 0 && canFold(right, list) {
 		return c.foldedAttach(left, &Node{Op: Filter, Inputs: []*Node{right}, Where: allOf(d.right)}, ofRightRow)
 	}
-	x := c.matcher(d, left.shape, c.step(right))
+	onlyFirst := !needsPairs && !slices.ContainsFunc(list, func(a Aggregate) bool { return a.Function != Exists || a.Value != nil })
+	x := c.matcher(d, left.shape, c.step(right), onlyFirst)
 	if needsPairs {
 		return c.attachPairs(left, x, d.paired(), list), x.right.needs
 	}

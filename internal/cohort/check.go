@@ -115,6 +115,11 @@ func (c *compiler) needs(anchors []*Node, root [][]*Reading) [][]*Reading {
 	return needs
 }
 
+// onlyShelves reports whether the program has one reading, whose shelves alone say who has rows. It then needs no patient's flags.
+func (c *Checked) onlyShelves() bool {
+	return len(c.readings) == 1 && c.folds == 0 && len(c.excluded) == 0
+}
+
 // Result returns the scan whose partials hold the program's results. It counts rows where the program's scan counts
 // patients, because no patient is in two buckets. So its partials are plain integers that add up.
 func (c *Checked) Result() *column.Checked { return c.output.result }

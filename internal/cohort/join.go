@@ -90,7 +90,7 @@ func (c *compiler) joined(left, pairs shape, outer bool) (shape, func(*memory, r
 
 func (c *compiler) join(left, right *step, where *Expr, outer bool) *step {
 	d := split(where, left.shape, right.shape)
-	x, needs := c.matcher(d, left.shape, right), bothNeeds(left.needs, right.needs)
+	x, needs := c.matcher(d, left.shape, right, false), bothNeeds(left.needs, right.needs)
 	pairs := x.pairs(left.shape)
 	pairs.columns = pairs.columns[:len(left.columns)+len(right.columns)]
 	c.pricePairs(left.rows, pairs.rows, 0)

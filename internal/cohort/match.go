@@ -18,9 +18,12 @@ type narrowing struct {
 	column int // of the key, in the sorted right rows
 	// inStep says that the left rows are in the order of the bound, and that the right rows are in the order of the key.
 	inStep bool
+	// peeks says that only the first row of a stretch is wanted. An upper limit then need only test that one.
+	peeks bool
 }
 
-func (c *compiler) matcher(d *condition, left shape, right *step) *matcher {
+// matcher may cut each stretch to its first row, if onlyFirst is set.
+func (c *compiler) matcher(d *condition, left shape, right *step, onlyFirst bool) *matcher {
 	keys, width := each(d.equalities, func(l limit) *Expr { return l.key }), len(right.columns)
 	if len(d.limits) > 0 {
 		keys = append(keys, d.limits[0].key)
@@ -33,15 +36,18 @@ func (c *compiler) matcher(d *condition, left shape, right *step) *matcher {
 	var narrowings []narrowing
 	for i, l := range slices.Concat(d.equalities, d.limits) {
 		n := narrowing{limit: l, bound: c.value(l.value(), left), column: width + min(i, len(d.equalities))}
-		n.inStep = n.bound.ascending && n.column == width
+		n.peeks = onlyFirst && l.kind == AtMost && !l.lower
+		n.inStep = n.bound.ascending && n.column == width && !n.peeks
 		narrowings = append(narrowings, n)
 	}
 	if last := len(right.columns) - 1; len(d.limits) > 0 && right.columns[last].nullable && !d.limited(true) {
 		// Null sorts first, and must not pass for a low key.
-		narrowings = append(narrowings, narrowing{limit{kind: AtMost, lower: true}, c.value(Number(-MaxValue), left), last, false})
+		narrowings = append(narrowings, narrowing{limit: limit{kind: AtMost, lower: true}, bound: c.value(Number(-MaxValue), left), column: last})
 	}
-	// A walk needs stretches that move only forwards, so it goes before any search.
-	slices.SortStableFunc(narrowings, func(a, b narrowing) int { return int(truth(b.inStep) - truth(a.inStep)) })
+	// A walk needs stretches that move only forwards, so it goes before any search. A peek needs the stretch's final start.
+	slices.SortStableFunc(narrowings, func(a, b narrowing) int {
+		return int(truth(b.inStep) - truth(a.inStep) + truth(a.peeks) - truth(b.peeks))
+	})
 	for _, n := range narrowings {
 		c.priceNarrowing(n, left.rows, right.rows)
 	}
@@ -105,7 +111,9 @@ func (m *memory) samePatient(left, right relation) stretches {
 
 func (c *compiler) priceNarrowing(n narrowing, left, right amount) {
 	ends := choose(n.kind == AtMost, 1, 2)
-	if n.inStep {
+	if n.peeks {
+		c.time(left, 2*loopTime)
+	} else if n.inStep {
 		c.time(left, ends*(branchTime+2*loopTime))
 		c.time(right, ends*loopTime)
 	} else {
@@ -116,7 +124,9 @@ func (c *compiler) priceNarrowing(n narrowing, left, right amount) {
 // narrow shortens each stretch to the keys that are within its left row's limit.
 func (n *narrowing) narrow(m *memory, s stretches, patients []uint32, bounds, keys vector) {
 	move := m.search
-	if n.inStep {
+	if n.peeks {
+		move = m.peek
+	} else if n.inStep {
 		move = func(ends []uint32, s stretches, bounds, keys vector, past int64) {
 			m.walk(ends, s, patients, bounds, keys, past)
 		}
@@ -142,6 +152,17 @@ func (m *memory) search(ends []uint32, s stretches, bounds, keys vector, past in
 			at += (count + 1) >> 1 & -truth(keys[at+count>>1] < bound+past)
 		}
 		ends[i] = uint32(at)
+	}
+}
+
+// peek is search that moves an end no further than past the first row of its stretch.
+func (m *memory) peek(ends []uint32, s stretches, bounds, keys vector, past int64) {
+	if len(keys) == 0 {
+		keys = vector{0}
+	}
+	for i, bound := range paced(m.pacer, bounds, 2*loopTime) {
+		from := s.from[i]
+		ends[i] = from + uint32(truth(from < s.to[i])&truth(keys[min(int(from), len(keys)-1)] < bound+past))
 	}
 }
 

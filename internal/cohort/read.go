@@ -93,26 +93,52 @@ type shelf struct {
 
 // shelve deals out the rows of a chunk whose patients are still wanted.
 func (w *worker) shelve(r *Reading, chunk *Chunk) {
-	rows, count := w.positions.take(len(chunk.Patients)), 0
-	wanted, seen, shelves, width := w.wanted, w.seen[r.index], w.shelves[r.index], 1+len(r.Columns)
+	if w.narrowed {
+		chunk = w.wantedRows(chunk)
+	}
+	if !w.onlyShelves() {
+		markSeen(w.seen[r.index], chunk.Patients)
+	}
+	shelves, width := w.shelves[r.index], 1+len(r.Columns)
+	for row := 0; row < len(chunk.Patients); {
+		if row = deal(shelves, chunk, row, r.Days.First); row < len(chunk.Patients) {
+			w.turnPage(&shelves[chunk.Patients[row]>>shelfBits], width)
+		}
+	}
+}
+
+func (w *worker) wantedRows(chunk *Chunk) *Chunk {
+	rows, wanted, count := w.positions.take(len(chunk.Patients)), w.wanted, 0
 	for i, patient := range chunk.Patients {
 		rows[count] = uint32(i)
 		count += int(wanted[patient])
 	}
-	for _, row := range rows[:count] {
-		patient := chunk.Patients[row]
-		s := &shelves[patient>>shelfBits]
-		if s.used == len(s.page) {
-			w.turnPage(s, width)
-		}
-		words := s.page[s.used:][:width]
-		words[0] = uint32(chunk.Days[row]-r.Days.First)<<shelfBits | patient%shelfPatients
-		for c, values := range chunk.Values {
-			words[1+c] = values[row]
-		}
-		s.used += width
-		seen[patient] = 1
+	rows, w.kept.Days, w.kept.Values = rows[:count], w.days[:count], w.kept.Values[:0]
+	w.kept.Patients = pick(&w.positions, chunk.Patients, rows)
+	for i, row := range rows {
+		w.kept.Days[i] = chunk.Days[row]
 	}
+	for _, values := range chunk.Values {
+		w.kept.Values = append(w.kept.Values, pick(&w.positions, values, rows))
+	}
+	return &w.kept
+}
+
+// deal puts rows on their shelves, from the first on. It returns the row that found its page full, or else the number of rows.
+func deal(shelves []shelf, chunk *Chunk, first int, firstDay day.Day) int {
+	patients, days, columns := chunk.Patients, chunk.Days[:len(chunk.Patients)], chunk.Values
+	for row := uint(first); row < uint(len(patients)); row++ {
+		s := &shelves[patients[row]>>shelfBits]
+		used, page := uint(s.used), s.page
+		if used >= uint(len(page)) {
+			return int(row)
+		}
+		page[used], s.used = uint32(days[row]-firstDay)<<shelfBits|patients[row]%shelfPatients, int(used)+1+len(columns)
+		for c := range columns {
+			page[used+1+uint(c)] = columns[c][row]
+		}
+	}
+	return len(patients)
 }
 
 // turnPage gives a shelf an empty page. The first has a random length, so that no one row is sure to cause this step.
@@ -150,34 +176,56 @@ func (w *worker) unshelve(r *Reading, room relation) relation {
 	s.full = append(s.full, s.page[:s.used])
 	var next [shelfPatients]uint32
 	for _, page := range paced(w.pacer, s.full, pageRows*loopTime) {
-		for at := 0; at < len(page); at += width {
-			next[page[at]%shelfPatients]++
-		}
+		countPatients(&next, page, width)
 	}
-	wanted, rows := (*[shelfPatients]uint8)(w.wanted[w.firstPatient:]), uint32(0)
-	for patient, count := range &next {
-		mask := -uint32(wanted[patient])
-		next[patient] = (rows + 1) & mask // other patients' rows all go to row 0, which is cut off
-		rows += count & mask
-		w.patientRows[patient] += count & mask
-	}
-	patients, columns := room.patients[:rows+1], room.columns
-	sizes := w.values.take(len(columns))
-	for c, stored := range r.Columns {
-		sizes[1+c] = int64(r.Table.Columns[stored].Size())
-	}
-	days, firstDay := columns[0], int64(r.Days.First)
+	wanted := (*[shelfPatients]uint8)(w.wanted[w.firstPatient:])
+	rows := placePatients(&next, &w.patientRows, wanted)
+	var places [pageRows]uint32
 	for _, page := range paced(w.pacer, s.full, pageRows*2*width*loopTime) {
-		for ; len(page) > 0; page = page[len(columns):] {
-			patient := page[0] % shelfPatients
-			at := next[patient]
-			next[patient], patients[at], days[at] = at+uint32(wanted[patient]), patient, firstDay+int64(page[0]>>shelfBits)
-			for c := 1; c < len(columns); c++ {
-				columns[c][at] = codeOf(page[c], sizes[c])
+		placeRows(&next, wanted, places[:len(page)/width], page, room, int64(r.Days.First))
+		for c, stored := range r.Columns {
+			values, size := room.columns[1+c], int64(r.Table.Columns[stored].Size())
+			for row, at := range places[:len(page)/width] {
+				values[at] = codeOf(page[row*width+1+c], size)
 			}
 		}
 	}
-	return relation{patients, columns}.part(1, len(patients))
+	return room.part(1, 1+int(rows))
+}
+
+// The next three are apart so that their variables stay in registers.
+
+//go:noinline
+func countPatients(counts *[shelfPatients]uint32, page []uint32, width int) {
+	for at := uint(0); at < uint(len(page)); at += uint(width) {
+		counts[page[at]%shelfPatients]++
+	}
+}
+
+// placePatients turns counts into each wanted patient's first place, from 1 on. Other patients' rows all go to place 0.
+//
+//go:noinline
+func placePatients(next, totals *[shelfPatients]uint32, wanted *[shelfPatients]uint8) (rows uint32) {
+	for patient, count := range next {
+		mask := -uint32(wanted[patient])
+		next[patient] = (rows + 1) & mask
+		rows += count & mask
+		totals[patient] += count & mask
+	}
+	return rows
+}
+
+// placeRows puts a page's patients and days in a room, and lists their places.
+//
+//go:noinline
+func placeRows(next *[shelfPatients]uint32, wanted *[shelfPatients]uint8, places, page []uint32, room relation, firstDay int64) {
+	patients, days, width := room.patients, room.columns[0][:len(room.patients)], len(room.columns)
+	for row := range places {
+		word := page[row*width]
+		patient := word % shelfPatients
+		at := next[patient]
+		next[patient], places[row], patients[at], days[at] = at+uint32(wanted[patient]), at, patient, firstDay+int64(word>>shelfBits)
+	}
 }
 
 func (r relation) part(from, to int) relation {

@@ -40,6 +40,14 @@ func TestCriteriaAndCountsOfPatientsAgreeWithTheNaiveTwin(t *testing.T) {
 	}
 }
 
+func TestAReadingMayExcludeItself(t *testing.T) {
+	t.Parallel()
+	m, everything := newMaker(1), &column.Filter{Op: column.OpTrue}
+	rows := &Node{Days: testDays, Stored: &column.Filter{Op: column.OpOr, Children: []*column.Filter{everything}}}
+	p := &Program{Root: &Node{Op: Anti, Inputs: []*Node{rows, {Days: testDays, Stored: everything}}}, Scan: &column.Scan{Days: testDays, Measures: []column.Measure{{}}}}
+	agreesWithNaive(t, m.tables, p, mustCheck(t, m.tables, p), m.fullPatient(3))
+}
+
 func TestExclusionsFromOneTableAreOneReading(t *testing.T) {
 	t.Parallel()
 	rows := func(code uint32) *Node {

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -36,11 +37,14 @@ type worker struct {
 	home   *sync.Pool
 
 	// wanted is 1 for each patient who may still yield a row, and 0 for the others.
-	wanted  []uint8
-	seen    [][]uint8 // by reading: 1 for each patient who has a row. It is right only for wanted patients.
-	shelves [][]shelf // by reading
-	folded  []foldState
-	chunk   *Chunk
+	wanted   []uint8
+	seen     [][]uint8 // by reading: 1 for each patient who has a row. It is right only for wanted patients.
+	shelves  [][]shelf // by reading
+	folded   []foldState
+	chunk    *Chunk
+	narrowed bool                    // whether any patient may be unwanted
+	kept     Chunk                   // the wanted patients' rows of the chunk
+	days     *[mostChunkRows]day.Day // for kept
 
 	firstPatient int                   // of the shelf
 	unshelved    []relation            // by reading
@@ -68,7 +72,7 @@ func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds
 			return column.ErrStopped
 		}
 	}
-	w.Checked = c
+	w.Checked, w.narrowed = c, rounds > 1
 	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), uint8(truth(rounds == 1)))
 	for patient := round; rounds > 1 && patient < len(w.wanted); patient += rounds {
 		w.wanted[patient] = 1
@@ -108,7 +112,8 @@ func newWorker(bits int64, proceed func() bool) *worker {
 		return w
 	}
 	p := &pacer{proceed: proceed}
-	w := &worker{memory: newMemory(p), state: newMemory(p), home: &spareWorkers[bits]}
+	w := &worker{memory: newMemory(p), state: newMemory(p), days: new([mostChunkRows]day.Day), home: &spareWorkers[bits]}
+	clear(w.days[:])
 	w.values.zeros(1 << bits)
 	w.positions.zeros(1 << bits)
 	w.release([2]place{})
@@ -120,7 +125,7 @@ func (w *worker) retire() {
 	w.release([2]place{})
 	w.values.slabs, w.positions.slabs = [][]int64{w.values.slabs[0]}, [][]uint32{w.positions.slabs[0]}
 	state := memory{w.pacer, w.state.values.emptied(), w.state.positions.emptied(), w.state.flags.emptied()}
-	*w = worker{memory: w.memory, state: state, home: w.home}
+	*w = worker{memory: w.memory, state: state, days: w.days, home: w.home}
 	w.home.Put(w)
 }
 
@@ -147,7 +152,10 @@ func (w *worker) readAll(bucket Bucket) error {
 		} else if err != nil {
 			return err
 		}
-		needs = slices.DeleteFunc(needs, w.meet)
+		if w.onlyShelves() {
+			break
+		}
+		needs, w.narrowed = slices.DeleteFunc(needs, w.meet), true
 		for _, r := range pass.readings {
 			if slices.Contains(w.excluded, r) {
 				w.keepWanted(asWords(w.seen[r.index]), math.MaxUint64)
