@@ -119,9 +119,17 @@ func (e *estimator) units(group int) privacy.Int128 {
 	return privacy.Int128{High: double.High >> 1, Low: double.Low>>1 | uint64(double.High)<<63}
 }
 
+// isTotal reports whether every estimate has the value of totalValue, which is never NULL.
+func (e *estimator) isTotal() bool {
+	return !e.empty && e.given == nil && (e.kind == counted || e.kind == summed)
+}
+
+func (e *estimator) totalValue(group int) expr.Value {
+	return quotient(e.units(group), float64(e.scale))
+}
+
 func (e *estimator) total(group int, halfWidth float64) estimate {
-	units, scale := e.units(group), float64(e.scale)
-	value := quotient(units, scale)
+	units, scale, value := e.units(group), float64(e.scale), e.totalValue(group)
 	if halfWidth >= 0x1p61 {
 		return estimate{value, expr.Between(expr.Real(value.Float()-halfWidth/scale), expr.Real(value.Float()+halfWidth/scale))}
 	}

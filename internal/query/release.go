@@ -143,38 +143,57 @@ func (r *result) isPartial() bool {
 
 // selectGroups applies HAVING, ORDER BY, OFFSET and LIMIT.
 func (r *result) selectGroups() []int32 {
-	groups := make([]int32, 0, r.groups)
-	sortKeys := make([]expr.Value, r.groups*len(r.order))
-	order := func(a, b int32) int {
+	type ranked struct{ group, firstKey int32 }
+	wanted := min(r.skip, r.groups) + min(r.limit, r.groups)
+	kept, sortKeys := make([]ranked, 0, min(2*wanted+1, r.groups)), make([]expr.Value, 0, min(8*wanted, r.groups)*len(r.order))
+	order := func(a, b ranked) int {
 		for i, o := range r.order {
-			if order := expr.CompareInOrder(sortKeys[int(a)*len(r.order)+i], sortKeys[int(b)*len(r.order)+i], o.descending, o.nullsFirst); order != 0 {
+			if order := expr.CompareInOrder(sortKeys[int(a.firstKey)+i], sortKeys[int(b.firstKey)+i], o.descending, o.nullsFirst); order != 0 {
 				return order
 			}
 		}
-		return int(a - b)
+		return int(a.group - b.group)
 	}
 	// Under a small LIMIT the list is cut whenever it has doubled, and groups that
 	// rank after the first one cut are passed over.
-	wanted, firstCut := min(r.skip, r.groups)+min(r.limit, r.groups), int32(-1)
-	for group := range int32(r.groups) {
-		if r.having != nil || r.order != nil {
-			r.loadKeys(int(group))
-			r.loadAggregates(int(group))
-		}
-		for i, o := range r.order {
-			sortKeys[int(group)*len(r.order)+i] = o.value.Eval(r.values)
-		}
-		if r.having != nil && !r.having.Eval(r.values).IsTrue() || firstCut >= 0 && order(group, firstCut) > 0 {
+	firstCut, leading := ranked{group: -1}, r.leadingTotal()
+	for group := range r.groups {
+		if firstCut.group >= 0 && leading != nil && expr.CompareInOrder(leading.totalValue(group), sortKeys[firstCut.firstKey], r.order[0].descending, false) > 0 {
 			continue
 		}
-		if groups = append(groups, group); len(groups) > 2*wanted {
-			slices.SortFunc(groups, order)
-			groups, firstCut = groups[:wanted], groups[wanted]
+		if r.having != nil || r.order != nil {
+			r.loadKeys(group)
+			r.loadAggregates(group)
+		}
+		next := ranked{int32(group), int32(len(sortKeys))}
+		for _, o := range r.order {
+			sortKeys = append(sortKeys, o.value.Eval(r.values))
+		}
+		if r.having != nil && !r.having.Eval(r.values).IsTrue() || firstCut.group >= 0 && order(next, firstCut) > 0 {
+			sortKeys = sortKeys[:next.firstKey]
+		} else if kept = append(kept, next); len(kept) > 2*wanted {
+			slices.SortFunc(kept, order)
+			kept, firstCut = kept[:wanted], kept[wanted]
 		}
 	}
 	if r.order != nil {
-		slices.SortFunc(groups, order)
+		slices.SortFunc(kept, order)
 	}
-	groups = groups[min(r.skip, len(groups)):]
-	return groups[:min(r.limit, len(groups))]
+	kept = kept[min(r.skip, len(kept)):]
+	groups := make([]int32, min(r.limit, len(kept)))
+	for i := range groups {
+		groups[i] = kept[i].group
+	}
+	return groups
+}
+
+// leadingTotal returns the count or sum that the groups are first sorted by, or nil. That alone rules out most groups of a long list.
+func (r *result) leadingTotal() *estimator {
+	if len(r.order) == 0 || r.order[0].value.Op != expr.Variable {
+		return nil
+	}
+	if at := r.order[0].value.Reads - r.firstSlot(); at >= 0 && at < len(r.estimators) && r.estimators[at].isTotal() {
+		return &r.estimators[at]
+	}
+	return nil
 }

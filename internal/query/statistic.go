@@ -181,6 +181,7 @@ func (p *planner) centredOf(q quantity, squared bool) int {
 // exact returns a statistic's value for each group.
 func (s *statistic) exact(partial *column.Partial, groups int) []privacy.Int128 {
 	totals := make([]privacy.Int128, groups)
+	clear(totals) // a fresh page that is read first must be mapped twice
 	for _, t := range s.terms {
 		cells := partial.Cells(t.measure)
 		buckets := len(cells) / groups
