@@ -18,6 +18,7 @@ type excerpt struct {
 	planes    []byte   // one for each bit of an entry
 	stride    int
 
+	ahead     [1]*vector
 	proceed   func() bool
 	untilRest int  // the rows before the next call of proceed
 	touched   byte // so that the compiler keeps the reads
@@ -103,6 +104,11 @@ func (e *excerpt) findBins(spans []Span, lead int) {
 		if first, last := max(free, span.First>>x.shift), min(span.Last>>x.shift, uint32(x.bins-1)); first <= last {
 			e.bins, free = appendSpan(e.bins, Span{first, last}), last+1
 		}
+	}
+	for _, bins := range e.bins {
+		at := min(x.firstBit(directory[bins.First])/8&^7, len(e.data)-tileBytes)
+		e.ahead[0] = (*vector)(unsafe.Pointer(&e.data[at]))
+		fastest.prefetch(e.ahead[:])
 	}
 	for _, bins := range e.bins {
 		e.touched += e.data[x.firstBit(directory[bins.First])/8-lead] + e.data[x.firstBit(directory[bins.Last+1])/8+8+chunkBytes-lead]

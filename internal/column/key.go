@@ -28,6 +28,10 @@ func (d digit) offset(code uint32) int {
 	if len(d.Bands) == 0 && code < uint32(d.Groups) {
 		return int(code) * d.stride
 	}
+	return d.bandOffset(code)
+}
+
+func (d digit) bandOffset(code uint32) int {
 	at := sort.Search(len(d.Bands), func(i int) bool { return d.Bands[i].Last >= code })
 	if at == len(d.Bands) || d.Bands[at].First > code {
 		return noCell
@@ -105,7 +109,7 @@ func (c *compiler) slots(digits []digit) slots {
 		radix, offset := d.Groups, func(group uint32) int { return int(group) * d.stride }
 		if sideBySide && c.usesCodes(d.Key) {
 			value, radix = c.stored(d.Column).resized(c.slotBits(d.Key)), int(c.null(d.Column))+1
-			offset = func(stored uint32) int { return c.storedOffset([]digit{d}, stored) }
+			offset = c.storedOffsets([]digit{d})
 			s.mask = c.and(s.mask, c.unknown(d.Column).not())
 		} else {
 			g := c.grouping(d.Key)

@@ -137,9 +137,9 @@ func (c *compiler) runCells(keys []digit) []int32 {
 	o, cells := &c.sorting, []int32{0}
 	for i, column := range o.sortedBy {
 		onColumn := slices.DeleteFunc(slices.Clone(keys), func(d digit) bool { return d.Column != column })
-		offsets := make([]int32, o.radixes[i])
+		offsets, offset := make([]int32, o.radixes[i]), c.storedOffsets(onColumn)
 		for code := range offsets {
-			offsets[code] = int32(c.storedOffset(onColumn, uint32(code)))
+			offsets[code] = int32(offset(uint32(code)))
 		}
 		cells = appendDigit(cells, offsets, len(offsets))
 	}

@@ -30,7 +30,7 @@ func (r *reads) periodShift(s *Scan) time.Duration {
 	if n := s.narrowing(r.schema); n != nil {
 		row, patientDay = row+excerptShift, patientDay+time.Duration(min(r.schema.Unit.RowsPerDay, len(n.spans)))*excerptSpanShift
 	}
-	groups, warm := s.Groups(), r.keepsWarm(s)
+	groups, warm := s.Groups(), r.keepsWarm(s, true)
 	for i := range s.Measures {
 		switch {
 		case s.Measures[i].Kind != Distinct:

@@ -141,7 +141,7 @@ func (c *compiler) program(tallies []tally) *Program {
 	m := c.assemble()
 	p := &Program{
 		Checked: c.Checked, fetchPlan: c.planFetches(m, tallies), order: c.order, kernels: c.kernels, machine: m, tallies: tallies,
-		warm: c.keepsWarm(c.scan), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
+		warm: c.keepsWarm(c.scan, c.onPeriods()), dither: rand.IntN, bytes: int64(len(c.nodes)*nodeBytes + c.lookupBytes + c.slotCount*slotBytes),
 	}
 	p.computed = slices.Clone(slices.DeleteFunc(c.needed, func(in input) bool { return in.kind == inputPlane && in.column != DayColumn }))
 	p.readsRuns = slices.ContainsFunc(p.computed, func(in input) bool { return in.kind == inputRuns || in.kind == inputRunBit }) ||

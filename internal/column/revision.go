@@ -105,16 +105,18 @@ func valueSpans(spans []Span, null uint32) []Span {
 	return stored
 }
 
-// storedOffset is sumOffsets for a stored number. A value that the plan lacks is in no group.
-func (c *compiler) storedOffset(digits []digit, stored uint32) int {
+// storedOffsets returns sumOffsets for a stored number. A value that the plan lacks is in no group.
+func (c *compiler) storedOffsets(digits []digit) func(stored uint32) int {
 	if len(digits) == 0 || !c.coding(digits[0].Column).values {
-		return sumOffsets(digits, stored)
+		return func(stored uint32) int { return sumOffsets(digits, stored) }
 	}
 	null := c.null(digits[0].Column)
-	if stored > null {
-		return noCell
+	return func(stored uint32) int {
+		if stored > null {
+			return noCell
+		}
+		return sumOffsets(digits, min(stored-1, null))
 	}
-	return sumOffsets(digits, min(stored-1, null))
 }
 
 // unknown passes the rows whose value in a column is one that the plan's revision lacks.

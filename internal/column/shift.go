@@ -25,8 +25,9 @@ const (
 	// patientShift is an entry in a set of patients: stored, sent, sorted and counted.
 	patientShift = 3 * coldShift
 
-	// A scan keeps its tables in the core's cache if they have at most mostWarmSlots.
-	mostWarmSlots = 2048
+	// A scan keeps its tables in the core's cache if they take at most mostWarmBytes. No slot takes more than widestSlotBytes.
+	widestSlotBytes = 16 * tableCopies
+	mostWarmBytes   = 2048 * widestSlotBytes
 )
 
 // Shift bounds how far the rows of one patient-day can move the mean time of a
@@ -38,7 +39,7 @@ func (s *Scan) Shift(table *schema.Schema) time.Duration {
 		return r.periodShift(s)
 	}
 	planes := r.planes()
-	row, warm := rowShift+time.Duration(r.lookups)*coldShift, r.keepsWarm(s)
+	row, warm := rowShift+time.Duration(r.lookups)*coldShift, r.keepsWarm(s, false)
 	row += time.Duration(max(0, s.Instructions-fewInstructions) / instructionsPerNanosecond)
 	for i := range s.Measures {
 		if s.Measures[i].Kind == Distinct {
@@ -88,12 +89,19 @@ func (d domains) isWide(m *Measure) bool {
 	return (m.Kind == Sum || m.Kind == SumOfSquares) && spareBits(bits.Len32(d.null(m.Column)), true) < leastSpareBits
 }
 
-func (d domains) keepsWarm(s *Scan) bool {
-	slots := 0
+// keepsWarm takes every slot of a scan of day blocks to be the widest, since their prices may not change.
+func (d domains) keepsWarm(s *Scan, onPeriods bool) bool {
+	const countBytes = 4
+	bytes := 0
 	for i := range s.Measures {
-		slots += d.mostSlots(s, &s.Measures[i])
+		m := &s.Measures[i]
+		if slots := d.mostSlots(s, m); onPeriods && (m.Kind == Count || m.Kind == Histogram) {
+			bytes += countBytes * max(slots, tableCopies*min(slots, mostCopiedSlots))
+		} else {
+			bytes += widestSlotBytes * slots
+		}
 	}
-	return slots <= mostWarmSlots
+	return bytes <= mostWarmBytes
 }
 
 // mostSlots bounds the slots of a measure's table.
