@@ -86,6 +86,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Giving back days that no job has read](reclaiming-days.md)
 - [Loads that do not collide](loads-that-do-not-collide.md)
 - [A catalog of 730,000 loads](many-loads.md)
+- [Thinning the catalog's log](thinning-the-catalog.md)
 - [Moving stored datasets to segments](migration.md)
 - [A public bound on what loading loses](bound-on-losses.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)

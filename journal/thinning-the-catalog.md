@@ -1,0 +1,43 @@
+# Thinning the catalog's log
+
+## The problem
+
+Every node keeps the whole log of the catalog, and [too much rests on it](many-loads.md#why-the-log-is-not-compacted-yet) to delete entries. But nearly all of its bytes are names of files.
+A load lists a parcel for each bucket, and a checkpoint a manifest for each. With 40 buckets that is 2.5 kB and 1.4 kB, and the files themselves are deleted a few seconds later.
+
+## The rule
+
+A list of files is **dead** once the dataset's oldest checkpoint has passed it: that of a load which the checkpoint includes, or that of an earlier checkpoint. [The store](segment-store.md) may then delete them.
+
+**Whoever holds a log may replace a dead list by one name, its digest, which no file has.** The entry is then *thin*.
+
+- The digest of one name is that name. The digest of several is a SHA-256 over a fixed text and all of them. So a list and its thin form have the same digest.
+- A thin load has one parcel, for all patients and all of the load's days. A thin checkpoint gives the digest as the manifest of each of its buckets.
+- The hash of the history, and the state by which [lost loads are regained](regaining-loads.md), cover a list only through its digest.
+- The last 1,024 entries stay whole.
+
+Holders don't agree on when they thin. Nothing tells a reader that an entry is thin, and no reader needs to know.
+
+## Why it is safe
+
+1. **Every decision is the same.** No check of the catalog reads a parcel or a manifest. So a thin log accepts and refuses the same proposals, and gives the same versions, IDs, hashes, days, totals and audit records.
+2. **A view that has the passing checkpoint names the same live files.** Live files are those of the two checkpoints, and the parcels after the oldest. None of those lists is dead.
+3. **An earlier view names a file that is absent.** A node has such a view while it catches up, or if damage has cut its copy short. Before thinning, that view named files that had been deleted, so the store has always had to meet this case.
+   A scan, trial or merge that needs an absent file fails whole. The thin parcel covers all that the real ones did, so whatever needed one of those needs it.
+4. **Such a view deletes nothing that is live.** It no longer protects the dead list's own files, which any node was free to delete. Segments outlive their manifest, but a node that lacks one of a bucket's manifests deletes none of its segments.
+5. **Such a view commits nothing wrong.** To give up the absent file takes a checkpoint, and the group has already given out that number.
+
+| What rests on the log | Under thinning |
+|---|---|
+| Pins | They name a version and a hash of the history, which are unchanged. A pin holds back the oldest checkpoint, so the lists that it needs are not dead. |
+| Audits | An export never showed a file's name. |
+| Finding a rollback | Copies compare IDs, and never bytes. |
+| Taking back or regaining lost changes | A thin entry is proposed like any other, and leads to the same state. Only the files at the end of the lost history are looked for, and those lists are whole. |
+| A node that is empty or far behind | It is sent the entries as its peer has them, in any mixture. |
+| The group's replicas | Each thins its store while it applies the Raft log, so the store changes only between two entries, like all of its state. |
+| The vault | A restore may drop a checkpoint that was not shipped, and its lists would be live again. So a replica thins only when all of its versions are shipped. A node's copy has only shipped versions. |
+| A node that is killed while it thins | It writes a new file, syncs it, and renames it over the old one. Both have every entry. It judges by a view whose entries are all in the file. |
+| Releases 0.1.0 to 0.3.0 | Their entries have no lists, and keep their bytes and their hashes. |
+
+**What is given up.** Take a cluster with no vault, whose catalog is rolled back by over 1,024 changes, and a node that copied a thin entry but not the checkpoint that passed it. That node can't name the list's files, even if some disk has failed to delete them.
+Its calls on those days fail, as they do when the files are gone, which is the usual case that regaining repairs.
