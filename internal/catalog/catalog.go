@@ -78,6 +78,7 @@ type Catalog struct {
 
 	mutex   sync.Mutex
 	entries entryLog
+	whole   fileLists     // of the entries that are not thin
 	changed chan struct{} // closed and replaced when view changes
 	file    *file
 
@@ -91,14 +92,16 @@ type Catalog struct {
 func Open(config Config) (*Catalog, error) {
 	founding := encode(config.Founding)
 	view, entries := new(View).replay(config.Founding), entryLog{founding: founding}.with(founding)
+	var whole fileLists
 	file, err := openFile(config, func(encoded []byte, entry *catalogpb.Entry) {
 		view, entries = view.replay(entry), entries.with(encoded).trimmed()
+		whole.note(view, entry, len(encoded))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the catalog: %w", err)
 	}
 	c := &Catalog{
-		config: config, file: file,
+		config: config, file: file, whole: whole,
 		changed: make(chan struct{}), unannounced: make(chan struct{}, 1),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -124,6 +127,7 @@ func (c *Catalog) Start(propose func(proposal []byte)) {
 	c.loops.Go(c.follow)
 	c.loops.Go(c.announceUsers)
 	c.loops.Go(c.persist)
+	c.loops.Go(c.keepThin)
 	c.loops.Go(c.salvageSetAside)
 }
 
@@ -208,6 +212,7 @@ func (c *Catalog) accept(entries [][]byte) (differs bool) {
 			break
 		}
 		view = view.replay(entry)
+		c.whole.note(view, entry, len(encoded))
 		c.entries, added = c.entries.with(encoded), append(added, encoded)
 	}
 	if len(added) == 0 {

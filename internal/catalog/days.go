@@ -45,10 +45,8 @@ type Span struct {
 func (d *Dataset) add(load Load, isMeasured bool) {
 	content := fmt.Append(nil, d.History(load.Version), load.ID, int(load.Days.First), int(load.Days.Last), load.Digests)
 	if load.Parcels != nil {
-		content = append(content, load.Seed[:]...)
-	}
-	for i := range load.Parcels {
-		content = append(content, load.Parcels[i].Name[:]...)
+		digest := digestOfParcels(load.Parcels)
+		content = append(append(content, load.Seed[:]...), digest[:]...)
 	}
 	hash := sha256.Sum256(content)
 	load.History, load.expected = binary.BigEndian.Uint64(hash[:]), d.expected

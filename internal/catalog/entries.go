@@ -64,6 +64,8 @@ func (f *file) noteRecord(version uint64, offset int64) {
 // read returns the entries from one version on, and before another. It ends after the entry that reaches mostBytes.
 func (f *file) read(first, end uint64, mostBytes int) (entries [][]byte, _ error) {
 	step := (first - firstStoredVersion) / indexStep
+	f.reading.RLock()
+	defer f.reading.RUnlock()
 	unlock := f.lock()
 	stored, version := records(f.entries, f.index[step], f.size), firstStoredVersion+step*indexStep
 	unlock()
@@ -78,8 +80,10 @@ func (f *file) read(first, end uint64, mostBytes int) (entries [][]byte, _ error
 			return entries, nil
 		}
 	}
-	return nil, errors.New("this node's copy of the catalog is damaged: restart the node, and it fetches the copy again")
+	return nil, errDamaged
 }
+
+var errDamaged = errors.New("this node's copy of the catalog is damaged: restart the node, and it fetches the copy again")
 
 // An entryLog gives the entries of a node's copy, up to one version. It is immutable.
 type entryLog struct {

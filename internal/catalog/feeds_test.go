@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +29,7 @@ type feedLog struct {
 	view    *View
 	entries [][]byte
 	now     time.Time // of the next entry, unless it is zero
+	buckets int       // FirstBuckets if 0
 }
 
 var firstNight = day.Date(2020, 1, 1)
@@ -71,13 +71,25 @@ func (l *feedLog) apply(entry *catalogpb.Entry) {
 
 func (l *feedLog) load(table int, source string, kind bucket.Kind, days day.Range) {
 	d, version := l.dataset(), l.view.Version
-	parcels := slices.Repeat([]Parcel{{FirstHash: 1, LastHash: 2, Days: days, SizeBytes: 30_000}}, FirstBuckets)
+	var parcels []Parcel
+	for i, name := range l.fileNames() {
+		parcels = append(parcels, Parcel{FirstHash: uint64(2*i + 1), LastHash: uint64(2*i + 2), Days: days, Name: name, SizeBytes: 30_000})
+	}
 	delivery := encodeDelivery(Delivery{Table: table, Source: d.SourceNumber(source), Kind: kind, Parcels: parcels})
 	delivery.SourceName = source
 	tallies := slices.Repeat([]trim.Tally{{Stored: 7000, Dropped: 20, Sums: []float32{1, 2, 3}, RowsHash: version}}, days.Len())
 	l.apply(loadEntry("health", Load{ID: version, Days: days}, &catalogpb.CommitLoad{
 		Delivery: delivery, Appends: !kind.Folds(), Begun: version, History: d.History(version), Counted: version, Tallies: encodeTallies(tallies),
 	}))
+}
+
+// fileNames returns a new name for each bucket.
+func (l *feedLog) fileNames() [][32]byte {
+	names := make([][32]byte, cmp.Or(l.buckets, FirstBuckets))
+	for i := range names {
+		rand.Read(names[i][:])
+	}
+	return names
 }
 
 func (l *feedLog) expect(days day.Range, sources ...string) {
@@ -89,7 +101,7 @@ func (l *feedLog) expect(days day.Range, sources ...string) {
 func (l *feedLog) checkpoint() {
 	d := l.dataset()
 	next := *d.Storage.Newest
-	next.Number, next.Version = next.Number+1, d.Loads[len(d.Loads)-1].Version
+	next.Number, next.Version, next.Manifests = next.Number+1, d.Loads[len(d.Loads)-1].Version, l.fileNames()
 	l.apply(StorageEntry(d, Storage{Oldest: &next, Newest: &next}, l.view.Version))
 }
 
@@ -222,58 +234,5 @@ func TestOldEntriesAreReadFromTheDisk(t *testing.T) {
 	l.equal(err, nil)
 	if _, err := c.Changes(0); err == nil {
 		t.Error("a damaged copy gave a history")
-	}
-}
-
-func heapBytes() float64 {
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	return float64(memory.HeapAlloc)
-}
-
-func BenchmarkTwoHundredLoadsANight(b *testing.B) {
-	for _, years := range []int{1, 10} {
-		b.Run(fmt.Sprint(years, " years"), func(b *testing.B) {
-			l, last := newFeedLog(b), 365*years-1
-			var sources []string
-			for i := range 200 {
-				sources = append(sources, fmt.Sprint("hospital-", i))
-			}
-			l.expect(nights(0, last), sources...)
-			for night := range last + 1 {
-				for _, source := range sources {
-					l.load(0, source, bucket.Replace, nights(night, night))
-				}
-				l.checkpoint()
-			}
-			open := l.store()
-			l.entries = nil
-			b.Run("start", func(b *testing.B) {
-				before := heapBytes()
-				var c *Catalog
-				for b.Loop() {
-					c = open()
-					l.equal(c.Close(), nil)
-				}
-				b.ReportMetric((heapBytes()-before)/1e6, "heap-MB")
-				b.ReportMetric(float64(c.file.size)/1e6, "disk-MB")
-			})
-			b.Run("a job on a year", func(b *testing.B) {
-				for b.Loop() {
-					pinned, days := l.dataset().AsOf(l.view.Version-300), nights(last-364, last-2)
-					version, _ := pinned.Version(days)
-					pinned.History(version)
-					pinned.LossBound(days)
-					pinned.Gaps(days)
-				}
-			})
-			b.Run("a load", func(b *testing.B) {
-				for b.Loop() {
-					l.dataset().ExcessLoss(Load{Days: nights(last, last), Delivery: Delivery{Source: 1}}, nil, 0)
-					l.load(0, sources[0], bucket.Replace, nights(last, last))
-				}
-			})
-		})
 	}
 }

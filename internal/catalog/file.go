@@ -33,7 +33,9 @@ const (
 	setAsidePrefix = "forked."
 	// salvagedPrefix takes its place once the file is kept only for its loads.
 	salvagedPrefix = "salvaged."
-	headerBytes    = 8
+	// draftName is the file that will replace entriesName, while that is being thinned.
+	draftName   = "thinning"
+	headerBytes = 8
 )
 
 const hungAfter = 30 * time.Second
@@ -43,6 +45,9 @@ const hungAfter = 30 * time.Second
 type file struct {
 	dir           string
 	entries, mark raftlog.File
+
+	// reading keeps entries open while it is read outside mutex. It is taken first.
+	reading sync.RWMutex
 
 	mutex      sync.Mutex
 	size       int64   // of the records that are synced
@@ -63,6 +68,9 @@ func openFile(config Config, replay func(encoded []byte, entry *catalogpb.Entry)
 		return nil, err
 	}
 	if err := barEarlierReleases(folder); err != nil {
+		return nil, err
+	}
+	if err := os.RemoveAll(filepath.Join(config.Dir, draftName)); err != nil {
 		return nil, err
 	}
 	f, version := &file{dir: config.Dir}, uint64(1)
@@ -155,11 +163,14 @@ func (f *file) append(entries [][]byte, version uint64) error {
 	defer f.lock()()
 	for i, record := range entries {
 		f.noteRecord(version-uint64(len(entries)-1-i), f.size+int64(len(f.unsaved)))
-		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, uint32(len(record)))
-		f.unsaved = binary.BigEndian.AppendUint32(f.unsaved, crc32.ChecksumIEEE(record))
-		f.unsaved = append(f.unsaved, record...)
+		f.unsaved = appendRecord(f.unsaved, record)
 	}
 	return f.sync(version)
+}
+
+func appendRecord(data, entry []byte) []byte {
+	data = binary.BigEndian.AppendUint32(data, uint32(len(entry)))
+	return append(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(entry)), entry...)
 }
 
 // save writes the unsaved records. After a failure it writes them all again, at the same

@@ -33,7 +33,8 @@ type machine struct {
 	view      *View
 	changed   subjects
 	guarded   guardedSettings
-	published uint64 // as at publishedKey
+	whole     fileLists // of the entries that are not thin
+	published uint64    // as at publishedKey
 	// differs is true if the node's copy is of another history. Either may be the lost one,
 	// until this replica leads.
 	differs bool
@@ -56,7 +57,7 @@ func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	replay := func(encoded []byte) {
 		entry := decodeEntry(encoded)
 		m.mustUnderstand(entry)
-		m.advance(entry, m.view.replay(entry))
+		m.advance(entry, len(encoded), m.view.replay(entry))
 		if entry.Version > m.publishable() {
 			return
 		}
@@ -108,6 +109,7 @@ func (m *machine) Apply(_, index uint64, data []byte) {
 			m.tell(entry.Id, outcome)
 		}
 	}
+	m.thin()
 }
 
 // tell sends a proposal's outcome to its proposer, if this replica leads and one is waiting.
@@ -154,8 +156,8 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 	}
 	m.mustUnderstand(entry) // a release that was refused is no reason to stop
 	entry.Version = next.Version
-	m.advance(entry, next)
 	encoded := encode(entry)
+	m.advance(entry, len(encoded), next)
 	m.store.Set(entryKey(entry.Version), encoded)
 	if entry.Version <= m.publishable() {
 		m.differs = m.differs || m.catalog.accept([][]byte{encoded})
@@ -164,11 +166,12 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 }
 
 // advance moves on to the view that an entry has led to.
-func (m *machine) advance(entry *catalogpb.Entry, next *View) {
+func (m *machine) advance(entry *catalogpb.Entry, sizeBytes int, next *View) {
 	revoked := m.view.tokensRevokedBy(entry)
 	m.view = next
 	m.changed.note(entry)
 	m.guarded.note(entry)
+	m.whole.note(next, entry, sizeBytes)
 	if next.Version > m.publishable() {
 		m.catalog.bar(revoked)
 	}

@@ -27,7 +27,7 @@ func (d *Dataset) rowsState() rowsState {
 	text, _ := json.Marshal(d.Schema.Pack()) // it was read from JSON
 	text = fmt.Append(text, d.HashKey, d.History(math.MaxUint64), d.Sources, len(d.earlier))
 	if d.OnSegments() {
-		text = fmt.Append(text, d.Storage.Newest.Number, d.Storage.Newest.Manifests)
+		text = fmt.Append(text, d.Storage.Newest.Number, d.Storage.Newest.digest)
 	}
 	return sha256.Sum256(text)
 }

@@ -34,6 +34,8 @@ type Checkpoint struct {
 	GivesUpFiles bool
 	// Manifests has the SHA-256 of each bucket's list of files, in order of the patients' hashes. They are secret.
 	Manifests [][sha256.Size]byte
+
+	digest [sha256.Size]byte // of Manifests
 }
 
 func newStorage() *Storage {
@@ -83,6 +85,8 @@ func (v *View) commitCheckpoint(change *catalogpb.Checkpoint) error {
 		for _, name := range change.Manifests {
 			next.Newest.Manifests = append(next.Newest.Manifests, [sha256.Size]byte(name))
 		}
+		next.Newest.Manifests = slices.Repeat(next.Newest.Manifests, max(1, int(change.ThinBuckets)))
+		next.Newest.digest = digestOfManifests(change)
 		v.lastLoad = v.Version // a removal must count the new files' copies too
 	}
 	candidates := []*Checkpoint{next.Oldest, dataset.Storage.Newest, next.Newest}

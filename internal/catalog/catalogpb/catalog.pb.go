@@ -2013,8 +2013,10 @@ type Checkpoint struct {
 	// They come from the rows, so they are secret.
 	Manifests [][]byte `protobuf:"bytes,7,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// See catalog.LoadBase.
-	Counted       uint64 `protobuf:"varint,8,opt,name=counted,proto3" json:"counted,omitempty"`
-	GivesUpFiles  bool   `protobuf:"varint,9,opt,name=gives_up_files,json=givesUpFiles,proto3" json:"gives_up_files,omitempty"`
+	Counted      uint64 `protobuf:"varint,8,opt,name=counted,proto3" json:"counted,omitempty"`
+	GivesUpFiles bool   `protobuf:"varint,9,opt,name=gives_up_files,json=givesUpFiles,proto3" json:"gives_up_files,omitempty"`
+	// Set in a thin entry, whose only manifest stands for those of this many buckets. See thin.go.
+	ThinBuckets   uint32 `protobuf:"varint,10,opt,name=thin_buckets,json=thinBuckets,proto3" json:"thin_buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2110,6 +2112,13 @@ func (x *Checkpoint) GetGivesUpFiles() bool {
 		return x.GivesUpFiles
 	}
 	return false
+}
+
+func (x *Checkpoint) GetThinBuckets() uint32 {
+	if x != nil {
+		return x.ThinBuckets
+	}
+	return 0
 }
 
 type Configure struct {
@@ -3917,7 +3926,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x18\n" +
 	"\acounted\x18\x03 \x01(\x04R\acounted\x12.\n" +
-	"\x05loads\x18\x04 \x03(\v2\x18.ration.catalog.DeliveryR\x05loads\"\x87\x02\n" +
+	"\x05loads\x18\x04 \x03(\v2\x18.ration.catalog.DeliveryR\x05loads\"\xaa\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x16\n" +
@@ -3929,7 +3938,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"size_class\x18\x06 \x01(\rR\tsizeClass\x12\x1c\n" +
 	"\tmanifests\x18\a \x03(\fR\tmanifests\x12\x18\n" +
 	"\acounted\x18\b \x01(\x04R\acounted\x12$\n" +
-	"\x0egives_up_files\x18\t \x01(\bR\fgivesUpFiles\"d\n" +
+	"\x0egives_up_files\x18\t \x01(\bR\fgivesUpFiles\x12!\n" +
+	"\fthin_buckets\x18\n" +
+	" \x01(\rR\vthinBuckets\"d\n" +
 	"\tConfigure\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\fR\bsettings\x12!\n" +
