@@ -97,9 +97,6 @@ func (m *machine) thin() {
 	})
 }
 
-// leastDeadBytes keeps a small copy from being rewritten often.
-const leastDeadBytes = 1 << 20
-
 // keepThin looks at the node's copy after each change, and at most once a second.
 func (c *Catalog) keepThin() {
 	for seen := uint64(0); c.sleep(pollInterval) && c.awaitLocal(c.ctx, seen+1) == nil; {
@@ -124,7 +121,7 @@ func (c *Catalog) thin() error {
 			dead[list.version], deadBytes = true, deadBytes+int64(list.sizeBytes)
 		}
 	}
-	if !hasAll || deadBytes < max(leastDeadBytes, storedBytes/5) {
+	if !hasAll || deadBytes <= storedBytes/5 {
 		return nil
 	}
 	isReplaced, err := c.file.rewrite(c.ctx, func(version uint64, entry []byte) []byte {
