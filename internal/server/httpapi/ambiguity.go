@@ -16,8 +16,38 @@ import (
 // checkNames refuses JSON in which any object has a name twice. The names of a struct's fields are the same
 // in any letter case, and a map's keys are not. The caller has already decoded data into the value into.
 func checkNames(data []byte, into any) error {
+	if hasPlainNames(data) {
+		return nil
+	}
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	return checkNamesOfNext(decoder, reflect.TypeOf(into))
+}
+
+// hasPlainNames spares a job's body a second parse. It takes valid JSON, and is true only if that has a few
+// names, which all differ and are made of lower-case letters and underscores. A name is the text before a colon.
+func hasPlainNames(data []byte) bool {
+	const mostNames = 16
+	names := make([][]byte, 0, mostNames)
+	var text []byte
+	for at := 0; at < len(data); at++ {
+		switch data[at] {
+		case '"':
+			start := at + 1
+			for at = start; data[at] != '"'; at++ {
+				if data[at] == '\\' {
+					at++
+				}
+			}
+			text = data[start:at]
+		case ':':
+			isPlain := !bytes.ContainsFunc(text, func(r rune) bool { return r != '_' && (r < 'a' || r > 'z') })
+			if !isPlain || len(names) == mostNames || slices.ContainsFunc(names, func(name []byte) bool { return bytes.Equal(name, text) }) {
+				return false
+			}
+			names = append(names, text)
+		}
+	}
+	return true
 }
 
 // checkNamesOfNext reads the decoder's next value, which has this Go type.

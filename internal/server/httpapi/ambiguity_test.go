@@ -13,7 +13,7 @@ import (
 
 func TestARepeatedNameIsRefused(t *testing.T) {
 	f := newFixture(t)
-	for _, again := range []string{`"rho": 900`, `"RHO": 900`, `"\u0072ho": 900`, `"ſql": "SELECT 2"`} {
+	for _, again := range []string{`"rho": 900`, `"RHO": 900`, `"\u0072ho": 900`, `"ſql": "SELECT 2"`, `"reuse": true, "rho" : 2`, `"sql": "\":\\"`} {
 		f.refuse("analyst", "PUT /v1/jobs/a", `{"sql": "SELECT 1", "rho": 1, `+again+`}`, http.StatusBadRequest, "repeated_field")
 	}
 	f.refuse("steward", "PATCH "+visitsPolicy, `{"limits": {"analyst": 0, "analyst": 5}}`, http.StatusBadRequest, "repeated_field")
