@@ -93,6 +93,7 @@ func (s *State) UnmergedRows() (rows int) {
 // Segments returns the segments of a table that have some of the days, in order. Days that no load
 // of the table has covered may be in none. The only error is ErrLostDays.
 func (s *State) Segments(table int, days day.Range) (parts []*Part, err error) {
+	parts = make([]*Part, 0, min(len(s.parts), days.Len()/day.RunDays+2))
 	for run, within := range days.Runs() {
 		if part := s.parts[partKey{table, run}]; part != nil {
 			if lost := part.lost & maskOf(within); lost != 0 {

@@ -49,6 +49,9 @@ func (s *Scanner) latest() compiled {
 
 // suit returns a program for a period. That is the caller's own, if it will do.
 func (s *Scanner) suit(own compiled, p *Period) (compiled, error) {
+	if own.program == nil {
+		own = s.latest()
+	}
 	if own.program != nil && slices.Equal(own.shape, p.Shape) && own.layout.patients == s.checked.patientPlanesOf(p) {
 		return own, nil
 	}

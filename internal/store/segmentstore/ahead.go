@@ -38,7 +38,7 @@ func (s *shelf) readAhead(from *stop, offset int) {
 		if wanted.offset, wanted.length = at.file.header.Load().Counterpart(header, offset); wanted.length == 0 {
 			continue
 		}
-		if _, isKept := at.file.sections.Load(wanted); isKept {
+		if at.file.sections.find(wanted) != nil {
 			continue
 		}
 		if _, wasAsked := at.asked.LoadOrStore(wanted, nil); !wasAsked {

@@ -106,11 +106,10 @@ func (r *reading) release() {
 
 // keptSection returns nil unless the section is in memory.
 func (s *shelf) keptSection(wanted span) *section {
-	kept, found := wanted.file.sections.Load(wanted)
-	if !found {
+	read := wanted.file.sections.find(wanted)
+	if read == nil {
 		return nil
 	}
-	read := kept.(*section)
 	if now := s.clock.Load(); read.used.Load() != now {
 		read.used.Store(now)
 	}
@@ -134,7 +133,7 @@ func (s *shelf) readSection(wanted span, mostChecks int64, check func([]byte) er
 		}
 		if keep {
 			read.used.Store(s.clock.Load())
-			wanted.file.sections.Store(wanted, read)
+			wanted.file.sections.set(wanted, read)
 		}
 		return read, nil
 	})
@@ -152,15 +151,15 @@ func (s *shelf) evict() {
 	}
 	var idle []idleSpan
 	for _, c := range s.list() {
-		for kept, read := range c.sections.Range {
-			if used := read.(*section).used.Load(); used < now {
-				idle = append(idle, idleSpan{kept.(span), used})
+		for _, kept := range c.sections.all() {
+			if used := kept.used.Load(); used < now {
+				idle = append(idle, idleSpan{span{c, kept.offset, kept.length}, used})
 			}
 		}
 	}
 	slices.SortFunc(idle, func(a, b idleSpan) int { return cmp.Compare(a.used, b.used) })
 	for ; len(idle) > 0 && wanted > 0; idle = idle[1:] {
-		idle[0].file.sections.Delete(idle[0].span)
+		idle[0].file.sections.set(idle[0].span, nil)
 		wanted -= int64(idle[0].length)
 	}
 	runtime.GC() // which frees their memory, and that of deleted files

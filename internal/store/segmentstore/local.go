@@ -69,7 +69,8 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	local.bucketRows = int64(s.limits.classRows(dataset.Schema, at.base.SizeClass)) / int64(len(at.base.Manifests))
 	var ready []bucketID
 	for _, b := range own.buckets {
-		if b.isOf(dataset) && (g.isLastResort || g.isReady(dataset, p, at, b)) {
+		// For a job of its own, the node has just found the bucket ready.
+		if b.isOf(dataset) && (g.isLastResort || !g.isServed || g.isReady(dataset, p, at, b)) {
 			ready = append(ready, b)
 		} else {
 			left.buckets = append(left.buckets, b)
@@ -128,9 +129,8 @@ type localScan struct {
 	dayRows    int64 // that a bucket's table is taken to have
 	bucketRows int64 // that a bucket has when its size class ends
 	pieces     []piece
-	rounds     int              // in which each piece is read
-	time       time.Duration    // estimated, of all pieces
-	scanner    *segment.Scanner // of a plain scan
+	rounds     int           // in which each piece is read
+	time       time.Duration // estimated, of all pieces
 
 	division
 	toBuild []piece  // the segments of the total that is being built
@@ -240,9 +240,6 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 		Cores: shared.Cores, Progress: &s.progress, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
 		Jitter: l.scan.Jitter, MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
 		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Do: l.do, Rest: (*worker).finish,
-	}
-	if l.program == nil {
-		l.scanner = segment.NewScanner(l.result)
 	}
 	if l.followsPatients() {
 		each := l.fitMemory(shared.MostScanBytes())

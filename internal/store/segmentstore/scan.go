@@ -15,14 +15,16 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/schema"
+	"ration/internal/segment"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
 
 // A question is what a scan asks of each bucket: a plain scan of one table, or a program over each patient's rows.
 type question struct {
 	scan    *column.Scan
-	table   int             // of a plain scan
-	program *cohort.Program // nil for a plain scan
+	table   int              // of a plain scan
+	scanner *segment.Scanner // likewise
+	program *cohort.Program  // nil for a plain scan
 	cohort  *cohort.Checked
 
 	result *column.Checked // whose partial results add up across buckets
@@ -42,7 +44,7 @@ func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *q
 	if q.result, err = column.Check(revision.Tables[table], scan); err != nil {
 		return nil, err
 	}
-	q.cost = scan.Cost(revision.Tables[table])
+	q.cost, q.scanner = scan.Cost(revision.Tables[table]), segment.NewScanner(q.result)
 	if q.followsPatients() {
 		q.addCounters(revision, scan.Shift(revision.Tables[table]))
 	}
@@ -79,7 +81,7 @@ func spanning(a, b day.Range) day.Range {
 // It counts each bucket exactly once, or fails: with ErrUnavailable, because the context has ended or may queue
 // no longer, or because the scan is invalid. Its work counts against the context's user, on every node.
 func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error) {
-	q, err := plainQuestion(dataset.Schema, table, scan)
+	q, err := s.questions.plain(dataset.Schema, table, scan)
 	if err != nil {
 		return nil, err
 	}

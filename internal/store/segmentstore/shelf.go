@@ -73,7 +73,7 @@ type fileCopy struct {
 	renewed atomic.Pointer[time.Time] // when a parcel's load last showed signs of life
 
 	header   atomic.Pointer[segment.Segment]
-	sections sync.Map // from a span to a *section
+	sections sectionList
 }
 
 // check records when a file was last found sound, and its date then.

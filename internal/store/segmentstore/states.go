@@ -235,8 +235,8 @@ func (s *Store) mergedStateAt(files *bucketFiles, at point) (*bucket.State, erro
 // stateToScan returns a bucket's state at a point. A scan builds changed segments in memory, so if it reads many they are written first.
 func (s *Store) stateToScan(files *bucketFiles, at point, reads []day.Range) (*bucket.State, error) {
 	state, err := s.stateAt(files.ctx, files.dataset, files.bucket, at)
-	if err != nil {
-		return nil, err
+	if err != nil || !at.isDerived() {
+		return state, err
 	}
 	for table, days := range reads {
 		parts, _ := state.Segments(table, days) // the scan meets the same error

@@ -116,6 +116,7 @@ type Store struct {
 	placements sync.Map // from a number of groups to a *placement
 	states     states
 	totals     totalsCache
+	questions  recentQuestions
 	doubts     doubts
 	leftovers  leftovers
 	peers      scanning.Peers

@@ -17,7 +17,7 @@ func (c *cluster) sum(pinned *catalog.View, days day.Range) (readsRows bool) {
 	n, scan, dataset := c.node(1), scanOf(days), pinned.DatasetByID(1)
 	scan.Measures = scan.Measures[:2]
 	for _, held := range n.store.shelf.list() {
-		held.sections.Clear()
+		held.sections.list.Store(nil)
 	}
 	c.must(n.Await(n.ctx, pinned.Version))
 	before := n.readBytes.Load()
