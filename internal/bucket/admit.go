@@ -28,9 +28,10 @@ const (
 
 // A visitor is a patient whom a load names in one run.
 type visitor struct {
-	numbered
-	wanted dayMask // the days on which the load has rows of theirs
-	marks          // what the load adds to the record
+	patient uint64
+	number  uint32
+	wanted  dayMask // the days on which the load has rows of theirs
+	marks           // what the load adds to the record
 }
 
 // admit applies days_per_year to the load's rows of one run, and records the days that pass. It numbers new
@@ -42,23 +43,7 @@ func (a *applier) admit(run day.Run, sent []DayRows) ([][]uint32, error) {
 	}
 	entries, everybody := a.listEntries(sent)
 	firstDay := maskOfDay(sent[0].Day)
-	visitors := make([]visitor, 0, countPatients(entries))
-	for own := range byPatient(entries) {
-		v := visitor{numbered: numbered{patient: own[0].patient}}
-		for _, e := range own {
-			switch e.row {
-			case formerPatient:
-				v.kept |= firstDay << e.day
-			case doubtedPatient:
-				v.doubted |= firstDay << e.day
-			default:
-				v.wanted |= firstDay << e.day
-			}
-		}
-		if !a.state.erased.has(v.patient) {
-			visitors = append(visitors, v)
-		}
-	}
+	visitors := a.listVisitors(entries, firstDay)
 	a.state.numbers = a.state.numbers.assign(visitors, a.load.StatedPatients, newDraws(a.load.Table.Sizing(), a.load.Seed, a.state.hashes, a.steps))
 	a.steps++
 	if err := a.record.admit(run, visitors, everybody, a.load.Kind == Adopt); err != nil {
@@ -67,22 +52,49 @@ func (a *applier) admit(run day.Run, sent []DayRows) ([][]uint32, error) {
 	for i := range numbers {
 		numbers[i] = make([]uint32, len(sent[i].Patients))
 	}
-	for own := range byPatient(entries) {
-		v := visitor{numbered: numbered{number: ofErased}, marks: marks{kept: math.MaxUint32}}
-		if len(visitors) > 0 && visitors[0].patient == own[0].patient {
-			v, visitors = visitors[0], visitors[1:]
+	for _, e := range entries {
+		if e.row < 0 {
+			continue
 		}
-		for _, e := range own {
-			switch {
-			case e.row < 0:
-			case v.kept&(firstDay<<e.day) != 0:
-				numbers[e.day][e.row] = v.number
-			default:
-				numbers[e.day][e.row] = beyondDays
+		number := uint32(ofErased)
+		if e.patient != noVisitor {
+			if number = visitors[e.patient].number; visitors[e.patient].kept&(firstDay<<(e.day&31)) == 0 {
+				number = beyondDays
 			}
 		}
+		numbers[e.day][e.row] = number
 	}
 	return numbers, nil
+}
+
+// noVisitor is the position of an erased patient.
+const noVisitor = math.MaxUint64
+
+// listVisitors returns the patients of sorted entries, apart from the erased. In each entry it replaces the patient by their position in that list.
+func (a *applier) listVisitors(entries []entry, firstDay dayMask) []visitor {
+	visitors := slices.Grow(a.visitors[:0], len(entries))
+	var patient, position uint64
+	for i := range entries {
+		e := &entries[i]
+		if i == 0 || e.patient != patient {
+			if patient, position = e.patient, noVisitor; !a.state.erased.has(patient) {
+				position, visitors = uint64(len(visitors)), append(visitors, visitor{patient: patient})
+			}
+		}
+		if e.patient = position; position == noVisitor {
+			continue
+		}
+		switch v, bit := &visitors[position], firstDay<<(e.day&31); e.row {
+		case formerPatient:
+			v.kept |= bit
+		case doubtedPatient:
+			v.doubted |= bit
+		default:
+			v.wanted |= bit
+		}
+	}
+	a.visitors = visitors
+	return visitors
 }
 
 // listEntries returns a run's entries in order of patient, and the days that count against everybody.

@@ -58,7 +58,9 @@ type applier struct {
 	forgot  bool    // the trial could not read some rows that Apply would not try to
 	steps   uint64  // calls of admit so far, each of which draws afresh
 
-	entries, spare []entry // room that each run uses again
+	// Room that each run uses again:
+	entries, spare []entry
+	visitors       []visitor
 }
 
 // start makes the next State, as it is before the load's first run.

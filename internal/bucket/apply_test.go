@@ -155,7 +155,7 @@ func TestNumbersAreDistinctAndOnePatientMovesFewOthers(t *testing.T) {
 		for step := range 40 {
 			var visitors []visitor
 			for _, patient := range slices.Sorted(slices.Values(patientsFrom(step*5000-extra, 8000+extra))) {
-				visitors = append(visitors, visitor{numbered: numbered{patient: patient}})
+				visitors = append(visitors, visitor{patient: patient})
 			}
 			n = n.assign(visitors, 0, newDraws(privacy.Sizing{DayCap: privacy.One}, Seed{}, allHashes, uint64(step)))
 		}

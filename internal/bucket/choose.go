@@ -22,6 +22,12 @@ type chooser struct {
 	keyedPatients RowSet              // the numbers in keys
 
 	staying, leaving, rivals []row // one patient's rows
+
+	// Room that each day uses again:
+	sorter numberSorter
+	kept   []int32
+	spare  []uint32
+	ranks  []uint64
 }
 
 type patientKey struct {
@@ -73,9 +79,9 @@ func (c *chooser) removes(number uint32, stored row) bool {
 	return c.load.Kind.Folds()
 }
 
-// choose returns a day's rows after the load. numbers is what admit returned for the day.
+// choose returns a day's rows after the load. numbers is what admit returned for the day. It overwrites the codes in sent.
 func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *Tally) (after openDay, changed bool) {
-	order, visiting := make([]placed, 0, len(numbers)), RowSet(nil)
+	order, visiting := c.sorter.empty(len(numbers)), RowSet(nil)
 	for position, number := range numbers {
 		switch number {
 		case beyondDays:
@@ -97,8 +103,9 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	}
 
 	incoming := &segment.Rows{Patients: numbers, Keys: sent.Keys, Values: sent.Codes}
-	kept := make([]int32, 0, len(numbers))
-	order = sortByNumber(order)
+	c.kept = slices.Grow(c.kept[:0], len(numbers))
+	kept := c.kept
+	order = c.sorter.sort(order)
 	for start, end := 0, 0; start < len(order); start = end {
 		for end < len(order) && order[end].number == order[start].number {
 			end++
@@ -116,9 +123,26 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	}
 	tally.Stored, tally.Dropped = int64(len(kept)), int64(tally.BeyondRows.Len()+tally.BeyondDays.Len())
 
-	added := appendRows(segment.Rows{}, incoming, kept)
+	added := c.take(incoming, kept)
 	added.Sources = slices.Repeat([]uint32{c.load.Source}, len(kept))
 	return after.with(added), len(kept) > 0 || after.len() < before.len()
+}
+
+// take returns the rows at some positions. If those are most of the rows, it moves their values within the memory that they have.
+func (c *chooser) take(rows *segment.Rows, positions []int32) segment.Rows {
+	if 8*len(positions) <= 7*len(rows.Patients) {
+		return appendRows(segment.Rows{}, rows, positions)
+	}
+	taken := appendRows(segment.Rows{}, &segment.Rows{Patients: rows.Patients, Keys: rows.Keys}, positions)
+	taken.Values = make([][]uint32, len(rows.Values))
+	for column, values := range rows.Values {
+		if len(values) > 0 {
+			c.spare = append(c.spare[:0], values...)
+			taken.Values[column] = values[:len(positions):len(positions)]
+			pick(taken.Values[column], c.spare, positions)
+		}
+	}
+	return taken
 }
 
 // remove returns a day without the rows that the load removes. It lists those rows, and the others of some patients.

@@ -81,7 +81,7 @@ const (
 type maskPage struct {
 	present [pageWords]uint64 // a bit for each number whose mask isn't 0
 	before  [pageWords]uint16 // the bits that are set in earlier words
-	masks   []dayMask         // one for each bit that is set
+	masks   []dayMask         // a zero, and then one for each bit that is set
 }
 
 type numberedMask struct {
@@ -89,13 +89,14 @@ type numberedMask struct {
 	mask   dayMask
 }
 
+// of doesn't branch on whether the patient came, which nothing could predict.
 func (t maskTable) of(number uint32) dayMask {
-	page := at(t, int(number/pageNumbers))
-	word, bit := number/64%pageWords, uint64(1)<<(number%64)
-	if page == nil || page.present[word]&bit == 0 {
+	if int(number/pageNumbers) >= len(t) || t[number/pageNumbers] == nil {
 		return 0
 	}
-	return page.masks[int(page.before[word])+bits.OnesCount64(page.present[word]&(bit-1))]
+	page := t[number/pageNumbers]
+	upTo := page.present[number/64%pageWords] << (^number % 64)
+	return page.masks[int(page.before[number/64%pageWords])+bits.OnesCount64(upTo)] & dayMask(int64(upTo)>>63)
 }
 
 // with returns the table with more days. They are in order of number.
@@ -134,13 +135,13 @@ func (p *maskPage) makeMasks() {
 	for i, word := range p.present {
 		p.before[i], count = uint16(count), count+bits.OnesCount64(word)
 	}
-	p.masks = make([]dayMask, count)
+	p.masks = make([]dayMask, 1+count)
 }
 
 // places yields the index of each mask, and its number within the page.
 func (p *maskPage) places() iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
-		index := 0
+		index := 1
 		for i, word := range p.present {
 			for ; word != 0; word &= word - 1 {
 				if !yield(index, 64*i+bits.TrailingZeros64(word)) {
@@ -169,10 +170,10 @@ func (t maskTable) appendTo(data []byte) []byte {
 	data = appendUint32s(data, uint32(len(t)))
 	for _, page := range t {
 		if page == nil {
-			page = &maskPage{}
+			page = &maskPage{masks: []dayMask{0}}
 		}
 		data = appendUint64s(slices.Grow(data, 8*pageWords+4*len(page.masks)), page.present[:]...)
-		for _, mask := range page.masks {
+		for _, mask := range page.masks[1:] {
 			data = appendUint32s(data, uint32(mask))
 		}
 	}
@@ -186,10 +187,10 @@ func decodeMaskTable(d *decoder) (t maskTable) {
 			page.present[i] = d.uint64()
 		}
 		page.makeMasks()
-		for i := range page.masks {
+		for i := 1; i < len(page.masks); i++ {
 			page.masks[i] = dayMask(d.uint32())
 		}
-		if len(page.masks) == 0 {
+		if len(page.masks) == 1 {
 			page = nil
 		}
 		t = append(t, page)

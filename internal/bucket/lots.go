@@ -42,25 +42,36 @@ func (c *chooser) rank(patient uint64, of day.Day, r row) uint64 {
 }
 
 func (c *chooser) mixValue(hash uint64, column int, value uint32) uint64 {
-	word := uint64(column+1)<<32 | uint64(value) // for a code or a column that was added
-	if column >= len(c.firstNulls) {
-		if value == 0 {
-			return hash
-		}
-	} else if null := c.firstNulls[column]; value <= null {
-		word = uint64(min(value-1, null)) // NULL is 0, which wraps around
+	switch {
+	case column < len(c.firstNulls):
+		return mix(hash, wordOf(column, value, c.firstNulls[column]))
+	case value == 0:
+		return hash
 	}
-	return mix(hash, word)
+	return mix(hash, wordOf(column, value, 0))
+}
+
+// wordOf returns what is hashed of a value, given the code that NULL had at the first load.
+func wordOf(column int, value, null uint32) uint64 {
+	if value > null { // a code or a column that was added
+		return uint64(column+1)<<32 | uint64(value)
+	}
+	return uint64(min(value-1, null)) // NULL is 0, which wraps around
 }
 
 // sumRanks adds up the ranks of a day's rows. It goes column by column, so that no multiplication waits for the one before.
 func (c *chooser) sumRanks(sent DayRows) (sum uint64) {
-	hashes := make([]uint64, len(sent.Patients))
+	c.ranks = slices.Grow(c.ranks[:0], len(sent.Patients))
+	hashes := c.ranks[:len(sent.Patients)]
 	for row, patient := range sent.Patients {
 		hashes[row] = mix(patient, uint64(uint32(sent.Day)))
 	}
 	for column := range c.allColumns {
 		values := at(sent.Codes, column)
+		if len(values) > 0 && column < len(c.firstNulls) {
+			mixColumn(hashes, column, values, c.firstNulls[column])
+			continue
+		}
 		for row, hash := range hashes {
 			hashes[row] = c.mixValue(hash, column, at(values, row))
 		}
@@ -69,6 +80,15 @@ func (c *chooser) sumRanks(sent DayRows) (sum uint64) {
 		sum += mix(hash, at(sent.Keys, row))
 	}
 	return sum
+}
+
+// mixColumn is mixValue for all rows of a column that the first load had.
+//
+//go:noinline
+func mixColumn(hashes []uint64, column int, values []uint32, null uint32) {
+	for row, value := range values[:len(hashes)] {
+		hashes[row] = mix(hashes[row], wordOf(column, value, null))
+	}
 }
 
 func mix(hash, word uint64) uint64 {

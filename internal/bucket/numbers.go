@@ -77,15 +77,15 @@ func (n numbering) assign(visitors []visitor, stated int, random *draws) numberi
 		unknown[i] = int32(i)
 	}
 	for _, level := range n.levels {
-		left := unknown[:0]
+		left := 0
 		for _, i := range unknown {
-			if level = skipTo(level, visitors[i].patient); len(level) > 0 && level[0].patient == visitors[i].patient {
-				visitors[i].number = level[0].number
-			} else {
-				left = append(left, i)
+			v, isMissing := &visitors[i], 1
+			if level = skipTo(level, v.patient); len(level) > 0 {
+				v.number, isMissing = level[0].number, isBelow(v.patient, level[0].patient) // a later step corrects a wrong number
 			}
+			unknown[left], left = i, left+isMissing
 		}
-		unknown = left
+		unknown = unknown[:left]
 	}
 	if n = n.withRoomFor(len(unknown), stated, random); len(unknown) == 0 {
 		return n
@@ -98,23 +98,24 @@ func (n numbering) assign(visitors []visitor, stated int, random *draws) numberi
 		place := random.freePlace(visitors[i].patient, n.taken, newest.end-newest.first)
 		n.taken.Add(place)
 		visitors[i].number = newest.first + uint32(place)
-		level[at] = visitors[i].numbered
+		level[at] = numbered{visitors[i].patient, visitors[i].number}
 	}
 	return n.withLevel(level)
 }
 
 // skipTo returns the part of a level from a patient on. It takes few steps if that is near the start.
 func skipTo(level []numbered, patient uint64) []numbered {
-	step := 1
+	step := 16
 	for ; step <= len(level) && level[step-1].patient < patient; step *= 2 {
 		level = level[step:]
 	}
+	at := 0
 	for step /= 2; step > 0; step /= 2 {
-		if step <= len(level) && level[step-1].patient < patient {
-			level = level[step:]
+		if at+step <= len(level) {
+			at += step & -isBelow(level[at+step-1].patient, patient)
 		}
 	}
-	return level
+	return level[at:]
 }
 
 // withRoomFor opens an area, unless the newest seems to have room for so many more patients.
@@ -146,26 +147,35 @@ func (n numbering) withLevel(level []numbered) numbering {
 }
 
 func mergeLevels(a, b []numbered) []numbered {
-	merged := make([]numbered, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		if b[0].patient < a[0].patient {
-			a, b = b, a
-		}
-		merged, a = append(merged, a[0]), a[1:]
+	merged, i, j := make([]numbered, len(a)+len(b)), 0, 0
+	for i < len(a) && j < len(b) {
+		fromB := isBelow(b[j].patient, a[i].patient)
+		merged[i+j] = numbered{min(a[i].patient, b[j].patient), a[i].number ^ (a[i].number^b[j].number)&uint32(-fromB)}
+		i, j = i+1-fromB, j+fromB
 	}
-	return append(append(merged, a...), b...)
+	copy(merged[i+j:], a[i:])
+	copy(merged[i+j:], b[j:])
+	return merged
 }
 
 // list returns the patients whose numbers are from first up to end, in order of patient.
 func (n numbering) list(first, end uint32) (patients []numbered) {
-	for _, level := range n.levels {
-		var within []numbered
-		for _, one := range level {
-			if first <= one.number && one.number < end {
-				within = append(within, one)
-			}
+	room := 1
+	for _, area := range n.areas {
+		if area.first < end && first < area.end {
+			room += area.patients
 		}
-		patients = mergeLevels(patients, within)
+	}
+	within := make([]numbered, room)
+	for _, level := range slices.Backward(n.levels) {
+		count := 0
+		for _, one := range level {
+			within[count] = one
+			count += isBelow(uint64(one.number-first), uint64(end-first))
+		}
+		if count > 0 {
+			patients = mergeLevels(patients, within[:count])
+		}
 	}
 	return patients
 }

@@ -99,7 +99,9 @@ func (p *parcel) eachDay(wanted day.Range, visit func(DayRows) error) error {
 	for len(d.rest) > 0 {
 		one := DayRows{Day: day.Day(d.uint32()), isListed: true}
 		rows := d.bytes(int(d.uint32()))
-		keys, former := d.list(), d.list()
+		lists := d
+		d.bytes(8 * int(d.uint32()))
+		d.bytes(8 * int(d.uint32()))
 		if !d.require(earliest <= one.Day && one.Day <= p.Days.Last) {
 			break
 		}
@@ -110,7 +112,7 @@ func (p *parcel) eachDay(wanted day.Range, visit func(DayRows) error) error {
 		if err := one.UnmarshalBinary(rows); err != nil {
 			return err
 		}
-		one.Keys, one.Former = keys, former
+		one.Keys, one.Former = lists.list(), lists.list()
 		if err := p.numberValues(one); err != nil {
 			return err
 		}
@@ -129,20 +131,23 @@ func (p *parcel) numberValues(rows DayRows) error {
 		return fmt.Errorf("the parcel's rows of %s lack columns or keys", rows.Day)
 	}
 	for c, codes := range rows.Codes {
-		null, largest := p.nulls[c], uint32(0)
-		for row, code := range codes {
-			largest = max(largest, code)
-			value := code + 1
-			if code == null {
-				value = 0
-			}
-			codes[row] = value
-		}
-		if largest > null {
+		if !toValues(codes, p.nulls[c]) {
 			return fmt.Errorf("column %d of the parcel holds a code outside its declared values", c+1)
 		}
 	}
 	return nil
+}
+
+// toValues turns codes into value numbers. It reports whether all of them were declared.
+//
+//go:noinline
+func toValues(codes []uint32, null uint32) bool {
+	var beyond int64 // negative once a code is
+	for row, code := range codes {
+		left := int64(null) - int64(code)
+		codes[row], beyond = (code+1)&uint32(-left>>63), beyond|left
+	}
+	return beyond >= 0
 }
 
 // A parcelReader gives a load's rows one run at a time, in order. It holds only the parcels that reach past that run.

@@ -13,6 +13,7 @@ type record struct {
 	files Files
 	unit  schema.Unit
 	limit dayLimit
+	burst int
 
 	first day.Run
 	runs  []*keptDays // from first on; nil until read
@@ -20,7 +21,9 @@ type record struct {
 	err   error       // the first failure to read, after which no verdict counts
 
 	// Room that is used again:
+	sorter numberSorter
 	sorted []visitor
+	added  []numberedMask
 	marks  []marks // one patient's, from first on
 	days   []patientDay
 }
@@ -36,7 +39,7 @@ func newRecord(s *State, unit schema.Unit, loaded day.Range, files Files) *recor
 	}
 	last = max(last, recorded)
 	return &record{
-		state: s, files: files, unit: unit, limit: newDayLimit(unit),
+		state: s, files: files, unit: unit, limit: newDayLimit(unit), burst: unit.Stated().Burst,
 		first: first, last: recorded, runs: make([]*keptDays, last-first+1), marks: make([]marks, last-first+1),
 	}
 }
@@ -68,12 +71,12 @@ func (r *record) admit(run day.Run, visitors []visitor, everybody dayMask, allPa
 		return nil
 	}
 	// In order of number, the visitors read each run's pages from first to last.
-	order := make([]placed, len(visitors))
-	for i, v := range visitors {
-		order[i] = placed{v.number, int32(i)}
+	order := r.sorter.empty(len(visitors))
+	for i := range visitors {
+		order = append(order, placed{visitors[i].number, int32(i)})
 	}
 	// A loop that only copies lets the processor wait for many cache misses at once.
-	order, r.sorted = sortByNumber(order), slices.Grow(r.sorted[:0], len(order))[:len(order)]
+	order, r.sorted = r.sorter.sort(order), slices.Grow(r.sorted[:0], len(order))[:len(order)]
 	for i, one := range order {
 		r.sorted[i] = visitors[one.position]
 	}
@@ -87,7 +90,8 @@ func (r *record) admit(run day.Run, visitors []visitor, everybody dayMask, allPa
 func (r *record) admitSorted(run day.Run, everybody dayMask) {
 	before := r.run(run)
 	r.last = max(r.last, run)
-	kept, doubted := make([]numberedMask, 0, len(r.sorted)), []numberedMask(nil)
+	r.added = slices.Grow(r.added[:0], len(r.sorted))
+	kept, doubted := r.added, []numberedMask(nil)
 	for i := range r.sorted {
 		v := &r.sorted[i]
 		known := before.of(v.number)
@@ -112,7 +116,7 @@ func (r *record) passing(run day.Run, v *visitor, known marks) (passes dayMask) 
 	limit := r.limit.staggered(v.patient, r.state.begins)
 	first, earlier := r.gather(&limit, v.number, run, -1)
 	last, later := r.gather(&limit, v.number, run, 1)
-	if earlier+(known.kept|known.doubted|v.wanted).len()+later <= r.unit.Stated().Burst {
+	if earlier+(known.kept|known.doubted|v.wanted).len()+later <= r.burst {
 		return v.wanted
 	}
 	r.days = r.days[:0]
@@ -139,10 +143,17 @@ func (r *record) passing(run day.Run, v *visitor, known marks) (passes dayMask) 
 func (r *record) gather(limit *dayLimit, number uint32, run, step day.Run) (furthest day.Run, marked int) {
 	for net := int64(0); net > -limit.size && (step < 0 && run > r.first || step > 0 && run < r.last); {
 		run += step
-		days, known := run.Days(), r.run(run).of(number)
-		count := (known.kept | known.doubted).len()
+		record, days := r.run(run), run.Days()
+		known := marks{record.kept.of(number), record.everybody}
+		if len(record.doubted) > 0 {
+			known = record.of(number)
+		}
+		count, earning := (known.kept | known.doubted).len(), day.Day(day.RunDays)
+		if days.First <= limit.pause.Last {
+			earning = limit.earning(days.First, days.Last+1)
+		}
 		r.marks[run-r.first], marked = known, marked+count
-		net = min(net, 0) + limit.cost*int64(count) - limit.refill*int64(limit.earning(days.First, days.Last+1))
+		net = min(net, 0) + limit.cost*int64(count) - limit.refill*int64(earning)
 	}
 	return run, marked
 }

@@ -100,12 +100,19 @@ func appendPicked[T uint32 | uint64](to []T, count int, from []T, positions []in
 	}
 	to = append(to, make([]T, count+len(positions)-len(to))...)
 	if len(from) > 0 {
-		added := to[count:][:len(positions)]
-		for i, row := range positions {
-			added[i] = from[row]
-		}
+		pick(to[count:], from, positions)
 	}
 	return to
+}
+
+// pick copies the values at some positions.
+//
+//go:noinline
+func pick[T uint32 | uint64](to, from []T, positions []int32) {
+	to = to[:len(positions)]
+	for i, row := range positions {
+		to[i] = from[row]
+	}
 }
 
 // at returns an element of a list, or zero if the list is too short.

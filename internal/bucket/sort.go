@@ -2,7 +2,6 @@ package bucket
 
 import (
 	"cmp"
-	"iter"
 	"math/bits"
 	"slices"
 )
@@ -23,12 +22,27 @@ func sortByPatient(entries, spare []entry, hashes Range) {
 		fineEnds = distribute(group, spare[start:end], hashes.First, skip+firstBits, bits.Len(uint(len(group))), fineEnds)
 		var fineStart int32
 		for _, fineEnd := range fineEnds {
-			if fineEnd-fineStart > 1 {
+			if fineEnd-fineStart > mostInserted {
 				slices.SortFunc(group[fineStart:fineEnd], func(a, b entry) int { return cmp.Compare(a.patient, b.patient) })
 			}
 			fineStart = fineEnd
 		}
+		insertInOrder(group)
 		start = end
+	}
+}
+
+// mostInserted bounds the places that insertInOrder moves an entry.
+const mostInserted = 32
+
+// insertInOrder sorts entries that are nearly in order.
+func insertInOrder(entries []entry) {
+	for i := 1; i < len(entries); i++ {
+		e, at := entries[i], i
+		for ; at > 0 && e.patient < entries[at-1].patient; at-- {
+			entries[at] = entries[at-1]
+		}
+		entries[at] = e
 	}
 }
 
@@ -37,12 +51,16 @@ func sortByPatient(entries, spare []entry, hashes Range) {
 func distribute(to, from []entry, first uint64, skip, width int, room []int32) []int32 {
 	next := slices.Grow(room[:0], 1<<width)[:1<<width]
 	clear(next)
+	if width == 0 || skip >= 64 {
+		return append(next[:0], int32(copy(to, from)))
+	}
+	left, right := uint(skip)&63, uint(64-width)&63
 	for _, e := range from {
-		next[(e.patient-first)<<skip>>(64-width)]++
+		next[(e.patient-first)<<left>>right]++
 	}
 	countsToStarts(next)
 	for _, e := range from {
-		group := (e.patient - first) << skip >> (64 - width)
+		group := (e.patient - first) << left >> right
 		to[next[group]] = e
 		next[group]++
 	}
@@ -56,57 +74,57 @@ func countsToStarts(counts []int32) {
 	}
 }
 
-// byPatient yields each patient's part of sorted entries.
-func byPatient(sorted []entry) iter.Seq[[]entry] {
-	return func(yield func([]entry) bool) {
-		for start, end := 0, 0; start < len(sorted); start = end {
-			for end < len(sorted) && sorted[end].patient == sorted[start].patient {
-				end++
-			}
-			if !yield(sorted[start:end]) {
-				return
-			}
-		}
-	}
-}
-
-func countPatients(sorted []entry) (patients int) {
-	for range byPatient(sorted) {
-		patients++
-	}
-	return patients
-}
-
 // A placed is a patient's number, and a position in a list of the caller's.
 type placed struct {
 	number   uint32
 	position int32
 }
 
-// sortByNumber returns a list in order of number. Ties keep their order. It overwrites the list.
-func sortByNumber(list []placed) []placed {
-	const digitBits, fewItems = 11, 96
+// A numberSorter has room that it uses for one list after another.
+type numberSorter struct{ list, spare []placed }
+
+// empty returns a list to fill, with room for so many items. It overwrites the last one.
+func (s *numberSorter) empty(items int) []placed {
+	s.list = slices.Grow(s.list[:0], items)
+	return s.list
+}
+
+// sort returns a list in order of number. Ties keep their order. It overwrites the list.
+func (s *numberSorter) sort(list []placed) []placed {
+	const mostDigitBits, fewItems = 12, 48
 	if len(list) < fewItems {
 		slices.SortStableFunc(list, func(a, b placed) int { return cmp.Compare(a.number, b.number) })
 		return list
 	}
-	var union uint32
+	union := uint32(1)
 	for _, one := range list {
 		union |= one.number
 	}
-	spare := make([]placed, len(list))
-	for shift := 0; union>>shift != 0; shift += digitBits {
-		var next [1 << digitBits]int32
+	// A short list takes more passes, with fewer counts to add up in each.
+	widest, numberBits := min(mostDigitBits, bits.Len(uint(len(list)))+1), bits.Len32(union)
+	passes := (numberBits + widest - 1) / widest
+	digitBits := (numberBits + passes - 1) / passes
+	s.spare = slices.Grow(s.spare[:0], len(list))
+	spare, mask := s.spare[:len(list)], (uint32(1)<<digitBits-1)%(1<<mostDigitBits)
+	var next [1 << mostDigitBits]int32
+	for shift := 0; shift < numberBits; shift += digitBits {
+		clear(next[:mask+1])
 		for _, one := range list {
-			next[one.number>>(shift&31)%(1<<digitBits)]++
+			next[one.number>>(shift&31)&mask]++
 		}
-		countsToStarts(next[:])
+		countsToStarts(next[:mask+1])
 		for _, one := range list {
-			digit := one.number >> (shift & 31) % (1 << digitBits)
+			digit := one.number >> (shift & 31) & mask
 			spare[next[digit]] = one
 			next[digit]++
 		}
 		list, spare = spare, list
 	}
 	return list
+}
+
+// isBelow returns 1 if a is less than b, and otherwise 0. No branch could predict that of hashes.
+func isBelow(a, b uint64) int {
+	_, borrow := bits.Sub64(a, b, 0)
+	return int(borrow)
 }

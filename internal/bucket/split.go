@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -49,12 +48,13 @@ func (s *State) Split(dataset *schema.Dataset, at uint64, files Files) (low, hig
 type half struct {
 	*State
 	renumbered []uint32 // by a patient's number in the whole bucket
+	sorter     numberSorter
 }
 
 const inOtherHalf = math.MaxUint32
 
 func (s *State) newHalf(dataset *schema.Dataset, hashes Range) *half {
-	h := &half{Empty(hashes), slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
+	h := &half{State: Empty(hashes), renumbered: slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
 	h.begins, h.seed, h.firstNulls, h.unrecorded, h.erased = s.begins, s.seed, s.firstNulls, s.unrecorded, s.erased.with(nil, hashes)
 	if s.Numbers() == 0 { // no load has brought a seed yet, so any noise would be known
 		return h
@@ -72,13 +72,17 @@ func (s *State) newHalf(dataset *schema.Dataset, hashes Range) *half {
 }
 
 func (h *half) masks(whole maskTable) maskTable {
-	var own []numberedMask
-	for _, one := range whole.list() {
-		if one.number = h.renumbered[one.number]; one.number != inOtherHalf {
-			own = append(own, one)
+	all := whole.list()
+	order := h.sorter.empty(len(all))
+	for position, one := range all {
+		if number := h.renumbered[one.number]; number != inOtherHalf {
+			order = append(order, placed{number, int32(position)})
 		}
 	}
-	slices.SortFunc(own, func(a, b numberedMask) int { return cmp.Compare(a.number, b.number) })
+	own := make([]numberedMask, len(order))
+	for i, one := range h.sorter.sort(order) {
+		own[i] = numberedMask{one.number, all[one.position].mask}
+	}
 	return maskTable{}.with(own)
 }
 
@@ -92,13 +96,12 @@ func (h *half) takeRows(whole *editor) error {
 			return err
 		}
 		rows := stored.joined()
-		var positions []int32
+		positions, count := make([]int32, len(rows.Patients)), 0
 		for position, number := range rows.Patients {
-			if h.renumbered[number] != inOtherHalf {
-				positions = append(positions, int32(position))
-			}
+			positions[count] = int32(position)
+			count += isBelow(uint64(h.renumbered[number]), inOtherHalf)
 		}
-		own := appendRows(segment.Rows{}, &rows, positions)
+		own := appendRows(segment.Rows{}, &rows, positions[:count])
 		for i, number := range own.Patients {
 			own.Patients[i] = h.renumbered[number]
 		}

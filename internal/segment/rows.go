@@ -90,20 +90,32 @@ func (r Rows) stored(table *schema.Schema, patients uint32) (*storedRows, error)
 	if count > 0 && slices.Max(r.Patients) >= patients {
 		return nil, errors.New("a patient's number is past the bucket's limit")
 	}
-	stored := &storedRows{patients: r.Patients}
+	// It shares the lists that need no change.
+	stored, zeros := &storedRows{patients: r.Patients}, make([]uint32, count)
 	for label := range stored.labels {
-		stored.labels[label] = make([]uint32, count)
+		stored.labels[label] = zeros
 	}
-	copy(stored.labels[labelSource], r.Sources)
-	for row, key := range r.Keys {
-		stored.labels[labelKeyLow][row], stored.labels[labelKeyHigh][row] = uint32(key), uint32(key>>32)
+	if len(r.Sources) > 0 {
+		stored.labels[labelSource] = r.Sources
+	}
+	if len(r.Keys) > 0 {
+		low, high := make([]uint32, count), make([]uint32, count)
+		for row, key := range r.Keys {
+			low[row], high[row] = uint32(key), uint32(key>>32)
+		}
+		stored.labels[labelKeyLow], stored.labels[labelKeyHigh] = low, high
 	}
 	for c, shape := range column.ShapeOf(table) {
-		numbers := make([]uint32, count)
-		if c < len(r.Values) && copy(numbers, r.Values[c]) > 0 && slices.Max(numbers) > shape.Size {
-			return nil, fmt.Errorf("column %s holds a code outside its declared values", table.Columns[c].Name)
+		numbers := zeros
+		if c < len(r.Values) && len(r.Values[c]) > 0 {
+			if numbers = r.Values[c]; slices.Max(numbers) > shape.Size {
+				return nil, fmt.Errorf("column %s holds a code outside its declared values", table.Columns[c].Name)
+			}
 		}
-		shape.ToStored(numbers)
+		if !shape.Category {
+			numbers = slices.Clone(numbers)
+			shape.ToStored(numbers)
+		}
 		stored.columns = append(stored.columns, numbers)
 	}
 	return stored, nil
@@ -137,11 +149,15 @@ func (r *storedRows) canonical() []uint32 {
 // It is a radix sort, which is several times as fast here as comparing.
 func sortedPositions(numbers []uint32) []uint32 {
 	const digitBits = 11
-	sorted, spare := make([]uint32, len(numbers)), make([]uint32, len(numbers))
+	sorted := make([]uint32, len(numbers))
 	var union uint32
 	for position, number := range numbers {
 		sorted[position], union = uint32(position), union|number
 	}
+	if slices.IsSorted(numbers) { // as those of a single load are
+		return sorted
+	}
+	spare := make([]uint32, len(numbers))
 	for shift := 0; union>>shift != 0; shift += digitBits {
 		var next [1<<digitBits + 1]uint32
 		for _, number := range numbers {
