@@ -2,6 +2,7 @@ package column
 
 import (
 	"math"
+	"sync"
 	"unsafe"
 )
 
@@ -74,9 +75,7 @@ func Put(columns []Planes, numbers [][]uint32, sorted []uint32, first int) {
 			together = together[:0]
 			clear(lanes)
 		}
-		for row, number := range numbers[c][:len(lanes)] {
-			lanes[row] |= number << (len(together) & 31)
-		}
+		addToLanes(lanes, numbers[c], len(together))
 		for plane := range column.Count {
 			together = append(together, column.words(plane))
 		}
@@ -84,17 +83,44 @@ func Put(columns []Planes, numbers [][]uint32, sorted []uint32, first int) {
 	putLanes(together, lanes, sorted, first)
 }
 
+//go:noinline
+func addToLanes(lanes, numbers []uint32, shift int) {
+	factor := uint32(1) << shift
+	for row, number := range numbers[:len(lanes)] {
+		lanes[row] |= number * factor
+	}
+}
+
+const blockWords = 16
+
+// A laneRoom has some rows on their way into planes.
+type laneRoom struct {
+	encoded [32][blockWords]uint64
+	picked  [64 * blockWords]uint32
+}
+
+var laneRooms = sync.Pool{New: func() any { return new(laneRoom) }}
+
 func putLanes(planes [][]uint64, lanes, sorted []uint32, first int) {
+	room := laneRooms.Get().(*laneRoom)
+	defer laneRooms.Put(room)
+	picked, encoded := &room.picked, &room.encoded
 	for len(sorted) > 0 {
-		var matrix bitMatrix
-		count := min(len(sorted), 64-first%64)
+		skip := first % 64
+		count := min(len(sorted), len(picked)-skip)
+		words := ceilingDivide(skip+count, 64)
 		for i, row := range sorted[:count] {
-			at := uint(first + i)
-			matrix[at%32] |= uint64(lanes[row]) << (at & 32)
+			picked[uint(skip+i)%uint(len(picked))] = lanes[row]
 		}
-		matrix.transpose()
+		whole := picked[:encodeRows*ceilingDivide(skip+count, encodeRows)]
+		clear(whole[:skip])
+		clear(whole[skip+count:])
+		fastest.encode(unsafe.Slice((*byte)(unsafe.Pointer(encoded)), unsafe.Sizeof(*encoded)), 8*blockWords, whole)
 		for bit, plane := range planes {
-			plane[first/64] |= matrix[bit]
+			plane = plane[first/64:][:words]
+			for i, word := range encoded[bit][:words] {
+				plane[i] |= word
+			}
 		}
 		first, sorted = first+count, sorted[count:]
 	}

@@ -84,7 +84,6 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 		widths[c] = max(1, (bits.Len32(union)+7)/8)
 		size += 1 + widths[c]*rows
 	}
-	// Codes are written four bytes at a time, and the last may spill into the checksum's place.
 	data := make([]byte, size+checksumBytes)
 	binary.LittleEndian.PutUint32(data, rowsFormatBytes)
 	binary.LittleEndian.PutUint32(data[4:], uint32(rows))
@@ -97,11 +96,8 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 	for c, codes := range r.Codes {
 		width := widths[c]
 		data[at] = byte(width)
-		at++
-		for _, code := range codes {
-			binary.LittleEndian.PutUint32(data[at:], code)
-			at += width
-		}
+		PutCodes(data[at+1:], width, width, codes)
+		at += 1 + width*rows
 	}
 	return seal(AppendPatients(data[:size], r.Doubted)), nil
 }
@@ -131,12 +127,9 @@ func (r *Rows) UnmarshalBinary(data []byte) error {
 		if width < 1 || width > 4 || uint64(width)*rows > uint64(len(body)-at) {
 			return errLength
 		}
-		codes, mask := make([]uint32, rows), uint32(uint64(1)<<(8*width)-1)
-		for i := range codes {
-			codes[i] = binary.LittleEndian.Uint32(data[at:]) & mask
-			at += width
-		}
-		read.Codes[c] = codes
+		read.Codes[c] = make([]uint32, rows)
+		GetCodes(read.Codes[c], data[at:], width, width) // which may look into the checksum
+		at += width * int(rows)
 	}
 	if (len(body)-at)%8 != 0 {
 		return errLength

@@ -29,7 +29,7 @@ type coder struct {
 	runs        []*habits       // of each run of lines that it has read
 	headers     []int64         // the lines that repeat the header
 	rows, coded int64           // all that it saw, and those whose fields it read
-	recent      []recentCodes   // for each field
+	recent      []*recentCodes  // for each field, or nil
 
 	midnightsOn map[fieldOn]*midnights
 
@@ -54,7 +54,7 @@ func newCoder(plan *plan, layout *layout) *coder {
 		ids:         plan.speller(layout),
 		habits:      newHabits(layout),
 		midnightsOn: map[fieldOn]*midnights{},
-		recent:      make([]recentCodes, len(layout.fields)),
+		recent:      make([]*recentCodes, len(layout.fields)),
 		vectors:     make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
@@ -150,7 +150,16 @@ func (c *coder) codeFields(first int) error {
 			return err
 		}
 		maps := len(field.named) > 0 && field.column.Type != schema.Category
-		for i, row := range c.selected {
+		if c.recent[f] == nil && field.hasFewTexts() {
+			c.recent[f] = new(recentCodes)
+		}
+		for i, recent := 0, c.recent[f]; i < len(c.selected); i++ {
+			if recent != nil {
+				if i = recent.recall(vector, texts, c.selected, i); i == len(c.selected) {
+					break
+				}
+			}
+			row := c.selected[i]
 			if maps {
 				if code, found := field.mapped(texts[row]); found {
 					vector[i] = code
@@ -163,7 +172,7 @@ func (c *coder) codeFields(first int) error {
 			case field.column == nil:
 				vector[i], problem, err = c.date(f, text, c.batch.Lines[row])
 			case field.column.Type == schema.Category:
-				vector[i], problem = c.recent[f].category(field, text)
+				vector[i], problem = field.category(text)
 			case field.column.Type == schema.ID:
 				vector[i], problem = c.codeID(field, text, c.batch.Kinds[f])
 			case field.reversed:
@@ -172,6 +181,10 @@ func (c *coder) codeFields(first int) error {
 				vector[i], problem = boolean(text)
 			default:
 				vector[i], problem = numbers.code(field, text, c.batch.Lines[row])
+			}
+			// A number with a mark is evidence of the file's habits each time.
+			if problem == 0 && recent != nil && (field.column.Type != schema.Integer || allDigits(texts[row])) {
+				recent.remember(texts[row], vector[i])
 			}
 			if problem == Unreadable || problem == Undeclared {
 				err = field.checkEncoding(texts[row])

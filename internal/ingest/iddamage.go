@@ -38,7 +38,10 @@ func (c *coder) signsOf(written []byte, isBytes bool) (signs [signCount]sign) {
 		}
 		return signs
 	}
-	id, _ := c.ids.spell(zeroFraction.ReplaceAll(written, nil))
+	if bytes.IndexByte(written, ',') >= 0 {
+		written = zeroFraction.ReplaceAll(written, nil)
+	}
+	id, _ := c.ids.spell(written)
 	if id = bytes.TrimLeftFunc(id, func(r rune) bool { return r < '1' || r > '9' }); isBytes || !allDigits(id) || len(id) <= roundedDigits {
 		return signs
 	}
@@ -97,9 +100,14 @@ func (c *coder) noteDamage(ids [][]byte, kind table.Kind) {
 	if len(c.weighed) > firstLines {
 		clear(c.weighed)
 	}
-	seen, isRising := c.weighed, false
+	seen, isRising, unrounded := c.weighed, false, -1 // no run starts up to that row
 	for row, written := range ids {
-		startsRun := row+evenRun <= len(ids) && !slices.ContainsFunc(ids[row:row+evenRun], isUnrounded)
+		for later := row + evenRun - 1; unrounded < row && later >= row; later-- {
+			if later >= len(ids) || isUnrounded(ids[later]) {
+				unrounded = later
+			}
+		}
+		startsRun := unrounded < row
 		if row%stride != 0 && !startsRun && !isRising && line > int64(firstLines+len(ids)) || seen[string(written)] {
 			continue
 		}

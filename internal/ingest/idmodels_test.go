@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"ration/internal/ingest/table"
@@ -28,7 +29,9 @@ func TestAnIDThatFollowsAModelIsSpelledAndJudgedAsAnyOther(t *testing.T) {
 		usual := random.IntN(len(prefixes))
 		for i := 0; i < 40 && coders != nil; i++ {
 			written := fmt.Appendf(nil, "%s%0*d", prefixes[(usual+random.IntN(9)/8)%len(prefixes)], 1+random.IntN(4), random.IntN([]int{10, 1000, 10000}[random.IntN(3)]))
-			if coders[0].idModels[len(written)].spelled != nil {
+			if slices.ContainsFunc(coders[0].idModels[len(written)][:], func(model idModel) bool {
+				return model.spelled != nil && bytes.HasPrefix(written, model.prefix)
+			}) {
 				followers++
 			}
 			got, gotErr := coders[0].identifyQuickly(written, table.Text)

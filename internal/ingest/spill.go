@@ -91,16 +91,18 @@ func (w *spillWriter) add(days []uint32, lines []int64, hashes []uint64, columns
 	start, size := len(w.records), len(days)*w.recordBytes
 	w.records = slices.Grow(w.records, size+slackBytes)[:start+size]
 	records := w.records[start : start+size+slackBytes]
-	at := 0
+	w.dayOfRecord = slices.Grow(w.dayOfRecord, len(days))
 	for i, date := range days {
 		w.dayOfRecord = append(w.dayOfRecord, int32(day.Day(date)-w.days.First))
-		binary.LittleEndian.PutUint64(records[at:], hashes[i])
-		binary.LittleEndian.PutUint64(records[at+hashBytes:], uint64(lines[i]))
-		at += hashBytes + lineBytes
-		for c, width := range w.widths {
-			binary.LittleEndian.PutUint32(records[at:], columns[c][i])
-			at += width
-		}
+		record := records[i*w.recordBytes:][:2*hashBytes]
+		binary.LittleEndian.PutUint64(record, hashes[i])
+		binary.LittleEndian.PutUint32(record[hashBytes:], uint32(lines[i]))
+		record[hashBytes+lineBytes-1] = byte(lines[i] >> 32)
+	}
+	at := hashBytes + lineBytes
+	for c, width := range w.widths {
+		column.PutCodes(records[min(at, len(records)):], w.recordBytes, width, columns[c][:len(days)])
+		at += width
 	}
 	if len(w.records) < segmentBytes {
 		return nil
@@ -120,12 +122,16 @@ func (w *spillWriter) flush() error {
 	if err != nil {
 		return err
 	}
-	w.grouped = slices.Grow(w.grouped[:0], len(w.records))[:len(w.records)]
-	for i, d := range w.dayOfRecord {
-		next[d] += copy(w.grouped[next[d]:], w.records[i*w.recordBytes:][:w.recordBytes])
+	grouped := w.records
+	if !slices.IsSorted(w.dayOfRecord) {
+		w.grouped = slices.Grow(w.grouped[:0], len(w.records))[:len(w.records)]
+		for i, d := range w.dayOfRecord {
+			next[d] += copy(w.grouped[next[d]:], w.records[i*w.recordBytes:][:w.recordBytes])
+		}
+		grouped = w.grouped
 	}
 	w.records, w.dayOfRecord = w.records[:0], w.dayOfRecord[:0]
-	if _, err := w.file.WriteAt(w.grouped, offsetBytes); err != nil {
+	if _, err := w.file.WriteAt(grouped, offsetBytes); err != nil {
 		return fmt.Errorf("%w; set TMPDIR to a folder with more room", err)
 	}
 	return nil
@@ -160,14 +166,15 @@ func (s *spill) read(of day.Day) (rows column.Rows, lines []int64, err error) {
 	}
 	row := 0
 	err = s.eachExtent(of, func(records []byte) {
-		for at := 0; at < len(records)-slackBytes; row++ {
+		first := row
+		for at := 0; at < len(records)-slackBytes; at, row = at+s.recordBytes, row+1 {
 			rows.Patients[row] = binary.LittleEndian.Uint64(records[at:])
 			lines[row] = int64(binary.LittleEndian.Uint64(records[at+hashBytes:]) & (1<<(8*lineBytes) - 1))
-			at += hashBytes + lineBytes
-			for c, width := range s.widths {
-				rows.Codes[c][row] = binary.LittleEndian.Uint32(records[at:]) & uint32(uint64(1)<<(8*width)-1)
-				at += width
-			}
+		}
+		at := hashBytes + lineBytes
+		for c, width := range s.widths {
+			column.GetCodes(rows.Codes[c][first:row], records[at:], s.recordBytes, width)
+			at += width
 		}
 	})
 	return rows, lines, err
@@ -186,14 +193,17 @@ func (s *spill) readPatients(of day.Day) ([]uint64, error) {
 
 // eachExtent reads a day's records in pieces, each followed by slackBytes.
 func (s *spill) eachExtent(of day.Day, consume func(records []byte)) error {
+	const pieceBytes = 64 << 10 // which stay in the cache while each column is taken from them
 	var records []byte
 	for _, extent := range s.extents[of-s.days.First] {
-		size := extent.rows * s.recordBytes
-		records = slices.Grow(records[:0], size+slackBytes)[:size+slackBytes]
-		if _, err := s.file.ReadAt(records[:size], extent.offsetBytes); err != nil {
-			return fmt.Errorf("read the temporary file: %w", err)
+		for done := 0; done < extent.rows; done += pieceBytes / s.recordBytes {
+			size := min(extent.rows-done, pieceBytes/s.recordBytes) * s.recordBytes
+			records = slices.Grow(records[:0], size+slackBytes)[:size+slackBytes]
+			if _, err := s.file.ReadAt(records[:size], extent.offsetBytes+int64(done*s.recordBytes)); err != nil {
+				return fmt.Errorf("read the temporary file: %w", err)
+			}
+			consume(records)
 		}
-		consume(records)
 	}
 	return nil
 }

@@ -48,6 +48,7 @@ func (p *part) openCSV(raw io.Reader) error {
 	p.header, p.positions = header.names, header.positions
 	size = copy(chunk[:], chunk[header.endBytes:size])
 	line := header.nextLine
+	p.hasNumberedName = slices.ContainsFunc(p.header, func(name string) bool { return strings.TrimRight(name, "0123456789") != name })
 
 	p.split = func(send func(piece) bool) (int64, error) {
 		for {
@@ -133,7 +134,11 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 		batch.Unended = unended && !rows.more()
 		for i, position := range p.positions {
 			if position != inPath {
-				batch.Columns[i][len(batch.Lines)] = trim(fields[position])
+				field := fields[position]
+				if !isTrimmed(field) {
+					field = bytes.TrimSpace(field)
+				}
+				batch.Columns[i][len(batch.Lines)] = field
 			}
 		}
 		batch.Lines = append(batch.Lines, line)
@@ -167,6 +172,9 @@ func (p *part) repeatsHeader(fields [][]byte) bool {
 // isOtherHeader reports whether a row has a column's name for its key, or else no digit there and two names elsewhere.
 func (p *part) isOtherHeader(fields [][]byte, key int) bool {
 	if key == inPath || len(fields[key]) == 0 || fields[key][0]-'0' <= 9 {
+		return false
+	}
+	if id := fields[key]; id[len(id)-1]-'0' <= 9 && !p.hasNumberedName {
 		return false
 	}
 	isName := func(field []byte) bool {

@@ -32,6 +32,8 @@ type part struct {
 	// split sends the pieces in order, until send returns false. It returns a
 	// number that no line in them exceeds.
 	split func(send func(piece) bool) (lastLine int64, err error)
+
+	hasNumberedName bool // some name in the header of CSV ends in a digit
 }
 
 // inPath is the position of a column that the file's path gives.

@@ -1,9 +1,11 @@
 package table
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -160,8 +162,9 @@ type cursor struct {
 	buffer     []parquet.Value
 	text       []byte // backs the values that read last returned
 	dictionary [][]byte
-	indexes    []int32 // of the rows that aren't null
-	present    []byte  // for each row; nil if the column can't be null
+	entries    [][]byte // what the indexes point to
+	indexes    []int32  // of the rows that aren't null
+	present    []byte   // for each row; nil if the column can't be null
 }
 
 func (c *cursor) close() {
@@ -202,6 +205,10 @@ func (c *cursor) nextPage() (err error) {
 	}
 	c.left = int(c.page.NumValues())
 	dictionary := c.page.Dictionary()
+	if dictionary == nil && c.page.Type().Kind() == parquet.Boolean {
+		c.indexBooleans()
+		return nil
+	}
 	if dictionary == nil {
 		c.values = c.page.Values()
 		return nil
@@ -211,23 +218,49 @@ func (c *cursor) nextPage() (err error) {
 	var text []byte
 	for index := len(c.dictionary); index < dictionary.Len(); index++ {
 		start := len(text)
-		text = c.spell(text, dictionary.Index(int32(index)))
+		text = c.spell(slices.Grow(text, roomBytes), dictionary.Index(int32(index)))
 		c.dictionary = append(c.dictionary, trim(text[start:]))
 	}
+	c.entries = c.dictionary
 	return nil
 }
 
+// roomBytes follow the start of most values, so that a consumer can take them as whole words.
+const roomBytes = 16
+
+// indexBooleans gives a page of booleans the indexes into a dictionary of both.
+func (c *cursor) indexBooleans() {
+	data := c.page.Data()
+	bits := data.Boolean()
+	c.values, c.indexes, c.present = nil, make([]int32, 8*len(bits)), c.page.DefinitionLevels()
+	for i := range c.indexes {
+		c.indexes[i] = int32(bits[i/8] >> (i % 8) & 1)
+	}
+	c.entries = nil
+	for _, value := range [...]bool{false, true} {
+		c.entries = append(c.entries, c.spell(make([]byte, 0, roomBytes), parquet.BooleanValue(value)))
+	}
+}
+
 func (c *cursor) lookUp(texts [][]byte) {
+	entries, indexes, present := c.entries, c.indexes, c.present[:min(len(texts), len(c.present))]
+	if c.present = c.present[len(present):]; bytes.IndexByte(present, 0) < 0 {
+		for i, index := range indexes[:len(texts):len(indexes)] {
+			texts[i] = entries[index]
+		}
+		c.indexes = indexes[len(texts):]
+		return
+	}
 	used := 0
 	for i := range texts {
-		if len(c.present) > 0 && c.present[i] == 0 {
+		if present[i] == 0 {
 			texts[i] = nil
 			continue
 		}
-		texts[i] = c.dictionary[c.indexes[used]]
+		texts[i] = entries[indexes[used]]
 		used++
 	}
-	c.indexes, c.present = c.indexes[used:], c.present[min(len(texts), len(c.present)):]
+	c.indexes = indexes[used:]
 }
 
 func (c *cursor) spellOut(texts [][]byte) error {
@@ -239,13 +272,17 @@ func (c *cursor) spellOut(texts [][]byte) error {
 		if count == 0 || err != nil && err != io.EOF {
 			return errors.Join(io.ErrUnexpectedEOF, err)
 		}
-		for i, value := range c.buffer[:count] {
-			start := len(c.text)
-			if !value.IsNull() {
-				c.text = c.spell(c.text, value)
+		text := c.text
+		for i := range c.buffer[:count] {
+			start := len(text)
+			if value := &c.buffer[i]; !value.IsNull() {
+				text = c.spell(text, *value)
 			}
-			texts[i] = trim(c.text[start:])
+			if texts[i] = text[start:]; !isTrimmed(text[start:]) {
+				texts[i] = bytes.TrimSpace(text[start:])
+			}
 		}
+		c.text = text
 		texts = texts[count:]
 	}
 	return nil

@@ -204,6 +204,17 @@ func appendUUID(text []byte, value parquet.Value) []byte {
 }
 
 func appendDecimal(text []byte, value parquet.Value, scale int) []byte {
+	if value.Kind() == parquet.Int32 || value.Kind() == parquet.Int64 {
+		start := len(text)
+		if text = appendInteger(text, value); scale > 0 && text[start] != '-' && len(text)-start > scale { // it needs only its point
+			text = append(text, '.')
+			for at := len(text) - 1; at >= len(text)-scale; at-- {
+				text[at], text[at-1] = text[at-1], '.'
+			}
+			return text
+		}
+		text = text[:start]
+	}
 	var buffer [40]byte
 	var digits []byte
 	if kind := value.Kind(); kind == parquet.Int32 || kind == parquet.Int64 {

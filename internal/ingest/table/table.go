@@ -211,9 +211,14 @@ func (b *Batch) flush(consume func(*Batch) error) error {
 	return err
 }
 
-// trim is bytes.TrimSpace, with a check in front that is inlined.
+// isTrimmed is true of most texts that have no space around them.
+func isTrimmed(text []byte) bool {
+	return len(text) > 0 && text[0]-'!' < 0x5f && text[len(text)-1]-'!' < 0x5f
+}
+
+// trim is bytes.TrimSpace, with a quick check in front.
 func trim(text []byte) []byte {
-	if len(text) > 0 && text[0]-'!' < 0x5f && text[len(text)-1]-'!' < 0x5f {
+	if isTrimmed(text) {
 		return text
 	}
 	return bytes.TrimSpace(text)

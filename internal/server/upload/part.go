@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/bits"
 	"net/http"
 	"slices"
-	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -139,9 +139,19 @@ func (t ticket) checkEmptyDay(dataset *catalog.Dataset, of day.Day) error {
 
 // deal gives each bucket the rows of its patients, in their order.
 func deal(rows bucket.DayRows, buckets []bucket.Range) []bucket.DayRows {
-	positions := make([][]int32, len(buckets))
+	positions, usual := make([][]int32, len(buckets)), len(rows.Patients)/len(buckets)
+	for i := range positions {
+		positions[i] = make([]int32, 0, usual+usual/8)
+	}
 	for row, patient := range rows.Patients {
-		i := sort.Search(len(buckets), func(i int) bool { return patient <= buckets[i].Last })
+		guess, _ := bits.Mul64(patient, uint64(len(buckets))) // buckets are about equally wide
+		i := int(guess)
+		for patient < buckets[i].First {
+			i--
+		}
+		for patient > buckets[i].Last {
+			i++
+		}
 		positions[i] = append(positions[i], int32(row))
 	}
 	shares := make([]bucket.DayRows, len(buckets))
