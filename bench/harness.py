@@ -235,7 +235,7 @@ class Cluster:
         self.command("dataset", "create", path)
         self.datasets.add(name)
 
-    def load(self, path, name="visits", last_day=LAST_DAY, first_day=FIRST_DAY, flags=()):
+    def load(self, path, name="visits", last_day=LAST_DAY, first_day=FIRST_DAY, flags=(), syncs=True):
         """Loads a dataset, new or not, and returns the load's seconds and its command's peak megabytes.
 
         load_cpu then has the processor seconds of the command, and of all nodes together.
@@ -251,7 +251,8 @@ class Cluster:
         self.load_cpu = usage.ru_utime + usage.ru_stime, self.processor_seconds() - nodes_before
         if status:
             sys.exit(f"loading {path} failed")
-        os.sync()
+        if syncs:
+            os.sync()
         return seconds, usage.ru_maxrss * 1024 / 1e6
 
     def create_health(self, more_schema=""):
