@@ -41,3 +41,11 @@ Holders don't agree on when they thin. Nothing tells a reader that an entry is t
 
 **What is given up.** Take a cluster with no vault, whose catalog is rolled back by over 1,024 changes, and a node that copied a thin entry but not the checkpoint that passed it. That node can't name the list's files, even if some disk has failed to delete them.
 Its calls on those days fail, as they do when the files are gone, which is the usual case that regaining repairs.
+
+## Schemas
+
+A schema with 74,000 codes has 3 MB, and each update logged all of it to add a few codes. No revision is ever dead, since a job is finished under its own, and an export shows each.
+So an update logs a **patch**: the new text, compressed by Zstandard with the previous revision's text as the dictionary. That loses nothing, and an export applies the patches in order.
+
+The catalog already refuses an update unless it follows the revision that it was made against. A patch also has a checksum of its result, so on any other text it is refused.
+A lost update is repeated only on a state with the same text, byte for byte.
