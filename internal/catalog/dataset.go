@@ -38,6 +38,7 @@ type Dataset struct {
 	// Closed is the version that stopped all charges so that the dataset could be deleted, or 0. Any load opens it again.
 	Closed uint64
 
+	schemaJSON    []byte     // Schema as it was logged, to which the next update is a patch
 	earlier       []revision // in order of version
 	days          pages[dayPage]
 	nights        map[int][]night  // by table

@@ -232,7 +232,7 @@ func TestOldEntriesAreReadFromTheDisk(t *testing.T) {
 
 	_, err := c.file.entries.WriteAt([]byte("damage"), c.file.index[1]+headerBytes)
 	l.equal(err, nil)
-	if _, err := c.Changes(0); err == nil {
+	if _, err := c.Changes(); err == nil {
 		t.Error("a damaged copy gave a history")
 	}
 }

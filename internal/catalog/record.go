@@ -15,15 +15,25 @@ import (
 	"ration/internal/shipping"
 )
 
-// Changes returns the records of this node's versions after the given one.
-func (c *Catalog) Changes(after uint64) (records []apitypes.Change, _ error) {
-	for all := c.log(); after < all.version; {
-		entries, err := all.after(after, 4<<20)
+// Changes returns the records of all of this node's versions.
+func (c *Catalog) Changes() (records []apitypes.Change, _ error) {
+	schemas := map[string][]byte{} // by dataset
+	for all := c.log(); uint64(len(records)) < all.version; {
+		entries, err := all.after(uint64(len(records)), 4<<20)
 		if err != nil {
 			return nil, err
 		}
-		for _, entry := range entries {
-			records, after = append(records, c.newRecord(decodeEntry(entry))), after+1
+		for _, entry := range decodeEntries(entries) {
+			r := c.newRecord(entry)
+			if update := entry.GetUpdateDataset(); update != nil {
+				if r.Schema, err = applyPatch(schemas[r.Dataset], update.SchemaPatch); err != nil {
+					return nil, err
+				}
+			}
+			if r.Schema != nil {
+				schemas[r.Dataset] = r.Schema
+			}
+			records = append(records, r)
 		}
 	}
 	return records, nil
@@ -65,7 +75,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		_ = json.Unmarshal(r.Schema, &named) // View.createDataset has read it
 		r.Dataset = named.Name
 	case *catalogpb.Entry_UpdateDataset:
-		r.Kind, r.Dataset, r.Schema = "update_dataset", change.UpdateDataset.Dataset, change.UpdateDataset.SchemaJson
+		r.Kind, r.Dataset = "update_dataset", change.UpdateDataset.Dataset // Changes adds the schema
 	case *catalogpb.Entry_Configure:
 		r.Kind, r.Dataset, r.Settings = "configure", change.Configure.Dataset, settingsJSON(change.Configure.Settings)
 	case *catalogpb.Entry_CommitLoad:

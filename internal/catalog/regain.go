@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"math"
 	"os"
@@ -24,8 +23,7 @@ import (
 type rowsState [sha256.Size]byte
 
 func (d *Dataset) rowsState() rowsState {
-	text, _ := json.Marshal(d.Schema.Pack()) // it was read from JSON
-	text = fmt.Append(text, d.HashKey, d.History(math.MaxUint64), d.Sources, len(d.earlier))
+	text := fmt.Append(slices.Clip(d.schemaJSON), d.HashKey, d.History(math.MaxUint64), d.Sources, len(d.earlier))
 	if d.OnSegments() {
 		text = fmt.Append(text, d.Storage.Newest.Number, d.Storage.Newest.digest)
 	}

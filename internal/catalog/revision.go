@@ -76,7 +76,7 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 		if err != nil || bytes.Equal(was, encoded) {
 			return err
 		}
-		change := &catalogpb.UpdateDataset{Dataset: file.Name, SchemaJson: encoded, BaseRevision: dataset.Revision}
+		change := &catalogpb.UpdateDataset{Dataset: file.Name, SchemaPatch: makePatch(dataset.schemaJSON, encoded), BaseRevision: dataset.Revision}
 		_, err = c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_UpdateDataset{UpdateDataset: change}})
 		return err
 	})
@@ -90,14 +90,18 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 	if change.BaseRevision != d.Revision {
 		return refuse(CodeConflict, "somebody updated %s meanwhile: try again", d.Schema.Name)
 	}
+	text, err := applyPatch(d.schemaJSON, change.SchemaPatch)
+	if err != nil {
+		return refuse(CodeConflict, "%s was deleted and created again meanwhile: try again", d.Schema.Name)
+	}
 	updated := new(schema.Dataset)
-	if err := json.Unmarshal(change.SchemaJson, updated); err != nil {
+	if err := updated.UnmarshalJSON(text); err != nil { // json.Unmarshal would first scan its megabytes twice more
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}
 	updated.Share(d.Schema)
 	markOnSegments(updated)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
-	d.Schema, d.Revision = updated, version
+	d.Schema, d.Revision, d.schemaJSON = updated, version, text
 	return nil
 }
 

@@ -50,7 +50,7 @@ func measureStart(b *testing.B, dir string, start func() any) {
 	b.ReportMetric((processorTime()-began).Seconds()/float64(b.N), "processor-s")
 	b.ReportMetric((heapBytes()-heap)/1e6, "heap-MB")
 	b.ReportMetric(float64(folderBytes(dir))/1e6, "disk-MB")
-	runtime.KeepAlive(started)
+	runtime.KeepAlive([]any{start, started})
 }
 
 // BenchmarkTwoHundredLoadsANight gives years of loads into 40 buckets to a node's copy and to a replica of the group.

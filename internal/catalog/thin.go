@@ -32,15 +32,16 @@ func digestOfManifests(change *catalogpb.Checkpoint) [sha256.Size]byte {
 	return digestOf(change.Manifests, func(name *[]byte) []byte { return *name })
 }
 
-// thinned returns the thin form of an entry that fileLists has noted.
-func thinned(encoded []byte) []byte {
-	entry := decodeEntry(encoded)
-	if change := entry.GetCheckpoint(); change != nil {
+// Thin replaces an entry's list of files, if it has several, by their digest.
+func Thin(entry *catalogpb.Entry) {
+	if change := entry.GetCheckpoint(); len(change.GetManifests()) > 1 {
 		digest := digestOfManifests(change)
 		change.Manifests, change.ThinBuckets = [][]byte{digest[:]}, uint32(len(change.Manifests))
-		return encode(entry)
 	}
-	delivery := entry.GetCommitLoad().Delivery
+	delivery := entry.GetCommitLoad().GetDelivery()
+	if len(delivery.GetParcels()) <= 1 {
+		return
+	}
 	digest, all := digestOfParcels(decodeDelivery(delivery).Parcels), delivery.Parcels[0]
 	for _, parcel := range delivery.Parcels[1:] {
 		all.FirstHash, all.LastHash = min(all.FirstHash, parcel.FirstHash), max(all.LastHash, parcel.LastHash)
@@ -48,6 +49,11 @@ func thinned(encoded []byte) []byte {
 		all.SizeBytes += parcel.SizeBytes
 	}
 	all.Name, delivery.Parcels = digest[:], delivery.Parcels[:1]
+}
+
+func thinned(encoded []byte) []byte {
+	entry := decodeEntry(encoded)
+	Thin(entry)
 	return encode(entry)
 }
 

@@ -273,7 +273,7 @@ func unknownUser(name string) error {
 }
 
 func (v *View) createDataset(change *catalogpb.CreateDataset) error {
-	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Dataset), HashKey: change.HashKey, Created: v.Version}
+	dataset := &Dataset{ID: uint32(len(v.datasets) + 1), Schema: new(schema.Dataset), HashKey: change.HashKey, Created: v.Version, schemaJSON: change.SchemaJson}
 	if err := json.Unmarshal(change.SchemaJson, dataset.Schema); err != nil {
 		return refuse(CodeInvalid, "the schema is unreadable: %v", err)
 	}

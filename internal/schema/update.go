@@ -108,6 +108,8 @@ func (d *Dataset) Share(earlier *Dataset) {
 		for i, column := range table.Columns {
 			if later := &d.Tables[position].Columns[i]; len(later.Values) == len(column.Values) {
 				later.Values = column.Values
+			} else {
+				copy(later.Values, column.Values) // an update only appends
 			}
 		}
 	}

@@ -685,9 +685,10 @@ func (*Entry_DeleteDataset) isEntry_Change() {}
 
 // UpdateDataset replaces a dataset's schema with one that only adds to it.
 type UpdateDataset struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Dataset    string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	SchemaJson []byte                 `protobuf:"bytes,2,opt,name=schema_json,json=schemaJson,proto3" json:"schema_json,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// The new schema's JSON in a Zstandard frame, whose dictionary is the JSON before it.
+	SchemaPatch []byte `protobuf:"bytes,4,opt,name=schema_patch,json=schemaPatch,proto3" json:"schema_patch,omitempty"`
 	// The revision that it adds to. It is refused if there has been another since.
 	BaseRevision  uint64 `protobuf:"varint,3,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -731,9 +732,9 @@ func (x *UpdateDataset) GetDataset() string {
 	return ""
 }
 
-func (x *UpdateDataset) GetSchemaJson() []byte {
+func (x *UpdateDataset) GetSchemaPatch() []byte {
 	if x != nil {
-		return x.SchemaJson
+		return x.SchemaPatch
 	}
 	return nil
 }
@@ -3817,12 +3818,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x0edelete_dataset\x18K \x01(\v2\x1d.ration.catalog.DeleteDatasetH\x00R\rdeleteDatasetB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
-	"\x05_seen\"o\n" +
+	"\x05_seen\"w\n" +
 	"\rUpdateDataset\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1f\n" +
-	"\vschema_json\x18\x02 \x01(\fR\n" +
-	"schemaJson\x12#\n" +
-	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevision\"\xba\x01\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
+	"\fschema_patch\x18\x04 \x01(\fR\vschemaPatch\x12#\n" +
+	"\rbase_revision\x18\x03 \x01(\x04R\fbaseRevisionJ\x04\b\x02\x10\x03\"\xba\x01\n" +
 	"\rDeleteDataset\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x126\n" +

@@ -42,7 +42,7 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 	export.CatalogUnconfirmed = s.catalog.Recheck(ctx, "load") != nil
 	mayLackLoads := anySilent && export.CatalogUnconfirmed
 	view := s.catalog.View()
-	changes, err := s.catalog.Changes(0)
+	changes, err := s.catalog.Changes()
 	if err != nil {
 		return err
 	}

@@ -37,12 +37,14 @@ type cluster struct {
 	vault       *vault.Memory
 	isFenced    atomic.Bool // as by a restore, so that nothing is shipped
 	spared      atomic.Uint32
+	lagging     atomic.Uint32 // a node that hears of no change to the catalog
 	scanCalls   atomic.Int64
 	running     sync.WaitGroup
 
 	mutex   sync.Mutex
 	random  *rand.Rand
-	views   []*catalog.View // by version
+	views   []*catalog.View    // by version
+	entries []*catalogpb.Entry // that led to each view but the first
 	nodes   map[transport.NodeID]*simulatedNode
 	refused map[uint64]error // by load
 	pins    map[*uint64]bool // the version under which each unfinished job was charged
@@ -165,7 +167,7 @@ func (c *cluster) commit(entry *catalogpb.Entry) error {
 	}
 	next, err := c.views[len(c.views)-1].Apply(entry)
 	if err == nil {
-		c.views = append(c.views, next)
+		c.views, c.entries = append(c.views, next), append(c.entries, entry)
 	}
 	return err
 }
@@ -344,7 +346,7 @@ func (n *simulatedNode) Call(ctx context.Context, to transport.NodeID, kind tran
 
 func (n *simulatedNode) followCatalog() {
 	for sleep(n.ctx, time.Duration(20+n.cluster.draw(300))*time.Millisecond) == nil {
-		if newest := n.cluster.view(); n.isConnected() && n.view.Swap(newest) != newest {
+		if newest := n.cluster.view(); n.isConnected() && uint32(n.id) != n.cluster.lagging.Load() && n.view.Swap(newest) != newest {
 			n.watcher(newest)
 		}
 	}

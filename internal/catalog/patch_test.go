@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/schema"
+)
+
+// addCodes updates the schema so that visits has a column with more codes, and returns the schema's new text.
+func (l *feedLog) addCodes(count int) []byte {
+	d, updated := l.dataset(), new(schema.Dataset)
+	l.equal(json.Unmarshal(d.schemaJSON, updated), nil)
+	column := &updated.Tables[0].Columns[0]
+	for range count {
+		column.Values = append(column.Values, fmt.Sprint(rand.Text(), " of a list"))
+	}
+	text, err := json.Marshal(updated.Pack())
+	l.equal(err, nil)
+	change := &catalogpb.UpdateDataset{Dataset: "health", SchemaPatch: makePatch(d.schemaJSON, text), BaseRevision: d.Revision}
+	l.apply(&catalogpb.Entry{Change: &catalogpb.Entry_UpdateDataset{UpdateDataset: change}})
+	return text
+}
+
+func TestAnUpdateLogsLittleAndIsAuditedInFull(t *testing.T) {
+	l := newFeedLog(t)
+	texts := [][]byte{l.addCodes(74_000), l.addCodes(3), l.addCodes(3)}
+	if size := len(l.entries[4]); size > 4000 {
+		t.Errorf("three more codes took %d bytes", size)
+	}
+	c := l.store()()
+	defer c.Close()
+	l.equal(len(c.View().Dataset("health").Schema.Tables[0].Columns[0].Values), 74_006)
+	records, err := c.Changes()
+	l.equal(err, nil)
+	for i, text := range texts {
+		l.equal(bytes.Equal(records[2+i].Schema, text), true)
+	}
+
+	other, patch := newFeedLog(t), decodeEntry(l.entries[4])
+	other.addCodes(74_000)
+	patch.GetUpdateDataset().BaseRevision = other.dataset().Revision
+	if _, err := other.view.Apply(patch); !hasCode(err, CodeConflict) {
+		t.Errorf("a patch to another text got %v", err)
+	}
+}
+
+func BenchmarkTenYearsOfMonthlyCodes(b *testing.B) {
+	l := newFeedLog(b)
+	l.addCodes(74_000)
+	for range 120 {
+		l.addCodes(50)
+	}
+	open := l.store()
+	c := open()
+	defer c.Close()
+	measureStart(b, c.config.Dir, func() any {
+		c := open()
+		l.equal(c.Close(), nil)
+		return c
+	})
+}
