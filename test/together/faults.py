@@ -1,5 +1,6 @@
 """The faults. Each mends itself before it returns."""
 
+import datetime
 import json
 import random
 import signal
@@ -45,6 +46,14 @@ class Faults:
         status, text = self.cluster.request("GET", "/v1/status", self.cluster.admin)
         if status == 200 and (problems := json.loads(text)["problems"]):
             self.session.note("status", sent=sent, problems=problems)
+
+    def read_logs(self) -> None:
+        """An error in a node's log counts as a problem in the status."""
+        for log in self.session.folder.glob("node*.log"):
+            for line in log.read_text().splitlines():
+                if '"level":"ERROR"' in line:
+                    logged = datetime.datetime.fromisoformat(json.loads(line)["time"]).timestamp()
+                    self.session.note("status", time=logged, sent=logged, problems=[line])
 
     def await_health(self) -> None:
         if problems := self.cluster.await_health(SETTLE_SECONDS, loading=not self.session.ending.is_set()):

@@ -99,6 +99,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
             session.end()
             faults.await_health()
             settle(session, datasets, analysts)
+            faults.read_logs()
         except RuntimeError as error:
             session.note("problem", what=str(error))
             session.ending.set()
