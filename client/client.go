@@ -111,9 +111,9 @@ type request struct {
 	body any
 	// timeout bounds the wait for a reply from one node, and then each silence within it. Zero means defaultTimeout.
 	timeout time.Duration
-	// isLong marks a request that may take the node minutes. Its timeout starts again
-	// whenever more of its body is taken, or the node shows that it is alive.
-	isLong bool
+	// watch is set for a request that may take the node minutes. Its timeout starts again
+	// whenever more of its body is taken, or this path shows that the node is at work on it.
+	watch string
 	// sink, if set, receives a successful reply's body as it arrives. Once it
 	// has, a broken connection is not retried.
 	sink io.Writer
@@ -309,8 +309,8 @@ func (c *Client) exchange(ctx context.Context, node *node, r request) (Reply, er
 		outgoing.Body, outgoing.ContentLength = io.NopCloser(bytes.NewReader(r.encoded)), int64(len(r.encoded))
 	}
 	stopWatching := func() {}
-	if r.isLong {
-		stopWatching = c.watchLong(ctx, node, outgoing, func() { timer.Reset(r.timeout) })
+	if r.watch != "" {
+		stopWatching = c.watchLong(ctx, node, r.watch, outgoing, func() { timer.Reset(r.timeout) })
 	}
 	if r.delivery != nil {
 		attempt := ctx

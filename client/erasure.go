@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"net/url"
 	"strconv"
-	"time"
 
 	"ration/internal/apitypes"
 )
@@ -16,13 +16,19 @@ type Erasure = apitypes.Erasure
 // EraseRequest names the patients to erase.
 type EraseRequest = apitypes.EraseRequest
 
-// withdrawalTimeout allows for the loads that are ahead, and for rewriting many segments.
-const withdrawalTimeout = 30 * time.Minute
+// withdrawal makes a request that may wait for the loads that are ahead, and so is watched as a step of a load is.
+func withdrawal(method, dataset, path string, body any) request {
+	id := rand.Text()
+	return request{
+		method: method, path: "/v1/datasets/" + dataset + path, query: url.Values{"watch": {id}}, body: body,
+		watch: loadsPath(dataset) + "/" + id, timeout: longSilence,
+	}
+}
 
 // Erase removes patients for good, by the keyed hashes of their IDs. Erase in package ration/client/load makes those from a file.
 // No job that is charged after it returns counts them.
 func (c *Client) Erase(ctx context.Context, dataset string, body EraseRequest) (Erasure, error) {
-	return call[Erasure](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/erasure", body: body, timeout: withdrawalTimeout})
+	return call[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/erasure", body))
 }
 
 // Erasure says whether all erased and retired rows have left every node and the vault.
@@ -33,14 +39,14 @@ func (c *Client) Erasure(ctx context.Context, dataset string) (Erasure, error) {
 // RetireDays removes for good the rows of all days up to and including one. Their spend stays.
 func (c *Client) RetireDays(ctx context.Context, dataset string, through Day) (Erasure, error) {
 	body := apitypes.RetireRequest{Through: &through}
-	return call[Erasure](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/retirement", body: body, timeout: withdrawalTimeout})
+	return call[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/retirement", body))
 }
 
 // ReclaimDays lets some days count, under days_per_year, only against the patients who have rows on them now.
 // It fails if anything was ever charged on one of them.
 func (c *Client) ReclaimDays(ctx context.Context, dataset string, days Range) error {
 	body := apitypes.ReclaimRequest{From: &days.First, To: &days.Last}
-	_, err := call[Erasure](ctx, c, request{method: http.MethodPost, path: "/v1/datasets/" + dataset + "/reclaim", body: body, timeout: withdrawalTimeout})
+	_, err := call[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/reclaim", body))
 	return err
 }
 
@@ -48,8 +54,9 @@ func (c *Client) ReclaimDays(ctx context.Context, dataset string, days Range) er
 func (c *Client) DeleteDataset(ctx context.Context, dataset string) error {
 	now, err := call[apitypes.Catalog](ctx, c, request{method: http.MethodGet, path: "/v1/catalog"})
 	if err == nil {
-		query := url.Values{"existed_at": {strconv.FormatUint(now.Version, 10)}}
-		_, err = call[struct{}](ctx, c, request{method: http.MethodDelete, path: "/v1/datasets/" + dataset, query: query, timeout: withdrawalTimeout})
+		deletion := withdrawal(http.MethodDelete, dataset, "", nil)
+		deletion.query.Set("existed_at", strconv.FormatUint(now.Version, 10))
+		_, err = call[struct{}](ctx, c, deletion)
 	}
 	return err
 }

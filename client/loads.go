@@ -41,21 +41,21 @@ func (c *Client) UploadDays(ctx context.Context, dataset, loadID string, first D
 		method:  http.MethodPut,
 		path:    loadsPath(dataset) + "/" + loadID + "/days/" + first.String(),
 		body:    body,
-		isLong:  true,
+		watch:   loadsPath(dataset) + "/" + loadID,
 		timeout: longSilence,
 	})
 }
 
 // CommitLoad makes all of a load's days change at once.
 func (c *Client) CommitLoad(ctx context.Context, dataset, loadID string, commit CommitRequest) (LoadCommit, error) {
-	path := loadsPath(dataset) + "/" + loadID + "/commit"
-	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: path, body: commit, isLong: true, timeout: longSilence})
+	load := loadsPath(dataset) + "/" + loadID
+	return call[LoadCommit](ctx, c, request{method: http.MethodPost, path: load + "/commit", body: commit, watch: load, timeout: longSilence})
 }
 
 // TryLoad says what CommitLoad would do now, and changes nothing.
 func (c *Client) TryLoad(ctx context.Context, dataset, loadID string, commit CommitRequest) (LoadTrial, error) {
-	path := loadsPath(dataset) + "/" + loadID + "/trial"
-	return call[LoadTrial](ctx, c, request{method: http.MethodPost, path: path, body: commit, isLong: true, timeout: longSilence})
+	load := loadsPath(dataset) + "/" + loadID
+	return call[LoadTrial](ctx, c, request{method: http.MethodPost, path: load + "/trial", body: commit, watch: load, timeout: longSilence})
 }
 
 // AbandonLoad makes sure that a load is never published, and frees the disk that its uploads take.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"regexp"
-	"strings"
 	"time"
 
 	"ration/internal/apitypes"
@@ -19,19 +17,16 @@ const (
 	probeInterval, missedProbeInterval = 2 * time.Second, 25 * time.Millisecond
 )
 
-var loadInPath = regexp.MustCompile(`^/v1/datasets/[^/]*/loads/[^/]*`)
-
-// watchLong calls alive at each sign that a node is still at work on a step of a load, until it is stopped.
-func (c *Client) watchLong(ctx context.Context, node *node, outgoing *http.Request, alive func()) (stop func()) {
+// watchLong calls alive at each sign that a node is still at work on a request, until it is stopped.
+func (c *Client) watchLong(ctx context.Context, node *node, path string, outgoing *http.Request, alive func()) (stop func()) {
 	ctx, stop = context.WithTimeout(ctx, longestRequest)
-	load := loadInPath.FindString(strings.TrimPrefix(outgoing.URL.Path, node.url.Path))
 	if outgoing.Body != nil {
 		outgoing.Body = watchedBody{outgoing.Body, alive}
 	}
 	go func() {
 		for pause := probeInterval; sleep(ctx, pause) == nil; {
 			var activity apitypes.LoadActivity
-			reply, err := c.exchange(ctx, node, request{method: http.MethodGet, path: load, timeout: longSilence / 3})
+			reply, err := c.exchange(ctx, node, request{method: http.MethodGet, path: path, timeout: longSilence / 3})
 			pause = probeInterval
 			switch {
 			case err != nil || reply.Err() != nil || decode(reply.Body, &activity) != nil:

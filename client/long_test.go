@@ -99,3 +99,42 @@ func TestOtherNodesBehindABalancerKeepNoSilentStepAlive(t *testing.T) {
 		}
 	})
 }
+
+func TestAWithdrawalPassesAHungNodeAndAwaitsABusyOne(t *testing.T) {
+	for name, withdraw := range map[string]func(context.Context, *Client) error{
+		"erase": func(ctx context.Context, c *Client) error {
+			_, err := c.Erase(ctx, "visits", EraseRequest{})
+			return err
+		},
+		"retire": func(ctx context.Context, c *Client) error {
+			_, err := c.RetireDays(ctx, "visits", 0)
+			return err
+		},
+		"reclaim": func(ctx context.Context, c *Client) error { return c.ReclaimDays(ctx, "visits", Range{}) },
+		"delete":  func(ctx context.Context, c *Client) error { return c.DeleteDataset(ctx, "visits") },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var oneHung atomic.Bool
+			var busyWith atomic.Value
+			c := connectByPipes(t, []string{"http://localhost:1", "http://localhost:2"}, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				switch {
+				case r.URL.Path == busyWith.Load():
+					_, _ = io.WriteString(w, `{"steps": 1}`)
+					return
+				case r.Method == http.MethodGet:
+				case !oneHung.Swap(true):
+					<-r.Context().Done()
+				default:
+					busyWith.Store("/v1/datasets/visits/loads/" + r.URL.Query().Get("watch"))
+					time.Sleep(10 * time.Minute)
+				}
+				_, _ = io.WriteString(w, "{}")
+			})
+			began := time.Now()
+			if err := withdraw(t.Context(), c); err != nil || time.Since(began) > 11*time.Minute {
+				t.Errorf("%s got %v after %v", name, err, time.Since(began))
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
 	"time"
@@ -19,7 +20,9 @@ const (
 	maxCommitBytes = 32 << 20
 )
 
-// loadSteps counts the requests that are being served, by their load's ID.
+var watchParameter = parameter{"watch", "An ID of your choice. While this node is at work on the request, it counts as a step of a load with that ID.", ""}
+
+// loadSteps counts the requests that are being served, by their load's ID or their watchParameter.
 type loadSteps struct {
 	mutex  sync.Mutex
 	counts map[string]int
@@ -28,7 +31,7 @@ type loadSteps struct {
 func (l *loadSteps) add(c *call, steps int) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	id := c.request.PathValue("id")
+	id := cmp.Or(c.request.PathValue("id"), c.request.URL.Query().Get("watch"))
 	l.counts[id] += steps
 	if l.counts[id] == 0 {
 		delete(l.counts, id)
@@ -44,13 +47,12 @@ func (l *loadSteps) begin(c *call) (end func()) {
 func (s *Server) addLoadRoutes() {
 	const loaders = catalog.Steward | catalog.Source
 	loads := upload.NewService(s.Catalog, s.Segments, s.Accounts, s.LoadQueue, s.Admission)
-	steps := &loadSteps{counts: map[string]int{}}
 
 	s.handle(route{
 		name: "getLoadActivity", method: http.MethodGet, path: "/v1/datasets/{name}/loads/{id}", roles: loaders, witness: nobody,
 		summary: "Say whether this node is at work on a load, for a client that waits for a slow step.", response: apitypes.LoadActivity{},
 	}, func(c *call) error {
-		return c.reply(apitypes.NewReply(http.StatusOK, apitypes.LoadActivity{Steps: steps.add(c, 0)}))
+		return c.reply(apitypes.NewReply(http.StatusOK, apitypes.LoadActivity{Steps: s.steps.add(c, 0)}))
 	})
 
 	handleJSON(s, route{
@@ -69,7 +71,7 @@ func (s *Server) addLoadRoutes() {
 		summary: "Upload the coded rows of consecutive days, as the ration command and the Go client do.",
 		request: mediaType("application/octet-stream"), response: apitypes.UploadReply{}, wait: bulkWait, timeout: uploadTimeout,
 	}, func(c *call) error {
-		defer steps.begin(c)()
+		defer s.steps.begin(c)()
 		dataset, err := s.dataset(c)
 		if err != nil {
 			return err
@@ -86,7 +88,7 @@ func (s *Server) addLoadRoutes() {
 	handleLastStep := func(r route, step func(*call, *catalog.Dataset, apitypes.CommitRequest) (any, error)) {
 		r.method, r.request, r.wait, r.timeout = http.MethodPost, apitypes.CommitRequest{}, bulkWait, uploadTimeout
 		s.add(r, func(c *call) error {
-			defer steps.begin(c)()
+			defer s.steps.begin(c)()
 			var request apitypes.CommitRequest
 			if c.request.ContentLength != 0 {
 				if err := c.decode(&request, maxCommitBytes); err != nil {

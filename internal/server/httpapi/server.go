@@ -82,6 +82,7 @@ type Server struct {
 	mux     *http.ServeMux
 	routes  []route
 	openAPI *huma.OpenAPI
+	steps   loadSteps
 }
 
 // New returns a server with every route.
@@ -89,7 +90,7 @@ func New(config Config) *Server {
 	if config.SignOn == nil {
 		config.SignOn = &signon.Service{Catalog: config.Catalog, Logger: config.Logger}
 	}
-	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI()}
+	s := &Server{Config: config, mux: http.NewServeMux(), openAPI: newOpenAPI(), steps: loadSteps{counts: map[string]int{}}}
 	s.addJobRoutes()
 	s.addDatasetRoutes()
 	s.addSharingRoutes()

@@ -40,12 +40,13 @@ func (s *Server) addWithdrawalRoutes() {
 	s.handle(route{
 		name: "deleteDataset", method: http.MethodDelete, path: "/v1/datasets/{name}", roles: catalog.Steward, response: struct{}{},
 		summary: "Delete a dataset on which nothing was charged, and free its name.", wait: bulkWait, timeout: uploadTimeout,
-		query: []parameter{{"existed_at", "Required: a version from GET /v1/catalog. A late request then can't delete a newer dataset of the same name.", uint64(0)}},
+		query: []parameter{{"existed_at", "Required: a version from GET /v1/catalog. A late request then can't delete a newer dataset of the same name.", uint64(0)}, watchParameter},
 	}, func(c *call) error { return c.replyWith(struct{}{}, s.deleteDataset(c)) })
 }
 
 // deleteDataset reads the spend twice. Only the second reading is final, since no job can be charged on a closed dataset.
 func (s *Server) deleteDataset(c *call) error {
+	defer s.steps.begin(c)()
 	dataset, err := s.dataset(c)
 	if err != nil {
 		return err
@@ -81,7 +82,9 @@ func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {
 // A step may wait for long, so it takes none of admission's places for reads.
 func handleWithdrawal[In any](s *Server, r route, step func(*call, *catalog.Dataset, In) error) {
 	r.roles, r.response, r.wait, r.timeout = catalog.Steward, apitypes.Erasure{}, bulkWait, uploadTimeout
+	r.query = []parameter{watchParameter}
 	s.add(r, func(c *call) error {
+		defer s.steps.begin(c)()
 		var request In
 		if r.request != nil {
 			if err := c.decode(&request, maxCommitBytes); err != nil {

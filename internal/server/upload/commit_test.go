@@ -408,6 +408,25 @@ func TestANodeSaysWhetherItIsAtWorkOnALoad(t *testing.T) {
 	}
 }
 
+func TestANodeSaysWhetherItIsAtWorkOnAWithdrawal(t *testing.T) {
+	t.Parallel()
+	l := &oneRowLoad{cluster: newCluster(t), id: "mine"}
+	body, sender := io.Pipe()
+	defer sender.Close()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, l.urls[0]+"/v1/datasets/visits/retirement?watch=mine", body)
+	request.Header.Set("Authorization", "Bearer "+l.catalogs.AdminToken)
+	go func() {
+		if response, err := http.DefaultClient.Do(request); err == nil {
+			response.Body.Close()
+		}
+	}()
+	for deadline := time.Now().Add(2 * time.Minute); l.send(http.MethodGet, "", nil, 0) != `{"steps":1}`; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a retirement that is under way is not counted")
+		}
+	}
+}
+
 // send takes a step as a program of one's own would, and returns the reply.
 func (l *oneRowLoad) send(method, step string, body io.Reader, size int) string {
 	request, _ := http.NewRequestWithContext(l.Context(), method, l.urls[0]+"/v1/datasets/visits/loads/"+l.id+step, body)
