@@ -72,7 +72,7 @@ type Status struct {
 	LagEntries uint64        // by how many Raft entries the vault's head is behind
 	Waiting    time.Duration // for the vault, without any progress
 	Outage     bool
-	Checking   bool   // it has just begun to lead, and will soon know whether it is fenced
+	Checking   bool   // it will soon know whether it is fenced
 	Fenced     bool   // the vault has a history that this group lacks, so the group decides nothing
 	Fault      string // why the group is fenced, or the last call failed
 }
@@ -354,12 +354,14 @@ func (l *leader) nextNote() []byte {
 func (l *leader) status() Status {
 	last := cmp.Or(l.shipped, l.history.Noted)
 	status := Status{
-		Group: l.Group, Serial: last.GetSerial(), Leading: true, Outage: l.outage, Fenced: l.Fenced(), Fault: cmp.Or(l.fence, l.fault, l.uploadFault),
+		Group: l.Group, Serial: last.GetSerial(), Leading: true, Outage: l.outage, Fault: cmp.Or(l.fence, l.fault, l.uploadFault),
 		LagEntries: l.history.Applied.GetIndex() - last.GetHead().GetIndex(), FenceLogged: l.history.Fence != "",
 	}
+	// A leader that was deposed also finds entries that it lacks, but it cannot log that.
+	status.Fenced = l.Fenced() && status.FenceLogged
 	if !l.waitingSince.IsZero() {
 		status.Waiting = l.now.Sub(l.waitingSince).Abs()
 	}
-	status.Checking = l.unchecked && status.Waiting < OutageAfter
+	status.Checking = l.unchecked && status.Waiting < OutageAfter || l.Fenced() && !status.Fenced
 	return status
 }

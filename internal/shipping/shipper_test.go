@@ -462,3 +462,20 @@ func TestAFenceOutlastsItsLeaderAndTheVault(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatWasDeposedReportsNoFence(t *testing.T) {
+	deposed := startShipping(t)
+	next := deposed.copy()
+	next.log()
+	next.settle()
+	for range 200 {
+		deposed.now = deposed.now.Add(20 * time.Millisecond)
+		deposed.shipper.Turn(deposed.now) // what it proposes is never committed
+		if deposed.runOne(); deposed.status.Fenced {
+			t.Fatalf("it calls for a restore, with the status %+v", deposed.status)
+		}
+	}
+	if !deposed.shipper.Paused() || !deposed.status.Checking {
+		t.Errorf("it must still decide nothing, and has the status %+v", deposed.status)
+	}
+}

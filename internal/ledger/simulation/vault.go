@@ -133,10 +133,7 @@ func (e shippingEnv) Do(work func(shipping.Files), done func()) {
 }
 
 func (e shippingEnv) Report(status shipping.Status) {
-	if status.Fenced && e.model.disaster == nil && !e.isDeposed() {
+	if status.Fenced && e.model.disaster == nil {
 		failf("node %d is fenced though nothing was lost: %s", e.id, status.Fault)
 	}
 }
-
-// isDeposed reports whether a later leader may have shipped entries that this one lacks.
-func (e shippingEnv) isDeposed() bool { return e.leader(shardOf(e.group)) != e.node }
