@@ -64,7 +64,7 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 	const (
 		byCode    = "SELECT code, COUNT(*) FROM visits GROUP BY 1 ORDER BY 1"
 		total     = "SELECT COUNT(*) FROM visits"
-		ofChronic = "SELECT COUNT(*) FROM visits WHERE code IN (SELECT listed FROM chronic)"
+		ofChronic = "SELECT COUNT(DISTINCT patient_id) FROM visits WHERE code IN (SELECT listed FROM chronic)"
 		notB      = "SELECT COUNT(*) FROM visits WHERE code <> 'B'"
 	)
 
