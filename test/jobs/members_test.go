@@ -100,6 +100,7 @@ func TestATableOfPatientsTakesEveryKindOfChange(t *testing.T) {
 	t.Parallel()
 	p := startMemberPlan(t, 3)
 	p.expect(visitsBySex, `[["F",2],["M",1]]`)
+	p.expect("SELECT COUNT(*) FROM visits v WHERE (SELECT sex FROM patients p WHERE p.patient_id = v.patient_id) = 'F'", `[[2]]`)
 	p.refuses("patient_id IN (SELECT", "query", "--from", "2025-01-01", "--to", "2025-01-01", "--rho", "1", "SELECT COUNT(*) FROM patients")
 	p.refuses("leave out --from", append([]string{"load", "plan", p.file("patient_id,sex\n"), "--table", "patients"}, bothYears...)...)
 	p.refuses("give --from and --to", "load", "plan", p.file("patient_id,day,urgent\n"), "--table", "visits")

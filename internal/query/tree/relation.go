@@ -181,7 +181,9 @@ func (b *binder) matchesOnce(r *Relation, conditions []*Expr) bool {
 		return !slices.ContainsFunc(equal, func(e equality) bool { return Same(e.own, key) })
 	}
 	switch r.Op {
-	case Table, Union:
+	case Table:
+		return r.Table.IsUndated() && !isLoose(r.all().expressions()[PatientPosition])
+	case Union:
 		return false
 	case Public:
 		return len(r.Rows) <= 1 || slices.ContainsFunc(equal, func(e equality) bool { return b.indexBy(r, e.own).most <= 1 })
