@@ -143,7 +143,9 @@ class Checker:
                 self.broken("withdrawn_served", knock)
         losses = [fault for fault in self.events["fault"] if re.search("restore|old_disk", fault["name"])]
         for status in self.events["status"]:
-            alarm = re.search("frozen|decides nothing|restore|rolled back|lost|ERROR", str(status["problems"]))
+            alarm = re.search(
+                "frozen|decides nothing|restore|rolled back|lost|ERROR", str(status["problems"])
+            )
             if alarm and not any(f["began"] < status["time"] and status["sent"] < f["time"] for f in losses):
                 self.broken("false_alarm", status)
         rows = defaultdict(list)

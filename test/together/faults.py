@@ -15,7 +15,7 @@ from session import SETTLE_SECONDS, Session
 
 EVERY_NODE = list(range(NODES))
 # Each group keeps a majority through these, since it has one replica in each zone.
-MINOR = ["kill", "pause", "cut_zone", "cut_links", "empty_disk", "old_disk", "one_loses_vault"]
+MINOR = ["kill", "pause", "cut_zone", "cut_links", "empty_disk", "old_disk", "one_loses_vault", "drain"]
 MAJOR = [
     "split",
     "kill_all",
@@ -131,6 +131,26 @@ class Faults:
         self.await_health()
         return nodes
 
+    def _insist(self, *words: Any) -> None:
+        """The manual says to repeat a command that fails."""
+        for _ in range(3):
+            code, _, error = self.cluster.command(*words)
+            if not code:
+                return
+            self.session.note("failure", command=words[0], error=error)
+        raise RuntimeError(f"ration {words} failed: {error}")
+
+    def drain(self) -> list[Any]:
+        """A node's share moves away and back, while another fault strikes."""
+        self.await_health()
+        node = self.chance.randrange(NODES)
+        self._insist("cluster", "drain", node + 1)
+        paused = self.pause()
+        self._last()
+        self._insist("cluster", "resume", node + 1)
+        self.await_health()
+        return [node, paused]
+
     def one_loses_vault(self) -> list[tuple[int, int]]:
         return self._cut([(self.chance.randrange(NODES), VAULT)])
 
@@ -138,12 +158,7 @@ class Faults:
         self._cut([(node, VAULT) for node in EVERY_NODE])
 
     def _restore(self, node: int, *groups: str) -> None:
-        words = ["restore", "--config", self.cluster.config(node), *groups, "--yes", "--wait", "2m"]
-        for _ in range(3):  # the manual says to repeat it
-            code, _, error = self.cluster.command(*words)
-            if not code:
-                break
-            self.session.note("failure", command="restore", error=error)
+        self._insist("restore", "--config", self.cluster.config(node), *groups, "--yes", "--wait", "2m")
         self.await_health()
 
     def restore_some(self) -> list[str]:
