@@ -59,7 +59,7 @@ func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *D
 	history, err := readHistory(path)
 	if err == nil {
 		isSettled := func(lost *lostPath) bool { return c.regain(lost, findsAllFiles) }
-		for open := lostPaths(c.FirstView(), decodeEntries(history), c.View().Forks.Common); len(open) > 0; {
+		for open := lostPaths(c.FirstView(), history, c.View().Forks.Common); len(open) > 0; {
 			if open = slices.DeleteFunc(open, isSettled); !c.sleep(pollInterval) {
 				return
 			}
@@ -72,9 +72,10 @@ func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *D
 }
 
 // lostPaths follows a lost history from a view. Up to the version common, the catalog has the same entries.
-func lostPaths(view *View, history []*catalogpb.Entry, common uint64) (paths []*lostPath) {
+func lostPaths(view *View, history [][]byte, common uint64) (paths []*lostPath) {
 	steps := map[uint32]map[rowsState]*catalogpb.Entry{}
-	for _, entry := range history {
+	for _, encoded := range history {
+		entry := decodeEntry(encoded)
 		next := view.replay(entry)
 		for _, before := range view.Datasets() {
 			switch after := next.DatasetByID(before.ID); {

@@ -13,7 +13,7 @@ import (
 type line struct {
 	t       *testing.T
 	view    *View
-	entries []*catalogpb.Entry
+	entries [][]byte
 }
 
 func (l *line) must(err error) {
@@ -30,7 +30,7 @@ func (l *line) commit(entry *catalogpb.Entry) {
 	entry.Release, entry.Version = uint32(ThisRelease), l.view.Version+1
 	next, err := l.view.Apply(entry)
 	l.must(err)
-	l.view, l.entries = next, append(l.entries, entry)
+	l.view, l.entries = next, append(l.entries, encode(entry))
 }
 
 func newLine(t *testing.T) *line {

@@ -108,16 +108,17 @@ func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
 	if err != nil {
 		return err
 	}
-	lost, kept := decodeEntries(history), decodeEntries(own)
-	other := c.FirstView()
-	for _, entry := range lost {
-		other = other.replay(entry)
+	alike := 0
+	for alike < min(len(history), len(own)) && bytes.Equal(idOf(history[alike]), idOf(own[alike])) {
+		alike++
 	}
-	for len(lost) > 0 && len(kept) > 0 && bytes.Equal(lost[0].Id, kept[0].Id) {
-		lost, kept = lost[1:], kept[1:]
-	}
+	lost, kept := decodeEntries(history[alike:]), decodeEntries(own[alike:])
 	if len(lost) == 0 {
 		return nil
+	}
+	other := c.FirstView()
+	for _, encoded := range history {
+		other = other.replay(decodeEntry(encoded))
 	}
 	common, name := lost[0].Version-1, lost[len(lost)-1].Id
 	lost = slices.DeleteFunc(lost, func(entry *catalogpb.Entry) bool {

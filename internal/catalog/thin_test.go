@@ -216,7 +216,7 @@ func TestThinEntriesOfALostHistoryAreRegained(t *testing.T) {
 		kept.apply(decodeEntry(entry))
 	}
 	kept.apply(&catalogpb.Entry{Change: &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: "so that the versions differ"}}})
-	path := lostPaths(c.FirstView(), decodeEntries(lost.allEntries(c)), 11)[0]
+	path := lostPaths(c.FirstView(), lost.allEntries(c), 11)[0]
 	for step := path.steps[kept.dataset().rowsState()]; step != nil; step = path.steps[kept.dataset().rowsState()] {
 		kept.apply(repetition(step, kept.dataset(), kept.view.Version))
 	}
