@@ -17,7 +17,7 @@ from its first load. That took 0.67 s after one year, and 3.5 s after three.
 
 A shard that has missed forgotten loads is sent only each day's first load, last load and last folds. It charged nothing under the others, so it needs none of them.
 
-`go test ./internal/catalog -run - -bench TwoHundred`, with five buckets, on a busy machine:
+`go test ./internal/catalog -run - -bench TwoHundred`, when it had five buckets and nothing was thinned, on a busy machine:
 
 | | 1 year | 10 years |
 |---|---|---|
@@ -49,7 +49,7 @@ A quarter of the rest decodes the entries. Most of the remainder copies pages fo
 
 ## What is not solved
 
-A start still replays every entry, and a member of the catalog's group does so twice. The file keeps each load's list of parcels, at about 60 bytes a bucket. With 40 buckets and three tables, ten years of nights would take about 6 GB. An audit export lists every load.
+A start still replays every entry, and a member of the catalog's group does so twice. The file kept each load's list of parcels, at about 60 bytes a bucket, until those were [thinned](thinning-the-catalog.md). An audit export lists every load.
 
 | Set aside | Why |
 |---|---|

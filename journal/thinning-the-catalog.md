@@ -49,3 +49,38 @@ So an update logs a **patch**: the new text, compressed by Zstandard with the pr
 
 The catalog already refuses an update unless it follows the revision that it was made against. A patch also has a checksum of its result, so on any other text it is refused.
 A lost update is repeated only on a state with the same text, byte for byte.
+
+## What it gains
+
+[The performance page](../docs/performance.md#ten-years-of-the-catalog) has ten years of loads, before and after. After one year a node's copy had 206 MB, and now has 21 MB. Its start went from 3.1 s of processor time to 1.3 s.
+"Before" is commit `5e6914a4` with the same benchmarks. The loads' figures come from thinning alone, and the schemas' from patches and two small changes:
+
+| 120 updates of 74,000 codes | Disk | Start, processor time | Memory |
+|---|---|---|---|
+| Before | 363 MB | 8.4 s | 988 MB |
+| Patches, and revisions that share the text of their codes | 1.5 MB | 8.8 s | Not measured |
+| The same, with two fewer scans of each JSON text | 1.5 MB | 5.2 s; 5.6 s | 185 MB |
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A snapshot of the view, in place of old entries | It alone bounds a start. But it needs a format for the whole view, and gives up part of the audit and of the repair after a rollback. |
+| Keep each list as a file in the store | Every reader of a load would first fetch its list, and a load would wait for one more durable write. |
+| Mark an entry as thin, and publish no view that needs one | This was my first plan. A node would then have two views, and a copy that damage had cut short would have none to start with. |
+| **Let a thin entry name an absent file** | A node that is behind already meets absent files, so no protocol and no reader changes. |
+
+I had expected to drop the tallies too. The totals of losses for each source and day are folded from them, so they stay.
+
+Of five planted bugs, the tests found four: thinning what is not shipped, loads or a checkpoint that a pin needs, and a thin load with no parcel.
+The fifth let a node that lacks a manifest delete segments. The test's node still kept them, as its newer manifests name them.
+
+## What is not solved
+
+- **The log still grows,** by about 250 bytes a load, and a start still replays it all. Sources that load three tables each night triple the figures. A member of the catalog's group has both a copy and a replica.
+  A profile of the start is flat: 22% decodes the entries, 27% adds the loads to their days, and 25% to their sources' totals. Only a saved view would gain much.
+- Each revision of a schema is parsed at every start, and a code list that it changed keeps 16 bytes a code in memory.
+- An audit export holds every record in memory, with each revision's whole schema. A restore and a salvage hold the whole thin log.
+- A migration's one entry lists the parcels of all earlier loads, and is never thinned.
