@@ -9,6 +9,7 @@ Settings come from the environment:
   HEALTH       for the cohort mix, a folder that `ration synth health` wrote with the days below
   EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
                shapes, charges, retries and the blocks' spend are always checked
+  REAL_CAP=1   gives the visits the cap (10, 1e-7), all unlocked, and so its delays; it needs EXACT=0
   WAIT=0s      that each job offers; with a wait, a job is sent once and never retried
   CLIENTS=0    if set, this many requests are kept open, and a workload's rate need only be above the peak
   SERVER       another build of ration to measure, on this checkout's data and traces
@@ -231,6 +232,8 @@ class Cluster:
         run(self.server, "synth", "--schema", path)
         schema = re.sub(r"(?m)^cap:.*", f"cap: {cap}", path.read_text())
         schema = re.sub(r"days_per_year: \d+", unit, schema)
+        if setting("REAL_CAP", 0):
+            schema = path.read_text().replace("paced", "immediate")
         path.write_text(schema.replace("name: visits", f"name: {name}"))
         self.command("dataset", "create", path)
         self.datasets.add(name)

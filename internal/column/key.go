@@ -138,10 +138,12 @@ func (s slots) allCells() []int32 {
 func appendDigit(cells, offsets []int32, radix int) []int32 {
 	longer := slices.Repeat([]int32{noCell}, (len(cells)-1)*radix+len(offsets))
 	for slot, cell := range cells {
+		if cell == noCell {
+			continue
+		}
+		row := longer[slot*radix:][:len(offsets)]
 		for value, offset := range offsets {
-			if cell != noCell && offset != noCell {
-				longer[slot*radix+value] = cell + offset
-			}
+			row[value] = (cell + offset) | offset>>31 // only noCell is negative
 		}
 	}
 	return longer

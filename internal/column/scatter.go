@@ -186,13 +186,17 @@ func (s *scatterCounter) collect(t *totals) {
 
 func (s *scatterCounter) flush(t *totals) {
 	s.collect(t)
-	counts := halfWords(t.words)
+	if s.onlyCounts() {
+		cells, counts := t.cells[Count][t.offset:], halfWords(t.words)[:len(s.cells)]
+		for slot, cell := range s.cells {
+			if cell != noCell {
+				cells[cell].Low += uint64(counts[slot])
+			}
+		}
+		return
+	}
 	for slot, cell := range s.cells {
-		switch {
-		case cell == noCell:
-		case s.onlyCounts():
-			t.cells[Count][t.offset+int(cell)].Low += uint64(counts[slot])
-		default:
+		if cell != noCell {
 			packed, squares := t.words[slot*s.entries], t.words[(slot+1)*s.entries-1]
 			t.creditAll(cell, packed>>s.packing.countShift, packed&(1<<s.packing.countShift-1), squares)
 		}

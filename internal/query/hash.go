@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"ration/internal/column"
 	"ration/internal/privacy"
@@ -81,8 +82,12 @@ func (p *Plan) noiseKey(seed privacy.Seed, scanned []byte, totals [][]privacy.In
 		}
 	}
 	for i := range p.trees {
-		for _, count := range exact.Cells(p.trees[i].measure) {
-			put(count.Low)
+		for counts := range slices.Chunk(exact.Cells(p.trees[i].measure), chunkBytes/8) { // there may be a million
+			hash.Write(text)
+			text = slices.Grow(text[:0], chunkBytes)[:8*len(counts)]
+			for at, count := range counts {
+				binary.LittleEndian.PutUint64(text[8*at:], count.Low)
+			}
 		}
 	}
 	hash.Write(text)
