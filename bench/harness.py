@@ -9,7 +9,8 @@ Settings come from the environment:
   HEALTH       for the cohort mix, a folder that `ration synth health` wrote with the days below
   EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
                shapes, charges, retries and the blocks' spend are always checked
-  REAL_CAP=1   gives the visits the cap (10, 1e-7), all unlocked, and so its delays; it needs EXACT=0
+  REAL_CAP=1   gives the visits the cap (10, 1e-7), all unlocked, and so its delays. It has room for
+               56,000 jobs of the traces, and needs EXACT=0
   WAIT=0s      that each job offers; with a wait, a job is sent once and never retried
   CLIENTS=0    if set, this many requests are kept open, and a workload's rate need only be above the peak
   SERVER       another build of ration to measure, on this checkout's data and traces
@@ -128,6 +129,7 @@ def write_trace(spec, seed=None):
             text = run(
                 *[ration(), "trace", workload, "--rate", rate, "--seconds", seconds, "--warmup", warmup],
                 *["--analysts", setting("ANALYSTS", 0), "--seed", seed or next(seeds), "--shape", shape],
+                *(["--rho", "1e-6"] if setting("REAL_CAP", 0) else []),
             )
             if elapsed:
                 for job in map(json.loads, text.splitlines()[1:]):
