@@ -66,7 +66,7 @@ func (l *loader) inParts(ctx context.Context, send func(ctx context.Context, day
 	memory := semaphore.NewWeighted(int64(flyingBytes))
 	uploads, running := errgroup.WithContext(ctx)
 	// A node drops an upload that comes too slowly, so a slow line must not be shared by many.
-	// They start one at a time, and each that is quick makes room for one more.
+	// They start one at a time, and each that is quick makes room for one more, and another for each doubling of that speed.
 	room := make(chan struct{}, parallelRequests())
 	room <- struct{}{}
 	widened := 1
@@ -93,7 +93,7 @@ func (l *loader) inParts(ctx context.Context, send func(ctx context.Context, day
 			mutex.Lock()
 			defer mutex.Unlock()
 			room <- struct{}{}
-			if widened < cap(room) && time.Since(began).Seconds() < max(1, float64(size)/quickBytesPerSecond) {
+			for quickness := max(1, float64(size)/quickBytesPerSecond) / time.Since(began).Seconds(); widened < cap(room) && quickness > 1; quickness /= 2 {
 				widened++
 				room <- struct{}{}
 			}
