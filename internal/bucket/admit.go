@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -34,25 +35,43 @@ type visitor struct {
 	marks           // what the load adds to the record
 }
 
+// A roll lists whom a load names in one run. It follows from the load and the erased patients alone.
+type roll struct {
+	entries   []entry // each with its patient's position among the visitors, in place of the patient
+	visitors  []visitor
+	everybody dayMask // the days that count against all patients
+}
+
+// callRoll makes a run's roll, in the memory of the last but one.
+func (a *applier) callRoll(sent []DayRows) *roll {
+	a.rolls[0], a.rolls[1] = a.rolls[1], cmp.Or(a.rolls[0], new(roll))
+	r := a.rolls[1]
+	if a.load.Kind != Delete {
+		r.listEntries(sent)
+		a.spare = slices.Grow(a.spare[:0], len(r.entries))
+		sortByPatient(r.entries, a.spare[:len(r.entries)], a.state.hashes)
+		r.listVisitors(a.state.erased, maskOfDay(sent[0].Day))
+	}
+	return r
+}
+
 // admit applies days_per_year to the load's rows of one run, and records the days that pass. It numbers new
 // patients. For each row of each day it returns the patient's number, or beyondDays, or ofErased.
-func (a *applier) admit(run day.Run, sent []DayRows) ([][]uint32, error) {
+func (a *applier) admit(run day.Run, sent []DayRows, r *roll) ([][]uint32, error) {
 	numbers := make([][]uint32, len(sent))
 	if a.load.Kind == Delete {
 		return numbers, nil
 	}
-	entries, everybody := a.listEntries(sent)
-	firstDay := maskOfDay(sent[0].Day)
-	visitors := a.listVisitors(entries, firstDay)
+	visitors, firstDay := r.visitors, maskOfDay(sent[0].Day)
 	a.state.numbers = a.state.numbers.assign(visitors, a.load.StatedPatients, newDraws(a.load.Table.Sizing(), a.load.Seed, a.state.hashes, a.steps))
 	a.steps++
-	if err := a.record.admit(run, visitors, everybody, a.load.Kind == Adopt); err != nil {
+	if err := a.record.admit(run, visitors, r.everybody, a.load.Kind == Adopt); err != nil {
 		return nil, err
 	}
 	for i := range numbers {
 		numbers[i] = make([]uint32, len(sent[i].Patients))
 	}
-	for _, e := range entries {
+	for _, e := range r.entries {
 		if e.row < 0 {
 			continue
 		}
@@ -70,14 +89,14 @@ func (a *applier) admit(run day.Run, sent []DayRows) ([][]uint32, error) {
 // noVisitor is the position of an erased patient.
 const noVisitor = math.MaxUint64
 
-// listVisitors returns the patients of sorted entries, apart from the erased. In each entry it replaces the patient by their position in that list.
-func (a *applier) listVisitors(entries []entry, firstDay dayMask) []visitor {
-	visitors := slices.Grow(a.visitors[:0], len(entries))
+// listVisitors leaves out the erased. The entries must be in order of patient.
+func (r *roll) listVisitors(erased erasedPatients, firstDay dayMask) {
+	entries, visitors := r.entries, slices.Grow(r.visitors[:0], len(r.entries))
 	var patient, position uint64
 	for i := range entries {
 		e := &entries[i]
 		if i == 0 || e.patient != patient {
-			if patient, position = e.patient, noVisitor; !a.state.erased.has(patient) {
+			if patient, position = e.patient, noVisitor; !erased.has(patient) {
 				position, visitors = uint64(len(visitors)), append(visitors, visitor{patient: patient})
 			}
 		}
@@ -93,17 +112,15 @@ func (a *applier) listVisitors(entries []entry, firstDay dayMask) []visitor {
 			v.wanted |= bit
 		}
 	}
-	a.visitors = visitors
-	return visitors
+	r.visitors = visitors
 }
 
-// listEntries returns a run's entries in order of patient, and the days that count against everybody.
-func (a *applier) listEntries(sent []DayRows) (entries []entry, everybody dayMask) {
+func (r *roll) listEntries(sent []DayRows) {
 	count := 0
 	for _, rows := range sent {
 		count += len(rows.Patients) + len(rows.Former) + len(rows.Doubted)
 	}
-	entries = slices.Grow(a.entries[:0], count)
+	entries, everybody := slices.Grow(r.entries[:0], count), dayMask(0)
 	for i, rows := range sent {
 		for row, patient := range rows.Patients {
 			entries = append(entries, entry{patient, int32(row), int32(i)})
@@ -119,7 +136,5 @@ func (a *applier) listEntries(sent []DayRows) (entries []entry, everybody dayMas
 			}
 		}
 	}
-	a.entries, a.spare = entries, slices.Grow(a.spare[:0], count)
-	sortByPatient(entries, a.spare[:len(entries)], a.state.hashes)
-	return entries, everybody
+	r.entries, r.everybody = entries, everybody
 }

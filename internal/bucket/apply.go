@@ -59,8 +59,8 @@ type applier struct {
 	steps   uint64  // calls of admit so far, each of which draws afresh
 
 	// Room that each run uses again:
-	entries, spare []entry
-	visitors       []visitor
+	rolls [2]*roll
+	spare []entry
 }
 
 // start makes the next State, as it is before the load's first run.
@@ -103,32 +103,49 @@ func (a *applier) apply(before *State) error {
 	return a.applyRuns()
 }
 
-// An admittedRun is a load's rows of one run, once days_per_year has been applied.
-type admittedRun struct {
+// A loadedRun is a load's rows of one run, on their way through applyRuns.
+type loadedRun struct {
 	run     day.Run
 	days    day.Range
 	sent    []DayRows
+	roll    *roll
 	numbers [][]uint32 // what admit returned
 	bound   uint32     // State.Numbers just after that
 }
 
-// applyRuns admits each run while it stores the one before. Admitting uses only the State's numbers and kept days, and storing only the rest.
+// applyRuns reads one run while it admits the one before, and stores the one before that. Reading changes nothing
+// of the State, admitting uses only its numbers and kept days, and storing only the rest. No run waits between two stages.
 func (a *applier) applyRuns() error {
-	admitted := make(chan admittedRun, 1)
+	read, admitted := make(chan loadedRun), make(chan loadedRun)
 	stages, ctx := errgroup.WithContext(context.Background())
+	passOn := func(to chan<- loadedRun, one loadedRun) error {
+		select {
+		case to <- one:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
 	stages.Go(func() error {
-		defer close(admitted)
+		defer close(read)
 		return a.eachRun(func(run day.Run, days day.Range, sent []DayRows) error {
-			numbers, err := a.admit(run, sent)
-			if err != nil {
+			for i := 0; i < len(sent) && a.tallies != nil; i++ {
+				a.chooser.describe(sent[i], &a.tallies[sent[i].Day-a.load.Days.First])
+			}
+			return passOn(read, loadedRun{run: run, days: days, sent: sent, roll: a.callRoll(sent)})
+		})
+	})
+	stages.Go(func() (err error) {
+		defer close(admitted)
+		for one := range read {
+			if one.numbers, err = a.admit(one.run, one.sent, one.roll); err != nil {
 				return err
 			}
-			select {
-			case admitted <- admittedRun{run, days, sent, numbers, a.state.Numbers()}:
-			case <-ctx.Done():
+			one.bound = a.state.Numbers()
+			if err := passOn(admitted, one); err != nil {
+				return err
 			}
-			return ctx.Err()
-		})
+		}
+		return nil
 	})
 	stages.Go(func() error {
 		for one := range admitted {
@@ -175,7 +192,7 @@ func (a *applier) noteKeys(_ day.Run, _ day.Range, sent []DayRows) error {
 	return nil
 }
 
-func (a *applier) storeRun(admitted admittedRun) error {
+func (a *applier) storeRun(admitted loadedRun) error {
 	run, days, sent, numbers := admitted.run, admitted.days, admitted.sent, admitted.numbers
 	if err := a.makeRoom(run); err != nil {
 		return err
@@ -190,7 +207,6 @@ func (a *applier) storeRun(admitted admittedRun) error {
 		tally := new(Tally)
 		if a.tallies != nil {
 			tally = &a.tallies[rows.Day-a.load.Days.First]
-			a.chooser.describe(rows, tally)
 			tally.WasLost = e.part.lost&maskOfDay(rows.Day) != 0
 		}
 		if bystanders.areStrangersTo(numbers[i]) {
@@ -248,5 +264,6 @@ func (a *applier) makeRoom(run day.Run) error {
 	if rows <= a.mostIdleRows {
 		return nil
 	}
+	a.mostIdleRows = 0 // the load is large, and its stages work best if each run costs the same
 	return a.state.unburdenParts(idle, a.files)
 }

@@ -189,6 +189,6 @@ func (a *applier) doubt(run day.Run, _ day.Range, sent []DayRows) error {
 		}
 	}
 	delete(a.state.unrecorded, run)
-	_, err := a.admit(run, sent)
+	_, err := a.admit(run, sent, a.callRoll(sent))
 	return err
 }

@@ -1,7 +1,9 @@
 package bucket
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"ration/internal/column"
@@ -9,8 +11,8 @@ import (
 	"ration/internal/schema"
 )
 
-// parcelFormat holds a ParcelHeader, and the code of NULL in each column. Then each day has its
-// number, its column.Rows, its keys and its former patients.
+// parcelFormat holds a ParcelHeader, and the code of NULL in each column. Then each day has its number, and the length of the
+// rest: lists of its patients, keys, former and doubted patients, its number of columns, what appendPacked makes of each, and packedSlack.
 const parcelFormat = 1
 
 // A ParcelHeader says whose rows a parcel may hold.
@@ -37,15 +39,31 @@ func EncodeParcel(table *schema.Schema, header ParcelHeader, days []DayRows) ([]
 	data := appendUint64s(appendUint32s(nil, parcelFormat), header.Load, header.Hashes.First, header.Hashes.Last)
 	data = appendUint32s(data, uint32(header.Table), uint32(header.Days.First), uint32(header.Days.Last), uint32(len(table.Columns)))
 	data = appendUint32s(data, nullCodes(table)...)
-	pieces := [][]byte{data}
+	size := 0
 	for _, one := range days {
-		rows, err := one.MarshalBinary()
-		if err != nil {
-			return nil, err
+		size += 64 + 8*(len(one.Patients)+len(one.Keys)+len(one.Former)+len(one.Doubted))
+		for c := range min(len(one.Codes), len(table.Columns)) {
+			size += 2 + len(one.Patients)*bits.Len32(table.Columns[c].Null())/8
 		}
-		pieces = append(pieces, appendUint32s(nil, uint32(one.Day), uint32(len(rows))), rows, appendList(appendList(nil, one.Keys), one.Former))
 	}
-	return slices.Concat(pieces...), nil
+	data = slices.Grow(data, size)
+	for _, one := range days {
+		data = appendUint32s(data, uint32(one.Day), 0)
+		start := len(data)
+		for _, list := range [...][]uint64{one.Patients, one.Keys, one.Former, one.Doubted} {
+			data = appendList(data, list)
+		}
+		data = appendUint32s(data, uint32(len(one.Codes)))
+		for c, codes := range one.Codes {
+			if len(codes) != len(one.Patients) {
+				return nil, fmt.Errorf("column %d has %d codes for %d rows", c+1, len(codes), len(one.Patients))
+			}
+			data = appendPacked(data, codes)
+		}
+		data = append(data, make([]byte, packedSlack)...)
+		binary.LittleEndian.PutUint32(data[start-4:], uint32(len(data)-start))
+	}
+	return data, nil
 }
 
 func nullCodes(table *schema.Schema) []uint32 {
@@ -98,10 +116,7 @@ func (p *parcel) eachDay(wanted day.Range, visit func(DayRows) error) error {
 	d, earliest := p.body, p.Days.First
 	for len(d.rest) > 0 {
 		one := DayRows{Day: day.Day(d.uint32()), isListed: true}
-		rows := d.bytes(int(d.uint32()))
-		lists := d
-		d.bytes(8 * int(d.uint32()))
-		d.bytes(8 * int(d.uint32()))
+		rows := decoder{what: d.what, rest: d.bytes(int(d.uint32()))}
 		if !d.require(earliest <= one.Day && one.Day <= p.Days.Last) {
 			break
 		}
@@ -109,11 +124,7 @@ func (p *parcel) eachDay(wanted day.Range, visit func(DayRows) error) error {
 		if !wanted.Contains(one.Day) {
 			continue
 		}
-		if err := one.UnmarshalBinary(rows); err != nil {
-			return err
-		}
-		one.Keys, one.Former = lists.list(), lists.list()
-		if err := p.numberValues(one); err != nil {
+		if err := p.decodeDay(&rows, &one); err != nil {
 			return err
 		}
 		if err := visit(one); err != nil {
@@ -123,19 +134,20 @@ func (p *parcel) eachDay(wanted day.Range, visit func(DayRows) error) error {
 	return d.finish()
 }
 
-func (p *parcel) numberValues(rows DayRows) error {
-	if len(rows.Patients)+len(rows.Keys) == 0 {
-		return nil
-	}
-	if len(rows.Codes) != len(p.nulls) || rows.Keys != nil && len(rows.Keys) != len(rows.Patients) {
+func (p *parcel) decodeDay(d *decoder, rows *DayRows) error {
+	rows.Patients, rows.Keys, rows.Former, rows.Doubted = d.list(), d.list(), d.list(), d.list()
+	count, columns := len(rows.Patients), int(d.uint32())
+	if columns > len(p.nulls) || count > 0 && columns < len(p.nulls) || rows.Keys != nil && len(rows.Keys) != count {
 		return fmt.Errorf("the parcel's rows of %s lack columns or keys", rows.Day)
 	}
-	for c, codes := range rows.Codes {
-		if !toValues(codes, p.nulls[c]) {
+	rows.Codes = make([][]uint32, columns)
+	for c := range rows.Codes {
+		if rows.Codes[c] = d.packed(count); !toValues(rows.Codes[c], p.nulls[c]) {
 			return fmt.Errorf("column %d of the parcel holds a code outside its declared values", c+1)
 		}
 	}
-	return nil
+	d.bytes(packedSlack)
+	return d.finish()
 }
 
 // toValues turns codes into value numbers. It reports whether all of them were declared.
