@@ -39,3 +39,10 @@ A count's slot takes 4 bytes, and a table of over 4,096 slots has one copy. So t
 
 **The rule.** On segments, a scan's tables are warm if they take at most 256 KB in all. They are then read every four tiles, as before, so a row finds its slot in the core's cache and pays 5 ns.
 Day blocks keep their prices, which stored jobs rest on.
+
+## A fold's totals share a line
+
+Each total of a fold had its own array of 8 bytes for each patient. Four totals were four misses of the cache for a row, and were priced as four.
+
+**The rule.** A patient's totals lie side by side, in 4 bytes each if their range allows, and in whole lines or an even part of one. A patient-day pays for one read of the shared cache for each line.
+The other totals of a line are updated for the same chunk of at most 8,192 rows, so they find it in the core's cache, and pay 5 ns. The arrays are no larger than before, and are still written just before the rows are read.
