@@ -51,7 +51,7 @@ func (a *arena[Item]) take(count int) []Item {
 func (a *arena[Item]) emptied() arena[Item] {
 	const fewSlabs = 3
 	kept := slices.Clone(a.slabs[:min(max(a.slab+1, fewSlabs), len(a.slabs))])
-	return arena[Item]{pacer: a.pacer, slabs: slices.DeleteFunc(kept, func(slab []Item) bool { return len(slab) > 4*slabItems })}
+	return arena[Item]{pacer: a.pacer, slabs: slices.DeleteFunc(kept, func(slab []Item) bool { return len(slab) > 16*slabItems })}
 }
 
 func (a *arena[Item]) filled(count int, item Item) []Item {

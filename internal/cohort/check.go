@@ -151,10 +151,7 @@ func placeBytes(readings []*Reading) int64 {
 	bytes := 1 + 2*len(readings) // a set of several readings needs flags of its own
 	for _, r := range readings {
 		for _, f := range r.folds {
-			bytes += int(truth(f.filtered))
-			for _, part := range f.parts {
-				bytes += int(choose(part.arg.of != nil, 8, 4*truth(part.function == Count)))
-			}
+			bytes += int(truth(f.filtered)) + 4*f.stride
 		}
 	}
 	return int64(bytes)

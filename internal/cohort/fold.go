@@ -1,7 +1,9 @@
 package cohort
 
 import (
+	"math/bits"
 	"slices"
+	"unsafe"
 
 	"ration/internal/column"
 )
@@ -14,19 +16,23 @@ type fold struct {
 	rows     *step // yields the rows of the worker's chunk, in no order
 	filtered bool  // whether those may be fewer than the reading's
 	parts    []foldPart
+	stride   int // the words of a patient's totals
 }
 
 type foldPart struct {
 	facts
 	function Function
 	arg      value // the zero value, if the count of the rows is all that the function needs
+	word     int   // of its total, among a patient's
 }
+
+// hasTotal is false if the part needs only to know whether the patient has a row.
+func (part *foldPart) hasTotal() bool { return part.arg.of != nil || part.function == Count }
 
 // foldState has a place for each patient of the bucket.
 type foldState struct {
-	seen   []uint8  // 1 if the patient has a row
-	counts []uint32 // of their rows; nil unless a part needs it
-	parts  []vector
+	seen   []uint8 // 1 if the patient has a row
+	totals []uint32
 }
 
 // canFold reports whether a node is a Read under any Filters and Projects, and the aggregates can take one row at a time.
@@ -48,16 +54,17 @@ func (c *compiler) fold(n *Node, list []Aggregate, neverEmpty bool) *fold {
 		if a.Value != nil || a.Function > Count {
 			part.arg = c.value(a.Value, f.rows.shape)
 			arg = part.arg.facts
-			c.time(f.reading.days(), c.stateTime(1))
-			c.time(f.rows.rows, 2*loopTime)
 		}
-		if a.Function == Count && a.Value == nil {
-			c.time(f.reading.days(), c.stateTime(1))
+		if part.hasTotal() {
+			c.time(f.reading.days(), ownCacheTime)
 			c.time(f.rows.rows, 2*loopTime)
 		}
 		part.facts = c.aggregateFacts(a.Function, arg, layout{longest: f.rows.rows.total, neverEmpty: neverEmpty})
 		f.parts = append(f.parts, part)
 	}
+	f.stride = layOut(f.parts)
+	lines := int64((f.stride + lineWords - 1) / lineWords)
+	c.time(f.reading.days(), c.stateTime(lines)-lines*ownCacheTime)
 	if f.filtered {
 		c.time(f.reading.days(), c.stateTime(1))
 		c.time(f.rows.rows, 2*loopTime)
@@ -99,16 +106,10 @@ func (c *compiler) chunkStep(f *fold, n *Node) *step {
 }
 
 func (f *fold) start(w *worker) {
-	state := foldState{seen: w.seen[f.reading.index], parts: make([]vector, len(f.parts))}
+	state := foldState{seen: w.seen[f.reading.index], totals: w.state.positions.zeros(f.stride*len(w.wanted) + lineWords)}
+	state.totals = state.totals[-uintptr(unsafe.Pointer(&state.totals[0]))/4%lineWords:] // so that they start with a line
 	if f.filtered {
 		state.seen = w.state.flags.zeros(len(w.wanted))
-	}
-	for i, part := range f.parts {
-		if part.arg.of != nil {
-			state.parts[i] = w.state.values.filled(len(w.wanted), choose(part.function <= Count, 0, Null))
-		} else if part.function == Count && state.counts == nil {
-			state.counts = w.state.positions.zeros(len(w.wanted))
-		}
 	}
 	w.folded[f.index] = state
 }
@@ -119,47 +120,23 @@ func markSeen(seen []uint8, patients []uint32) {
 	}
 }
 
-func countRows(counts, patients []uint32) {
-	for _, patient := range patients {
-		counts[patient]++
-	}
-}
-
 // add takes in the worker's chunk.
 func (f *fold) add(w *worker) {
 	r, state := f.rows.run(w), w.folded[f.index]
 	if f.filtered {
 		markSeen(state.seen, r.patients)
 	}
-	if state.counts != nil {
-		countRows(state.counts, r.patients)
-	}
-	for i, part := range f.parts {
+	for i := range f.parts {
+		part, values := &f.parts[i], vector(nil)
 		if part.arg.of != nil {
-			accumulate(part.function, state.parts[i], r.patients, part.arg.of(&w.memory, r))
+			values = part.arg.of(&w.memory, r)
 		}
-	}
-}
-
-func accumulate(function Function, totals vector, patients []uint32, v vector) {
-	v = v[:len(patients)]
-	switch function {
-	case Min:
-		for i, patient := range patients {
-			totals[patient] = -max(-totals[patient], -v[i])
-		}
-	case Max:
-		for i, patient := range patients {
-			totals[patient] = max(totals[patient], v[i])
-		}
-	case Sum:
-		for i, patient := range patients {
-			x, y := totals[patient], v[i]
-			totals[patient] = choose(min(x, y) == Null, max(x, y), x+y)
-		}
-	default:
-		for i, patient := range patients {
-			totals[patient] += truth(v[i] != Null)
+		switch words := state.totals[part.word:]; {
+		case !part.hasTotal():
+		case part.isWide():
+			accumulate(part, places[int64]{words, uint(f.stride)}, r.patients, values)
+		default:
+			accumulate(part, places[int32]{words, uint(f.stride)}, r.patients, values)
 		}
 	}
 }
@@ -167,23 +144,22 @@ func accumulate(function Function, totals vector, patients []uint32, v vector) {
 // results returns the aggregates of some of the shelf's patients.
 func (f *fold) results(w *worker, patients []uint32) []vector {
 	state, results := w.folded[f.index], make([]vector, len(f.parts))
-	for i, part := range f.parts {
-		switch results[i] = w.values.take(len(patients)); {
-		case part.arg.of != nil:
-			fetch(results[i], state.parts[i][w.firstPatient:], patients, part.most)
-		case part.function == Count:
-			fetch(results[i], state.counts[w.firstPatient:], patients, part.most)
+	for i := range f.parts {
+		part, out := &f.parts[i], w.values.take(len(patients))
+		switch words := state.totals[w.firstPatient*f.stride+part.word:]; {
+		case !part.hasTotal():
+			seen := state.seen[w.firstPatient:]
+			for row, patient := range patients {
+				out[row] = int64(seen[patient])
+			}
+		case part.isWide():
+			fetch(out, part, places[int64]{words, uint(f.stride)}, patients)
 		default:
-			fetch(results[i], state.seen[w.firstPatient:], patients, part.most)
+			fetch(out, part, places[int32]{words, uint(f.stride)}, patients)
 		}
+		results[i] = out
 	}
 	return results
-}
-
-func fetch[State uint8 | uint32 | int64](out vector, states []State, patients []uint32, most int64) {
-	for row, patient := range patients {
-		out[row] = min(int64(states[patient]), most)
-	}
 }
 
 func (c *compiler) priceResults(f *fold, rows amount) []facts {
@@ -195,14 +171,36 @@ func (c *compiler) foldedGroup(n *Node) *step {
 	f := c.fold(n.Inputs[0], n.Aggregates, true)
 	c.loops(once, 1)
 	return &step{shape{once, c.priceResults(f, once)}, f.rows.needs, func(w *worker) relation {
-		patients, count := w.positions.take(w.to-w.from), uint32(0)
-		seen, wanted := w.folded[f.index].seen[w.firstPatient:], w.wanted[w.firstPatient:]
-		for patient := w.from; patient < w.to; patient++ {
-			patients[count] = uint32(patient)
-			count += uint32(seen[patient] & wanted[patient])
-		}
-		return relation{patients[:count], f.results(w, patients[:count])}
+		patients := w.wantedAmong(w.folded[f.index].seen)
+		return relation{patients, f.results(w, patients)}
 	}}
+}
+
+// flagPositions lists the positions of each byte's set bits, two in a word.
+var flagPositions = func() (table [256][4]uint64) {
+	for flags := range table {
+		for rest, at := uint8(flags), 0; rest != 0; rest, at = rest&(rest-1), at+1 {
+			table[flags][at/2] |= uint64(bits.TrailingZeros8(rest)) << (at % 2 * 32)
+		}
+	}
+	return table
+}()
+
+// wantedAmong lists the batch's patients who are wanted and have a flag. It takes eight at a time, with no branch.
+func (w *worker) wantedAmong(flags []uint8) []uint32 {
+	const gatherFlags, eightMore = 0x0102040810204080, 8<<32 | 8
+	first, end := w.from/8, (w.to+7)/8
+	patients, count, base := w.positions.take(8*(end-first)), 0, uint64(first)*eightMore
+	wanted := asWords(w.wanted[w.firstPatient:])[first:end]
+	for at, word := range asWords(flags[w.firstPatient:])[first:end] {
+		found := word & wanted[at] * gatherFlags >> 56
+		out, positions := (*[4]uint64)(unsafe.Pointer((*[8]uint32)(patients[count:]))), &flagPositions[found]
+		out[0], out[1], out[2], out[3] = base+positions[0], base+positions[1], base+positions[2], base+positions[3]
+		count, base = count+bits.OnesCount64(found), base+eightMore
+	}
+	from, _ := slices.BinarySearch(patients[:count], uint32(w.from))
+	to, _ := slices.BinarySearch(patients[:count], uint32(w.to))
+	return patients[from:to]
 }
 
 func (c *compiler) foldedAttach(left *step, right *Node, list []Aggregate) (*step, [][]*Reading) {

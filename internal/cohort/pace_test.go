@@ -73,7 +73,7 @@ func TestTheShiftPaysForAFirstRowWhateverDaysThePatientHas(t *testing.T) {
 func TestTooManyTotalsForEachPatientAreRefused(t *testing.T) {
 	t.Parallel()
 	p := methodPrograms()["fold"]
-	for i := range int64(40) {
+	for i := range int64(50) {
 		p.Root.Aggregates = append(p.Root.Aggregates, Aggregate{Function: Max, Value: Apply(Add, At(1), Number(i))})
 	}
 	if _, err := Check(eventTables(2), p); !errors.Is(err, ErrTooLarge) {

@@ -49,7 +49,8 @@ func accessTime(tableBytes int64) int64 {
 	}
 }
 
-const sharedCacheTime = 15
+// ownCacheTime is for a line that a loop over the same rows has just fetched.
+const sharedCacheTime, ownCacheTime = 15, 5
 
 // MostNumbers returns how many patients' numbers a bucket may have before it is cut in two. Small buckets keep a patient's state
 // in the cache, and make plain scans slower. So they are for datasets of several tables, whose questions mostly follow patients.
