@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"ration/internal/column"
@@ -44,8 +45,23 @@ type section struct {
 	runs           int // of each day, if it holds their starts
 }
 
+// described has some periods that were laid out lately, by the hashes of what decides their orders and index.
+var described [64]atomic.Pointer[column.Period]
+
+// describe gives a period its orders and index. Like periods share those and their shape, so that a scan finds them in the cache.
+func describe(p *column.Period) {
+	planes, days := column.PatientPlanes(p.Patients), p.Days.Len()
+	slot := &described[checksum(fmt.Append(nil, p.Shape, planes, days))%uint32(len(described))]
+	like := slot.Load()
+	if like == nil || !slices.Equal(like.Shape, p.Shape) || column.PatientPlanes(like.Patients) != planes || like.Days.Len() != days {
+		like = &column.Period{Shape: p.Shape, Orders: p.Shape.Orders(), Index: column.IndexOf(p), Days: p.Days, Patients: p.Patients}
+		slot.Store(like)
+	}
+	p.Shape, p.Orders, p.Index = like.Shape, like.Orders, like.Index
+}
+
 func layOut(h *Header, period column.Period, widths [labels]int, spareRange uint16) *contents {
-	period.Orders, period.Index = period.Shape.Orders(), column.IndexOf(&period)
+	describe(&period)
 	c := &contents{period: period, widths: widths, spareRange: spareRange}
 	add := func(s section) *section {
 		s.length = wholePages(s.length + s.planes*s.stride)
