@@ -7,6 +7,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/query/expr"
+	"ration/internal/query/memo"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -75,18 +76,21 @@ func (l *lowering) decoded(code *cohort.Expr, declared *schema.Column) value {
 	case schema.ID:
 		return value{code, encoding{role: tree.ID, scale: 1}}
 	case schema.Category:
-		return value{code, encoding{scale: 1, texts: l.dictionaryOf(declared.Values)}}
+		return value{code, encoding{scale: 1, texts: l.dictionaryOf(declared)}}
 	}
 	return value{plus(code, cohort.Number(declared.Min)), encoding{scale: expr.PowerOfTen(declared.Places)}}
 }
 
+var hasSortedValues = memo.Of(func(c *schema.Column) bool { return slices.IsSorted(c.Values) })
+
 // dictionaryOf returns one dictionary for all columns with the same list, so that their codes are compared as they are.
-func (l *lowering) dictionaryOf(list []string) *dictionary {
+func (l *lowering) dictionaryOf(c *schema.Column) *dictionary {
+	list := c.Values
 	i := slices.IndexFunc(l.dictionaries, func(d *dictionary) bool {
 		return len(d.list) == len(list) && (&d.list[0] == &list[0] || slices.Equal(d.list, list))
 	})
 	if i < 0 {
-		i, l.dictionaries = len(l.dictionaries), append(l.dictionaries, newDictionary(list))
+		i, l.dictionaries = len(l.dictionaries), append(l.dictionaries, &dictionary{list: list, isSorted: hasSortedValues(c)})
 	}
 	return l.dictionaries[i]
 }
@@ -146,7 +150,7 @@ func (l *lowering) noteUndeclared(condition *tree.Expr) {
 		if c == nil || c.Of.Op != tree.Table || c.Role != tree.Plain || c.Variable.Type != expr.Text {
 			return
 		}
-		texts := l.dictionaryOf(c.Of.Table.Columns[c.Position-tree.FirstDeclared].Values)
+		texts := l.dictionaryOf(&c.Of.Table.Columns[c.Position-tree.FirstDeclared])
 		for _, item := range part.Args[1:] {
 			if _, found := texts.find(item.Text); item.Kind == syntax.String && !found {
 				l.note("%.40q is not a declared value of %s, so no row has it.", item.Text, c.Name)

@@ -46,10 +46,6 @@ type dictionary struct {
 	positions map[string]int // made on first use, and only if the list is not sorted
 }
 
-func newDictionary(list []string) *dictionary {
-	return &dictionary{list: list, isSorted: slices.IsSorted(list)}
-}
-
 func sortedDictionary(texts []string) *dictionary {
 	slices.Sort(texts)
 	return &dictionary{list: slices.Compact(texts), isSorted: true}
