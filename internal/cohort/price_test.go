@@ -2,6 +2,7 @@ package cohort
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -157,8 +158,15 @@ func TestWhatCouldOverflowIsRefused(t *testing.T) {
 // BenchmarkWorstPatient reports what a patient with every row that the limits allow adds to the time for each
 // of their days, beside the Shift that jobs pay for.
 func BenchmarkWorstPatient(b *testing.B) {
-	for _, rowsPerDay := range []int{2, 16} {
-		tables, programs := eventTables(rowsPerDay), methodPrograms()
+	for _, c := range []struct {
+		rowsPerDay int
+		indexed    bool
+	}{{2, false}, {16, false}, {2, true}, {16, true}} {
+		rowsPerDay, tables, programs := c.rowsPerDay, eventTables(c.rowsPerDay), methodPrograms()
+		if c.indexed {
+			tables[0].Columns[0] = schema.Column{Type: schema.Category, Values: make([]string, 600_000)}
+			programs["read"].Root.Stored = column.In(0, column.Span{Last: 73_999}) // all programs share that node
+		}
 		without, _ := busyPatients(b, tables[0], 0)
 		with, _ := busyPatients(b, tables[0], 8) // one would let the processor learn all their branches
 		if rowsPerDay > 2 {
@@ -166,7 +174,7 @@ func BenchmarkWorstPatient(b *testing.B) {
 			delete(programs, "near pairs")
 		}
 		for _, name := range slices.Sorted(maps.Keys(programs)) {
-			b.Run(name, func(b *testing.B) {
+			b.Run(fmt.Sprintf("%s/rows=%d/indexed=%t", name, rowsPerDay, c.indexed), func(b *testing.B) {
 				checked, added := mustCheck(b, tables, programs[name]), []time.Duration(nil)
 				took := func(bucket Bucket) time.Duration {
 					start := time.Now()
