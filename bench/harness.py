@@ -7,6 +7,8 @@ Settings come from the environment:
   SEED         of the traces; a new one each time by default
   VISITS       a file that `ration synth` wrote with these ROWS and seed 1
   HEALTH       for the cohort mix, a folder that `ration synth health` wrote with the days below
+  HEALTH_CAP   of that dataset, such as "{epsilon: 10, delta: 1.0e-7}"; a huge one by default
+  RHO=0.001    that each job offers
   EXACT=1      0 skips comparing each value with the exact one, which takes longer than the replay;
                shapes, charges, retries and the blocks' spend are always checked
   REAL_CAP=1   gives the visits the cap (10, 1e-7), all unlocked, and so its delays. It has room for
@@ -127,7 +129,8 @@ def write_trace(spec, seed=None):
             workload, _, shape = workload.partition("/")
             warmup = 0 if elapsed else WARMUP_SECONDS
             text = run(
-                *[ration(), "trace", workload, "--rate", rate, "--seconds", seconds, "--warmup", warmup],
+                *[ration(), "trace", workload, "--rho", setting("RHO", 0.001)],
+                *["--rate", rate, "--seconds", seconds, "--warmup", warmup],
                 *["--analysts", setting("ANALYSTS", 0), "--seed", seed or next(seeds), "--shape", shape],
                 *(["--rho", "1e-6"] if setting("REAL_CAP", 0) else []),
             )
@@ -261,7 +264,7 @@ class Cluster:
         return seconds, usage.ru_maxrss * 1024 / 1e6
 
     def create_health(self, more_schema=""):
-        """Creates the cohort mix's dataset under a huge cap."""
+        """Creates the cohort mix's dataset, by default under a huge cap."""
         run(
             self.server,
             "synth",
@@ -275,8 +278,8 @@ class Cluster:
             "--out",
             self.folder / "health",
         )
-        path = self.folder / "health/health.yaml"
-        path.write_text(re.sub(r"(?m)^cap:.*", "cap: {rho: 1000000}", path.read_text()) + more_schema)
+        path, cap = self.folder / "health/health.yaml", setting("HEALTH_CAP", "{rho: 1000000}")
+        path.write_text(re.sub(r"(?m)^cap:.*", f"cap: {cap}", path.read_text()) + more_schema)
         self.command("dataset", "create", path)
         self.datasets.add("health")
 
