@@ -22,7 +22,7 @@ func (l *leader) claimID(a *attempt, job *pb.Job) {
 	// They are chosen now, since one that catches the index up later may do so after this claim.
 	others := l.shardsAfter(index, func(shard int) bool {
 		link := &l.links[shard]
-		return shard != l.index && l.reachable(shard) && (!link.told || slices.Contains(link.lacking, uint32(index)))
+		return shard != l.index && (!link.told || slices.Contains(link.lacking, uint32(index))) && l.reachable(shard)
 	})
 	if job.Indexing == pb.Indexing_INDEXING_HERE && len(others) == 0 {
 		return // its own entry claims it

@@ -75,12 +75,14 @@ func mixJob(number int, anywhere bool) *pb.Job {
 	request := append(day.Day(last-width+1).Append([]byte(`{"from":"`)), mixQueries[query].text...)
 	request = append(day.Day(last).Append(request), `"}`...)
 	fingerprint := sha256.Sum256(request)
+	whole, scales := sha256.Sum256(fingerprint[:]), &pb.Scales{Gaussian: []float64{22.411162870808845}}
 	return &pb.Job{
 		Id:          "k3f9x2-a" + strconv.Itoa(int(analyst)) + "-179922097401-" + strconv.Itoa(number),
 		DataVersion: 1, DataHistory: 0x9e3779b97f4a7c15, Sampler: 2, PatienceMillis: 86_400_000,
 		Claim:   &pb.Claim{Dataset: 1, Analyst: analyst, First: last - width + 1, Last: last, Cost: 1e10},
 		Request: request, Noise: []byte(`[{"mechanism":"discrete_gaussian","scale":22.411162870808845,"sensitivity":1}]`),
 		Plan: mixQueries[query].plan[:16], Fingerprint: fingerprint[:], NoiseSize: 22.411162870808845,
+		Scales: scales, Whole: &pb.Search{Fingerprints: [][]byte{whole[:]}, Limits: scales},
 	}
 }
 

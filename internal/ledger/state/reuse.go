@@ -13,15 +13,10 @@ import (
 )
 
 const (
-	// maxKnownSources and maxKnownScales, of each of those, bound shard.knownSources to about 30 MB.
-	maxKnownSources, maxKnownScales = 1 << 16, 32
 	// maxPassedOver bounds the list of a question's releases, which each charge for that question may rewrite.
 	maxPassedOver = 63
 	questionBytes = 24
 )
-
-// sourceName is a source's key, padded. Users count from 1, so the padding names none.
-type sourceName [1 + questionBytes + 4]byte
 
 // accuracy is what a job asks of a release, or what one gives.
 type accuracy struct {
@@ -257,20 +252,16 @@ func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, his
 // offerUnder makes a release the newest source of a key, in place of all that are no better. It leaves
 // out one that is no better than the newest, unless the job paid because it could not read its source.
 func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
-	var name sourceName
-	copy(name[:], key)
-	if known := s.knownSources[name]; known.noiseSize > 0 && !unreadable && s.satisfies(known, offered) {
+	if s.offers.repeats(key, offered) && !unreadable && s.satisfies(offered, offered) {
 		return
 	}
 	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Scales: offered.scales, DataHistory: history}
 	earlier := s.sourcesUnder(key)
-	s.noteKnown(name, offered)
 	if earlier == nil {
 		s.records.archive.Add(key, pb.Encode(source))
 		return
 	}
 	if newest := s.accuracyOfSource(earlier[len(earlier)-1], offered); !unreadable && s.satisfies(newest, offered) {
-		s.noteKnown(name, newest)
 		return
 	}
 	if s.format >= FormatV3 {
@@ -280,16 +271,4 @@ func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history ui
 		source.PassedOver = source.PassedOver[1:]
 	}
 	s.store.Set(key, pb.Encode(source))
-}
-
-// noteKnown remembers the accuracy of a key's newest source, to spare the next charge a read.
-func (s *Shard) noteKnown(name sourceName, newest accuracy) {
-	if len(s.knownSources) == maxKnownSources {
-		clear(s.knownSources)
-	}
-	if len(newest.scales.GetGaussian())+len(newest.scales.GetLaplace()) > maxKnownScales {
-		delete(s.knownSources, name)
-	} else {
-		s.knownSources[name] = newest
-	}
 }

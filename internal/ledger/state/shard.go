@@ -40,8 +40,7 @@ type Shard struct {
 	oldUntold      [][]byte               // as in the Header
 	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
 	forwards       map[string]*pb.Forward // by key
-	// knownSources has, by key, accuracies that the best Source has at least.
-	knownSources map[sourceName]accuracy
+	offers         offers
 
 	allowance *pb.Allowance // nil with no vault
 	edition   uint64        // see pb.Ceilings
@@ -92,7 +91,7 @@ type Result struct {
 func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s := &Shard{
 		index: index, shards: shards, store: store, format: FormatV1, revocations: openRevocations(store),
-		datasets: map[uint32]*Dataset{}, holds: map[pb.AttemptID]*pb.Hold{}, unlisted: map[int]int{}, knownSources: map[sourceName]accuracy{},
+		datasets: map[uint32]*Dataset{}, holds: map[pb.AttemptID]*pb.Hold{}, unlisted: map[int]int{}, offers: offers{},
 		outcomes: newOutcomes(store), waiting: openWaitingJobs(store),
 		forwards: openForwards(store), records: openRecords(store, random),
 	}

@@ -109,7 +109,7 @@ func (db *DB) Open(id uint64) (core.Store, *pb.SnapshotMetadata, error) {
 	case !errors.Is(err, pebble.ErrNotFound):
 		return nil, nil, classify(err)
 	}
-	s := &Store{db: db, id: id, key: prefix(id, tagPair), recent: overlay{}}
+	s := &Store{db: db, id: id, key: prefix(id, tagPair), recent: newOverlay()}
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
 	db.open[id], db.committed[id] = s, at.GetIndex()

@@ -201,7 +201,7 @@ func TestBlocksAreCachedOnceMemtablesHaveGrown(t *testing.T) {
 	if _, err := db.Flush(nil); err != nil {
 		t.Fatal(err)
 	}
-	if got := (&Store{db: db, key: key}).Get(nil); len(got) != len(value) {
+	if got := (&Store{recent: newOverlay(), db: db, key: key}).Get(nil); len(got) != len(value) {
 		t.Fatalf("read %d bytes of %d", len(got), len(value))
 	}
 	if cached := db.pebble.Metrics().BlockCache.Size; cached == 0 {

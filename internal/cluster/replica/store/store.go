@@ -6,9 +6,11 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -17,7 +19,13 @@ import (
 )
 
 // An overlay holds writes that Pebble may not have. A nil value is a deletion.
-type overlay map[string][]byte
+// It is sorted, since a short Range must not cost a pass over all of them.
+type overlay = btreemap.BTreeMap[string, []byte]
+
+func newOverlay() *overlay {
+	const degree = 16
+	return btreemap.New[string, []byte](degree, strings.Compare)
+}
 
 // Store is one machine's state: its recent writes, over those being committed,
 // over Pebble. A key that is written many times between two checkpoints reaches
@@ -27,7 +35,7 @@ type Store struct {
 	id  uint64
 	key []byte // the store's prefix, with room to build a key after it
 
-	recent      overlay
+	recent      *overlay
 	recentBytes int
 	frozen      atomic.Pointer[overlay] // not nil during a commit, and never changed
 	committing  sync.WaitGroup
@@ -62,11 +70,11 @@ func (s *Store) Get(key []byte) []byte {
 	if found, hash := s.found.Load(), hashKey(key); found != nil && !s.written.mayHave(hash) && !found.mayHave(hash) {
 		return nil
 	}
-	if value, ok := s.recent[string(key)]; ok {
+	if _, value, ok := s.recent.Get(string(key)); ok {
 		return value
 	}
 	if frozen := s.frozen.Load(); frozen != nil {
-		if value, ok := (*frozen)[string(key)]; ok {
+		if _, value, ok := frozen.Get(string(key)); ok {
 			return value
 		}
 	}
@@ -89,7 +97,7 @@ func check(err error) {
 }
 
 func (s *Store) Set(key, value []byte) {
-	s.recent[string(key)] = value
+	s.recent.ReplaceOrInsert(string(key), value)
 	s.recentBytes += len(key) + len(value)
 	s.written.add(hashKey(key))
 }
@@ -99,33 +107,29 @@ func (s *Store) Delete(key []byte) { s.Set(key, nil) }
 func (s *Store) Range(start, end []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		if bytes.Compare(start, end) < 0 {
-			writes := s.writes(func(key string) bool { return key >= string(start) && key < string(end) })
+			writes := s.writes(btreemap.GE(string(start)), btreemap.LT(string(end)))
 			own := s.key[:prefixBytes]
 			check(merge(s.db.pebble, slices.Concat(own, start), slices.Concat(own, end), writes, yield))
 		}
 	}
 }
 
-// writes copies the overlays' chosen keys. It must come before Pebble is read, so
+// writes copies the overlays' keys between two bounds. It must come before Pebble is read, so
 // that a commit that ends in between is seen twice and not never.
-func (s *Store) writes(chosen func(key string) bool) overlay {
-	layers := []overlay{s.recent}
+func (s *Store) writes(lower btreemap.LowerBound[string], upper btreemap.UpperBound[string]) map[string][]byte {
+	layers := []*overlay{s.recent}
 	if frozen := s.frozen.Load(); frozen != nil {
-		layers = []overlay{*frozen, s.recent}
+		layers = []*overlay{frozen, s.recent}
 	}
-	writes := overlay{}
+	writes := map[string][]byte{}
 	for _, layer := range layers {
-		for key, value := range layer {
-			if chosen(key) {
-				writes[key] = value
-			}
-		}
+		maps.Insert(writes, layer.Ascend(lower, upper))
 	}
 	return writes
 }
 
 // merge yields Pebble's pairs between two bounds, as changed by the writes.
-func merge(reader pebble.Reader, lower, upper []byte, writes overlay, yield func(key, value []byte) bool) (err error) {
+func merge(reader pebble.Reader, lower, upper []byte, writes map[string][]byte, yield func(key, value []byte) bool) (err error) {
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
@@ -160,8 +164,8 @@ func (s *Store) UncommittedBytes() int { return s.recentBytes }
 // order, so after a crash the store is at some checkpoint.
 func (s *Store) Commit(at *pb.SnapshotMetadata) {
 	writes, size := s.recent, s.recentBytes
-	s.frozen.Store(&writes)
-	s.recent, s.recentBytes = make(overlay, len(writes)), 0
+	s.frozen.Store(writes)
+	s.recent, s.recentBytes = newOverlay(), 0
 	s.committing.Add(1)
 	s.db.tasks.Go(func() {
 		defer s.committing.Done()
@@ -177,16 +181,16 @@ func (s *Store) Commit(at *pb.SnapshotMetadata) {
 	})
 }
 
-func (s *Store) commit(writes overlay, size int, at *pb.SnapshotMetadata) error {
+func (s *Store) commit(writes *overlay, size int, at *pb.SnapshotMetadata) error {
 	const batchBytesPerKey = prefixBytes + 8
-	batch := s.db.pebble.NewBatchWithSize(size + batchBytesPerKey*len(writes) + 1024)
+	batch := s.db.pebble.NewBatchWithSize(size + batchBytesPerKey*writes.Len() + 1024)
 	defer batch.Close()
 	full := prefix(s.id, tagPair)
 	// Pebble's memtable takes keys in order several times faster.
-	for _, key := range slices.Sorted(maps.Keys(writes)) {
+	for key, value := range writes.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
 		full = append(full[:prefixBytes], key...)
 		var err error
-		if value := writes[key]; value != nil {
+		if value != nil {
 			err = batch.Set(full, value, nil)
 		} else {
 			err = batch.Delete(full, nil)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 
+	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -12,13 +13,13 @@ import (
 
 type export struct {
 	id       uint64
-	writes   overlay
+	writes   map[string][]byte
 	snapshot *pebble.Snapshot
 	err      error
 }
 
 func (s *Store) Export() core.Export {
-	e := &export{id: s.id, writes: s.writes(func(string) bool { return true })}
+	e := &export{id: s.id, writes: s.writes(btreemap.Min[string](), btreemap.Max[string]())}
 	e.snapshot = s.db.pebble.NewSnapshot()
 	return e
 }

@@ -1,0 +1,33 @@
+package state
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"ration/internal/ledger/internal/pb"
+)
+
+func TestOnlyTheLastOfferUnderAKeyCountsAsRepeated(t *testing.T) {
+	known := offers{}
+	gaussian := accuracy{1, 2, &pb.Scales{Gaussian: []float64{2}}}
+	laplace := accuracy{1, 2, &pb.Scales{Laplace: []float64{2}}}
+	for i, step := range []struct {
+		key     string
+		offered accuracy
+		repeats bool
+	}{{"a", gaussian, false}, {"a", gaussian, true}, {"b", gaussian, false}, {"a", laplace, false}, {"a", gaussian, false}, {"b", gaussian, true}} {
+		if got := known.repeats([]byte(step.key), step.offered); got != step.repeats {
+			t.Errorf("offer %d: repeats is %v", i, got)
+		}
+	}
+}
+
+func TestAFullListOfOffersForgetsOneAtATime(t *testing.T) {
+	known := offers{}
+	for i := range uint32(mostOffers + 100) {
+		known.repeats(binary.BigEndian.AppendUint32(nil, i), accuracy{cost: 1})
+	}
+	if len(known) != mostOffers {
+		t.Errorf("it has %d offers, and room for %d", len(known), mostOffers)
+	}
+}
