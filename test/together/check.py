@@ -276,7 +276,7 @@ class Checker:
             emptied = max(
                 e["version"]
                 for e in log[: entry["version"] - 1]
-                if e.get("from") == entry["from"] and e["kind"] == "load" and e["dataset"] == dataset
+                if e.get("from") == entry["from"] and e["kind"] != "reclaim" and e["dataset"] == dataset
             )
             for reply in answers:
                 release = reply["answer"]["receipt"]["release"]

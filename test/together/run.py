@@ -43,12 +43,14 @@ def start_traffic(session: Session, chance: random.Random) -> tuple[list[Dataset
     )
     analysts = [Analyst(session, f"wide{number}", datasets[:1]) for number in range(5)]
     analysts += [Analyst(session, f"real{number}", datasets[1:], modest=number == 0) for number in range(7)]
+    misdaters = [Misdater(session, dataset) for dataset in datasets]
+    analysts += [misdater.analyst for misdater in misdaters]
     paced = [
-        (analysts, 0.1),
+        (analysts[: -len(misdaters)], 0.1),
         (feeds, 3),
         (registries, 6),
         ([Keeper(session, dataset, "keeper") for dataset in datasets], 3),
-        ([Misdater(session, dataset) for dataset in datasets], 2),
+        (misdaters, 2),
         ([Gatekeeper(session, datasets[0], analysts)], 1),
     ]
     for clients, pause in paced:
