@@ -11,7 +11,7 @@ from typing import Any
 import psycopg2
 import questions
 from cluster import NODES
-from session import Session
+from session import SETTLE_SECONDS, Session
 
 UNDECIDED = (0, 202, 429, 503)
 
@@ -56,6 +56,18 @@ class Analyst:
         if self.follow(job, dataset, body, began) == 200:
             self.send(job, dataset, body, began, random.choice(["PUT", "GET"]))
             self.ended.append((job, dataset, body))
+
+    def ask_for_all_that_is_open(self, dataset: Any) -> None:
+        """With nothing else under way, a job that costs just what its quote calls available must run."""
+        request = questions.draw(dataset.name, dataset.newest)[0] | {
+            "reuse": False,
+            "patience": SETTLE_SECONDS,
+        }
+        status, text = self.session.cluster.request(
+            "POST", "/v1/quote", self.token, request | {"rho": 0.0001}
+        )
+        if status == 200 and (available := json.loads(text)["available"]) >= 0.0001:
+            self.ask(dataset.name, request | {"rho": available})
 
     def step(self) -> None:
         dataset = random.choice(self.datasets)

@@ -122,7 +122,8 @@ class Checker:
         self.tally[f"ended, {reply['dataset']}, {body['state']}, {code}"] += 1
         asked = any(other["method"] == "DELETE" for other in replies) or reply["analyst"] == "guest"
         retired = reply["request"]["from"] < model.FIRST_FED_DAY and "retired" in reply["text"]
-        ran_out = reply["dataset"] == "real" and (
+        # A job with more patience is one that fits.
+        ran_out = reply["request"].get("patience", SETTLE_SECONDS) < SETTLE_SECONDS and (
             body["state"] == "expired" or (reply["status"] == 422 and "id" in body)
         )
         # An answer over PostgreSQL's protocol is read again with a GET.
@@ -264,6 +265,7 @@ class Checker:
             spend += sum(max(counter.values()) for counter in counters[day].values())
             cap, spent, held = (Decimal(blocks[day][name]) for name in ("cap", "spent", "held"))
             self.tally[f"days with over 95% spent, {dataset}"] += spent > cap * Decimal("0.95")
+            self.tally[f"days spent to the last digit, {dataset}"] += spent == cap
             if max(spend, spent + held) > cap:
                 self.broken("over_cap", f"{dataset}: answers cost {spend} on {blocks[day]}")
             elif spend > spent + held:

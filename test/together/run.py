@@ -77,6 +77,8 @@ def settle(session: Session, datasets: list[Dataset], analysts: list[Analyst]) -
         first = model.NEW_YEAR if "enrolment" in sql else model.FIRST_FED_DAY
         request = {"sql": sql.replace("@", "wide."), "from": first, "to": datasets[0].newest}
         analysts[0].ask("wide", request | {"rho": questions.LAST_COST, "reuse": False})
+    for analyst in analysts * 3:
+        analyst.ask_for_all_that_is_open(datasets[1])
     with ThreadPoolExecutor(len(analysts)) as pool:
         list(pool.map(Analyst.retry_all, analysts))
     for dataset in datasets:
