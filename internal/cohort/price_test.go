@@ -175,7 +175,7 @@ func BenchmarkWorstPatient(b *testing.B) {
 		}
 		for _, name := range slices.Sorted(maps.Keys(programs)) {
 			b.Run(fmt.Sprintf("%s/rows=%d/indexed=%t", name, rowsPerDay, c.indexed), func(b *testing.B) {
-				checked, added := mustCheck(b, tables, programs[name]), []time.Duration(nil)
+				checked, added := mustCheck(b, append(tables, eventTables(1)...), programs[name]), []time.Duration(nil) // several tables pay less
 				took := func(bucket Bucket) time.Duration {
 					start := time.Now()
 					mustAdd(b, checked, bucket)
