@@ -28,6 +28,7 @@ The claim is still that a patient's rows of one day move the mean time by at mos
 6. **Steps are evened out.** The number of rows that are transposed is rounded up at random, the first pause comes at a random row, and the excerpt's tiles are those of any window.
 7. **An excerpt is in the order of its days.** So a patient's rows of one day are still read together, as the prices of a patient's state suppose.
 8. **Memory follows from the segment's size in pages,** and from no other count of rows. That goes for the index's own length, and for the room in which an excerpt is made, which is written before it is used.
+   A scan reserves that room by its noisy count of rows, as for two usual periods, and so takes more than it reserved if one period is far fuller than the others.
    So the index tells no more than [that size](segment-format.md#time) did, though its step is now up to 7 bytes for each row.
 
 **What changes.** A count of patients is now faster when its codes are rare, as a cohort query always was. Under a real cap the delay hides each patient's part in that. Other plain scans don't use the index.

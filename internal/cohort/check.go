@@ -167,7 +167,11 @@ func (c *Checked) Bytes(patients, rounds int, rows func(*Reading) int64) int64 {
 		width := int64(1 + len(r.Columns))
 		bytes += (4*width+1)*(rows(r)/int64(rounds)+places) + (5+10*width)*min(rows(r), shelfPatients*r.rows().total)/int64(rounds)
 	}
-	return bytes + 3*slabBytes + c.tableBytes + c.output.bytes
+	var reading int64
+	for _, p := range c.passes {
+		reading = max(reading, p.reader.Bytes(rows(p.readings[0])))
+	}
+	return bytes + reading + 3*slabBytes + c.tableBytes + c.output.bytes
 }
 
 // Time estimates how long one Add takes, for Bytes' arguments. It supposes that a filter passes a tenth of the rows.

@@ -33,6 +33,16 @@ const (
 	encodeRows = 64
 )
 
+// excerptBytes estimates the memory of an excerpt, if the scan's days have so many rows. That follows the fullest
+// period, whose size may not decide a reservation. So it allows for two usual periods, and for their spare room.
+func (c *Checked) excerptBytes(rows int64) int64 {
+	const rowBytes, twoPeriods, spareRows = 4 + 4 + 2 + 8, 56, 160_000
+	if c.narrowing == nil {
+		return 0
+	}
+	return rowBytes * (rows*int64(min(c.days, twoPeriods))/int64(c.days) + spareRows)
+}
+
 // addStored adds a period, by way of its index if it can. A bin mixes the period's days, so all of them must have paid.
 func (w *worker) addStored(p *Period, sections Sections, proceed func() bool) error {
 	if w.narrowing == nil || p.Index == nil || p.Index.column != w.narrowing.column || !p.Index.holds(w.stored) ||

@@ -19,6 +19,16 @@ func (s indexedPlanes) Index() ([]byte, error) {
 	return data, nil
 }
 
+func TestAPassReservesMemoryForItsExcerpt(t *testing.T) {
+	const rows = 600_000 // of each period
+	scanner := NewScanner(must(Check(tableOf(-2000), &Scan{Days: day.Range{Last: 279}, Where: In(0, Span{}), Measures: []Measure{{Kind: Distinct}}})))
+	var e excerpt
+	e.makeRoom(rows + 160_000)
+	if took, reserved := 10*len(e.low)+len(e.planes), scanner.PassBytes(1, 1, 10*rows); reserved < int64(took) {
+		t.Errorf("an excerpt takes %d bytes, and %d were reserved", took, reserved)
+	}
+}
+
 func TestAnIndexIsReadOnlyForFewCodesAndIfAllItsDaysPaid(t *testing.T) {
 	table := tableOf(-74_000, 1<<31-1)
 	period := &Period{Shape: ShapeOf(table), Orders: ShapeOf(table).Orders(), Days: day.Range{First: 1, Last: 3}, DayStarts: []uint32{0, 1, 2, 3}, Patients: 1 << 17}

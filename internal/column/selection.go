@@ -81,6 +81,9 @@ func (s *Selection) compile(l layout) (*Program, error) {
 	return c.program([]tally{{measures: noMeasures, counter: g, cost: 3 * (1 + len(s.columns)) * c.costs.laneByte}}), nil
 }
 
+// Bytes estimates the memory that Read takes for an index, if the selection's days have so many rows.
+func (s *Selection) Bytes(rows int64) int64 { return s.scanner.checked.excerptBytes(rows) }
+
 // Read calls use for each tile of a period and each choice, even if no row passes. The batch is valid only
 // during the call. If use returns false, Read stops with ErrStopped.
 func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) bool) error {

@@ -44,6 +44,9 @@ func NewReader(table *schema.Schema, days day.Range, choices ...column.Choice) (
 	return &Reader{selection}, nil
 }
 
+// Bytes is as for a [column.Selection].
+func (r *Reader) Bytes(rows int64) int64 { return r.selection.Bytes(rows) }
+
 // Read calls use for each tile of a segment and each choice, even if no row passes. The batch is valid only
 // during the call. If use returns false, Read stops with column.ErrStopped.
 func (r *Reader) Read(s *Segment, use func(*Batch) bool) error {
