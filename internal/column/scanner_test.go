@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -245,4 +246,33 @@ func TestPassesStopAndRefuse(t *testing.T) {
 	if !errors.Is(err, column.ErrStopped) || calls != 1 {
 		t.Errorf("a stopped reader made %d calls, and returned %v", calls, err)
 	}
+}
+
+// BenchmarkExcerpt reports what a row takes if it is read by an index and counted, beside what it pays.
+func BenchmarkExcerpt(b *testing.B) {
+	const days, dayRows, patients, segments = 28, 20_000, 750_000, 16 // which are too many for the cache
+	table, m := column.TableOf(-74_000, -60), column.NewMaker(1)
+	table.OnSegments = true
+	scan := &column.Scan{Days: day.Range{Last: days - 1}, Where: column.In(0, column.Span{Last: 3999}), Measures: []column.Measure{{Kind: column.Distinct}}}
+	byDay := map[day.Day]segment.Rows{}
+	for d := range day.Day(days) {
+		rows := segment.Rows{Values: make([][]uint32, 2)}
+		for range dayRows {
+			rows.Patients, rows.Values[0], rows.Values[1] = append(rows.Patients, m.Uint32N(patients)), append(rows.Values[0], 1+m.Uint32N(4000)), append(rows.Values[1], 1)
+		}
+		byDay[d] = rows
+	}
+	bucket := []*segment.Segment{must(segment.Build(table, segment.Header{Days: scan.Days, Patients: patients}, byDay))}
+	for len(bucket) < segments {
+		bucket = append(bucket, must(segment.Open(slices.Clone(bucket[0].Bytes()))))
+	}
+	checked, took := must(column.Check(table, scan)), []time.Duration(nil)
+	for b.Loop() {
+		start := time.Now()
+		must(0, addBucket(segment.NewScanner(checked), checked.NewPartial(), bucket))
+		took = append(took, time.Since(start))
+	}
+	slices.Sort(took)
+	b.ReportMetric(float64(took[len(took)/2])/(days*dayRows*segments), "ns/row")
+	b.ReportMetric(float64(scan.Shift(table))/float64(table.Unit.RowsPerDay), "ns/paid")
 }
