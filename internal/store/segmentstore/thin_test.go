@@ -15,7 +15,7 @@ func TestAThinViewGivesNoWrongCountAndDeletesNothingLive(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		c.fill()
 		for range 2 {
-			c.must(c.load(2, allDays, bucket.Append))
+			c.must(c.load(2, allDays, bucket.AppendRepeats))
 			c.settle()
 		}
 		history, newest, view := c.entries, c.view(), new(catalog.View)
