@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// firstReadBytes is allocated before a body arrives.
-	firstReadBytes = 8 << 20
+	// firstReadBytes is allocated before a body arrives. It has room for the largest part that a load makes of several days.
+	firstReadBytes = 17 << 20
 	// uploadCopies counts the body, its decoded rows, and the parcels that are made of them.
 	uploadCopies = 6
 	// byteTime is what cutting a body into parcels takes for each byte.

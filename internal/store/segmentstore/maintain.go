@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -119,7 +120,9 @@ func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 				}
 				isHolder, copied := slices.Contains(p.holders(b), s.self), popular.daysOn(s.self, b)
 				for _, file := range files {
-					if isHolder || file.kind == manifestFile || file.isSegment && p.IsActive(s.self) && overlap(file.days, copied) {
+					// Only keepers apply a load, and the parcels of a large one are as large as its segments.
+					isHeld := isHolder && (file.kind != parcelFile || file.days.Len() <= routineDays || p.isKeeper(s.self, b))
+					if isHeld || file.kind == manifestFile || file.isSegment && p.IsActive(s.self) && overlap(file.days, copied) {
 						v.wanted = append(v.wanted, file)
 					} else {
 						v.others = append(v.others, file)
@@ -169,6 +172,10 @@ func (s *Store) absentFiles(v *survey) []liveFile {
 func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 	absent := s.absentFiles(v)
 	slices.SortStableFunc(absent, func(a, b liveFile) int { return cmp.Compare(b.days.Last, a.days.Last) })
+	peers := s.peersToAsk(v.placement, v.bucket)
+	if older := absent[min(parallelFetches, len(absent)):]; len(peers) > 0 { // in another order than theirs, so that they soon have something to give
+		rand.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
+	}
 	nodes := s.locate(s.ctx, v.placement, v.bucket, keysOf(absent))
 	var unfound atomic.Bool
 	fetches, ctx := errgroup.WithContext(s.ctx)
@@ -178,7 +185,10 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 			if !s.shelf.lacks(file) {
 				return nil
 			}
-			data := s.downloadFrom(ctx, nodes[file.key], v.bucket, file.key)
+			data := s.downloadFromPeers(ctx, peers, v.bucket, file.key)
+			if data == nil {
+				data = s.downloadFrom(ctx, nodes[file.key], v.bucket, file.key)
+			}
 			if data == nil {
 				data = s.downloadFromVault(ctx, view, file)
 			}
