@@ -22,6 +22,7 @@ ROW_CHANGES = {"load", "append", "load_patients", "erase", "retire"}
 SLACK = 3.4
 
 Events = list[dict[str, Any]]
+Changes = list[tuple[int, dict[str, Any]]]  # each under a version at which it applied
 
 
 def read(path: Path) -> Events:
@@ -161,7 +162,7 @@ class Checker:
             self.tally["faults, " + fault["name"]] += 1
         self.tally["changes, update"] = len(self.events["update"])
 
-    def place_changes(self, dataset: str, log: Events) -> list[tuple[int, dict[str, Any]]]:
+    def place_changes(self, dataset: str, log: Events) -> Changes:
         """A user makes one change at a time, so an entry is of the first that they had confirmed after it."""
         log = [entry for entry in log if entry.get("dataset") == dataset]
         changes = [change for change in self.events["change"] if change["dataset"] == dataset]
@@ -197,7 +198,7 @@ class Checker:
                 self.broken("applied_too_often", change | {"rows": "..."})
         return placed
 
-    def check_values(self, dataset: str, answers: Events, changes: list[tuple[int, dict[str, Any]]]) -> None:
+    def check_values(self, dataset: str, answers: Events, changes: Changes) -> None:
         truth, covered = Truth(dataset, changes), Counter()
         for reply in answers:
             answer, request = reply["answer"], reply["request"]
@@ -238,38 +239,25 @@ class Checker:
             ):
                 self.broken("wrong_charge", reply)
 
-    def check_spend(
-        self, dataset: str, answers: Events, changes: list[Any], lines: dict[str, Events]
-    ) -> None:
-        """A day has spent its base, and the largest counter of each column between any two of its folds."""
-        folds = defaultdict(list)
-        for version, change in changes:
-            if change.get("from") and change["kind"] != "append":
-                for day in model.days(change["from"], change["to"]):
-                    folds[change["table"], day].append(version)
-        base, counters = Counter(), defaultdict(lambda: defaultdict(Counter))
-        releases = [
-            reply["answer"]["receipt"]["release"] for reply in answers if source_of(reply["answer"]) == "paid"
-        ]
-        for release in releases + [line for line in lines["charge"] if line["analyst"] == SHARED_TABLES]:
-            part = release.get("slice", {"cost": 0, "values": []})
-            for day in model.days(release["from"], release["to"]):
-                base[day] += Decimal(release["cost"]) - Decimal(part["cost"])
-                for first, last in part["values"]:
-                    table = model.TABLE_OF_COLUMN[part["column"]]
-                    generation = sum(version <= release["catalog_version"] for version in folds[table, day])
-                    for value in range(first, last + 1):
-                        counters[day][part["column"], generation][value] += Decimal(part["cost"])
-        blocks = {block["day"]: block for block in lines["block"]}
-        for day, spend in base.items():
-            spend += sum(max(counter.values()) for counter in counters[day].values())
-            cap, spent, held = (Decimal(blocks[day][name]) for name in ("cap", "spent", "held"))
+    def check_spend(self, dataset: str, answers: Events, changes: Changes, lines: dict[str, Events]) -> None:
+        paid = [reply for reply in answers if source_of(reply["answer"]) == "paid"]
+        kept = [reply for reply in paid if not self.may_be_forgotten(reply)]
+        purchases = [line for line in lines["charge"] if line["analyst"] == SHARED_TABLES]
+        of_all, of_kept = (
+            spend([reply["answer"]["receipt"]["release"] for reply in replies] + purchases, changes)
+            for replies in (paid, kept)
+        )
+        for block in lines["block"]:
+            cap, spent, held, written_off = (
+                Decimal(block.get(name, 0)) for name in ("cap", "spent", "held", "written_off")
+            )
             self.tally[f"days with over 95% spent, {dataset}"] += spent > cap * Decimal("0.95")
             self.tally[f"days spent to the last digit, {dataset}"] += spent == cap
-            if max(spend, spent + held) > cap:
-                self.broken("over_cap", f"{dataset}: answers cost {spend} on {blocks[day]}")
-            elif spend > spent + held:
-                self.broken("released_uncharged", f"{dataset}: answers cost {spend} on {blocks[day]}")
+            cost = of_all[block["day"]]
+            if max(cost, spent + held) > cap:
+                self.broken("over_cap", f"{dataset}: answers cost {cost} on {block}")
+            elif max(cost, of_kept[block["day"]] + written_off) > spent + held:
+                self.broken("released_uncharged", f"{dataset}: answers cost {cost} on {block}")
 
     def check_reclaims(self, dataset: str, answers: Events, log: Events) -> None:
         reclaims = [entry for entry in log if entry["kind"] == "reclaim" and entry["dataset"] == dataset]
@@ -290,6 +278,28 @@ class Checker:
                 self.tally["reclaims, " + ("confirmed" if attempt["confirmed"] else "refused")] += 1
                 if attempt["confirmed"] and all(entry["from"] != attempt["first"] for entry in reclaims):
                     self.broken("change_lost", attempt)
+
+
+def spend(releases: Events, changes: Changes) -> Counter[str]:
+    """A day has spent its base, and the largest counter of each column between any two of its folds."""
+    folds = defaultdict(list)
+    for version, change in changes:
+        if change.get("from") and change["kind"] != "append":
+            for day in model.days(change["from"], change["to"]):
+                folds[change["table"], day].append(version)
+    spent, counters = Counter(), defaultdict(Counter)
+    for release in releases:
+        part = release.get("slice", {"cost": 0, "values": []})
+        for day in model.days(release["from"], release["to"]):
+            spent[day] += Decimal(release["cost"]) - Decimal(part["cost"])
+            for first, last in part["values"]:
+                table = model.TABLE_OF_COLUMN[part["column"]]
+                generation = sum(version <= release["catalog_version"] for version in folds[table, day])
+                for value in range(first, last + 1):
+                    counters[day, part["column"], generation][value] += Decimal(part["cost"])
+    for (day, _, _), counter in counters.items():
+        spent[day] += max(counter.values())
+    return spent
 
 
 def compare(
