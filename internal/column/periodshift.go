@@ -17,7 +17,7 @@ const (
 	// listedShift is an entry of patientLists, apart from its group's counter.
 	listedShift = 40 * time.Nanosecond
 	// excerptShift is for a row of an excerpt, which is counted, sorted and turned into planes.
-	excerptShift = 3 * time.Nanosecond
+	excerptShift = 6 * time.Nanosecond
 	// excerptSpanShift is for the two branches that end a span of an excerpt's bins.
 	excerptSpanShift = 10 * time.Nanosecond
 )
