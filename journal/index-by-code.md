@@ -47,3 +47,62 @@ Each total of a fold had its own array of 8 bytes for each patient. Four totals 
 
 **The rule.** A patient's totals lie side by side, in 4 bytes each if their range allows, and in whole lines or an even part of one. A patient-day pays for one read of the shared cache for each line.
 The other totals of a line are updated for the same chunk of at most 8,192 rows, so they find it in the core's cache, and pay 5 ns. The arrays are no larger than before, and are still written just before the rows are read.
+
+## Options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How are failing rows skipped? | Quarters sorted by patient. Longer periods. A copy sorted by code. | By code. The other two still read every row's code, so their limit is 0.1 ns a row at best, and they speed up only "has any". Quarters also read days that did not pay. I built neither. |
+| Stored, or made by the first job? | | Stored. Otherwise every job would pay for the time of building it, since any might be the first. |
+| What does a record hold? | Every column, in whole words. What fits 64 bits, less the bin, bit after bit. | The second. The first doubled the files, to 2.4 GB a node at 5 billion rows. This adds 55%. A query that reads a wider column, such as `cost`, scans. |
+| Who reads records? | Each counter and operator, directly. The usual circuit, from an excerpt. | The circuit. A direct reader would save about half of a candidate's time, but needs its own filters and its own rules for revisions. |
+| Do other plain scans use it? | | No. It would save a median 3 ms, and add 6 ns to each of 16 rows of its shift, which is tens of milliseconds of delay under a real cap. |
+
+## What each change gained
+
+These are milliseconds of a core for a job on 60 million rows, on a machine with a load average of 50 to 170, so repeats differ by a third. "Engine" is `BenchmarkCohorts`, and "node" is a whole job.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| The index | The mix, on a node | 31 to 41 | 21 |
+| Criteria clear flags, exclusions share a reading, and counts of patients fold | `criteria`; `include-exclude`, engine | 17; 13 | 10 to 13; 7 to 10 |
+| Marks are reused, and counted with gates | `patients-by`, on a node | 37 | 12 |
+| A prefix is found by a binary search | A job with a `LIKE` on 74,000 codes, by profile | 0.6 | Not seen |
+| A long list is ranked by its first key before anything else is computed | `top-codes`, on a node | 25 | 16 |
+| A median's table is warm | `median` on a node; its median delay under a real cap | 11; 320 | 6; 59 |
+| `EXISTS` walks once and not twice, and shelving has tighter loops | `readmission`, engine | 31 | 27 |
+| A fold's totals share a line | `adherence`, engine; its delay | 3.4 to 4.3; 158 | 3.6; 130 |
+| Fetching a span's first kilobyte at once, and sharing the layout of like segments | | | Within the noise |
+
+On one bucket of 126 million rows, as a node has at 5 billion, a job of the mix takes 13 ms, or 0.1 ns for each stored row. `readmission` takes 53 ms, since its filter has no code, and `then` 21.
+
+**Wrong guesses.** I priced a candidate at 3 ns. `BenchmarkExcerpt` then showed 7 to 11 for the whole row in a full segment on a busy machine, where the excerpt leaves the core's cache, so it pays 6.
+My first profiles had a quarter of all time in delays, because the node had been told of 32 cores and had four, so each job borrowed five.
+
+## The roofline
+
+A job of the mix covers about 9 million rows, by calculation. These are its parts on a node, by a profile of 18 ms.
+
+| Part | Share | Its limit |
+|---|---|---|
+| Finding each segment, its directory and its first records | 15% | About ten reads of memory in a row, for each of about 400 segments. Only longer periods would lower that. |
+| Excerpts | 8% | A candidate's 6 bytes would stream in 0.4 ns, and take 4 to 6. |
+| Circuits, decoding and folds | 22% | |
+| Shelves and operators | 19% | |
+| The delay, under a huge cap | 8% | |
+| Planning, charging, noise, storing and the collector | 28% | |
+
+A dataset of one million rows still takes 10 ms for a job. So at 60 million over half of the time is fixed, and follows the number of segments and of patients' numbers. At 5 billion rows a node has a fifth as many segments.
+
+## The delay under a real cap
+
+Under (10, 10⁻⁷) the mean delay is over 500 times what the worst patient is priced at, and that patient has 1,000 days of 20 rows. So it is about 0.1 s, and ten times the work. The index did not lower it, and adds a little.
+
+| Option | Why it was not built |
+|---|---|
+| Sleep | A second request sees the core fall idle. |
+| Let the core scan for the next job, and hold back only the answer | The next job's time then shows this one's, with less noise than was paid for. |
+| One delay for a batch of *n* waiting scans, whose jitter is the root of the sum of their squares | It is sound by Cauchy's inequality, and spins √*n* times less. But [the proof](../docs/privacy.md#why-a-delay-is-worth-its-price) also needs a jitter of 128 times the patient's whole time, which adds up plainly, and these jobs are at that floor already. A steeper distribution would allow it, and by calculation saves a third at *n* = 4. Longer batches cannot answer within a second. |
+| Drop the margin of 1.5, or the 20 ns for a day | It would save about a third. With 16 rows a day the worst patient already comes near the price on a busy machine. |
+
+What does lower it is a schema with lower limits: the delay is in proportion to `days_per_year`, and nearly so to `rows_per_day`.

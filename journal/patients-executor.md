@@ -73,7 +73,7 @@ the twin's rows caught both, and found a real one: keys that are always NULL wer
 
 ## Speed
 
-The aim was 8 times DuckDB's rate. [Whole jobs reach about 3 times](../docs/performance.md#the-cohort-mix), and some shapes are slower. All figures here are for 60 million rows, on a machine so busy that repeats differ by a third.
+The aim was 8 times DuckDB's rate. Whole jobs reached about 3 times, and some shapes were slower. [An index by code](index-by-code.md) came later. All figures here are for 60 million rows, on a machine so busy that repeats differ by a third.
 
 | Change | Measured on | Before | After |
 |---|---|---|---|
@@ -85,7 +85,7 @@ The aim was 8 times DuckDB's rate. [Whole jobs reach about 3 times](../docs/perf
 | Huge pages, which nodes use anyway | Eight programs, on one core | | From 16% slower to 20% faster |
 | Fetching a whole window's planes first | The reader | 0.95 ns a row | 1.15 to 1.25, so dropped |
 
-What is left:
+What was left then:
 
 - **The reader takes 0.95 ns a row,** where its 4 bytes could stream in 0.24. With the segment in the cache it takes 0.44. A segment of 28 days has only 20,000 visits at this size, so a plane is 2.5 KB,
   and fetching hardly overlaps with work. Longer periods for old days are the next thing to try.
