@@ -34,6 +34,6 @@ A total is a copy in one node's memory, of the buckets that the node scans toget
    A patient's day thus moves either pass by no more jitters than were paid for. The two passes divide the patient's days, which is [the case of many delays](../docs/privacy.md#why-a-delay-is-worth-its-price).
 5. **Building has no steps of its own.** Its tiles are those of any window. Every page is written before the first row is read, and the running sums take the same work for any rows.
 6. **A total appears only after that delay,** and the job holds its claim to the stretch until then. So no other request can see when the rows ended.
-7. **A long delay is part of the cost.** A job whose jitter is large finds building dear, and leaves it to others.
+7. **A long delay is part of the cost.** A job whose jitter is large finds building dear, and leaves it to others. Building keeps its core through its rows and its delay alike, so its pauses show nothing.
 
 **What this shows.** A quick scan tells an analyst that others have lately asked many wide questions about the same columns. It shows no constant, and nothing of the rows.

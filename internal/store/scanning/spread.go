@@ -37,8 +37,10 @@ type Spread[Total any] struct {
 	Typical    time.Duration // an estimate of a piece's time, which must not tell of the rows
 	Jitter     time.Duration // see column.Scan
 	MostTotals int
-	NewTotal   func() Total // is called for each core
-	Rest       func(Total)  // is called when a core stops adding to its total
+	// KeepsCore has the work go first, and never give way, neither in its rows nor in its delay.
+	KeepsCore bool
+	NewTotal  func() Total // is called for each core
+	Rest      func(Total)  // is called when a core stops adding to its total
 	// Do does one piece. A long one should call proceed now and then, and may stop if that fails.
 	Do func(total Total, piece int, proceed func() bool)
 
@@ -50,7 +52,11 @@ type Spread[Total any] struct {
 func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	work, delay := time.Duration(s.Pieces)*s.Typical, privacy.MeanDelay(s.Jitter)
 	turns := []*admission.Turn{s.Cores.Turn(ctx)}
-	if err := turns[0].Yield(work + delay); err != nil {
+	queuesAs := work + delay
+	if s.KeepsCore {
+		queuesAs = admission.Slice
+	}
+	if err := turns[0].Yield(queuesAs); err != nil {
 		return nil, err
 	}
 	for len(turns) < min(int(work/(workPerCore+delay)), s.Pieces, s.MostTotals) {
@@ -64,9 +70,9 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	totals, expected := make([]Total, len(turns)), work/time.Duration(len(turns))+delay
 	var helpers sync.WaitGroup
 	for i := 1; i < len(turns); i++ {
-		helpers.Go(func() { totals[i], _ = s.runCore(turns[i], expected) })
+		helpers.Go(func() { totals[i], _ = s.runCore(ctx, turns[i], expected) })
 	}
-	totals[0], s.Worked = s.runCore(turns[0], expected)
+	totals[0], s.Worked = s.runCore(ctx, turns[0], expected)
 	helpers.Wait()
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -75,7 +81,7 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 }
 
 // runCore takes pieces until none is left, adds the delay, and ends the turn.
-func (s *Spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (total Total, worked time.Duration) {
+func (s *Spread[Total]) runCore(ctx context.Context, turn *admission.Turn, expected time.Duration) (total Total, worked time.Duration) {
 	defer turn.End()
 	defer s.Progress.Note()
 	start, slice := time.Now(), about(admission.Slice)
@@ -84,8 +90,11 @@ func (s *Spread[Total]) runCore(turn *admission.Turn, expected time.Duration) (t
 		if took := time.Since(start); err == nil && took >= slice {
 			worked += took
 			s.Progress.Note()
-			// Work that has overrun its estimate is taken to need as much again.
-			err = turn.Yield((expected - worked).Abs())
+			if s.KeepsCore {
+				err = ctx.Err()
+			} else { // work that has overrun its estimate is taken to need as much again
+				err = turn.Yield((expected - worked).Abs())
+			}
 			// Rows overrun a slice by more than a delay does. The next slice makes up for it, so that the pauses come equally often in both.
 			start, slice = time.Now(), about(admission.Slice)-min(took-slice, admission.Slice)
 		}

@@ -40,3 +40,27 @@ func TestEveryCoreEndsWithADelayThatGivesWayAndCanBeCancelled(t *testing.T) {
 		t.Errorf("the delays ended with %v and %+v", err, cores.Usage())
 	}
 }
+
+func TestWorkThatKeepsItsCoreLetsNobodyPassAndCanBeCancelled(t *testing.T) {
+	cores, passed := admission.NewCores(1), make(chan error, 1)
+	ctx, cancel := context.WithCancel(admission.For(t.Context(), 1))
+	defer cancel()
+	work := Spread[int]{
+		Progress: new(Progress), Cores: cores, Pieces: 1, Typical: time.Hour, Jitter: time.Hour, MostTotals: 1, KeepsCore: true,
+		NewTotal: func() int { return 0 }, Rest: func(int) { cancel() },
+		Do: func(_, _ int, proceed func() bool) {
+			go func() { passed <- cores.Compute(admission.For(t.Context(), 2), admission.Slice, func() {}) }()
+			for !cores.Contended() {
+				time.Sleep(admission.Slice)
+			}
+			for range 10 {
+				if time.Sleep(3 * admission.Slice); !proceed() || !cores.Contended() {
+					t.Error("the work stopped or gave way")
+				}
+			}
+		},
+	}
+	if _, err := work.Run(ctx); !errors.Is(err, context.Canceled) || <-passed != nil {
+		t.Errorf("the work ended with %v", err)
+	}
+}

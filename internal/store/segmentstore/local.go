@@ -77,7 +77,7 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 		}
 	}
 	local.division = s.totals.divide(g, dataset, ready, realRowsFactor*local.dayRows*int64(len(ready)))
-	defer func() { s.totals.end(&local.division, local.built) }()
+	defer s.totals.end(&local.division, nil)
 	for _, b := range ready {
 		if local.addBucket(ctx, dataset, at, b) != nil {
 			if local.kept != nil || local.building != nil { // a total has all of the ready buckets
@@ -133,8 +133,7 @@ type localScan struct {
 	time       time.Duration // estimated, of all pieces
 
 	division
-	toBuild []piece  // the segments of the total that is being built
-	built   []uint64 // its words, once it is whole
+	toBuild []piece // the segments of the total that is being built
 }
 
 // A piece is what one core takes at a time: a whole bucket if the question follows patients, and otherwise one segment.

@@ -144,7 +144,7 @@ func open(config Config, limits limits) (*Store, error) {
 	s := &Store{
 		config: config, self: config.Network.Self(), limits: limits, cannotStore: rate.Sometimes{Interval: time.Minute},
 		states:      states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
-		totals:      totalsCache{limitBytes: config.Memory.Limit() / totalsParts, isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
+		totals:      totalsCache{limitBytes: config.Memory.Limit() / totalsParts, mostBuilders: max(1, cores/builderParts), isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
 		doubts:      doubts{buckets: map[bucketKey]doubt{}},
 		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(),
 	}

@@ -27,18 +27,22 @@ const (
 	// totalsParts gives totals at most this part of the memory that columns may have.
 	totalsParts = 8
 	wordBytes   = 8
+	// Building keeps its core, so it may have only one of builderParts of them, and no job does it with a longer delay than this.
+	builderParts, longestBuildDelay = 4, 250 * time.Millisecond
 )
 
 // totalsCache keeps exact totals of stretches of days, so that a scan adds up a few cells of each in place of its rows.
 // What is built, kept and dropped follows from requests, loads and the schema, and never from rows.
 // Nothing in use is dropped to make room. journal/running-totals.md has the arguments.
 type totalsCache struct {
-	limitBytes int64
-	isEager    bool // see limits
+	limitBytes   int64
+	mostBuilders int
+	isEager      bool // see limits
 
-	mutex sync.Mutex
-	kinds map[kindKey]*totalKind
-	bytes int64 // of the totals that are kept or being built
+	mutex    sync.Mutex
+	kinds    map[kindKey]*totalKind
+	bytes    int64 // of the totals that are kept or being built
+	builders int
 }
 
 // A kindKey is the same for the scans that can use the same totals.
@@ -130,8 +134,9 @@ func (c *totalsCache) rentOrBuy(d *division, k *totalKind, wanted *total, scanne
 			k.lost += d.plan.ScanTime(days.Len())
 		}
 	}
-	cost := d.plan.BuildTime(wanted.days.Len()) + privacy.MeanDelay(d.plan.BuildJitter())
-	if k.lost < cost && !c.isEager {
+	delay := privacy.MeanDelay(d.plan.BuildJitter())
+	cost := d.plan.BuildTime(wanted.days.Len()) + delay
+	if k.lost < cost && !c.isEager || delay > longestBuildDelay || c.builders == c.mostBuilders {
 		return
 	}
 	if stale := k.totals[wanted.days]; stale != nil {
@@ -144,6 +149,7 @@ func (c *totalsCache) rentOrBuy(d *division, k *totalKind, wanted *total, scanne
 		k.totals = map[day.Range]*total{}
 	}
 	k.lost, k.totals[wanted.days], c.bytes = k.lost-cost, wanted, c.bytes+wanted.bytes
+	c.builders++
 	d.building, d.kept = wanted, slices.DeleteFunc(d.kept, func(t *total) bool { return wanted.days.Contains(t.days.First) })
 }
 
@@ -153,7 +159,7 @@ func stretchOf(d day.Day, length int) day.Range {
 	return day.Range{First: first, Last: first + day.Day(length) - 1}
 }
 
-// end gives other scans the total that a division was to build. The words are nil if that failed.
+// end gives other scans the total that a division was to build. The words are nil if that failed. Only the first call counts.
 func (c *totalsCache) end(d *division, words []uint64) {
 	if d.building == nil {
 		return
@@ -163,6 +169,7 @@ func (c *totalsCache) end(d *division, words []uint64) {
 	if d.building.words = words; words == nil {
 		c.drop(c.kinds[d.key], d.building)
 	}
+	d.building, c.builders = nil, c.builders-1
 }
 
 func (c *totalsCache) drop(k *totalKind, t *total) {

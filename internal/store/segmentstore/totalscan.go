@@ -12,6 +12,7 @@ import (
 )
 
 // buildTotal makes the total that the scan has claimed, on one core and with a delay of its own. The scan then uses it like any other.
+// Building keeps its core, unless that is the only one. A full node would otherwise give it one turn among hundreds, and stay full for want of the total.
 func (l *localScan) buildTotal(ctx context.Context) error {
 	s, d := l.store, &l.division
 	room, err := scanning.Allocate(s.config.Memory, d.building, int(d.building.bytes))
@@ -20,7 +21,7 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 	}
 	words := unsafe.Slice((*uint64)(unsafe.Pointer(&room[0])), d.plan.Words)
 	work := scanning.Spread[*worker]{
-		Cores: s.config.Admission.Cores, Progress: &s.progress, Pieces: 1, MostTotals: 1,
+		Cores: s.config.Admission.Cores, Progress: &s.progress, Pieces: 1, MostTotals: 1, KeepsCore: s.config.Admission.Cores.Count() > 1,
 		Typical: d.plan.BuildTime(d.building.days.Len()), Jitter: d.plan.BuildJitter(),
 		NewTotal: func() *worker { return new(worker) }, Rest: func(*worker) {},
 		Do: func(w *worker, _ int, proceed func() bool) {
@@ -42,7 +43,8 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 	if workers[0].err != nil {
 		return errors.Join(errUnread, workers[0].err)
 	}
-	l.built, d.kept = words, append(d.kept, &total{days: d.building.days, words: words})
+	d.kept = append(d.kept, d.building)
+	s.totals.end(d, words)
 	return nil
 }
 
