@@ -357,7 +357,11 @@ func (s *shelf) noteDamage(c *fileCopy, cause error) error {
 	cause = withoutPath(cause)
 	c.checked.Store(nil)
 	if !c.damaged.Swap(true) && s.hasAnyCopy(c.key) {
-		s.logger.Error("a file of rows is unreadable, and will be fetched again", "dataset", c.key.dataset, "error", cause)
+		report := s.logger.Warn // only a keeper syncs its copies, so a power cut may well damage the others
+		if c.synced.Load() {
+			report = s.logger.Error
+		}
+		report("a file of rows is unreadable, and will be fetched again", "dataset", c.key.dataset, "error", cause)
 		s.onDamage.ring()
 	}
 	return cause

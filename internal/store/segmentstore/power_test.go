@@ -1,0 +1,36 @@
+package segmentstore
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+)
+
+func TestAPowerCutDamagesOnlySpareCopiesAndIsNoError(t *testing.T) {
+	var log bytes.Buffer
+	simulate(t, 20, 2, func(c *cluster) {
+		c.fill()
+		var synced []func()
+		for _, id := range c.ids() {
+			for _, held := range those(c.node(id).store.shelf.list(), func(held *fileCopy) bool { return held.synced.Load() }) {
+				synced = append(synced, func() {
+					if _, err := c.node(id).store.shelf.read(held.key); err != nil {
+						c.t.Errorf("node %d lost a synced copy: %v", id, err)
+					}
+				})
+			}
+		}
+		c.cutAllPower()
+		for _, check := range synced {
+			check()
+		}
+		c.settle()
+		c.scanEverywhere(c.view(), allDays)
+		for _, id := range c.ids() {
+			c.stop(id) // so that nothing more is logged
+		}
+		if !bytes.Contains(log.Bytes(), []byte("is unreadable")) || bytes.Contains(log.Bytes(), []byte("level=ERROR")) {
+			c.t.Errorf("some spare copies should be damaged, with no error, and the log is\n%.500s", &log)
+		}
+	}, func(c *cluster) { c.logger = slog.New(slog.NewTextHandler(&log, nil)) })
+}
