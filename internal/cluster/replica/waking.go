@@ -12,6 +12,10 @@ import (
 // since a processor quota has a fixed period, with which a ticker could stay in step.
 const longestNap = 100 * time.Millisecond
 
+// On a machine of one core, the network has taken up to systemPerOwnWork times as long as a busy
+// node itself. That explains at most longestSystemWork of one wait, so a slow disk still shows.
+const systemPerOwnWork, longestSystemWork = 2, 20 * time.Millisecond
+
 // timeWakings sleeps again and again until ctx ends, and gives each of notes the pause that each sleep met.
 func timeWakings(ctx context.Context, notes ...func(late time.Duration)) {
 	for {
@@ -43,11 +47,14 @@ func (w stopwatch) lostBeyond(planned time.Duration) time.Duration {
 
 // pauseIn returns how late a wait ended, less the part that the process's own work explains.
 // A process that kept all its cores busy is late through load, which would follow a leader anywhere.
+// So would the system's work on its packets, which the process's own time leaves out.
 func pauseIn(planned, elapsed, usedPerCore time.Duration) time.Duration {
 	if elapsed <= planned || elapsed <= usedPerCore {
 		return 0
 	}
-	return time.Duration(float64(elapsed-planned) * float64(elapsed-usedPerCore) / float64(elapsed))
+	late := elapsed - planned
+	own := time.Duration(float64(late) * float64(usedPerCore) / float64(elapsed))
+	return max(0, late-own-min(systemPerOwnWork*own, longestSystemWork))
 }
 
 func processorTime() time.Duration {
