@@ -20,8 +20,9 @@ const (
 	checkpointBytesPerCore = 5 << 20
 	mostCheckpointBytes    = 16 << 20
 	keptSegments           = 8
-	// flushInterval bounds how long a quiet node goes without trimming its log.
-	flushInterval = time.Minute
+	// flushInterval bounds how long a quiet node goes without trimming its log. The first flushes
+	// come sooner, or a node that is restarted again and again would replay a longer log each time.
+	firstFlushInterval, flushInterval = 5 * time.Second, time.Minute
 )
 
 var errClosed = errors.New("the node is shutting down")
@@ -195,16 +196,14 @@ func (s *session) syncLog() {
 }
 
 func (s *session) trimLog() {
-	ticker := time.NewTicker(flushInterval)
-	defer ticker.Stop()
-	for {
+	for pause := firstFlushInterval; ; pause = min(2*pause, flushInterval) {
 		select {
 		case <-s.trimDue:
-		case <-ticker.C:
-			s.dropAbandoned()
+		case <-time.After(pause):
 		case <-s.ctx.Done():
 			return
 		}
+		s.dropAbandoned()
 		durable, err := s.db.Flush(s.ctx.Done())
 		if err == nil {
 			err = s.log.Trim(durable)

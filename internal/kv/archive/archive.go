@@ -47,6 +47,9 @@ type Archive struct {
 	page   []byte // the next
 	packed []byte // the last, whose memory is used again
 	index  index
+	// lastRead is a closed page. A new leader sends other shards IDs that they have, in the order that they were added.
+	lastRead       []byte
+	lastReadNumber uint64
 }
 
 // Open returns the archive whose keys in store start with prefix. If it is new, random fills its salt.

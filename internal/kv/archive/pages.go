@@ -27,9 +27,13 @@ func (a *Archive) readPage(number uint64) []byte {
 	if number == a.pages {
 		return a.page
 	}
+	if a.lastRead != nil && a.lastReadNumber == number {
+		return a.lastRead
+	}
 	page, err := minlz.Decode(nil, a.store.Get(a.pageKey(number)))
 	if err != nil {
 		panic("archive: " + err.Error()) // a checksum has covered it since it was written
 	}
+	a.lastRead, a.lastReadNumber = page, number
 	return page
 }

@@ -16,8 +16,8 @@ const (
 	maxInflightBytes = 16 << 20 // to one follower; under the transport's queue
 	maxInflight      = 512
 	// maxApplyBytes is applied in one Run, so that a long replay still lets
-	// messages and ticks in.
-	maxApplyBytes = 2 << 20
+	// messages and ticks in. It is about 1,000 jobs, or 4,000 IDs of other shards.
+	maxApplyBytes = 256 << 10
 	// maxProposals may be unapplied before Turn has to wait, which makes entries
 	// larger under load instead of more numerous.
 	maxProposals = 8
