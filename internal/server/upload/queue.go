@@ -124,22 +124,31 @@ func entrance(places []*queued, isLarge bool) int {
 	return len(places)
 }
 
-// ask puts a request to the keeper, which is the first node that is up. If the keeper is silent, the place counts as the first.
-func (q *Queue) ask(ctx context.Context, request queueRequest) (reply queueReply) {
-	nodes := q.catalog.View().NodesIn(catalog.Active)
-	index := slices.IndexFunc(nodes, func(node catalog.Node) bool { return node.ID == q.self || q.network.Up(node.ID) })
-	if index < 0 || nodes[index].ID == q.self {
-		return q.serve(ctx, request)
+// ask puts a request to the keeper, which is the first node that answers. Silence never lets a place pass,
+// since a keeper is most likely to be silent when it is overloaded and hundreds are waiting.
+func (q *Queue) ask(ctx context.Context, request queueRequest) queueReply {
+	for _, node := range q.catalog.View().NodesIn(catalog.Active) {
+		if node.ID == q.self {
+			break
+		}
+		if !q.network.Up(node.ID) {
+			continue
+		}
+		if reply, err := q.askPeer(ctx, node.ID, request); err == nil || ctx.Err() != nil {
+			return reply
+		}
 	}
-	asking, cancel := context.WithTimeout(ctx, placeTime)
+	return q.serve(ctx, request)
+}
+
+func (q *Queue) askPeer(ctx context.Context, peer transport.NodeID, request queueRequest) (reply queueReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, placeTime)
 	defer cancel()
 	payload, _ := binary.Append(nil, binary.LittleEndian, request) // fails only for a type without a fixed size
-	payload, err := q.network.Call(asking, nodes[index].ID, transport.LoadQueue, payload)
-	if err == nil {
+	if payload, err = q.network.Call(ctx, peer, transport.LoadQueue, payload); err == nil {
 		_, err = binary.Decode(payload, binary.LittleEndian, &reply)
 	}
-	reply.IsFirst = reply.IsFirst || err != nil
-	return reply
+	return reply, err
 }
 
 // A place is the first in a dataset's queue.

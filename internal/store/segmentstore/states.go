@@ -54,6 +54,7 @@ type lineKey struct {
 type line struct {
 	// turn is held by whoever applies a load, building by whoever builds a segment, and merging by whoever merges a state. So no work is done twice.
 	turn, building, merging chan struct{}
+	trying                  chan struct{} // is held by the trial of a large load
 	states                  map[uint64]*recent[*bucket.State]
 	built                   map[*bucket.Part]*recent[*segment.Segment]
 	tried                   *attempt // the last trial, which is most likely the next load
@@ -83,7 +84,7 @@ func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *lin
 	k := lineKey{bucketKey{dataset, b}, base.Number}
 	if x.lines[k] == nil {
 		x.lines[k] = &line{
-			turn: make(chan struct{}, 1), building: make(chan struct{}, 1), merging: make(chan struct{}, 1),
+			turn: make(chan struct{}, 1), building: make(chan struct{}, 1), merging: make(chan struct{}, 1), trying: make(chan struct{}, 1),
 			states: map[uint64]*recent[*bucket.State]{},
 			built:  map[*bucket.Part]*recent[*segment.Segment]{},
 		}

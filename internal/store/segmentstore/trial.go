@@ -171,12 +171,20 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	}
 	// If a checkpoint has passed the caller's last load, the catalog will refuse this trial whatever it finds.
 	at := point{dataset.Storage.Newest, max(request.Version, dataset.Storage.Newest.Version)}
+	l := s.states.line(dataset.ID, b, at.base)
+	if IsLarge(load) {
+		release, err := s.awaitTurnToTry(ctx, l, dataset.ID, load, at.version)
+		if err != nil {
+			return trial, err
+		}
+		defer release()
+	}
 	base, before, err := s.stateWithout(ctx, dataset, b, at, lost)
 	if err != nil {
 		return trial, err
 	}
 	applied := bucketLoad(dataset, dataset.Revision, b, load)
-	l, tried := s.states.line(dataset.ID, b, at.base), &attempt{input: input{dataset.History(at.version), applied}, ended: make(chan struct{})}
+	tried := &attempt{input: input{dataset.History(at.version), applied}, ended: make(chan struct{})}
 	defer close(tried.ended)
 	s.states.mutex.Lock()
 	l.tried = tried
@@ -200,4 +208,21 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	tried.after = recent[*bucket.State]{after, time.Now()}
 	s.states.mutex.Unlock()
 	return trial, nil
+}
+
+// awaitTurnToTry lets a bucket try one large load at a time. Loads commit at the pace of the fastest keeper,
+// so a slower one would otherwise gather trials without end, each with its own copy of the bucket's state.
+// It skips a load that was committed meanwhile, which it has to apply in any case.
+func (s *Store) awaitTurnToTry(ctx context.Context, l *line, dataset uint32, load catalog.Load, after uint64) (release func(), err error) {
+	if release, err = hold(ctx, l.trying); err != nil {
+		return nil, err
+	}
+	loads := s.view().DatasetByID(dataset).Loads
+	for i := len(loads) - 1; i >= 0 && loads[i].Version > after; i-- {
+		if loads[i].Seed == load.Seed {
+			release()
+			return nil, errors.New("the load is committed already")
+		}
+	}
+	return release, nil
 }
