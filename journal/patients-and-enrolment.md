@@ -91,3 +91,41 @@ Members by sex have ± 139, and 2.3 million member-months, beside a count of vis
 I wrote 30 measures in the manner of HEDIS, AHRQ and OHDSI, in the spellings that analysts use. At first 24 ran. The other six needed the first element of `ARRAY_AGG`, a series of a span's own months, the month of `AGE`, a timestamp under `LIKE`, a difference of timestamps, and `daterange`.
 A top-k over facility and diagnosis together is still refused, since its 111 million cells need a sparse result.
 Two of the 30 sample questions count the table of patients alone. They ran while that table had a nominal day, and now run only among members.
+
+## A trial, and a third reading
+
+A tester made an exchange of 4,000 members, with two payers, two hospitals' tables of patients and member-months, and compared answers with DuckDB on the raw files.
+That took 102 questions by hand, about 2,900 generated ones, and 6,700 between random refreshes while nodes were killed. Twelve more in dbplyr ran, and were not compared.
+Refreshes that replace a payer's whole file never gave a wrong answer. These did:
+
+| Found | Mended by |
+|---|---|
+| `--correct` skipped a span whose new dates lay outside the loaded years, so a member who was terminated retroactively stayed covered. With such corrections, 65 of 336 answers were wrong. | The row is sent as a *void* one, from the last declared date to the first. It removes the copies with its key, and the bucket stores nothing. |
+| `term_date <> '9999-12-31'` counted 2,594 spans in place of 1,451, since that date is stored as `max`. | A test of one span's end is refused if it tells `max` from 9999-12-31, or from a later date that it names. |
+| With 2 places and 3 spans in a year, 16 of 50 open spans were missing two years later, and the report counted one year of each. | Spans that end later win, and the lots between equal ends no longer depend on the year. |
+
+**Why the report then counts each missing year.** If a load drops a span in one year, those that beat it end no earlier. So they touch each of its later years, and beat it there too.
+That fails if stored spans of another source took the places, since a load may free no place of theirs. Then the old undercount remains.
+
+**No bound changes.** A patient still has at most *R* rows on a 1 January, chosen from their own rows alone. A void row takes no place, and its load folds, as every correction does.
+
+| Option for 9999-12-31 | Why not |
+|---|---|
+| Read the last code as 9999-12-31 | Other payers write 2099-12-31 or 3000-01-01, and tests of those would still be wrong. Every table of a function of the end would span three million days. |
+| Read each later constant of a query as `max` | `end > '2099-01-01'` would then be false for an open span. |
+
+Tests of two columns, such as `end - start > 20000`, still see `max`, as they see any clamped value.
+
+**A range from `WHERE`.** If every span that can matter starts by *A* and reaches *B*, the range from the 1 January before both to *A* overlaps all of them. That range only fills in a request that has none.
+The job is then planned and priced as if the analyst had given it. A range that the analyst starts on another day is still refused, since the tables of events would be read from 1 January too.
+
+**The verdict on `checkYears` and the first copy.** The price rests on neither, and I found no way to count a span twice: a later copy passes only on the range's first day, when no earlier one is read.
+The claim that a span's copies agree was false in the first and third cases above.
+
+**Left open.**
+
+- A load of *any* table ends the reuse of all answers about its days, and a refresh of spans covers all years. The ledger names a question by its days' one version, so mending that needs a version for each table there.
+- No pool counts the arrays of a table of patients.
+- 200 facilities by 70,000 diagnoses is 14 million cells, and a scan holds 8.4 million. Half of the facilities took 1.9 s. More needs a sparse result.
+- `GROUP BY` a column of member-months lists every day between its bounds: 54,788 rows under a draft's.
+- `patients LEFT JOIN visits` is refused even if every aggregate ignores patients with no visit.

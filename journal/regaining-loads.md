@@ -40,7 +40,22 @@ Those are its loads, erasures, checkpoints, schema updates, expected sources and
 
 Nothing is regained then. A load reads each bucket's list of patients, so the side that loaded had a holder of every bucket. That side never heard of the lost checkpoints and deleted nothing, so the earlier rows are there.
 
-A schema update or an expected source needs no file. After one of those, after a lost reclaim, or with a holder that had yet to fetch its files, earlier rows can still be lost.
+A schema update or an expected source needs no file. A new source is no obstacle if the lost history added none: no file has its number, so the state is compared without it.
+After an update, after a new source on each side, after a lost reclaim, or with a holder that had yet to fetch its files, earlier rows can still be lost.
 `ration status` then names their days, and the newer files stay until a steward loads those days again.
 
 Until the regaining, usually for a second or two, the status can call those days lost. The nodes can't yet tell that from a true loss.
+
+## A second reading
+
+This was a reading of the code, with no new fault run. The rule held.
+
+| Attempt | Why it fails |
+|---|---|
+| Bring back a patient who was erased after the rollback, or a row that was replaced then | An erasure or a load changes the hash of all loads, so no lost step follows that state. |
+| Give a pin other rows | A pin has that hash beside its version. A repeated load has the same hash only after the same loads. |
+| Skip a fold | A repeated load keeps its kind, and takes a new version. |
+| Repeat a change on a new dataset of the same name | The path goes by the dataset's number, and a deleted dataset has a checkpoint that no lost state has. |
+
+Two claims are narrower than they sound. The catalog does not refuse a repeated schema update or expectation if a load came in between; the path then just ends there.
+And a lost *erasure* is repeated only as part of a regaining. If the older files are whole, or the history has a reclaim, its patients are back until a steward acts on the report.
