@@ -22,8 +22,11 @@ import (
 // A rowsState stands for all that a dataset's files follow from. It includes no version, so two histories can share one.
 type rowsState [sha256.Size]byte
 
-func (d *Dataset) rowsState() rowsState {
-	text := fmt.Append(slices.Clip(d.schemaJSON), d.HashKey, d.History(math.MaxUint64), d.Sources, len(d.earlier))
+func (d *Dataset) rowsState() rowsState { return d.rowsStateWith(len(d.Sources)) }
+
+// rowsStateWith leaves out any sources after the first few. If no load has come since, no file has their numbers.
+func (d *Dataset) rowsStateWith(sources int) rowsState {
+	text := fmt.Append(slices.Clip(d.schemaJSON), d.HashKey, d.History(math.MaxUint64), d.Sources[:min(sources, len(d.Sources))], len(d.earlier))
 	if d.OnSegments() {
 		text = fmt.Append(text, d.Storage.Newest.Number, d.Storage.Newest.digest)
 	}
@@ -37,6 +40,11 @@ type lostPath struct {
 	steps map[rowsState]*catalogpb.Entry
 	// isBegun says that this node has reported the regaining. It then goes to the end, even past a state whose files are whole.
 	isBegun bool
+}
+
+// stepFrom returns the lost change that followed a dataset's state, or nil. Sources whose numbers the lost history never gave out don't matter.
+func (l *lostPath) stepFrom(dataset *Dataset) *catalogpb.Entry {
+	return l.steps[dataset.rowsStateWith(len(l.end.Sources))]
 }
 
 // RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.
@@ -103,7 +111,7 @@ func (c *Catalog) regain(lost *lostPath, findsAllFiles func(context.Context, *Da
 	view := c.View()
 	dataset := view.DatasetByID(lost.end.ID)
 	// A vault must have a checkpoint's files before the catalog names them.
-	if dataset == nil || lost.steps[dataset.rowsState()] == nil || view.Vault != nil || !lost.isBegun && findsAllFiles(c.ctx, dataset) {
+	if dataset == nil || lost.stepFrom(dataset) == nil || view.Vault != nil || !lost.isBegun && findsAllFiles(c.ctx, dataset) {
 		return true
 	}
 	if !findsAllFiles(c.ctx, lost.end) {
@@ -117,7 +125,7 @@ func (c *Catalog) regain(lost *lostPath, findsAllFiles func(context.Context, *Da
 	for lost.isBegun = true; err == nil; {
 		view = c.View()
 		dataset = view.DatasetByID(dataset.ID)
-		step := lost.steps[dataset.rowsState()]
+		step := lost.stepFrom(dataset)
 		if step == nil {
 			return true
 		}

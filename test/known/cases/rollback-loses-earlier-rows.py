@@ -3,7 +3,7 @@
 Seven nodes have three replicas. One of the catalog's is down, and a second is copied. One more day is loaded,
 and the nodes delete the files that its checkpoint replaced. The copy is restored and meets the node that was
 down, and a source is expected. The catalog now names the deleted files, and can't repeat the lost load, since
-the two histories could give that source's number to different senders. The control adds a user instead.
+the two histories gave that source's number to different senders. The control adds a user instead.
 """
 
 # known: racy
@@ -16,9 +16,9 @@ cluster = Cluster(nodes=7)
 cluster.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}})
 
 
-def load(first: str, last: str, patients: range, nodes: list[int]) -> None:
+def load(first: str, last: str, patients: range, nodes: list[int], *flags: str) -> None:
     rows = "patient_id,visit_date,age\n" + "".join(f"{n},{first},30\n" for n in patients)
-    cluster.cli("load", "visits", write("visits.csv", rows), "--from", first, "--to", last)
+    cluster.cli("load", "visits", write("visits.csv", rows), "--from", first, "--to", last, *flags)
     assert until(lambda: not any(list(folder(cluster, node).glob("blocks/*.parcel")) for node in nodes))
 
 
@@ -30,7 +30,7 @@ cluster.kill(away)
 cluster.kill(restored)
 copy_machine(cluster, restored)
 cluster.start(restored)
-load("2025-07-01", "2025-07-01", range(200, 400), others)
+load("2025-07-01", "2025-07-01", range(200, 400), others, "--source", "south")
 
 for node in [restored, *others]:
     cluster.kill(node)
