@@ -7,10 +7,10 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-func TestKnownOneConnectionsTimeoutCancelsAnothersQuery(t *testing.T) {
+func TestKnownOneConnectionsTimeoutCancelsAnothersQueryOnAnotherNode(t *testing.T) {
 	t.Parallel()
-	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
-	patient, ended := f.connect(1, "SET ration.rho = 8000"), make(chan error)
+	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
+	patient, ended := f.connect(2, "SET ration.rho = 8000"), make(chan error)
 	go func() { _, err := patient.Exec(t.Context(), count); ended <- err }()
 	f.awaitNotice("waits")
 	f.expect(f.connect(1, "SET ration.rho = 8000; SET statement_timeout = 50"), count, "57014")

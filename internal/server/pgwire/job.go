@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -115,8 +116,7 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 		}
 	}
 	if err == nil && outcome.State == apitypes.Waiting {
-		s.notice("Job %s waits. %s%s", outcome.ID, outcome.Reason.Message, s.advice(request))
-		outcome, err = s.await(wanted, outcome.ID)
+		outcome, err = s.await(wanted, outcome.ID, outcome.Reason.Message+s.advice(request))
 	}
 	if err != nil || outcome.State == apitypes.Answered {
 		return outcome, err
@@ -142,13 +142,21 @@ func (s *session) carryOn() error {
 	return s.admitStatement()
 }
 
-// await follows a waiting job to its end, and cancels it once it is no longer wanted.
-func (s *session) await(wanted context.Context, id string) (pipeline.Outcome, error) {
+// await follows a waiting job to its end, and cancels it once no session of this node wants it.
+func (s *session) await(wanted context.Context, id, notice string) (pipeline.Outcome, error) {
+	job := awaitedJob{s.user.Name, id}
+	s.waiters.add(job, 1)
+	leave := sync.OnceValue(func() int { return s.waiters.add(job, -1) })
+	defer leave()
+	s.notice("Job %s waits. %s", id, notice)
 	for cancelled := false; ; {
 		if err := s.carryOn(); err != nil && (wanted.Err() == nil || !errors.Is(err, errGone)) {
 			return pipeline.Outcome{}, err
 		}
 		if cancelled || wanted.Err() != nil {
+			if leave() > 0 {
+				return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
+			}
 			return s.Jobs.Cancel(s.request.ctx, s.user, id)
 		}
 		ctx, cancel := context.WithCancel(s.request.ctx)

@@ -140,11 +140,12 @@ func (s *session) describe(message *pgproto3.Describe) error {
 	if prepared == nil {
 		return errNoStatement(message.Name)
 	}
-	sql, err := prepared.with(make([][]byte, len(prepared.types)), nil) // NULL fits any type
-	if err != nil {
-		return err
+	planned, err := s.commandWith(prepared, make([][]byte, len(prepared.types))) // NULL fits any type
+	if err == nil && slices.Contains(prepared.types, 0) {
+		if err = s.inferTypes(prepared); err == nil {
+			planned, err = s.commandWith(prepared, make([][]byte, len(prepared.types)))
+		}
 	}
-	planned, err := s.commandOf(sql)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ type Server struct {
 	Refused func(token string, from net.Addr)
 
 	sessions sync.Map // from a cancelKey to its *session
+	waiters  waiters
 }
 
 // acceptPause follows a failure to accept, such as for want of file descriptors.

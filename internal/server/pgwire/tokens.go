@@ -104,9 +104,9 @@ func forPlanner(sql tokens) tokens {
 	return plain
 }
 
-var midnight = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[ T]00:00:00(?:Z|\+00|\+00:00)$`)
+var midnight = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T]00:00:00(?:Z|\+00|\+00:00)| [+-]\d\d(?::\d\d)?)$`)
 
-// midnightsAsDates is for drivers such as pgx, which write a date as its midnight in UTC.
+// midnightsAsDates is for drivers that write a date with a zone: pgx as its midnight, and JDBC with no time. PostgreSQL ignores a date's zone too.
 func midnightsAsDates(sql tokens) (dated tokens) {
 	for _, token := range sql {
 		if match := midnight.FindStringSubmatch(token.Text); match != nil && token.Kind == syntax.TextToken {
@@ -171,7 +171,7 @@ func membership(sql tokens) (test, rest tokens) {
 	if !ok {
 		return nil, nil
 	}
-	const mostCasts = 2 // the driver's and the analyst's
+	const mostCasts = 3 // the parameter's type, the driver's and the analyst's
 	var casts, list tokens
 	for range mostCasts {
 		if rest.at(0).Is("::") && rest.at(2).Is("[") && rest.at(3).Is("]") && len(rest[1].Text) <= maxNameBytes {
