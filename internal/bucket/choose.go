@@ -89,6 +89,9 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		case ofErased:
 			tally.Erased++
 		default:
+			if c.isVoid(sent, position) {
+				continue
+			}
 			if order = append(order, placed{number, int32(position)}); len(before) > 0 {
 				visiting.Add(int(number))
 			}
@@ -195,7 +198,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 	}
 	winners := c.rivals
 	if len(winners) > free && c.load.Kind != Adopt {
-		c.drawLots(patient, of, taken)
+		c.rankRivals(patient, of, taken)
 		for _, loser := range winners[free:] {
 			tally.BeyondRows.Add(int(loser.position))
 		}

@@ -85,6 +85,11 @@ func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Repo
 	for i, count := range []int64{outcome.Counts.BeyondRows, outcome.Counts.BeyondDays} {
 		if problem := OverLimit + Problem(i); count > 0 {
 			finding := Finding{Problem: problem, Count: count, Examples: append([]Example{}, over.byProblem[problem].Examples...)}
+			if table := d.plan.schema; problem == OverLimit && table.HasSpans() {
+				finding.Problem = OverSpans
+			} else if problem == OverLimit && table.IsUndated() {
+				finding.Problem = OthersPatient
+			}
 			finding.locate(d.plan.visits.file)
 			report.Findings = append(report.Findings, finding)
 		}

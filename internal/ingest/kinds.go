@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"ration/internal/day"
 )
@@ -32,6 +33,7 @@ func (p *plan) addDay() (header string, err error) {
 func (v *visitCoder) selectYears() error {
 	declared, days := v.plan.schema, v.plan.options.Days
 	endField := v.plan.inputs[declared.Index(declared.Day.Span.End)][0].field
+	v.outside = v.outside[:0]
 	for row, start := range v.dayOfRow {
 		if start == noDate {
 			continue
@@ -44,8 +46,11 @@ func (v *visitCoder) selectYears() error {
 		if end != noDate {
 			last = min(last, max(day.Day(start), day.Day(end)))
 		}
-		v.dayOfRow[row] = uint32(first)
 		years := day.Range{First: first, Last: last}.NewYears()
+		if _, _, lasts := declared.Ends(); lasts && years == 0 && v.plan.options.NeedsKeys {
+			first, years, v.outside = days.First, 1, append(v.outside, int32(row))
+		}
+		v.dayOfRow[row] = uint32(first)
 		for range years {
 			v.selected = append(v.selected, int32(row))
 		}
@@ -55,6 +60,18 @@ func (v *visitCoder) selectYears() error {
 		v.rows += int64(max(0, years-1))
 	}
 	return nil
+}
+
+// voidOutside makes each corrected span that lies outside the load's years run from the last declared date to the first.
+// The nodes store no such row, and still remove the copies that have its key.
+func (v *visitCoder) voidOutside() {
+	start, end, _ := v.plan.schema.Ends()
+	for i, row := range v.selected {
+		if _, found := slices.BinarySearch(v.outside, row); found && !v.plan.options.OnlyKeys {
+			declared := &v.plan.schema.Columns[start]
+			v.columns[start][i], v.columns[end][i] = uint32(declared.Max-declared.Min), 0
+		}
+	}
 }
 
 // selectUndated gives all rows of a table of patients their one day.

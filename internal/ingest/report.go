@@ -62,6 +62,8 @@ const (
 	NoColumn
 	OverLimit
 	OverDays
+	OverSpans
+	OthersPatient
 	problemCount
 )
 
@@ -81,6 +83,8 @@ var problems = [problemCount]struct{ code, outcome string }{
 	NoColumn:       {"no_column", "the file lacks this column: stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
 	OverDays:       {"over_days", "beyond days_per_year: dropped"},
+	OverSpans:      {"over_spans", "beyond rows_per_year: dropped"},
+	OthersPatient:  {"others_patient", "the patient's row is another source's, and only that source can change it: dropped"},
 }
 
 // String says what was wrong and what was done about it.

@@ -26,6 +26,7 @@ type visitCoder struct {
 	joinedFindings []findings // for each field of the patient file, by visit
 
 	dayOfRow []uint32   // for each row of the batch
+	outside  []int32    // the rows of the batch that are spans, and are sent only for their keys
 	lines    []int64    // of the selected rows, as are the rest
 	joined   [][]uint32 // for each field of the patient file
 	columns  [][]uint32 // for each of the schema's columns
@@ -71,6 +72,9 @@ func (v *visitCoder) code(batch *table.Batch) error {
 		default:
 			v.columns[i] = v.vector(inputs[0])
 		}
+	}
+	if len(v.outside) > 0 {
+		v.voidOutside()
 	}
 	if v.plan.schema.Key != "" {
 		if err := v.hashKeys(); err != nil {

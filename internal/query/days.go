@@ -28,14 +28,17 @@ func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err err
 	return first, last, err
 }
 
-// DayColumns returns the names of the day columns of the tables that the statement names, each once.
-// It returns none if one has spans, since no condition bounds the days of those.
+// DayColumns returns what WHERE must bound in the tables that the statement names, each once.
 func (s *Statement) DayColumns(dataset *schema.Dataset) (names []string) {
 	for _, source := range s.tree.Tables {
-		if table := dataset.Table(source.Table); table != nil && table.HasSpans() {
-			return nil
-		} else if table != nil && table.HasEvents() && !slices.Contains(names, table.Day.Column) {
-			names = append(names, table.Day.Column)
+		if table := dataset.Table(source.Table); table != nil {
+			name := table.Day.Column
+			if table.HasSpans() {
+				name = "the spans of " + table.Name // whose dates may be hidden from the analyst
+			}
+			if name != "" && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
 		}
 	}
 	return names

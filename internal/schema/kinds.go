@@ -23,6 +23,14 @@ func (s *Schema) HasEvents() bool { return s.Day.Column != "" }
 // HasSpans reports whether the table is one of spans.
 func (s *Schema) HasSpans() bool { return s.Day.Span != Span{} }
 
+// Ends returns the positions of the start and the end of a table of spans. ok is false if its rows last a single day, or are no spans.
+func (s *Schema) Ends() (start, end int, ok bool) {
+	if s.Day.Span.Start == s.Day.Span.End {
+		return 0, 0, false
+	}
+	return s.Index(s.Day.Span.Start), s.Index(s.Day.Span.End), true
+}
+
 // IsUndated reports whether the table is one of patients.
 func (s *Schema) IsUndated() bool { return !s.HasEvents() && !s.HasSpans() }
 

@@ -12,6 +12,9 @@ import (
 
 // Analysis remembers what it has found of each node. Nodes must not change once it has seen them.
 type Analysis struct {
+	// SplitsNulls narrows the values of a column that may also be NULL, as by day <= COALESCE(last, day). No price rests on that.
+	SplitsNulls bool
+
 	dataset *schema.Dataset
 	spend   func(steps int)
 	domains map[*cohort.Node][]Domain

@@ -58,10 +58,15 @@ func (a *Analysis) assume(test *cohort.Expr, known outcome, row []Domain) bool {
 		}
 		return !slices.ContainsFunc(test.Args, func(term *cohort.Expr) bool { return !a.assume(term, known, row) })
 	case cohort.Not:
+		if a.SplitsNulls && known == isNotTrue && test.Args[0].Kind == cohort.IsNull {
+			known = isFalse
+		}
 		return known == isNotTrue || a.assume(test.Args[0], isTrue+isFalse-known, row)
 	case cohort.IsNull:
 		if known != isTrue {
 			a.require(test.Args[0], anyNumber, row)
+		} else if a.SplitsNulls && test.Args[0].Kind == cohort.Field {
+			row[test.Args[0].Value].Spans = nil
 		}
 		return known != isTrue || a.Of(test.Args[0], row).Null != NeverNull
 	case cohort.In:
@@ -136,6 +141,15 @@ func (a *Analysis) require(e *cohort.Expr, values Domain, row []Domain) {
 		for _, arg := range e.Args {
 			if _, high := values.Ends(); a.Of(arg, row).Null == NeverNull {
 				a.require(arg, Between(-beyond, high), row)
+			}
+		}
+	case cohort.Case:
+		if a.SplitsNulls && len(e.Args) == 3 { // as COALESCE makes it
+			first, _ := a.assuming(e.Args[0], isTrue, row)
+			second, _ := a.assuming(e.Args[0], isNotTrue, row)
+			a.require(e.Args[1], values, first)
+			for i := range row {
+				row[i] = first[i].union(second[i])
 			}
 		}
 	case cohort.Map:

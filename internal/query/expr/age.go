@@ -14,6 +14,11 @@ func isPeriod(e *syntax.Expr) bool {
 	return isForm(e, syntax.Call, "age") || isForm(e, syntax.Operator, "-") && !IsTimestamp(e) && slices.ContainsFunc(e.Args, IsTimestamp)
 }
 
+// IsPartOfPeriod reports whether e takes a part of such an interval, which has no value by itself.
+func IsPartOfPeriod(e *syntax.Expr) bool {
+	return (e.Text == "extract" || e.Text == "date_part") && len(e.Args) == 2 && isPeriod(e.Args[1])
+}
+
 // partOfPeriod binds such as EXTRACT(year FROM AGE(later, earlier)).
 func (b Binder) partOfPeriod(e *syntax.Expr) *Node {
 	dates, isAge := b.all(e.Args[1].Args), e.Args[1].Kind == syntax.Call

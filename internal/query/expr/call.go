@@ -66,7 +66,7 @@ var builtins040 = map[string]builtin{
 }
 
 func (b Binder) call(e *syntax.Expr) *Node {
-	if b.Rules.Has(Sampler040) && (e.Text == "extract" || e.Text == "date_part") && len(e.Args) == 2 && isPeriod(e.Args[1]) {
+	if b.Rules.Has(Sampler040) && IsPartOfPeriod(e) {
 		return b.partOfPeriod(e)
 	}
 	simple, isSimple := ofOneNumber[e.Text]

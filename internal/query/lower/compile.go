@@ -28,6 +28,7 @@ func (l *lowering) bind(e *tree.Expr) *expr.Node {
 		if n = l.binder.Bind(e); n.Folded.Wrong {
 			refuseDigits(e.Offset)
 		}
+		l.checkOpenEnds(n)
 		l.bound[e] = n
 	}
 	return n

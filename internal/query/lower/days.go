@@ -39,6 +39,9 @@ func (l *lowering) narrowed(node *cohort.Node, wanted []bounding.Domain) *cohort
 			narrower.Stored = noStoredRow
 		}
 	}
+	if l.seeksDays && node.Op == cohort.Read && l.dataset.Tables[node.Table].HasSpans() {
+		narrower.Days = l.daysOfSpans(node, wanted)
+	}
 	narrower.Inputs = nil
 	for i, input := range node.Inputs {
 		own := slices.Clone(l.analysis.Columns(input))

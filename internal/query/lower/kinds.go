@@ -6,6 +6,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/query/bounding"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -26,17 +27,101 @@ func (l *lowering) checkAnchored(root *cohort.Node) {
 		l.dataset.Tables[reads[i].Table].Name, l.dataset.Unit.Column)
 }
 
-// spanColumns returns the day and the start of a table of spans, and nothing of another table.
-func spanColumns(table *tree.Relation) []*tree.Column {
+// spanColumns returns the day and the start of a table of spans, and its end too if days are sought. It returns nothing of another table.
+func (l *lowering) spanColumns(table *tree.Relation) []*tree.Column {
 	if !table.Table.HasSpans() {
 		return nil
 	}
-	return []*tree.Column{table.Columns[tree.DayPosition], table.Columns[tree.FirstDeclared+table.Table.Index(table.Table.Day.Span.Start)]}
+	named := func(name string) *tree.Column { return table.Columns[tree.FirstDeclared+table.Table.Index(name)] }
+	columns := []*tree.Column{table.Columns[tree.DayPosition], named(table.Table.Day.Span.Start)}
+	if l.seeksDays {
+		columns = append(columns, named(table.Table.Day.Span.End))
+	}
+	return columns
+}
+
+// daysOfSpans returns a range that starts on 1 January, and that overlaps every span of a Read whose values lie in wanted.
+// An end of the range stays as it is unless the query bounds it more closely than the schema does.
+func (l *lowering) daysOfSpans(read *cohort.Node, wanted []bounding.Domain) day.Range {
+	table, days := l.dataset.Tables[read.Table], read.Days
+	reached := l.days.First // by every span
+	for _, name := range []string{table.Day.Span.Start, table.Day.Span.End} {
+		declared := &table.Columns[table.Index(name)]
+		codes := wanted[slices.Index(read.Columns, table.Index(name))]
+		low, high := codes.Ends()
+		if !codes.HasValues() {
+			continue
+		}
+		if low > 0 {
+			reached = max(reached, day.Day(declared.Min+low))
+		}
+		if name == table.Day.Span.Start && declared.Min+high < declared.Max {
+			days.Last = max(days.First, min(days.Last, day.Day(declared.Min+high)))
+		}
+	}
+	days.First = max(days.First, min(reached, days.Last).NewYear(0))
+	return days
+}
+
+// checkOpenEnds refuses a test that tells apart the dates after the last that a span's end can have, since all of them are stored as that one.
+func (l *lowering) checkOpenEnds(n *expr.Node) {
+	n.Find(func(test *expr.Node) bool {
+		if test.Type != expr.Boolean || test.Reads < 0 || test.Op == expr.Variable || test.Op == expr.Constant {
+			return false
+		}
+		end := l.endIn(l.columns[test.Reads])
+		if end == nil {
+			return false
+		}
+		later := []expr.Value{expr.Whole(int64(day.Date(9999, 12, 31)))}
+		test.Find(func(part *expr.Node) bool {
+			for _, date := range append(slices.Clip(part.Set), part.Value) {
+				if (part.Type == expr.Date && part.Op == expr.Constant || part.Op == expr.In && part.Args[0].Type == expr.Date) && !date.IsNull() && date.Int() > end.Max {
+					later = append(later, date)
+				}
+			}
+			return false
+		})
+		point := make([]expr.Value, test.Reads+1)
+		at := func(date expr.Value) expr.Value { point[test.Reads] = date; return test.Eval(point) }
+		l.spend(len(later) * test.Size)
+		stored := at(expr.Whole(end.Max))
+		if slices.ContainsFunc(later, func(date expr.Value) bool { return at(date).IsTrue() != stored.IsTrue() }) {
+			syntax.Refuse(syntax.Unsupported, test.Offset, "%s stores every later date, such as 9999-12-31, as %v, so this test would take open spans for ones that end then: "+
+				"write %[1]s >= '%[2]v' for those spans, or %[1]s < '%[2]v' for the others", end.Name, day.Day(end.Max))
+		}
+		return false
+	})
+}
+
+// endIn returns the end of a table of spans if a column is that end, or passes it on with no cap.
+func (l *lowering) endIn(c *tree.Column) *schema.Column {
+	if l.spend(1); c == nil || c.Variable.Type != expr.Date {
+		return nil
+	} else if c.Of.Op == tree.Table {
+		if _, end, lasts := c.Of.Table.Ends(); lasts && c.Position == tree.FirstDeclared+end {
+			return &c.Of.Table.Columns[end]
+		}
+		return nil
+	}
+	if c.Value == nil || c.Value.Find(func(part *tree.Expr) bool { return part.Kind == syntax.Call && part.Text == "least" }) != nil {
+		return nil
+	}
+	sources := c.Value.Args // and not the order of a window
+	if c.Value.Kind == syntax.Column {
+		sources = []*tree.Expr{c.Value}
+	}
+	for _, source := range columnsOf(sources...) {
+		if end := l.endIn(source); end != nil {
+			return end
+		}
+	}
+	return nil
 }
 
 // eachSpanOnce keeps the spans that overlap the job's days. A span is stored in each of its years, and only the first of those within the days counts.
 func (l *lowering) eachSpanOnce(r rows, table *tree.Relation) rows {
-	columns := spanColumns(table)
+	columns := l.spanColumns(table)
 	if columns == nil {
 		return r
 	}

@@ -55,6 +55,7 @@ type lowering struct {
 	dataset   *schema.Dataset
 	aggregate *tree.Aggregate
 	days      day.Range
+	seeksDays bool // see Days
 	analysis  *bounding.Analysis
 	spend     func(steps int)
 	outer     outerQuery // around the relation that is being lowered
@@ -104,9 +105,11 @@ func Lower(request Request) *Derived {
 	return derived
 }
 
-// Days returns what Lower would give as Days, with less work.
+// Days returns a range within the request's that has every row which can matter. A table of spans, too, is narrowed by the query's conditions.
 func Days(request Request) day.Range {
-	return daysRead(newLowering(request).root(request.Aggregate, needOf(request.Aggregate)).node)
+	l := newLowering(request)
+	l.seeksDays, l.analysis.SplitsNulls = true, true
+	return daysRead(l.root(request.Aggregate, needOf(request.Aggregate)).node)
 }
 
 // root lowers the rows that an aggregate sees.

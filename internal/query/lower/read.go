@@ -40,7 +40,7 @@ func (l *lowering) read(table *tree.Relation, conditions []*tree.Expr, above nee
 			rest = append(rest, condition)
 		}
 	}
-	r := l.storedRows(table, above.reading(rest...).with(spanColumns(table)...).among(table.Columns))
+	r := l.storedRows(table, above.reading(rest...).with(l.spanColumns(table)...).among(table.Columns))
 	if len(stored.Children) > 0 {
 		r.node.Stored = stored
 	}

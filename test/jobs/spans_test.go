@@ -1,0 +1,63 @@
+package jobs
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ration/internal/testing/clustertest"
+)
+
+func TestACorrectionCanEndASpanBeforeTheLoadedYears(t *testing.T) {
+	t.Parallel()
+	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
+	p.Run("dataset", "create", p.file(strings.Replace(membersSchema, "rows_per_year: 2\n    columns:", "rows_per_year: 2\n    key: span\n    columns:\n      span: {type: id}", 1)))
+	const header, count = "patient_id,span,first_day,last_day\n", "SELECT COUNT(*) FROM enrolment"
+	p.load("enrolment", header+"1,a,2023-01-01,\n2,b,2026-12-01,\n3,c,2025-01-01,\n4,d,2025-01-01,\n", bothYears...)
+	p.load("enrolment", header+"1,a,2023-01-01,2024-10-31\n2,b,2027-02-01,\n5,e,2021-01-01,2021-12-31\n", append(bothYears, "--correct")...)
+	p.expect(count, `[[2]]`)
+	p.load("enrolment", header+"3,c,2023-01-01,2023-01-01\n", append(bothYears, "--delete")...)
+	p.expect(count, `[[1]]`)
+}
+
+func TestASpanThatOneYearDropsIsCountedAsLostInItsLaterYears(t *testing.T) {
+	t.Parallel()
+	p := startMemberPlan(t, 1)
+	file := "patient_id,first_day,last_day\n"
+	for patient := 1; patient <= 30; patient++ {
+		file += fmt.Sprintf("%d,2025-01-01,2025-02-01\n%[1]d,2025-03-01,2025-04-01\n%[1]d,2025-05-01,\n", patient+10)
+	}
+	if report := p.load("enrolment", file, append(bothYears, "--allow-fewer")...); !strings.Contains(report, "beyond rows_per_year") {
+		t.Error("the report names no such limit:", report)
+	}
+	p.expect("SELECT COUNT(*) FROM enrolment WHERE last_day IS NULL", `[[30]]`)
+}
+
+func TestQuestionsAboutSpansInAnalystsSpellings(t *testing.T) {
+	t.Parallel()
+	p := startMemberPlan(t, 1)
+	const count = "SELECT COUNT(*) FROM enrolment WHERE "
+	for _, test := range []string{"last_day = '9999-12-31'", "last_day <> '2099-12-31'", "last_day IN ('2099-12-31', '2026-06-30')", "last_day > '2029-12-31'",
+		"NULLIF(last_day, '9999-12-31') IS NULL", "EXTRACT(year FROM last_day) = 9999",
+		"patient_id IN (SELECT patient_id FROM enrolment GROUP BY 1 HAVING MAX(last_day) < '9999-12-31')"} {
+		p.refuses("write last_day >= '2029-12-31'", append([]string{"query", "--rho", "1", count + test}, bothYears...)...)
+	}
+	p.expect(count+"last_day >= '2029-12-31'", `[[1]]`)
+	p.expect("SELECT EXTRACT(year FROM AGE(DATE '2026-12-31', first_day)) >= 2, COUNT(*) FROM enrolment GROUP BY 1", `[[false,4],[true,1]]`)
+
+	// With no range, WHERE gives one.
+	for sql, want := range map[string]string{
+		count + "DATE '2026-03-01' BETWEEN first_day AND COALESCE(last_day, '9999-12-31')":     `3 2026-01-01 2026-03-01`,
+		count + "first_day <= '2025-07-01' AND (last_day IS NULL OR last_day >= '2026-06-30')": `2 2025-01-01 2025-07-01`,
+		count + "first_day BETWEEN '2026-02-01' AND '2026-12-01'":                              `2 2026-01-01 2026-12-01`,
+		"SELECT COUNT(*) FROM visits v WHERE day BETWEEN '2026-02-01' AND '2026-03-31' AND EXISTS (SELECT 1 FROM enrolment e " +
+			"WHERE e.patient_id = v.patient_id AND day >= first_day AND day <= COALESCE(last_day, '9999-12-31'))": `1 2026-01-01 2026-03-31`,
+	} {
+		parts := strings.Fields(want)
+		answer := strings.Join(strings.Fields(p.Run("query", "--json", "--rho", "2000", sql)), "")
+		if !strings.Contains(answer, `"rows":[[`+parts[0]+"]]") || !strings.Contains(answer, `"from":"`+parts[1]+`","to":"`+parts[2]) {
+			t.Errorf("%s got %s, want %s", sql, answer, want)
+		}
+	}
+	p.refuses("the spans of enrolment", "query", "--rho", "1", count+"first_day <= '2026-01-01'")
+}
