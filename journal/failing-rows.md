@@ -25,3 +25,21 @@ The claim is unchanged: a patient's rows of one day move the mean time by at mos
 
 **What changes.** A scan is now quicker when few rows pass, as a cohort query always was. Its time is thus a noisy count of the rows that pass, where it was one of all rows. Both are counts that a patient moves by their own rows alone, and
 that is what the delay hides and the job pays for.
+
+## Measured
+
+Scans alone, on segments of 30 million visits, with both builds at once on a busy Zen 5 machine (`BenchmarkSegmentWorkloads`).
+
+| µs a job, by run | Every row | Only those that pass |
+|---|---|---|
+| Varied queries | 2,842; 3,210; 2,694 | 2,528; 2,513; 2,283 |
+| All aggregates | 1,919; 1,801 | 1,462; 1,598 |
+| Thousands of cells, whose filter passes most rows | 2,896; 3,005 | 3,446; 3,421 |
+
+So a filter that passes most rows loses a sixth. A scan with no filter has no queue. By the profile, the stores of varied queries fell to 27%, and packing took back 13%.
+Whole varied jobs on a Zen 3 machine gained only a tenth over release 0.3.0, with every change of [this round](job-cost.md#a-second-round). I had expected 13% from this one.
+
+`bench/rowtime` has two cases with a queue. Each of 32,768 more rows took 0.4 to 1.8 ns, and a patient-day is priced at 33 or 184. None of 58 comparisons passed its price by two standard errors. For
+one row those errors were 55 to 380 ns with a warm table, and about 10 µs with a cold one, so smaller steps could hide there.
+
+**Not built.** Packing each plane's bits before decoding would cost about 256 cycles a plane and tile, by calculation, against 160 for decoding and packing lanes. Packing bytes with AVX-512 might save 4% of a varied job.

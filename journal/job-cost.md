@@ -53,3 +53,33 @@ logged, and a job's reply would wait for the rest of its batch. It could save 5%
 Trimming gives a few percent at a time. A real step needs a job that is not a goroutine with two contexts, three timers and its own messages: one loop that
 takes a batch through admission, the ledger and the scan as arrays. That would be a second job path, with its own cancellation and fairness to prove, for
 a workload of empty days. In the standard mix at overload, the path outside the scan and the ledger was 470 of 1,590 µs.
+
+## A second round
+
+The aims were 10 times DuckDB on the mix and on varied queries, and a ledger no slower than release 0.3.0's. [The manual](../docs/performance.md#peak-rates) has the results.
+
+| Path, on 16 cores | Limit | Reached |
+|---|---|---|
+| The mix, from rows | 12 MB a job at 67 GB/s: 5,600 jobs/s if nothing else took time | 3,900, in release 0.3.0 |
+| The mix, with totals | 3.4 MB a job by calculation, and then the ledger's 0.85 ms of a core: about 9,700 | 5,900 |
+| Varied scans, on one Zen 5 core | 0.36 ns a row, which is what those take that only read and count pairs | 0.98 ns |
+| The ledger alone | The floor above: 100,000 | 18,000 |
+| The mix under a real cap | Its delays, which took about 7 ms a job: 2,300 | 1,600 |
+
+| Change | Gain by itself, from profiles unless it says otherwise |
+|---|---|
+| [Running totals](running-totals.md) | About 40% of a job of the mix |
+| [Scattering only the rows that pass](failing-rows.md) | 11% to 22% of varied scans, timed |
+| A file's sections are in a list, and not a hashed map | 1.3% of the mix |
+| A job that shares a plan also shares its compiled scan | 1% of the ledger alone |
+| A node checks once that its own buckets are ready | 0.4% of the ledger alone |
+| A body with plain names is not parsed again for repeated ones | 0.6% of the ledger alone |
+| Tighter loops over a large histogram's cells | Not measured. Those loops were 16% of a node's time for medians by many groups, which are 3% of varied jobs. |
+
+With both builds at once on a busy machine, a job on empty days then took the nodes 599 to 736 µs, and 616 to 726 in release 0.3.0. **But the peak is still 7% lower** at the median. The replicas' loop
+has grown from 10.5% of the time to 14%, mostly for filing each answer for reuse, and that loop runs on one core.
+
+**Answers from shared tables.** I guessed that the busiest analyst's [share](../docs/architecture.md#admission) limits them. On 16 cores it doesn't: the slower of two runs held nobody back at all.
+
+**What is left.** Under a real cap, the delay is three quarters of a job. In a full node's profile of varied queries, scans are half, and nothing else has over 7%. A median by 200 groups has nearly a million cells, and hashing
+them for the noise's key is part of every stored answer's bytes.

@@ -37,3 +37,25 @@ A total is a copy in one node's memory, of the buckets that the node scans toget
 7. **A long delay is part of the cost.** A job whose jitter is large finds building dear, and leaves it to others. Building keeps its core through its rows and its delay alike, so its pauses show nothing.
 
 **What this shows.** A quick scan tells an analyst that others have lately asked many wide questions about the same columns. It shows no constant, and nothing of the rows.
+
+## Measured
+
+On 16 cores of a Zen 3 machine, a job of the mix took the nodes 1.9 to 2.1 ms once totals were built, and 3.1 to 3.6 ms in release 0.3.0. [The manual](../docs/performance.md#peak-rates) has the rates. Those runs include
+the round's other changes, which are small for the mix. By the profile of a busy Zen 5 machine, totals alone took scans from 57% of a node's time to about 30%. A node then had 370 MB of totals, and was still building.
+
+The same 2 million visits were loaded at once, and by 1,100 nightly appends. Over three runs of the mix and two of varied queries on each, every value was checked, and none was wrong. The nightly dataset's jobs took 1% to 18% longer, on a very busy machine.
+
+## What went wrong
+
+- **I let the builder take turns like any scan,** though the first design had already found that it starves. In a burst of dashboards on fresh nodes, jobs of up to 90 days had a p99 of 8.5 s. Building now keeps its core, on at most a quarter of the cores.
+- **Small data buys totals that it has no use for.** Estimates may not follow the rows, and the first size class reaches 128 million. So those 2 million visits got 270 MB of totals on a node, which is several times the rows' own size.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Counting losses for each stretch, as the first design did | All ten stretches of a kind come due at the same moment, and rare kinds fill the list. One count for each kind spreads the building out. |
+| Totals of each segment | The mix's mean has 3.3 million cells, and a segment 300,000 rows. Only its three counts would gain, which are 35% of its bytes. |
+| Large totals of 28 days | They would be seven times the planes that they replace, for 6% of a job by calculation. |
+| Totals of single days | A week's rows take about as long as compiling its scan. |
+| Shared scans | [They need a deep queue to gain a fifth](scan-speed.md#totals-or-shared-scans), and totals remove the wide scans that they would share. |

@@ -10,7 +10,7 @@ than testing them, and took out what came away cleanly: about 17,000 lines.
 | Restarting a dead shard | The simulation had already found two faults in it, one of them an overspend. |
 | Answer retention | It deleted paid answers by a node's clock. |
 | Updating, erasing, retiring, closing and deleting datasets | They rewrote stored blocks. |
-| Running totals, the shared order of reading, and longer stripes of blocks | Speed only. The stripes would have moved every block after an upgrade. |
+| Running totals, the shared order of reading, and longer stripes of blocks | Speed only. Totals have since [come back](running-totals.md). The stripes would have moved every block after an upgrade. |
 | Offers of an earlier answer, batches of jobs, raising replicas, `ration slow`, `jobs export` | Features only. |
 
 These stay, because fixes stand on them or are woven through them. They get no work beyond their bugs.
