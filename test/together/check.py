@@ -20,6 +20,7 @@ SHARED_TABLES = 2147483647  # the user who buys them
 ROW_CHANGES = {"load", "append", "load_patients", "erase", "retire"}
 # A Gaussian count is this many half-widths from the truth less than once in ten billion times.
 SLACK = 3.4
+NEWEST_SECONDS = 3
 
 Events = list[dict[str, Any]]
 Changes = list[tuple[int, dict[str, Any]]]  # each under a version at which it applied
@@ -241,7 +242,16 @@ class Checker:
 
     def check_spend(self, dataset: str, answers: Events, changes: Changes, lines: dict[str, Events]) -> None:
         paid = [reply for reply in answers if source_of(reply["answer"]) == "paid"]
-        kept = [reply for reply in paid if not self.may_be_forgotten(reply)]
+        # A restored shard may forget its newest holds, even of answered jobs. Its write-off pays for those.
+        restores = [fault for fault in self.events["fault"] if "restore" in fault["name"]]
+        kept = [
+            reply
+            for reply in paid
+            if not self.may_be_forgotten(reply)
+            and not any(
+                f["began"] - NEWEST_SECONDS < reply["time"] and reply["began"] < f["time"] for f in restores
+            )
+        ]
         purchases = [line for line in lines["charge"] if line["analyst"] == SHARED_TABLES]
         of_all, of_kept = (
             spend([reply["answer"]["receipt"]["release"] for reply in replies] + purchases, changes)

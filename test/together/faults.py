@@ -180,6 +180,7 @@ class Faults:
 
     def restore_in_outage(self) -> float:
         """Every disk is lost during an outage of the vault, whose end this returns."""
+        self.await_health()  # so that no earlier outage lasts, as on a busy machine
         links = [(node, VAULT) for node in EVERY_NODE]
         self.cluster.links.cut(links)
         self._last()
