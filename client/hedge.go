@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 )
@@ -27,6 +28,7 @@ const (
 // a cluster of their own, so they retry and hedge too. While no node serves, as in
 // an election, a copy may only add to the backlog, so each waits twice as long as the last.
 func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Reply, error) {
+	first = c.inPlaceOf(ctx, first)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	delay := r.hedgeAfter
@@ -64,6 +66,23 @@ func (c *Client) hedgedAttempt(ctx context.Context, first *node, r request) (Rep
 		return <-won, nil
 	}
 	return reply, err
+}
+
+// inPlaceOf returns a node that serves, in place of a shunned one whose turn has come. That is asked whether it is
+// ready, and if so gets the request of its next turn. Otherwise each lost node would hold a job up every few seconds.
+func (c *Client) inPlaceOf(ctx context.Context, picked *node) *node {
+	if !picked.shunned.isOn() || c.nodes.count() == 1 || picked.wasReady.Swap(false) {
+		return picked
+	}
+	other := c.nodes.besides(picked).first
+	if other.isSilent() {
+		return picked
+	}
+	go func() {
+		reply, err := c.exchange(context.WithoutCancel(ctx), picked, request{method: http.MethodGet, path: "/readyz", timeout: defaultTimeout})
+		picked.wasReady.Store(err == nil && reply.Status < http.StatusInternalServerError)
+	}()
+	return other
 }
 
 // arrival is when a part of a reply last came, in Unix nanoseconds. A second copy of a long

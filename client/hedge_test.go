@@ -7,6 +7,7 @@ import (
 	"ration/internal/apitypes"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,6 +30,23 @@ func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
 	}
 	if len(asked) != 1 || len(slices.Compact(slices.Clone(well.asked()))) != 2 || c.nodes.all[0].shunned.until.Load() == 0 {
 		t.Errorf("the paused node got %d requests, and the other %q", len(asked), well.asked())
+	}
+}
+
+func TestAShunnedNodeGetsAJobOnlyOnceItIsReady(t *testing.T) {
+	back := newScript(t, Reply{Status: http.StatusServiceUnavailable}, answered)
+	c := connect(t, Config{URLs: []string{back.URL, newScript(t, answered).URL}})
+	shunned := c.nodes.all[0]
+	shunned.failed()
+	c.nodes.all[1].servedAt.Store(time.Now().Add(time.Hour).UnixNano())
+	for shunned.shunned.isOn() {
+		reply, err := c.hedgedAttempt(t.Context(), shunned, request{method: http.MethodGet, path: "/job", hedgeAfter: time.Hour})
+		if err != nil || reply.Status != http.StatusOK {
+			t.Fatalf("got %d, %v", reply.Status, err)
+		}
+	}
+	if asked := back.asked(); len(asked) < 3 || !strings.Contains(asked[0], "/readyz") || !strings.Contains(asked[1], "/readyz") {
+		t.Errorf("the node was asked %q", asked)
 	}
 }
 

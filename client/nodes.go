@@ -34,6 +34,7 @@ type node struct {
 	shunned, spared avoidance
 	servedAt        atomic.Int64 // in Unix nanoseconds
 	open            atomic.Int64 // requests under way
+	wasReady        atomic.Bool  // it has said so since it was shunned
 }
 
 // avoidance is until when a node is passed over, in Unix nanoseconds, or 0.
