@@ -120,6 +120,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One window in place of many controls](window.md)
 - [Heavy and light users on one node](neighbours.md)
 - [The hot leader's one core](hot-leader.md)
+- [The hot leader became slower than in 0.3.0](hot-leader-regression.md)
 - [Direct forwarding against batching relays](relays.md)
 - [Fewer packets, and a quicker failover](frames.md)
 - [Failover and the transport](failover.md)
