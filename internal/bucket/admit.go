@@ -63,8 +63,7 @@ func (a *applier) admit(run day.Run, sent []DayRows, r *roll) ([][]uint32, error
 		return numbers, nil
 	}
 	visitors, firstDay := r.visitors, maskOfDay(sent[0].Day)
-	a.state.numbers = a.state.numbers.assign(visitors, a.load.StatedPatients, newDraws(a.load.Table.Sizing(), a.load.Seed, a.state.hashes, a.steps))
-	a.steps++
+	a.number(visitors)
 	if err := a.record.admit(run, visitors, r.everybody, a.load.Kind == Adopt); err != nil {
 		return nil, err
 	}
@@ -84,6 +83,29 @@ func (a *applier) admit(run day.Run, sent []DayRows, r *roll) ([][]uint32, error
 		numbers[e.day][e.row] = number
 	}
 	return numbers, nil
+}
+
+// mostSeen bounds the patients whose numbers a load keeps at hand.
+const mostSeen = 1 << 15
+
+// number sets each visitor's number. A part of a history names the same few patients in run after
+// run, and finding each among all of the bucket's would miss the cache many times.
+func (a *applier) number(visitors []visitor) {
+	random := newDraws(a.load.Table.Sizing(), a.load.Seed, a.state.hashes, a.steps)
+	if a.steps++; len(a.seen)+len(visitors) > mostSeen {
+		a.state.numbers = a.state.numbers.assign(visitors, a.load.StatedPatients, random)
+		return
+	}
+	positions := lookUp(a.seen, visitors, allPositions(visitors))
+	unseen, level := make([]visitor, len(positions)), make([]numbered, len(positions))
+	for i, position := range positions {
+		unseen[i].patient = visitors[position].patient
+	}
+	a.state.numbers = a.state.numbers.assign(unseen, a.load.StatedPatients, random)
+	for i, v := range unseen {
+		visitors[positions[i]].number, level[i] = v.number, numbered{v.patient, v.number}
+	}
+	a.seen = mergeLevels(a.seen, level)
 }
 
 // noVisitor is the position of an erased patient.

@@ -54,9 +54,10 @@ type applier struct {
 
 	record  *record
 	chooser *chooser
-	tallies []Tally // by day, in a trial
-	forgot  bool    // the trial could not read some rows that Apply would not try to
-	steps   uint64  // calls of admit so far, each of which draws afresh
+	tallies []Tally    // by day, in a trial
+	forgot  bool       // the trial could not read some rows that Apply would not try to
+	steps   uint64     // calls of admit so far, each of which draws afresh
+	seen    []numbered // some of the patients whom the load has named, in order
 
 	// Room that each run uses again:
 	rolls [2]*roll

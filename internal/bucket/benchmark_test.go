@@ -145,3 +145,27 @@ func benchmarkLoads(b *testing.B, p population) {
 		runtime.KeepAlive(files)
 	}
 }
+
+// BenchmarkHistoryInParts gives one bucket the pasts of 60 hospitals, twice over, as two tables would.
+func BenchmarkHistoryInParts(b *testing.B) {
+	const parts, patients = 60, 2500
+	for b.Loop() {
+		x, files := newExchange(population{patients, 0, schema.Unit{RowsPerDay: 2, DaysPerYear: 100, Burst: 14}}), newFiles()
+		state, days, applying := Empty(allHashes), day.Range{Last: day.Day(*benchmarkRuns*day.RunDays - 1)}, time.Duration(0)
+		for part := range 2 * parts {
+			rows, table := x.rows(days, 50), *x.table
+			for _, one := range rows {
+				for i := range one.Patients {
+					one.Patients[i] += hashOf(patients * (part % parts))
+				}
+			}
+			table.Position = part / parts
+			load := loadOf(&table, Replace, files, rows...)
+			load.Source, load.StatedPatients = uint32(1+part%parts), parts*patients
+			start := time.Now()
+			state = must(state.Apply(load, files))
+			applying += time.Since(start)
+		}
+		b.ReportMetric(applying.Seconds()*1000/(2*parts), "ms/part")
+	}
+}

@@ -1,6 +1,8 @@
 package bucket
 
 import (
+	"cmp"
+	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
@@ -94,9 +96,8 @@ func (t maskTable) of(number uint32) dayMask {
 	if int(number/pageNumbers) >= len(t) || t[number/pageNumbers] == nil {
 		return 0
 	}
-	page := t[number/pageNumbers]
-	upTo := page.present[number/64%pageWords] << (^number % 64)
-	return page.masks[int(page.before[number/64%pageWords])+bits.OnesCount64(upTo)] & dayMask(int64(upTo)>>63)
+	index, isOwn := t[number/pageNumbers].indexOf(number)
+	return t[number/pageNumbers].masks[index] & isOwn
 }
 
 // with returns the table with more days. They are in order of number.
@@ -107,26 +108,41 @@ func (t maskTable) with(added []numberedMask) maskTable {
 	next := make(maskTable, max(len(t), int(added[len(added)-1].number/pageNumbers)+1))
 	copy(next, t)
 	for len(added) > 0 {
-		var masks [pageNumbers]dayMask
-		index, page := added[0].number/pageNumbers, new(maskPage)
-		if old := next[index]; old != nil {
-			page.present = old.present
-			for i, place := range old.places() {
-				masks[place] = old.masks[i]
-			}
+		index, count := added[0].number/pageNumbers, 1
+		for count < len(added) && added[count].number/pageNumbers == index {
+			count++
 		}
-		for ; len(added) > 0 && added[0].number/pageNumbers == index; added = added[1:] {
-			place := added[0].number % pageNumbers
-			masks[place] |= added[0].mask
-			page.present[place/64] |= 1 << (place % 64)
-		}
-		page.makeMasks()
-		for i, place := range page.places() {
-			page.masks[i] = masks[place]
-		}
-		next[index] = page
+		next[index], added = cmp.Or(next[index], emptyPage).with(added[:count]), added[count:]
 	}
 	return next
+}
+
+var emptyPage = &maskPage{masks: []dayMask{0}}
+
+// with is maskTable.with for one page. It copies the masks between the added ones in whole stretches.
+func (p *maskPage) with(added []numberedMask) *maskPage {
+	next := &maskPage{present: p.present}
+	for _, one := range added {
+		next.present[one.number/64%pageWords] |= 1 << (one.number % 64)
+	}
+	next.makeMasks()
+	copied, filled := 0, 0 // the last masks of each page that are done
+	for _, one := range added {
+		if upTo, _ := p.indexOf(one.number); upTo > copied {
+			copy(next.masks[filled+1:], p.masks[copied+1:upTo+1])
+			copied = upTo
+		}
+		filled, _ = next.indexOf(one.number)
+		next.masks[filled] |= one.mask
+	}
+	copy(next.masks[filled+1:], p.masks[copied+1:])
+	return next
+}
+
+// indexOf returns the index of the last mask up to a number. isOwn has all bits set if that is the number's own, and otherwise none.
+func (p *maskPage) indexOf(number uint32) (index int, isOwn dayMask) {
+	upTo := p.present[number/64%pageWords] << (^number % 64)
+	return int(p.before[number/64%pageWords]) + bits.OnesCount64(upTo), dayMask(int64(upTo) >> 63)
 }
 
 // makeMasks makes room for the masks, once present is set.
@@ -169,9 +185,7 @@ func (t maskTable) list() (masks []numberedMask) {
 func (t maskTable) appendTo(data []byte) []byte {
 	data = appendUint32s(data, uint32(len(t)))
 	for _, page := range t {
-		if page == nil {
-			page = &maskPage{masks: []dayMask{0}}
-		}
+		page = cmp.Or(page, emptyPage)
 		data = appendUint64s(slices.Grow(data, 8*pageWords+4*len(page.masks)), page.present[:]...)
 		for _, mask := range page.masks[1:] {
 			data = appendUint32s(data, uint32(mask))
@@ -187,8 +201,8 @@ func decodeMaskTable(d *decoder) (t maskTable) {
 			page.present[i] = d.uint64()
 		}
 		page.makeMasks()
-		for i := 1; i < len(page.masks); i++ {
-			page.masks[i] = dayMask(d.uint32())
+		for i, data := 1, d.bytes(4*(len(page.masks)-1)); len(data) >= 4; i, data = i+1, data[4:] {
+			page.masks[i] = dayMask(binary.LittleEndian.Uint32(data))
 		}
 		if len(page.masks) == 1 {
 			page = nil

@@ -72,20 +72,9 @@ func (n numbering) find(patient uint64) (number uint32, found bool) {
 
 // assign sets the number of each visitor, who are in order of patient. It returns the numbering with the new ones.
 func (n numbering) assign(visitors []visitor, stated int, random *draws) numbering {
-	unknown := make([]int32, len(visitors))
-	for i := range unknown {
-		unknown[i] = int32(i)
-	}
+	unknown := allPositions(visitors)
 	for _, level := range n.levels {
-		left := 0
-		for _, i := range unknown {
-			v, isMissing := &visitors[i], 1
-			if level = skipTo(level, v.patient); len(level) > 0 {
-				v.number, isMissing = level[0].number, isBelow(v.patient, level[0].patient) // a later step corrects a wrong number
-			}
-			unknown[left], left = i, left+isMissing
-		}
-		unknown = unknown[:left]
+		unknown = lookUp(level, visitors, unknown)
 	}
 	if n = n.withRoomFor(len(unknown), stated, random); len(unknown) == 0 {
 		return n
@@ -101,6 +90,27 @@ func (n numbering) assign(visitors []visitor, stated int, random *draws) numberi
 		level[at] = numbered{visitors[i].patient, visitors[i].number}
 	}
 	return n.withLevel(level)
+}
+
+func allPositions(visitors []visitor) []int32 {
+	positions := make([]int32, len(visitors))
+	for i := range positions {
+		positions[i] = int32(i)
+	}
+	return positions
+}
+
+// lookUp sets the numbers of the visitors at some positions. It returns the positions of those whom the level lacks, whose numbers mean nothing.
+func lookUp(level []numbered, visitors []visitor, positions []int32) []int32 {
+	left := 0
+	for _, i := range positions {
+		v, isMissing := &visitors[i], 1
+		if level = skipTo(level, v.patient); len(level) > 0 {
+			v.number, isMissing = level[0].number, isBelow(v.patient, level[0].patient)
+		}
+		positions[left], left = i, left+isMissing
+	}
+	return positions[:left]
 }
 
 // skipTo returns the part of a level from a patient on. It takes few steps if that is near the start.

@@ -26,6 +26,8 @@ type record struct {
 	added  []numberedMask
 	marks  []marks // one patient's, from first on
 	days   []patientDay
+
+	warmed dayMask // only keeps the compiler from leaving out warm
 }
 
 func newRecord(s *State, unit schema.Unit, loaded day.Range, files Files) *record {
@@ -93,6 +95,9 @@ func (r *record) admitSorted(run day.Run, everybody dayMask) {
 	r.added = slices.Grow(r.added[:0], len(r.sorted))
 	kept, doubted := r.added, []numberedMask(nil)
 	for i := range r.sorted {
+		if i%warmedVisitors == 0 && len(r.sorted) < sparseVisitors*len(before.kept) {
+			r.warm(run, r.sorted[i:min(i+warmedVisitors, len(r.sorted))])
+		}
 		v := &r.sorted[i]
 		known := before.of(v.number)
 		if v.kept |= v.wanted & known.kept; v.wanted&^v.kept != 0 {
@@ -108,6 +113,19 @@ func (r *record) admitSorted(run day.Run, everybody dayMask) {
 	if len(kept)+len(doubted) > 0 || everybody != 0 {
 		after := &keptDays{before.kept.with(kept), before.doubted.with(doubted), before.everybody | everybody}
 		r.runs[run-r.first], r.state.kept[run] = after, newKeptRun(after, stored{})
+	}
+}
+
+// With fewer than sparseVisitors for each page of masks, nearly every look-up misses the cache.
+const sparseVisitors, warmedVisitors, warmedRuns = 16, 32, 3
+
+// warm brings into the cache some visitors' masks in the runs around one. It changes no verdict.
+// Its look-ups don't depend on each other, as those of gather do, so the processor waits for many at once.
+func (r *record) warm(run day.Run, visitors []visitor) {
+	for _, days := range r.runs[max(0, run-warmedRuns-r.first):min(len(r.runs), int(run+warmedRuns+1-r.first))] {
+		for i := 0; i < len(visitors) && days != nil; i++ {
+			r.warmed |= days.kept.of(visitors[i].number)
+		}
 	}
 }
 
