@@ -148,6 +148,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Fault testing on real processes](fault-testing.md)
 - [A record of clients' requests, checked against the promises](record-check.md)
 - [Checking release 0.3 from outside](outside-check.md)
+- [Checking all features together](all-features-together.md)
 - [What the fixes after 0.2.0 cost in speed](cost-of-fixes.md)
 - [What was kept of the work after 0.2.0](unreleased-work.md)
 - [A trial of sampler 3, reuse and guards on real processes](trial-of-queries.md)

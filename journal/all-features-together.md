@@ -1,0 +1,82 @@
+# Checking all features together
+
+## The problem
+
+[The first record check](record-check.md) knows plain jobs on one table. Slices, shared tables, excerpts, cohorts, patients and enrolment, feeds, erasure, reclaiming and restores each had tests of their own, and had never run in one cluster.
+So `test/together` was written from the brief and the manual, before its writer read any of the product's code. [The manual](../docs/promises.md#all-features-together) says how to run it.
+
+## How it knows the truth
+
+| Question | Options | Chosen |
+|---|---|---|
+| Which rows did a job read? | Accept any state between its sending and its reply; or take the receipt's `data_version` | The receipt's, and then a second count at the newest change that was confirmed before the job was sent. With twelve sources at work, the first option accepts too much. |
+| Which version is which change? | Trust each command's report; or read the export | Each source is a user who makes one change at a time, so the export's author and version name the change. That also places the commands that got Ctrl-C. |
+| How exact is a count? | No noise; or a bound | A bound of 3.4 half-widths. A table of patients needs `days_per_year`, under which even ρ = 10⁶ buys only some dozens of noiseless counts. Four nearly noiseless queries end each round. |
+
+## The run
+
+Rounds ran for an hour on the trunk as it moved.
+
+## The promises
+
+| Promise | Rule | Result |
+|---|---|---|
+| No day passes its cap, by the rule for slices and folds, with forgotten jobs | `over_cap`, `released_uncharged` | Held |
+| An ID is charged once or not at all, and keeps its bytes, also through restores | `wrong_charge`, `outcome_changed` | Held |
+| Paid, reused, excerpted and shared answers are right for their loads, and intervals cover | `wrong_value`, `intervals_too_narrow` | Held |
+| A confirmed load, erasure or retirement binds and lasts, and an erased patient never returns | `stale_value`, `change_lost`, `retired_served` | Held |
+| A load applies once, never over a later one, and not at all if the command says so | `applied_too_often`, `late_change` | Held |
+| No day is reclaimed whose removed rows a job has read, and a reclaim makes room | `read_day_reclaimed`, `wrong_value` | Held |
+| A revocation or a rule of access binds | `withdrawn_served` | Held |
+| PostgreSQL's protocol gives the job's answer | `postgres_differs` | Held |
+| Both verifiers accept the export with all answers | `audit_failed` | Held |
+| A job that fits is answered within five minutes, and one that waits is told why | `starved`, `wrong_refusal`, `no_reason` | Held |
+| The cluster calls for a restore only after a loss | `false_alarm` | **Broken** once, and mended |
+| A command passes over a silent node | By hand | **Broken** for four commands, and mended |
+| An erased patient's last copy goes | By hand | Not checked. Of seven statuses after a round, two still waited for the vault, one of them for all of the 100 s that it was watched. The manual allows that after a missed upload. |
+| Holds end in 30 seconds; a minority grants nothing; the order of waiting jobs; limits | | Not checked here. `test/faults` has them, for plain jobs. |
+| Power cuts, clocks, sign-on, a vault in a folder, old machines that run on after a restore | | Not checked |
+
+## What it found
+
+**A paused leader called for a restore.** When it woke, it found its successor's entries in the vault, and logged that the group was fenced "as after a rollback". The status takes its advice to restore from the same flag, and a restore writes off budget for good.
+A deposed leader cannot commit its note of the fence, so a fence is now reported only once it is logged. The leader still decides nothing from the first moment. The simulation excused deposed leaders, and no longer does.
+
+**`erase`, `retire`, `reclaim` and `delete` waited up to 30 minutes for a paused node.** Two of six retirements hung when one node of three was paused. The client now watches them as it watches a load's commit.
+
+**A subquery of the table of patients could not stand for a value,** though that table has one row for each. It now can.
+
+These stay as they are:
+
+- An erasure or a retirement that gets 503 after its commit is repeated, and auditors see it twice. That does no harm.
+- A source that is late for a new year lacks its open spans in that year. That is how any late source behaves, and `ration source expect` makes answers say so.
+
+## By hand
+
+| Tried | Result |
+|---|---|
+| 393 random paid queries, and 5,600 variations that asked only for free answers, with `max_groups` and other limits | The 201 excerpts and 338 reuses agreed with DuckDB, or under a limit with a paid answer. |
+| Excerpts after a new code, a changed lookup, an erasure, a hidden column, a limit of 0 and `--reuse own` | Right, or not given |
+| 1,300 random queries of 19 forms on overlapping, open and one-day spans over three years, and on patients | All 1,190 answers agreed with DuckDB. The rest had no rows, or were the subquery above. |
+| Reclaiming twice, with rows left in another table, on retired days, and under a waiting job | Right |
+| Four parts of a history at once, with shared patients, under a stated size of 5 billion rows | The count equalled the reports' sum. |
+| Twelve rollbacks of the catalog with no vault, each losing two to six random changes | Each time the counts were those from before the lost changes or after all of them, and later loads worked, but for one that needed a lost update. |
+| Twelve requests for the top rows of 4 million groups at one node of 2 GiB, with hang-ups and a kill | Nine that were followed got right answers. The node peaked at 620 MB, and another user's jobs took at most 0.4 s. |
+
+## Planted faults
+
+Each short run spoils its record in eleven ways. These were planted in the product, once:
+
+| Fault | Caught by |
+|---|---|
+| Loads keep erased patients' rows | `wrong_value`, 33 times |
+| A reclaim ignores spend | `read_day_reclaimed`, 3 times |
+| A replacing load folds no counters | `released_uncharged` and `over_cap`, but **missed at first**: a restore's write-off hid the missing spend. The checker now leaves write-offs out. |
+
+## Where the checker was wrong
+
+- It asked for days of one table that only the other had loaded, and took a refusal with no ID for a job's final state.
+- It forbade any charge on a day before its reclaim. A job that is charged during the command reads the days without the removed rows, which is safe.
+- It expected a job that was answered over PostgreSQL's protocol in an outage to outlast the restore, and each erasure to be logged once.
+- It expected every answered job to keep its charge on every shard. A restore [drops a shard's holds](vault-check.md) and writes them off. Jobs within three seconds of a restore are now checked against the spend with its write-off.
+- One job of the reader of misdated days ended unanswered, in a round with a planted fault whose record was not kept. That reader lost access along with the guest, which cancels waiting jobs. This is the likely cause, and it has not come back since the reader keeps its access.
