@@ -19,6 +19,9 @@ The thresholds and their noise are as before. An empty bucket has no secret seed
 | Cut by the stated size, and let areas open as patients arrive | 500,000 patients who come in many loads get 789,000 numbers, which is past the 750,000 at which a bucket is cut. The target would have 80 buckets. |
 | **Also size the first area for the stated patients** | 641,000 numbers and 40 buckets. Chosen |
 
+**A second reading.** The stated size holds: it enters `growthOf` and `withRoomFor` only beside a maximum. But "as before" hid a fault. The noise on a class's end was keyed by the key of the patients' hashes,
+which every loader is given. A source could work out the threshold, and so learn the exact count of all sources' rows at the moment that the class rose. The noise now also takes the seed of the dataset's first load, which never leaves the nodes, and which cutting a bucket keeps.
+
 ## Rows beside the segment
 
 A load of more than 28 days that removes nothing from a run leaves that run's segment as it is. Its rows become an *addition*: in memory at first, and in a file of the node's own once a bucket has a million such rows. The next checkpoint folds all additions into the segment.
@@ -37,6 +40,8 @@ no manifest names one, and a node that loses one derives it again. `history_test
 | Tell strangers by the record of kept days | That is one for all tables, so a patient's labs always meet their visits. |
 | A mask of days for each table, run and patient | About 300 MB a bucket, against 35 MB for one bit |
 | **One bit for each table, run and patient** | Chosen |
+
+A second reader found no way for copies to differ. A load skips reading only if it removes nothing and none of the day's patients is among the run's owners, and those only ever grow.
 
 Checkpoints had the same fault. One followed every half second of quiet, so one could follow each part and write everything again. The quiet is now twice the last merge's time, up to 20 s, and under a stream of loads the wait is five times that time.
 A first bound of 4 s was too low: with parts of 50 million rows from two loaders, a checkpoint still followed nearly every load. The random part of the wait grows with it. The longest wait shows a merge's time five times as large, so one patient moves it by some tens of microseconds, and the random part is then at least half a second.

@@ -81,6 +81,9 @@ must refuse every file that *could* pass the bound, which is any of over 200 row
 
 Those guards also let a source choose which answer is the stop: a row that was dropped has no key to clash with. So ten a day bounds its *wrong guesses*, and not the patients whom it confirms.
 
+**A third reader** tried two more ways, and the argument held. If such a load goes in and the stated bound rises by itself, the bound tells every analyst the same bit. If it goes in and its days answer nothing until a steward has looked, so does their silence.
+The proof rules out only hiding the bit wholly. Noise on the bound would blur it, but is no use while the guards on keys and repeats are exact.
+
 A source also learns the schema, the loaded days, and the form of the dataset's IDs. The time of its commit follows the size of the loads ahead of it. It can't change the bound on losses, or add to the form of IDs.
 
 ## When a source's own file may remove rows

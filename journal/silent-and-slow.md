@@ -45,7 +45,7 @@ is already safe to repeat. The rules that do rest on a node's absence, such as t
 cores busy, and a core's busy time is what a job's delay hides and its charge pays for. An analyst sees one bit of a mean of it, in the header that says that
 a node is busy. They could already measure the same lateness far better, by timing requests of their own.
 
-**A second reading** of this section's argument found no way to spend twice or to draw twice, since both rest on the ledger alone. "Only a fault may repeat a scan" is not enforced, though:
+**A second reading,** of this argument and of the transport's warnings, found no way to spend twice or to draw twice, since both rest on the ledger alone. A warning only makes a node ping. "Only a fault may repeat a scan" is not enforced, though:
 it rests on admission keeping a node from stalling for half a second, and a repeated scan is not charged.
 
 ## Options

@@ -74,6 +74,9 @@ func (s *State) Numbers() uint32 { return s.numbers.bound() }
 // Patients returns how many patients the loads have named. It is secret.
 func (s *State) Patients() int { return s.numbers.len() }
 
+// Seed returns the Seed of the first load. It is secret.
+func (s *State) Seed() Seed { return s.seed }
+
 // Rows returns how many rows all tables hold. It is secret.
 func (s *State) Rows() (rows int64) {
 	for _, part := range s.parts {

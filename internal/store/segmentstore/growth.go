@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -8,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/cohort"
 	"ration/internal/schema"
@@ -38,15 +40,17 @@ func (s *Store) growthOf(dataset *catalog.Dataset) (class int, cut bool) {
 		return class, true
 	}
 	var rows float64
+	var seed bucket.Seed
 	for _, b := range bucketsOf(dataset) {
 		m := s.knownManifest(dataset.ID, newest, b)
 		if m == nil {
 			return class, false
 		}
+		seed = cmp.Or(seed, m.state.Seed())
 		rows, cut = rows+float64(m.state.Rows()), cut || m.state.Numbers() > cohort.MostNumbers(dataset.Schema.Tables)
 	}
 	for ; newest.Version > 0; class++ {
-		noise := secretNoise(dataset, class, 0) + secretNoise(dataset, class, newest.Version)
+		noise := secretNoise(dataset, seed, class, 0) + secretNoise(dataset, seed, class, newest.Version)
 		if rows < s.limits.classRows(dataset.Schema, class)*(1+classNoise*noise) {
 			break
 		}
@@ -60,9 +64,10 @@ func mostStatedPatients(dataset *schema.Dataset) int {
 }
 
 // secretNoise returns Laplace noise of scale 1, which is the same whenever any node draws it for the same arguments.
-func secretNoise(dataset *catalog.Dataset, class int, version uint64) float64 {
+// Every loader has the dataset's key, so it also takes the seed of the first load, which only the nodes know.
+func secretNoise(dataset *catalog.Dataset, seed bucket.Seed, class int, version uint64) float64 {
 	hash := hmac.New(sha256.New, dataset.HashKey)
-	fmt.Fprintln(hash, "size class", class, version)
+	fmt.Fprintln(hash, "size class", seed, class, version)
 	random := rand.New(rand.NewChaCha8([sha256.Size]byte(hash.Sum(nil))))
 	return random.ExpFloat64() - random.ExpFloat64()
 }

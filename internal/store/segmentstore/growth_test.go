@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"ration/internal/bucket"
+	"ration/internal/catalog"
 	"ration/internal/privacy"
 	"ration/internal/schema"
 )
@@ -37,4 +38,11 @@ func TestAStatedSizeDividesADatasetBeforeItsFirstLoad(t *testing.T) {
 			c.t.Errorf("each of %d buckets has %d numbers", len(bucketsOf(c.dataset())), got)
 		}
 	}, func(c *cluster) { c.statedSize = size })
+}
+
+func TestALoadersKeyDoesNotGiveTheNoiseOnASizeClass(t *testing.T) {
+	dataset := &catalog.Dataset{HashKey: []byte("known to every source")}
+	if secretNoise(dataset, bucket.Seed{1}, 0, 0) == secretNoise(dataset, bucket.Seed{2}, 0, 0) {
+		t.Error("the noise follows from the key alone")
+	}
 }
