@@ -39,7 +39,7 @@ Scans alone, on segments of 30 million visits, with both builds at once on a bus
 So a filter that passes most rows loses a sixth. A scan with no filter has no queue. By the profile, the stores of varied queries fell to 27%, and packing took back 13%.
 Whole varied jobs on a Zen 3 machine gained only a tenth over release 0.3.0, with every change of [this round](job-cost.md#a-second-round). I had expected 13% from this one.
 
-`bench/rowtime` has two cases with a queue. Each of 32,768 more rows took 0.4 to 1.8 ns, and a patient-day is priced at 33 or 184. None of 58 comparisons passed its price by two standard errors. For
+`bench/rowtime` has two cases with a queue. Each of 32,768 more rows took 0.4 to 1.8 ns, and a patient-day is priced at 33 or 184. None of 58 comparisons passed its price by more than 2.3 standard errors. For
 one row those errors were 55 to 380 ns with a warm table, and about 10 µs with a cold one, so smaller steps could hide there.
 
 **Not built.** Packing each plane's bits before decoding would cost about 256 cycles a plane and tile, by calculation, against 160 for decoding and packing lanes. Packing bytes with AVX-512 might save 4% of a varied job.

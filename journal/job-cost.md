@@ -77,7 +77,7 @@ The aims were 10 times DuckDB on the mix and on varied queries, and a ledger no 
 | Tighter loops over a large histogram's cells | Not measured. Those loops were 16% of a node's time for medians by many groups, which are 3% of varied jobs. |
 
 With both builds at once on a busy machine, a job on empty days then took the nodes 599 to 736 µs, and 616 to 726 in release 0.3.0. **But the peak is still 7% lower** at the median. The replicas' loop
-has grown from 10.5% of the time to 14%, mostly for filing each answer for reuse, and that loop runs on one core.
+has grown from 10.5% of the time to 14%, partly for filing each answer for reuse, and that loop runs on one core.
 
 **Answers from shared tables.** I guessed that the busiest analyst's [share](../docs/architecture.md#admission) limits them. On 16 cores it doesn't: the slower of two runs held nobody back at all.
 

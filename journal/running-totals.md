@@ -43,7 +43,7 @@ A total is a copy in one node's memory, of the buckets that the node scans toget
 On 16 cores of a Zen 3 machine, a job of the mix took the nodes 1.9 to 2.1 ms once totals were built, and 3.1 to 3.6 ms in release 0.3.0. [The manual](../docs/performance.md#peak-rates) has the rates. Those runs include
 the round's other changes, which are small for the mix. By the profile of a busy Zen 5 machine, totals alone took scans from 57% of a node's time to about 30%. A node then had 370 MB of totals, and was still building.
 
-The same 2 million visits were loaded at once, and by 1,100 nightly appends. Over three runs of the mix and two of varied queries on each, every value was checked, and none was wrong. The nightly dataset's jobs took 1% to 18% longer, on a very busy machine.
+The same 2 million visits were loaded at once, and by 1,100 nightly appends. Over three runs of the mix and two of varied queries on each, every value was checked, and none was wrong. The nightly dataset's jobs took 1% to 18% longer, on a very busy machine. Through psql, 400 wide counts of one form built totals, and all equalled DuckDB's.
 
 ## What went wrong
 
