@@ -59,3 +59,13 @@ The same 2 million visits were loaded at once, and by 1,100 nightly appends. Ove
 | Large totals of 28 days | They would be seven times the planes that they replace, for 6% of a job by calculation. |
 | Totals of single days | A week's rows take about as long as compiling its scan. |
 | Shared scans | [They need a deep queue to gain a fifth](scan-speed.md#totals-or-shared-scans), and totals remove the wide scans that they would share. |
+
+## A second reading
+
+**Right counts: held,** with one gap. A total was named by the number of its revision. After a rollback with no vault, another update of the schema can take a lost one's number, and a total of older loads would then be read with other strides.
+Its name now has the schema itself. This was found by reading, and not seen on a cluster.
+
+**Time: point 4 had too low a price.** It took 160 ns for each word of a cell. A [lone row](failing-rows.md#a-second-reading) in a total of 17 MB took 430 to 600 ns, where 202 were allowed for.
+Building now allows 500 ns for each cache line of a cell and 60 ns for each word, which is 597 for that row. That total had small pages, and a node's has huge ones. The other points held against the code.
+
+**What it shows** is a little more than is said above: also which stretches of days the others read. The columns that a node has in memory already showed much the same. [The limits](../docs/privacy.md#limits) now say so.

@@ -13,24 +13,19 @@ const keptQuestions, mostKeptProgramBytes, mostKeptSpans = 256, 320 << 10, 256
 
 // recentQuestions spares the jobs that share a plan from compiling its scan again. It knows a scan
 // by its address, so it shows nothing that sharing the plan did not. A newer question takes the slot.
-type recentQuestions [keptQuestions]atomic.Pointer[recentQuestion]
-
-type recentQuestion struct {
-	*question
-	revision *schema.Dataset
-}
+type recentQuestions [keptQuestions]atomic.Pointer[question]
 
 var questionSeed = maphash.MakeSeed()
 
 // plain is plainQuestion.
 func (r *recentQuestions) plain(revision *schema.Dataset, table int, scan *column.Scan) (*question, error) {
 	slot := &r[maphash.Comparable(questionSeed, scan)%keptQuestions]
-	if kept := slot.Load(); kept != nil && kept.scan == scan && kept.revision == revision && kept.table == table {
-		return kept.question, nil
+	if kept := slot.Load(); kept != nil && kept.scan == scan && kept.schema == revision && kept.table == table {
+		return kept, nil
 	}
 	q, err := plainQuestion(revision, table, scan)
 	if err == nil && scan.ProgramBytes <= mostKeptProgramBytes && q.cost.Spans <= mostKeptSpans {
-		slot.Store(&recentQuestion{q, revision})
+		slot.Store(q)
 	}
 	return q, err
 }

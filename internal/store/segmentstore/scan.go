@@ -22,6 +22,7 @@ import (
 // A question is what a scan asks of each bucket: a plain scan of one table, or a program over each patient's rows.
 type question struct {
 	scan    *column.Scan
+	schema  *schema.Dataset  // that a plain scan was checked against
 	table   int              // of a plain scan
 	scanner *segment.Scanner // likewise
 	program *cohort.Program  // nil for a plain scan
@@ -40,7 +41,7 @@ func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *q
 	if table >= len(revision.Tables) {
 		return nil, errors.New("the dataset has no such table")
 	}
-	q = &question{scan: scan, table: table, days: scan.Days, reads: append(slices.Repeat([]day.Range{noDays}, table), scan.Days)}
+	q = &question{scan: scan, schema: revision, table: table, days: scan.Days, reads: append(slices.Repeat([]day.Range{noDays}, table), scan.Days)}
 	if q.result, err = column.Check(revision.Tables[table], scan); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 // stretchDays are the lengths of the stretches that can have totals, the longest first. Each
@@ -48,7 +49,7 @@ type totalsCache struct {
 // A kindKey is the same for the scans that can use the same totals.
 type kindKey struct {
 	dataset       uint32
-	revision      uint64
+	revision      *schema.Dataset // not its number, which a rollback can give out again
 	table         int
 	buckets, name string
 }
@@ -87,7 +88,7 @@ func (d *division) builds(of day.Day) bool { return d.building != nil && d.build
 
 // divide plans a scan of some buckets, which have about dayRows between them. The caller must pass the result to end.
 func (c *totalsCache) divide(g *gather, dataset *catalog.Dataset, buckets []bucketID, dayRows int64) (d division) {
-	if g.followsPatients() || g.isLastResort || g.revision != dataset.Revision || g.days.Len() < day.RunDays {
+	if g.followsPatients() || g.isLastResort || g.schema != dataset.Schema || g.days.Len() < day.RunDays {
 		return d
 	}
 	if d.plan = g.result.Totals(dayRows); d.plan == nil {
@@ -97,7 +98,7 @@ func (c *totalsCache) divide(g *gather, dataset *catalog.Dataset, buckets []buck
 	for _, b := range slices.Sorted(slices.Values(buckets)) {
 		names = binary.AppendUvarint(names, uint64(b))
 	}
-	d.key = kindKey{g.dataset, g.revision, g.table, string(names), d.plan.Name}
+	d.key = kindKey{g.dataset, dataset.Schema, g.table, string(names), d.plan.Name}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -185,7 +186,7 @@ func (c *totalsCache) sweep(view *catalog.View) {
 	maps.DeleteFunc(c.kinds, func(key kindKey, k *totalKind) bool {
 		dataset := view.DatasetByID(key.dataset)
 		for _, t := range k.totals {
-			if t.idle++; t.words != nil && (t.idle > idleSweeps || dataset == nil || dataset.Revision != key.revision || !t.isOf(dataset.LastLoad(t.days))) {
+			if t.idle++; t.words != nil && (t.idle > idleSweeps || dataset == nil || dataset.Schema != key.revision || !t.isOf(dataset.LastLoad(t.days))) {
 				c.drop(k, t)
 			}
 		}

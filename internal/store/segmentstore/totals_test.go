@@ -88,3 +88,23 @@ func TestTotalsKeepToTheirMemory(t *testing.T) {
 func TestTotalsAreExactUnderFaults(t *testing.T) {
 	simulate(t, 4, 3, func(c *cluster) { c.storm(false) }, eagerTotals, func(c *cluster) { c.limits.firstClassRows = 1500 })
 }
+
+// After a rollback, another update of the schema can get the number of a lost one.
+func TestATotalServesNoOtherSchemaWithItsRevisionsNumber(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		c.sumUntilTotalsServe(allDays)
+		store, scan := c.node(1).store, scanOf(allDays)
+		scan.Measures = scan.Measures[:2]
+		own := store.view().DatasetByID(1)
+		other := *own
+		other.Schema = new(*own.Schema)
+		for dataset, want := range map[*catalog.Dataset]bool{own: true, &other: false} {
+			g := &gather{question: must(plainQuestion(dataset.Schema, 0, scan)), dataset: 1, revision: own.Revision, pinVersion: c.view().Version}
+			d := store.totals.divide(g, dataset, bucketsOf(dataset), typicalDayRows)
+			if store.totals.end(&d, nil); (len(d.kept) > 0) != want {
+				t.Errorf("%d totals serve, want some: %v", len(d.kept), want)
+			}
+		}
+	}, eagerTotals)
+}
