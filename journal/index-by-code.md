@@ -106,3 +106,11 @@ Under (10, 10⁻⁷) the mean delay is over 500 times what the worst patient is 
 | Drop the margin of 1.5, or the 20 ns for a day | It would save about a third. With 16 rows a day the worst patient already comes near the price on a busy machine. |
 
 What does lower it is a schema with lower limits: the delay is in proportion to `days_per_year`, and nearly so to `rows_per_day`.
+
+## A second reading
+
+**Point 5 failed in one loop.** To note where bins start, an excerpt added 1 at each bin's first record. Empty bins share that place, so a span of 500 made a long chain of additions, which one row could cut.
+`bench/rowtime -only 'an index'` times a row in the middle of such a span. Beside one other row it took 370 to 451 ns, where 60 were paid. The notes are now plain stores, and it takes 10 to 29 ns.
+Beside 0, 2, 63 or 4,096 other rows it takes up to 30 ns. The other points held against the code.
+
+That benchmark keeps all code in the cache. So it doesn't show what a scan's only candidate takes to fetch the two loops that it alone runs. A cohort query pays 10 µs for such things, and a plain count of patients nothing.

@@ -12,7 +12,7 @@ type excerpt struct {
 	index     *Index
 	data      []byte   // the index's
 	bins      []Span   // that are taken
-	newBins   []uint16 // by record of a span: how many bins start there. It is zeros between spans.
+	newBins   []uint16 // by record of a span: the last bin that starts there. It is zeros between spans.
 	next      []uint32 // by day
 	low, high []uint32 // the halves of the entries
 	planes    []byte   // one for each bit of an entry
@@ -139,14 +139,16 @@ func (e *excerpt) eachPart(bins Span, use func(first, end uint32)) bool {
 }
 
 // sortBins first notes where each bin starts, so that no loop ends with a bin. One row could decide a branch there.
+// It only stores the notes. Empty bins share a place, and adding to that would make a long chain that one row can cut.
 func (e *excerpt) sortBins(bins Span) bool {
 	starts, bin := e.index.directory(e.data)[bins.First:bins.Last+2], bins.First
-	for _, start := range starts[1:] {
-		e.newBins[start-starts[0]]++
+	notes, first := e.newBins, starts[0]
+	for i, start := range starts {
+		notes[start-first] = uint16(int(bins.First) + i)
 	}
-	done := e.eachPart(bins, func(first, end uint32) { bin = e.sortByDay(bin, e.newBins[first-starts[0]:end-starts[0]], first) })
-	for _, start := range starts[1:] {
-		e.newBins[start-starts[0]] = 0
+	done := e.eachPart(bins, func(from, end uint32) { bin = e.sortByDay(bin, notes[from-first:end-first], from) })
+	for _, start := range starts {
+		notes[start-first] = 0
 	}
 	return done
 }
@@ -175,10 +177,10 @@ func (e *excerpt) countDays(first, end uint32) {
 func (e *excerpt) sortByDay(bin uint32, newBins []uint16, first uint32) uint32 {
 	data, next, low, high, step := unsafe.Pointer(&e.data[0]), e.next, e.low, e.high[:len(e.low)], uint(e.index.recordBits)&63
 	record, at := uint64(1)<<step-1, uint(e.index.firstBit(first))
-	for _, count := range newBins {
-		bin += uint32(count)
-		entry := bitsFrom(data, at)&record | uint64(bin)<<step
-		place := &next[int(entry)&(len(next)-1)]
+	for _, newBin := range newBins {
+		bin -= (bin - uint32(newBin)) & uint32(int32(bin-uint32(newBin))>>31) // the larger, with no branch
+		stored := bitsFrom(data, at)
+		entry, place := stored&record|uint64(bin)<<step, &next[int(stored)&(len(next)-1)]
 		row := *place
 		*place, low[row], high[row] = row+1, uint32(entry), uint32(entry>>32)
 		at += step
