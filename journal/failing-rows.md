@@ -43,3 +43,27 @@ Whole varied jobs on a Zen 3 machine gained only a tenth over release 0.3.0, wit
 one row those errors were 55 to 380 ns with a warm table, and about 10 µs with a cold one, so smaller steps could hide there.
 
 **Not built.** Packing each plane's bits before decoding would cost about 256 cycles a plane and tile, by calculation, against 160 for decoding and packing lanes. Packing bytes with AVX-512 might save 4% of a varied job.
+
+## A second reading
+
+Points 1 and 3 to 6 held against the code. **Point 2 failed, since the prices that it leans on were too low.** They had been measured on rows that were all alike or all at random, with the added row first.
+The worst row is a *lone* one: the other rows fail the filter or share one slot, and it alone goes elsewhere. `bench/rowtime -only lone` now times one such row in 1,024, on a pinned core of a busy Zen 5.
+
+| The lone row goes to | It takes | A patient-day paid | It now pays |
+|---|---|---|---|
+| A count of 12 groups, by pairs | 6 ns | 27 ns | 27 ns |
+| A warm table of counts or sums, or a median's | 37 to 71 ns | 27 ns | 82 ns |
+| A table of 313,000 slots that has left the cache | 287 to 430 ns | 185 ns | 525 ns |
+
+- In a cold table, no other read overlaps the row's. [A count of patients](scans-at-scale.md#a-second-reading) had met the same.
+- In a warm table the size hardly matters, so the cache is not the cause. The processor probably guesses that each addition follows the last one to that slot, and starts again when one doesn't.
+
+The queue is not to blame, and stays: a scatter with no filter took 42 to 54 ns and 340 to 391 ns for such a row. A filter only makes the row easier to arrange.
+
+**The mend** is in the price. On segments a measure that may be scattered pays 60 ns, and a read of a cold table or list 500 ns. A count of up to 64 groups, or a sum of a few, always goes by pairs and still pays 5 ns.
+A test compiles random scans for every processor, and checks that each scatter has a measure that pays. Under a real cap the other scans get about three times the delay, or pay more for time where the delay is at its limit.
+
+**Not mended.** Day blocks keep their prices until they are migrated, since stored jobs rest on them. A lone row in a count of patients, or on another day than its neighbours in an index, was not timed.
+
+**The replaced test** compared the slots of every scatter, which no longer holds. The new one still compares all other work, and fixes the number of lanes exactly over all 128 starts of a queue. It is as strict as the claim.
+It supplies the draws itself, so it would not notice if they stopped being random.

@@ -124,7 +124,7 @@ func files(rows column.Rows) [][]byte {
 	if *onBlocks {
 		return slices.Repeat([][]byte{must(column.Build(visits, rows))}, copies)
 	}
-	return segmentsOf(rows)
+	return segmentsOf(rows, copies)
 }
 
 // opener opens a stored day, and returns a function that scans it.
@@ -151,8 +151,8 @@ func newOpener(program *column.Program) opener {
 	}
 }
 
-// segmentsOf returns a segment for each of many seeds. The rows are of its last day, so that a scan reads on into its tail.
-func segmentsOf(rows column.Rows) (built [][]byte) {
+// segmentsOf returns a segment for each of some seeds. The rows are of its last day, so that a scan reads on into its tail.
+func segmentsOf(rows column.Rows, seeds byte) (built [][]byte) {
 	numbered := segment.Rows{Values: rows.Codes}
 	for _, hash := range rows.Patients {
 		numbered.Patients = append(numbered.Patients, uint32(hash%patients))
@@ -162,7 +162,7 @@ func segmentsOf(rows column.Rows) (built [][]byte) {
 			codes[row]++
 		}
 	}
-	for seed := range byte(copies) {
+	for seed := range seeds {
 		header := segment.Header{Days: day.Range{First: today - 1, Last: today}, Patients: patients, Seed: [16]byte{seed}}
 		built = append(built, must(segment.Build(visits, header, map[day.Day]segment.Rows{today: numbered})).Bytes())
 	}
@@ -203,16 +203,20 @@ func sample(open opener, without, with [][]byte) (differences []float64) {
 	return differences
 }
 
+func medianOf(sorted []float64) estimate {
+	count := float64(len(sorted))
+	at := func(offset float64) float64 { return sorted[int(min(max(0, count/2+offset), count-1))] }
+	// A median's rank has a standard error of half the root of the count. Times come in clumps, so
+	// the value's error is read as far out as it will be used.
+	reach := criticalZ * math.Sqrt(count) / 2
+	return estimate{at(0), max(at(reach)-at(0), at(0)-at(-reach)) / criticalZ}
+}
+
 // difference returns how much longer a scan takes with the row. The median sees past the random number of tiles.
 func difference(open opener, without, with [][]byte) (mean, median estimate) {
 	differences := sample(open, without, with)
 	slices.Sort(differences)
-	count := float64(len(differences))
-	at := func(offset float64) float64 { return differences[int(count/2+offset)] }
-	// A median's rank has a standard error of half the root of the count. Times come in clumps, so
-	// the value's error is read as far out as it will be used.
-	reach := criticalZ * math.Sqrt(count) / 2
-	median = estimate{at(0), max(at(reach)-at(0), at(0)-at(-reach)) / criticalZ}
+	median = medianOf(differences)
 	// The outer hundredths are mostly interruptions.
 	differences = differences[len(differences)/100 : len(differences)*99/100]
 	count, squares := float64(len(differences)), 0.0
@@ -238,12 +242,16 @@ func report(name string, open opener, without, with func() [][]byte, rows, paid 
 	return leaks
 }
 
+func scanOf(sql string, days day.Range) *column.Scan {
+	return must(query.Prepare(must(query.Parse(sql)), schema.Of(visits), days, privacy.Ask{Rho: "1"})).Scan
+}
+
 func main() {
 	flag.Parse()
 	visits.OnSegments = !*onBlocks
 	leaks := false
 	for _, q := range queries() {
-		scan := must(query.Prepare(must(query.Parse(q[1])), schema.Of(visits), day.Range{First: today, Last: today}, privacy.Ask{Rho: "1"})).Scan
+		scan := scanOf(q[1], day.Range{First: today, Last: today})
 		program, paid := must(column.Compile(visits, scan)), float64(scan.Shift(visits))
 		open := newOpener(program)
 		for _, alike := range []bool{true, false} {
@@ -261,6 +269,10 @@ func main() {
 			name := fmt.Sprintf("%s, each of %d more rows %s", q[0], many, kind)
 			leaks = report(name, open, dayOf(many, false), dayOf(2*many, false), many, paid/float64(visits.Unit.RowsPerDay)) || leaks
 		}
+	}
+	if visits.OnSegments {
+		leaks = reportLoneRows() || leaks
+		leaks = reportIndex() || leaks
 	}
 	if leaks {
 		os.Exit(1)

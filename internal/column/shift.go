@@ -202,3 +202,10 @@ func (r *reads) filter(f *Filter) {
 		r.filter(child)
 	}
 }
+
+func accessShift(warm bool) time.Duration {
+	if warm {
+		return warmShift
+	}
+	return coldShift
+}

@@ -10,11 +10,12 @@ import (
 )
 
 // BuildJitter returns the jitter that hides a patient in the time of building a total as well as
-// the scan's own does in the scan. Any word of a cell may have to come from memory.
+// the scan's own does in the scan. Each cache line of a cell may have to come from memory.
 func (t *Totals) BuildJitter() time.Duration {
 	scan, table := t.checked.scan, t.checked.schema
 	row := periodRowShift + time.Duration(t.planes()/planesPerNanosecond)
-	row += time.Duration(len(t.axes)+t.cellWords)*warmShift + time.Duration(t.cellWords)*coldShift
+	lines := 1 + ceilingDivide(t.cellWords-1, chunkBytes/8)
+	row += time.Duration(len(t.axes))*warmShift + time.Duration(t.cellWords)*strayShift + time.Duration(lines)*loneShift
 	shift := time.Duration(table.Unit.RowsPerDay)*row + patientDayShift
 	return time.Duration(math.Ceil(float64(scan.Jitter) * max(1, float64(shift)/float64(scan.Shift(table)))))
 }

@@ -111,13 +111,29 @@ func TestADayThatDidNotPayChoosesNoAddress(t *testing.T) {
 	}
 }
 
-// A job may be priced for day blocks, and then run on the segments that they have become.
+// A job may be priced for day blocks, and then run on the segments that they have become. A table takes as long in both,
+// though day blocks keep a lower price for it: see docs/known-issues.md.
 func TestSegmentsHaveASmallerShiftThanDayBlocks(t *testing.T) {
 	for seed := range *seeds {
 		m := newMaker(seed)
 		scan := m.scan()
 		must(0, scan.Weigh(m.schema, MaxProgramBytes))
-		onBlocks := scan.Shift(m.schema)
+		r := reads{domains: domains{m.schema, scan.Days.Len()}, columns: make([]bool, len(m.schema.Columns))}
+		var dearer time.Duration // for each row
+		if r.scan(scan); r.lookups > mostWarmLookups || r.wideLookups {
+			dearer += time.Duration(r.lookups) * (loneShift - coldShift)
+		}
+		for _, measure := range scan.Measures {
+			if measure.Kind == Distinct && scan.Groups() > mostMarkedGroups { // for the group's counter
+				dearer += loneShift - coldShift
+			}
+			if !r.keepsWarm(scan, true) || r.isWide(&measure) {
+				dearer += loneShift - coldShift
+			} else if r.mayStray(scan, &measure) {
+				dearer += strayShift - warmShift
+			}
+		}
+		onBlocks := scan.Shift(m.schema) + time.Duration(m.schema.Unit.RowsPerDay)*dearer
 		if m.schema.OnSegments = true; scan.Shift(m.schema) >= onBlocks {
 			t.Errorf("seed %d: the shift rose from %v to %v", seed, onBlocks, scan.Shift(m.schema))
 		}
@@ -126,6 +142,34 @@ func TestSegmentsHaveASmallerShiftThanDayBlocks(t *testing.T) {
 	table.OnSegments, table.Unit.RowsPerDay = true, 16
 	if shift := (&Scan{Where: In(0, Span{5, 900}), Measures: []Measure{{Kind: Distinct}}}).Shift(table); shift > 16*(10*time.Nanosecond+excerptShift)+excerptSpanShift {
 		t.Errorf("a count of patients has a shift of %v for 16 rows", shift)
+	}
+}
+
+func TestEveryScatterToSeveralSlotsPaysForAStrayRow(t *testing.T) {
+	for seed := range 20 * *seeds {
+		m := newMaker(seed)
+		scan, shape := m.scan(), ShapeOf(m.schema)
+		for _, k := range availableKernels() {
+			scanner := NewScanner(must(Check(m.schema, scan)))
+			scanner.kernels = k
+			program, unpaid := must(scanner.suit(compiled{}, &Period{Shape: shape, Orders: shape.Orders()})).program, 0
+			for _, tally := range program.tallies {
+				switch counter := tally.counter.(type) {
+				case *scatterCounter:
+					unpaid += min(1, len(counter.cells)-1)
+				case codeCounter:
+					unpaid++
+				}
+			}
+			for _, measure := range scan.Measures {
+				if measure.Kind != Distinct && program.mayStray(scan, &measure) {
+					unpaid--
+				}
+			}
+			if unpaid > 0 {
+				t.Errorf("seed %d, costs %v: %d scatters are not paid for", seed, k.costs, unpaid)
+			}
+		}
 	}
 }
 

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/segment"
+)
+
+const (
+	// A lone row is so far from the next that their reads of memory cannot overlap.
+	loneRows, loneDistance = 256, 1024
+	// coolingBytes is more than the caches hold.
+	coolingBytes = 128 << 20
+)
+
+// loneDay returns rows that all fall in one cell. If they are mixed, each lone row is drawn at random.
+func loneDay(mixed bool) *segment.Segment {
+	rows := dayRows(loneRows*loneDistance, true, false)
+	for row := 0; mixed && row < len(rows.Patients); row += loneDistance {
+		for c, codes := range rows.Codes {
+			if name := visits.Columns[c].Name; name == "facility" || name == "diagnosis" || name == "wait_minutes" {
+				codes[row] = rand.Uint32N(visits.Columns[c].Size())
+			}
+		}
+	}
+	return must(segment.Open(segmentsOf(rows, 1)[0]))
+}
+
+// reportLoneRows times the row that is the only one to reach its part of a table, late in a long scan.
+func reportLoneRows() (leaks bool) {
+	days, proceed := day.Range{First: today - 1, Last: today}, func() bool { return true }
+	for _, q := range [][2]string{
+		{"warm count of few groups", "SELECT wait_minutes > 100, payer, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2"},
+		{"warm count", "SELECT facility, region, payer, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2, 3"},
+		{"warm sum", "SELECT wait_minutes, SUM(age) FROM visits GROUP BY 1"},
+		{"warm median", "SELECT MEDIAN(wait_minutes) FROM visits WHERE age <> 109"},
+		{"count", "SELECT diagnosis, wait_minutes, COUNT(*) FROM visits GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
+		{"queued count", "SELECT diagnosis, wait_minutes, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
+		{"queued sum", "SELECT diagnosis, wait_minutes, SUM(age) FROM visits WHERE age <> 109 GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
+	} {
+		scan := scanOf(q[1], days)
+		program := must(column.Compile(visits, scan))
+		scanner := segment.NewScanner(program.Checked)
+		start := func() *segment.Pass { return scanner.Start(program.NewPartial(), patients, proceed) }
+		leaks = reportLone("a lone row in a "+q[0], start, scan.Shift(visits)) || leaks
+	}
+
+	scan := scanOf("SELECT COUNT(*) FROM visits WHERE diagnosis > 'M' AND wait_minutes > 90 AND payer = 'other'", days)
+	scan.Jitter = scan.Shift(visits) // so that the jitter of building is its shift
+	totals := must(column.Compile(visits, scan)).Totals(1 << 30)
+	words := make([]uint64, totals.Words)
+	start := func() *segment.Pass { return &segment.Pass{Pass: totals.StartBuilding(days, words, proceed)} }
+	return reportLone("a lone row in a running total", start, totals.BuildJitter()) || leaks
+}
+
+func reportLone(name string, start func() *segment.Pass, paid time.Duration) (leaks bool) {
+	if !regexp.MustCompile(*only).MatchString(name) {
+		return false
+	}
+	days, cooling := [2]*segment.Segment{loneDay(false), loneDay(true)}, make([]byte, coolingBytes)
+	if strings.Contains(name, "warm") { // the scan keeps that table in the cache, which a sweep in one go would undo
+		cooling = nil
+	}
+	var differences []float64
+	for began := time.Now(); time.Since(began) < 10**patience; {
+		var took [2]float64
+		for _, which := range rand.Perm(2) {
+			pass := start()
+			must(0, pass.Add(days[0]))
+			for at := 0; at < len(cooling); at += 64 {
+				cooling[at]++
+			}
+			cooled := time.Now()
+			err := pass.Add(days[which])
+			took[which] = float64(time.Since(cooled))
+			must(0, errors.Join(err, pass.Finish()))
+		}
+		differences = append(differences, (took[1]-took[0])/loneRows)
+	}
+	slices.Sort(differences)
+	median, verdict := medianOf(differences), ""
+	if leaks = median.exceeds(float64(paid)); leaks {
+		verdict = ": LEAKS"
+	}
+	fmt.Printf("%s: median %v ns, of %d paid for%s\n", name, median, paid, verdict)
+	return leaks
+}
