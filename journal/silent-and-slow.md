@@ -66,6 +66,10 @@ also covers a node that answers pings and does no work, or a message lost on one
 **A flaw found while checking the argument.** After a warning, the 100 ms counted from when the peer first owed a sign of life. A node at work on a long scan
 could thus be given up within one beat, before the ping had had its time. They now count from the warning.
 
+**A warning can be missed.** A node warns in one beat a second, so it says nothing of a second lost node that it finds a beat later. A job leased to that node then took 2.45 s:
+the lease's 2 s, and half a second for the reminder to go unanswered. So a home now expects a sign of life from any node whose job somebody waits for. That is an ordinary debt, with
+its ping and its full 500 ms, so the argument above stands.
+
 ## Measured
 
 All runs are of `bench/failover` on a machine of 32 cores whose load from other work was 25 to 290. Unless a row says otherwise, 10 nodes in 5 zones had 4 shards of 5 and 2 million visits.
