@@ -24,6 +24,7 @@ type attempt struct {
 	claim       *pb.Claim
 	dataVersion uint64
 	untilMillis int64
+	reuses      bool
 
 	submitter *caller // only on arrival
 	// given is what its node says stands in the way of a charge.
@@ -102,7 +103,7 @@ func (l *leader) retry(key pb.Key, probe bool) *attempt {
 // start takes the attempt's job decoded, and keeps no hold of that.
 func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
-	l.attempts[a.key] = a
+	l.attempts[a.key], a.reuses = a, job.Reuse
 	a.startedAt, a.awaited = l.now, 1
 	if a.submitter != nil && !a.probe && a.key.Analyst != pb.Buyer { // a purchase's ID names its day, and so its home
 		l.claimID(a, job)

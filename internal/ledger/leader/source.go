@@ -50,7 +50,7 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 // newerSource returns a release for a job that was paid for while its attempt waited, or nil. One that is
 // paid for later still needs no check: it cannot be stored before the entry that decides this job.
 func (l *leader) newerSource(a *attempt) *pb.Source {
-	if a.isDerived || l.Dataset(a.claim.Dataset).Charges() == a.charges || a.submitter == nil && l.Waiter(a.key) == nil {
+	if !a.reuses || a.isDerived || l.Dataset(a.claim.Dataset).Charges() == a.charges || a.submitter == nil && l.Waiter(a.key) == nil {
 		return nil
 	}
 	var job pb.Job

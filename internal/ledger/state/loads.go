@@ -17,7 +17,10 @@ type loadVersions struct {
 	retired *day.Day       // the last day that is retired
 }
 
-type runVersions struct{ loads, folds [day.RunDays]uint64 }
+type runVersions struct {
+	loads, folds       [day.RunDays]uint64
+	lastLoad, lastFold uint64 // the largest of those
+}
 
 // add notes a load, and returns the versions that no day has any longer.
 func (l *loadVersions) add(load *pb.DayChange) (unused []uint64) {
@@ -48,6 +51,7 @@ func (l *loadVersions) add(load *pb.DayChange) (unused []uint64) {
 				set(&run.folds[of-first])
 			}
 		}
+		run.lastLoad, run.lastFold = slices.Max(run.loads[:]), slices.Max(run.folds[:])
 	}
 	return unused
 }
@@ -56,8 +60,12 @@ func (l *loadVersions) add(load *pb.DayChange) (unused []uint64) {
 func (l *loadVersions) newest(days day.Range) (load, fold uint64) {
 	for number, part := range days.Runs() {
 		run, first := l.runs[number], number.Days().First
-		for of := part.First; run != nil && of <= part.Last; of++ {
-			load, fold = max(load, run.loads[of-first]), max(fold, run.folds[of-first])
+		switch from, to := part.First-first, part.Last-first+1; {
+		case run == nil:
+		case to-from == day.RunDays:
+			load, fold = max(load, run.lastLoad), max(fold, run.lastFold)
+		default:
+			load, fold = max(load, slices.Max(run.loads[from:to])), max(fold, slices.Max(run.folds[from:to]))
 		}
 	}
 	return load, fold
