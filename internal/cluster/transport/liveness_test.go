@@ -93,6 +93,17 @@ func TestAWarningMakesANodeNoticeASilentOneThatItWasNotUsing(t *testing.T) {
 	}
 }
 
+func TestAnExpectedNodeIsFoundSilentWithoutTraffic(t *testing.T) {
+	network := transporttest.New(t, 2)
+	silent := make(chan transport.NodeID, 100)
+	network.Node(1).OnSilent(func(node transport.NodeID) { silent <- node })
+	network.Silence(2, true)
+	network.Node(1).Expect(2)
+	if node := receive(t, silent); node != 2 {
+		t.Errorf("node %d is silent", node)
+	}
+}
+
 // largeWrites is a connection that does something before it sends a part of a large frame.
 type largeWrites struct {
 	net.Conn

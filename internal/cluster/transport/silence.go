@@ -15,6 +15,13 @@ func (t *Transport) Silent(node NodeID) bool {
 
 func (p *peer) isSilent() bool { return p.quiet.Load() || p.down.Load() }
 
+// Expect makes a node owe a sign of life, as if it had been sent something.
+func (t *Transport) Expect(node NodeID) {
+	if node != t.self && !t.excludes(node) {
+		t.peer(node).owed.Store(true)
+	}
+}
+
 // OnSilent adds a function to call when a node becomes Silent. It must not block.
 func (t *Transport) OnSilent(watcher func(node NodeID)) {
 	t.mutex.Lock()

@@ -55,6 +55,8 @@ type Client struct {
 
 	// behindMark, if set, reports whether the node has had a newer catalog than it has now.
 	behindMark func() bool
+	// expect, if set, is transport.Transport.Expect.
+	expect func(transport.NodeID)
 
 	self   transport.NodeID
 	host   Host

@@ -14,7 +14,7 @@ import (
 func Connect(network *transport.Transport, cat *catalog.Catalog, replicas *replica.Host) (c *Client, stop func()) {
 	h := &host{network: network, catalog: cat, replicas: replicas, Runtime: NewRuntime()}
 	c = New(network.Self(), h, relay.ThresholdsFor(runtime.GOMAXPROCS(0)))
-	c.behindMark = cat.BehindMark
+	c.behindMark, c.expect = cat.BehindMark, network.Expect
 	cat.Watch(c.ArrangeRelays)
 	network.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.Receive(bundle) })
 	network.OnSilent(c.NodeSilent)

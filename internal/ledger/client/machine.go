@@ -124,6 +124,12 @@ func (e *environment) Up(node uint32) bool {
 	return transport.NodeID(node) == e.client.self || e.client.host.Up(transport.NodeID(node))
 }
 
+func (e *environment) Expect(node uint32) {
+	if e.client.expect != nil {
+		e.client.expect(transport.NodeID(node))
+	}
+}
+
 func (e *environment) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 	dataset, err := PinnedData(e.client.host.View(), claim.Dataset, claim.Days(), Pin{Version: version})
 	if worker := e.client.worker(); err != nil || worker == nil || !worker.CanScan(dataset, claim.Days()) {

@@ -49,6 +49,7 @@ type cluster struct {
 	checks             int    // how often a node was asked to read an answer
 	lameNode           uint32 // can read no answer
 	downNode           uint32
+	unnoticedNode      uint32 // has gone, and is down once it is expected
 	alarms             int
 	// commands counts all that the shards have logged.
 	commands int
@@ -144,8 +145,13 @@ func (m *member) Pin(claim *pb.Claim, version uint64) *pb.Pin {
 
 func (m *member) TokensEnd(uint32, uint64) int64 { return m.tokensEnd }
 
-func (m *member) Self() uint32            { return 2 }
-func (m *member) Up(node uint32) bool     { return node != m.downNode }
+func (m *member) Self() uint32        { return 2 }
+func (m *member) Up(node uint32) bool { return node != m.downNode }
+func (m *member) Expect(node uint32) {
+	if node == m.unnoticedNode {
+		m.downNode = node
+	}
+}
 func (m *member) Alarm(pb.Key)            { m.alarms++ }
 func (m *member) Report(ledger.Load)      {}
 func (m *member) MemoryBytes() int64      { return m.memoryBytes }

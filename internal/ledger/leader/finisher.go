@@ -121,7 +121,7 @@ func (l *leader) give(e *lease, node uint32) {
 // a watcher is told of its own job once the answer is stored or the lease is free.
 func (l *leader) lend(paid pb.Key, to caller, own pb.Key) bool {
 	e := l.leaseOf(paid)
-	if e.node != to.node && e.stored == nil && (e.node == 0 || !l.env.Up(e.node)) {
+	if e.node != to.node && e.stored == nil && (e.node == 0 || l.hasGone(e.node)) {
 		l.give(e, to.node)
 	}
 	if e.node != to.node && to.watching {
@@ -131,6 +131,12 @@ func (l *leader) lend(paid pb.Key, to caller, own pb.Key) bool {
 		l.addWatcher(&e.watchers, to, own)
 	}
 	return e.node == to.node
+}
+
+// hasGone reports whether a node whose job somebody wants is silent. The home may have no other reason to notice.
+func (l *leader) hasGone(node uint32) bool {
+	l.env.Expect(node)
+	return !l.env.Up(node)
 }
 
 // wakeWatchers gives each watcher the stored answer, or the lease, or a place to wait again.
@@ -253,7 +259,7 @@ func (l *leader) checkLeases() {
 		case e.job.Finished():
 			e.timed = false
 			continue
-		case e.stored == nil && e.node != 0 && len(e.watchers.list) > 0 && !l.env.Up(e.node):
+		case e.stored == nil && e.node != 0 && len(e.watchers.list) > 0 && l.hasGone(e.node):
 			l.fail(e)
 		case e.stored != nil || l.pending(e.dueAt, e.patience()):
 		case e.node == 0:

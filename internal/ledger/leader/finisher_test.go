@@ -164,6 +164,18 @@ func TestAWatcherTakesTheLeaseOfANodeThatFallsSilent(t *testing.T) {
 	}
 }
 
+func TestAWatcherMakesTheHomeLookForTheNodeThatHasItsJob(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	job := newJob("job", 0, 6, 10)
+	charged := c.submit(job).Release
+	c.unnoticedNode = 1
+	watch := c.sendFrom(2, 0, &pb.Request{Kind: &pb.Request_Watch{Watch: job.Key().Message()}})
+	c.run(2 * leaseInterval)
+	if release := pb.Decode[pb.Record](c.replies[watch].GetRecord()).GetRelease(); !bytes.Equal(release.GetSeed(), charged.Seed) {
+		t.Fatalf("the watcher is given %v", release)
+	}
+}
+
 func TestASecondAnswerToOneChargeIsAnAlarm(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)

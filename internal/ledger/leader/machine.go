@@ -33,6 +33,8 @@ type Env interface {
 	Self() uint32
 	// Up reports whether one node seems to be running.
 	Up(node uint32) bool
+	// Expect has a node watched, so that Up soon turns false if it has gone.
+	Expect(node uint32)
 	// Pin names the content of a claim's days at a version of the data. It returns nil if this
 	// node's catalog does not have that version, or some day has no copy within reach.
 	Pin(claim *pb.Claim, version uint64) *pb.Pin

@@ -48,6 +48,7 @@ func (*hotEnv) TokensEnd(uint32, uint64) int64      { return 0 }
 func (*hotEnv) Self() uint32                        { return 1 }
 func (*hotEnv) Up(uint32) bool                      { return true }
 func (*hotEnv) Pin(*pb.Claim, uint64) *pb.Pin       { return nil }
+func (*hotEnv) Expect(uint32)                       {}
 func (*hotEnv) Alarm(pb.Key)                        {}
 func (*hotEnv) Report(ledger.Load)                  {}
 func (*hotEnv) Random(secret []byte)                { crand.Read(secret) }

@@ -53,6 +53,7 @@ func (*observer) TokensEnd(uint32, uint64) int64 { return 0 }
 func (*observer) Self() uint32                   { return 0 }
 func (*observer) Up(uint32) bool                 { return false }
 func (*observer) Pin(*pb.Claim, uint64) *pb.Pin  { return nil }
+func (*observer) Expect(uint32)                  {}
 func (*observer) Alarm(pb.Key)                   {}
 func (*observer) Report(ledger.Load)             {}
 func (*observer) Random([]byte)                  {}
