@@ -20,7 +20,7 @@ It has at most one row for each patient, and no day. Nothing pays for that row b
 | The answer is PostgreSQL's. | The planner refuses a query in which a patient with no dated row could count, such as `patients LEFT JOIN visits`. Privacy does not rest on that refusal. |
 
 A patient who is only in this table has no kept day, and still takes a number in their bucket. They lose one [reserve](reserve-for-sizes.md), as a patient with one day does.
-Spreading a column takes time for each row, and no job pays for that. The arrays stay with the segment's header for as long as the node has the file, so an analyst cannot have that work repeated. They take 4 bytes for each number and column, which no pool counts.
+Spreading a column takes time for each row, and no job pays for that. The arrays stay with the segment's header for as long as the node has the file, so an analyst cannot have that work repeated. They take 4 bytes for each number and column, which count as columns in memory do, and leave those less room.
 
 | Option | Why not |
 |---|---|
@@ -125,7 +125,6 @@ The claim that a span's copies agree was false in the first and third cases abov
 **Left open.**
 
 - A load of *any* table ends the reuse of all answers about its days, and a refresh of spans covers all years. The ledger names a question by its days' one version, so mending that needs a version for each table there.
-- No pool counts the arrays of a table of patients.
 - 200 facilities by 70,000 diagnoses is 14 million cells, and a scan holds 8.4 million. Half of the facilities took 1.9 s. More needs a sparse result.
 - `GROUP BY` a column of member-months lists every day between its bounds: 54,788 rows under a draft's.
 - `patients LEFT JOIN visits` is refused even if every aggregate ignores patients with no visit.

@@ -48,7 +48,7 @@ Until the regaining, usually for a second or two, the status can call those days
 
 ## A second reading
 
-This was a reading of the code, with no new fault run. The rule held.
+The rule held against a reading of the code. On seven nodes, a rollback that was followed by a new expected source is now regained.
 
 | Attempt | Why it fails |
 |---|---|

@@ -36,6 +36,12 @@ func (s *Segment) ByPatient(table *schema.Schema, position int, proceed func() b
 	})
 	if err == nil {
 		s.spread.Store(key, values)
+		if s.onSpread != nil && len(values) > 0 {
+			s.onSpread(values)
+		}
 	}
 	return values, err
 }
+
+// OnSpread sets a function to be told of each array that ByPatient keeps. Call it before the segment is shared.
+func (s *Segment) OnSpread(tell func(values []uint32)) { s.onSpread = tell }

@@ -25,7 +25,8 @@ type contents struct {
 	labels    [labels]*section
 	size      int // of the file
 
-	spread sync.Map // see ByPatient
+	spread   sync.Map              // see ByPatient
+	onSpread func(values []uint32) // may be nil
 }
 
 // A row's labels are numbers that loading needs and no scan reads. Each takes as many planes as

@@ -44,10 +44,15 @@ func (m *Memory) RoughUse() int64 { return (m.used.Load() + m.offset) / memorySt
 // HasRoom reports whether this many more bytes stay within the limit.
 func (m *Memory) HasRoom(size int) bool { return m.used.Load()+int64(size) <= m.limit }
 
-// Allocate returns bytes that are freed once owner is unreachable.
-func Allocate[Owner any](m *Memory, owner *Owner, size int) ([]byte, error) {
+// Count takes some bytes to be in use until owner is unreachable.
+func Count[Owner any](m *Memory, owner *Owner, size int) {
 	m.used.Add(int64(size))
 	runtime.AddCleanup(owner, func(size int64) { m.used.Add(-size) }, int64(size))
+}
+
+// Allocate returns bytes that are freed once owner is unreachable.
+func Allocate[Owner any](m *Memory, owner *Owner, size int) ([]byte, error) {
+	Count(m, owner, size)
 	if size < smallBytes {
 		return make([]byte, size), nil
 	}

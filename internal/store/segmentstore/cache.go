@@ -92,7 +92,9 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 		if err != nil {
 			return nil, err
 		}
+		memory := r.shelf.memory
 		header = opened.From(nil)
+		header.OnSpread(func(values []uint32) { scanning.Count(memory, &values[0], 4*len(values)) })
 		c.header.Store(header)
 	}
 	return header.From(source), nil

@@ -44,5 +44,13 @@ else:
 for node in others:
     cluster.start(node)
 
-is_lost = until(lambda: "every copy of visits from 2025-01-01" in problems(cluster, others[-1]), 30)
+
+def is_reported(words: str, seconds: int) -> bool:
+    return bool(until(lambda: words in problems(cluster, others[-1]), seconds))
+
+
+# The status also calls the days lost for a moment before a regaining.
+is_lost = is_reported("every copy of visits from 2025-01-01", 30) and not is_reported(
+    "repeats those loads", 20
+)
 verdict(not is_lost, f"only the load of July was rolled back: {problems(cluster, others[-1]) or 'healthy'}")
