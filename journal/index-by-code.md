@@ -74,9 +74,14 @@ These are milliseconds of a core for a job on 60 million rows, on a machine with
 | A fold's totals share a line | `adherence`, engine; its delay | 3.4 to 4.3; 158 | 3.6; 130 |
 | Fetching a span's first kilobyte at once, and sharing the layout of like segments | | | Within the noise |
 
+On an idle machine, in turn, all of this and other work of the same hours took the mix from 109, 111 and 113 jobs a second to [about 235](../docs/performance.md#the-cohort-mix), and from 29 ms of a core to 14.
+A dataset of one million rows, just loaded on the busy machine, took 24, 26 and 48 ms for a job before, and 27, 23 and 20 after.
+
 On one bucket of 126 million rows, as a node has at 5 billion, a job of the mix takes 13 ms, or 0.1 ns for each stored row. `readmission` takes 53 ms, since its filter has no code, and `then` 21.
 
 **Wrong guesses.** I priced a candidate at 3 ns. `BenchmarkExcerpt` then showed 7 to 11 for the whole row in a full segment on a busy machine, where the excerpt leaves the core's cache, so it pays 6.
+On an idle machine that row takes 8 ns and pays 13, so a filter whose few codes are in over an eighth of the rows is probably slower than a scan was.
+There, five methods of `BenchmarkWorstPatient` took at most 99% of their price in three runs: one radix sort of 16 rows a day took 2,347 ns of 2,378, and about 1,800 in the other two.
 My first profiles had a quarter of all time in delays, because the node had been told of 32 cores and had four, so each job borrowed five.
 
 ## The roofline
