@@ -77,8 +77,9 @@ These are all runs of `bench/load` for the 60 million visits on the idle machine
 | The first eight changes (9b9f74d7) | 13.0, 11.1, 10.6 | 47, 44, 44 | 183, 148, 139 |
 | DuckDB's import | 5.8 to 6.4 in six runs | | |
 
-That build read the file in 1.2 s, waited 3.5 s for the disk, and applied the load in 5 s on 20 threads. The last three changes followed from that.
-On the busy machine, 11 million visits took 45 and 42 s of processor time in all before this pass, 34 and 34 s after it, and 23 and 20 s in release 0.3.0.
+That build read the file in 1.2 s, waited 3.5 s for the disk, and applied the load in 5 s on 20 threads. The last three changes followed from that, and have not been timed on an idle machine.
+On the busy machine, 11 million visits took 45, 42 and 42 s of processor time in all before this pass, 34, 34 and 32 s after it, and 23, 20 and 20 s in release 0.3.0.
+Those loads lasted 11.6, 8.1 and 8.6 s before, 8.9, 8.0 and 9.2 s after, and 10.8, 5.9 and 7.8 s in 0.3.0. So **a large load is still slower than there.**
 
 ### Parts of a history
 
