@@ -15,7 +15,21 @@ So `test/together` was written from the brief and the manual, before its writer 
 
 ## The run
 
-Rounds ran for an hour on the trunk as it moved.
+Rounds of two to four minutes ran for an hour, on each new build from 3fa205c to 8d9ded7. The machine had 32 cores, and other work kept its load between 30 and 550.
+The first two fixes below are in 7201383. The checker grew meanwhile, so the early rounds lack some faults and rules. One round had 25,000 patients, and the rest 2,000.
+
+| In 31 rounds | |
+|---|---|
+| Jobs | 99,262, and 106,301 identical retries |
+| Answers | 44,599 paid, 8,890 excerpts, 1,737 from shared tables and 869 reused. 2,892 came over PostgreSQL's protocol. |
+| Paid cells outside their intervals | 2.4% of 296,575, and 4.6% under the real cap |
+| Days under the real cap | 870 over 95% spent, and 167 spent to the last digit |
+| Changes | 12,459 loads, 928 erasures, 435 retirements and 542 updates. 550 reclaims were confirmed, and 513 refused. |
+| Requests after a withdrawal | 8,064 |
+| Faults | 332, of which 61 were restores |
+| Longest wait of a job while its shards had majorities | 21 s |
+
+Seven rounds broke a rule, each through [a mistake of the checker's](#where-the-checker-was-wrong).
 
 ## The promises
 
@@ -78,5 +92,6 @@ Each short run spoils its record in eleven ways. These were planted in the produ
 - It asked for days of one table that only the other had loaded, and took a refusal with no ID for a job's final state.
 - It forbade any charge on a day before its reclaim. A job that is charged during the command reads the days without the removed rows, which is safe.
 - It expected a job that was answered over PostgreSQL's protocol in an outage to outlast the restore, and each erasure to be logged once.
+- It forbade refusing the retry of a job that a restore had forgotten. That is a new job, and its days may be retired by then.
 - It expected every answered job to keep its charge on every shard. A restore [drops a shard's holds](vault-check.md) and writes them off. Jobs within three seconds of a restore are now checked against the spend with its write-off.
 - One job of the reader of misdated days ended unanswered, in a round with a planted fault whose record was not kept. That reader lost access along with the guest, which cancels waiting jobs. This is the likely cause, and it has not come back since the reader keeps its access.

@@ -89,9 +89,6 @@ class Checker:
                 if final and outcome == final[0]:
                     self.tally["identical retries"] += 1
                     continue
-                if final and reply["status"] == 422 and "id" not in body:
-                    self.broken("retry_refused", reply)
-                    continue
                 if final and not self.may_be_forgotten(final[1]):
                     self.broken("outcome_changed", f"{job}: {final[1]} and then {reply}")
                 if not final:
