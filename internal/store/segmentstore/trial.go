@@ -219,7 +219,7 @@ func (s *Store) awaitTurnToTry(ctx context.Context, l *line, dataset uint32, loa
 	}
 	loads := s.view().DatasetByID(dataset).Loads
 	for i := len(loads) - 1; i >= 0 && loads[i].Version > after; i-- {
-		if loads[i].Seed == load.Seed {
+		if loads[i].ID == load.ID && loads[i].Seed == load.Seed { // a withdrawal has no seed
 			release()
 			return nil, errors.New("the load is committed already")
 		}

@@ -26,3 +26,20 @@ func TestASlowKeeperSkipsTheTrialsOfLoadsThatAreCommitted(t *testing.T) {
 		c.scanEverywhere(c.view(), allDays)
 	})
 }
+
+// Erasures, retirements and reclaims have no seed.
+func TestAnOvertakenErasureIsNotTakenForTheOneThatOvertookIt(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		before := c.dataset()
+		first, second := must(c.put(1, allDays, bucket.Erase)), must(c.put(1, allDays, bucket.Erase))
+		first.Seed, second.Seed = bucket.Seed{}, bucket.Seed{}
+		c.must(c.finish(1, first))
+		s := c.node(1).store
+		c.must(c.node(1).Await(s.ctx, c.view().Version))
+		l := s.states.line(1, firstBucket, before.Storage.Newest)
+		release, err := s.awaitTurnToTry(s.ctx, l, 1, second, headOf(before).version)
+		c.must(err)
+		release()
+	})
+}
