@@ -254,6 +254,10 @@ class Checker:
             spend([reply["answer"]["receipt"]["release"] for reply in replies] + purchases, changes)
             for replies in (paid, kept)
         )
+        for day in of_all.keys() - {block["day"] for block in lines["block"]}:
+            self.broken(
+                "released_uncharged", f"{dataset}: answers cost {of_all[day]} on {day}, an unlisted day"
+            )
         for block in lines["block"]:
             cap, spent, held, written_off = (
                 Decimal(block.get(name, 0)) for name in ("cap", "spent", "held", "written_off")

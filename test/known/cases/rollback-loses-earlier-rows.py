@@ -45,12 +45,15 @@ for node in others:
     cluster.start(node)
 
 
-def is_reported(words: str, seconds: int) -> bool:
-    return bool(until(lambda: words in problems(cluster, others[-1]), seconds))
+def shows_loss() -> bool:
+    return "every copy of visits from 2025-01-01" in problems(cluster, others[-1])
+
+
+def is_regained() -> bool:
+    found = problems(cluster, others[-1])
+    return "repeats those loads" in found and "every copy of visits" not in found
 
 
 # The status also calls the days lost for a moment before a regaining.
-is_lost = is_reported("every copy of visits from 2025-01-01", 30) and not is_reported(
-    "repeats those loads", 20
-)
+is_lost = until(shows_loss, 30) and not until(is_regained, 20)
 verdict(not is_lost, f"only the load of July was rolled back: {problems(cluster, others[-1]) or 'healthy'}")
