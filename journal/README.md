@@ -30,9 +30,10 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One ledger shard against forty](shards.md)
 - [The default scheduling policy](scheduler-policy.md)
 - [Shared tables](shared-tables.md), [their late rows](late-rows.md), and [buying them beside slices](buying-shared-tables.md)
+- [Trying shared tables on real processes](trying-shared-tables.md)
 - [Sharing what slices free](sharing-slices.md)
 - [Trying the scheduler's slices on real processes](trying-shared-slices.md)
-- [When a change binds](binding.md)
+- [When a change binds](when-a-change-binds.md)
 - [One seed, one input, one scan](leases.md)
 - [Why two sides of a partition can both use an ID](one-id-two-sides.md)
 - [Who gets a free answer, and how that is recorded](free-answers.md)
@@ -61,6 +62,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One rule for partial periods](partial-periods.md)
 - [Mending answers whose bytes are promised](revised-plans.md)
 - [Column layout and the scan engine](column-layout.md)
+- [The segment format, and what a row does to a scan's time](segment-format.md)
 - [Counting distinct patients without telling which rows matched](distinct-patients.md)
 - [Totals, shared scans and faster kernels](scan-speed.md)
 - [Waiting less for memory](scan-memory.md)
@@ -85,6 +87,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One row for each key of a source](one-row-for-a-key.md)
 - [Giving back days that no job has read](reclaiming-days.md)
 - [Loads that do not collide](loads-that-do-not-collide.md)
+- [A trial of loading on segments](trial-of-feeds.md)
 - [A catalog of 730,000 loads](many-loads.md)
 - [Thinning the catalog's log](thinning-the-catalog.md)
 - [Moving stored datasets to segments](migration.md)
@@ -137,6 +140,8 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [The console's job IDs follow from the question](console-job-ids.md)
 - [The console pays once, and forgets its user](console-state.md)
 - [Prices that people can read](readable-prices.md)
+- [Who may query what, and single sign-on](access.md)
+- [A trial of access rules, sign-on and the PostgreSQL door](access-trial.md)
 - [A second door, for PostgreSQL's clients](postgres-door.md)
 - [Trying the PostgreSQL door as analysts would](postgres-trial.md)
 - [A package, an image and Kubernetes](packages.md)

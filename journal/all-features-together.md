@@ -95,3 +95,16 @@ Each short run spoils its record in eleven ways. These were planted in the produ
 - It forbade refusing the retry of a job that a restore had forgotten. That is a new job, and its days may be retired by then.
 - It expected every answered job to keep its charge on every shard. A restore [drops a shard's holds](vault-check.md) and writes them off. Jobs within three seconds of a restore are now checked against the spend with its write-off.
 - One job of the reader of misdated days ended unanswered, in a round with a planted fault whose record was not kept. That reader lost access along with the guest, which cancels waiting jobs. This is the likely cause, and it has not come back since the reader keeps its access.
+
+## A second reading of changed tests
+
+| Change | Verdict |
+|---|---|
+| Write-offs are left out of the spend (5814795a) | Stricter, but for one slip: it went through the export's days, so it passed over a day that had answers and no line. That is now a violation. |
+| Jobs beside a restore may be paid by its write-off (13655f6d) | [Wrong before](ceilings.md#a-second-reading-of-the-checkers-rule-for-write-offs). It is still stricter than before 5814795a. |
+| The readers of misdated days keep their access (404b89e3) | Wrong before: losing access cancels waiting jobs, as the manual says. The guest is shut out as often. Its rule for reclaims takes the same version or a later one, so it is no weaker. |
+| The thin view's test keeps repeats (44f9832a) | Wrong before. Its model counts every row, and its checks are unchanged. |
+| The known case of cancelling uses two nodes (a68a4787) | As strict. The case of one node is now a test that must pass, with the same steps. |
+| The known case of a rollback loads as a source (2ee4c5f7) | The earlier case is mended, and has a test in `catalog/regain_test.go`. |
+| That case excuses a loss that is regained (c783c138) | Weakened, since the report of a regaining was enough. The loss must now also have left the status. |
+| The restore tests wait for health before their first job (0c189e50) | Their checks are unchanged. They no longer meet an outage before a new day has a ceiling, in which a job [may wait](ceilings.md#what-is-given-up). Health shows only that no outage is under way, and not that a ceiling is logged, so the race is narrower and not closed. |

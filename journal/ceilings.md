@@ -64,3 +64,9 @@ restarted total less the base at the head. That is the write-off plus the day's 
 It does so under a limited allowance too, which an unshipped entry may have changed to the default. With none, the ceiling is 0 and nothing unshipped has left.
 
 The audit is weaker by the same amount: forgotten jobs may cost as much as the write-off plus the day's spend on slices.
+
+## A second reading of the checker's rule for write-offs
+
+13655f6d changed only `test/together`, so no restore gives more back than before. A day still restarts at no less than its ceiling or its use, with each open hold at its whole cost, and the model needs no change.
+A job can be answered while another shard still has it as a hold. A restore then moves that cost into the write-off, so a checker that adds the job to the write-off counts it twice. The earlier rule was wrong there.
+The checker still holds *all* answers against the cap, and against the day's spend with its write-off. So budget that came back would show, whenever the job ran.

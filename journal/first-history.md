@@ -22,6 +22,9 @@ The thresholds and their noise are as before. An empty bucket has no secret seed
 **A second reading.** The stated size holds: it enters `growthOf` and `withRoomFor` only beside a maximum. But "as before" hid a fault. The noise on a class's end was keyed by the key of the patients' hashes,
 which every loader is given. A source could work out the threshold, and so learn the exact count of all sources' rows at the moment that the class rose. The noise now also takes the seed of the dataset's first load, which never leaves the nodes, and which cutting a bucket keeps.
 
+A third reader agreed. Every bucket applies the first load, so all nodes draw the same noise, and no withdrawal, which has no seed, can come first. A migrated dataset is a little weaker: its seed is
+derived from the same key, its first load's ID and the digests of that load's blocks. So whoever sent that load may be able to work it out. That was a steward, since earlier releases had no sources.
+
 ## Rows beside the segment
 
 A load of more than 28 days that removes nothing from a run leaves that run's segment as it is. Its rows become an *addition*: in memory at first, and in a file of the node's own once a bucket has a million such rows. The next checkpoint folds all additions into the segment.
@@ -56,6 +59,20 @@ I expected the rows to be the cost. At ten years a part has only a few rows for 
 | Additions as bytes, small lists sorted by comparing, and only three earlier states kept | 5 | 170 s | 1.8 GB |
 
 The two differ in their buckets too, so they don't show what each change gained. In the first, 27% of the time went to counting the unmerged rows of every run before each run. In the second it was still 21%, and a counter has since replaced it. A later run with that counter took 151 s and 1.7 GB.
+
+## One large trial at a time
+
+A history of 600 loads stalled. Slower keepers gathered trials without end, and a silent keeper of the queue let every waiting load pass. Since d1ec8502, a bucket tries one large load at a time and
+skips one that is committed already, and a load that gets no reply from the queue's keeper asks the next node. A second reader asked four questions of that, by reading alone.
+
+| Can it | Verdict |
+|---|---|
+| Deadlock? | No. A trial takes `trying`, then `turn`, then a place for long work. Whoever holds `turn` waits only for a trial that is past `turn`, and never for `trying`. |
+| Starve a load? | No. Trials take turns in order of arrival, and any one keeper's reply is enough. Dry runs and abandoned trials take turns too, so each can delay a commit by one trial. |
+| Fail a load that should pass? | **It could.** It knew a committed load by its seed, and erasures, retirements and reclaims have none. So one that another had overtaken was "committed already" on every keeper, and could fail as an outage in place of running again. It now compares the ID too, and `trial_test.go` has the case. |
+| Make a node fetch a bucket that it doesn't keep? | Only as before, when every keeper has failed. A load is committed only after a keeper's reply has ended the asking. |
+
+A keeper of the queue that counts as up and never replies costs each request 3 s, which is also how long a place lasts at the next node. Places then lapse, and a further load can pass every few seconds. That wastes trials, and can't commit a wrong one.
 
 ## What is left
 

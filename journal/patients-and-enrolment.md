@@ -122,6 +122,13 @@ The job is then planned and priced as if the analyst had given it. A range that 
 **The verdict on `checkYears` and the first copy.** The price rests on neither, and I found no way to count a span twice: a later copy passes only on the range's first day, when no earlier one is read.
 The claim that a span's copies agree was false in the first and third cases above.
 
+**A fourth reading,** of these mends, found no fault.
+
+- Every copy of a bucket keeps the same spans. Their order follows from the patient, the rows and their ends alone, and a void row is known by its codes under the load's own schema.
+- A job pays on every day that it reads. `daysOfSpans` and `SplitsNulls` act only in `lower.Days`, which has an analysis of its own and returns nothing but a range. A mistake there could leave spans out, and never a charge.
+- The range leaves none out. A code at either bound may stand for a clamped date, and the range is never narrowed by the side on which the true date could lie. Both branches of a `COALESCE` are joined.
+- A void row passes the limit on days before it is known as void. So in a dataset that gained the table by an update, it can use up a member's 1 January.
+
 **Left open.**
 
 - A load of *any* table ends the reuse of all answers about its days, and a refresh of spans covers all years. The ledger names a question by its days' one version, so mending that needs a version for each table there.
