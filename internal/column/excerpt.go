@@ -13,7 +13,7 @@ type excerpt struct {
 	data      []byte   // the index's
 	bins      []Span   // that are taken
 	newBins   []uint16 // by record of a span: the last bin that starts there. It is zeros between spans.
-	next      []uint32 // by day, and then as many zeros: see dayRun
+	next      []uint32 // by day
 	low, high []uint32 // the halves of the entries
 	planes    []byte   // one for each bit of an entry
 	stride    int
@@ -70,18 +70,14 @@ func (e *excerpt) take(program *Program, p *Period, data []byte, proceed func() 
 	e.makeRoom(x.room(data))
 	e.findBins(program.narrowing.spans, program.dither(chunkBytes))
 
-	days := len(starts) - 1
-	e.next = resized(e.next, 2*days)
-	clear(e.next)
+	clear(starts)
 	for _, bins := range e.bins {
 		if !e.eachPart(bins, e.countDays) {
 			return false
 		}
 	}
-	starts[0] = 0
-	copy(starts[1:], e.next)
 	accumulate(starts)
-	copy(e.next, starts[:days])
+	e.next = append(e.next[:0], starts[:len(starts)-1]...)
 	for _, bins := range e.bins {
 		if !e.sortBins(bins) {
 			return false
@@ -170,40 +166,23 @@ func bitsFrom(data unsafe.Pointer, bit uint) uint64 {
 	return *(*uint64)(unsafe.Add(data, bit/8)) >> (bit % 8)
 }
 
-// dayRun counts records by their day. While the day stays the same, it counts in a register and reads a zero. If those
-// reads took the count that was just written, the processor would learn to expect that, and one row of another day would upset it.
-type dayRun struct {
-	day   int
-	count uint32
-}
-
-// add counts a record, and returns the run that ends with it.
-func (r dayRun) add(next []uint32, record uint64) dayRun {
-	days := len(next) / 2
-	of := int(record) & (days - 1)
-	isSame := (of ^ r.day - 1) >> 63
-	count := r.count&uint32(isSame) + next[of|isSame&days] + 1
-	next[of] = count
-	return dayRun{of, count}
-}
-
 func (e *excerpt) countDays(first, end uint32) {
-	data, next, step, run := unsafe.Pointer(&e.data[0]), e.next, e.index.recordBits, dayRun{day: len(e.next)}
+	data, counts, step := unsafe.Pointer(&e.data[0]), e.DayStarts[1:], e.index.recordBits
 	for at, endBit := e.index.firstBit(first), e.index.firstBit(end); at < endBit; at += step {
-		run = run.add(next, bitsFrom(data, uint(at)))
+		counts[int(bitsFrom(data, uint(at)))&(len(counts)-1)]++
 	}
 }
 
 // sortByDay takes a record for each of newBins, and returns the bin of the last.
 func (e *excerpt) sortByDay(bin uint32, newBins []uint16, first uint32) uint32 {
 	data, next, low, high, step := unsafe.Pointer(&e.data[0]), e.next, e.low, e.high[:len(e.low)], uint(e.index.recordBits)&63
-	record, at, run := uint64(1)<<step-1, uint(e.index.firstBit(first)), dayRun{day: len(next)}
+	record, at := uint64(1)<<step-1, uint(e.index.firstBit(first))
 	for _, newBin := range newBins {
 		bin -= (bin - uint32(newBin)) & uint32(int32(bin-uint32(newBin))>>31) // the larger, with no branch
 		stored := bitsFrom(data, at)
-		entry := stored&record | uint64(bin)<<step
-		run = run.add(next, stored)
-		low[run.count-1], high[run.count-1] = uint32(entry), uint32(entry>>32)
+		entry, place := stored&record|uint64(bin)<<step, &next[int(stored)&(len(next)-1)]
+		row := *place
+		*place, low[row], high[row] = row+1, uint32(entry), uint32(entry>>32)
 		at += step
 	}
 	return bin
