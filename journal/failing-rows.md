@@ -63,7 +63,10 @@ The queue is not to blame, and stays: a scatter with no filter took 42 to 54 ns 
 **The mend** is in the price. On segments a measure that may be scattered pays 60 ns, and a read of a cold table or list 500 ns. A count of up to 64 groups, or a sum of a few, always goes by pairs and still pays 5 ns.
 A test compiles random scans for every processor, and checks that each scatter has a measure that pays. Under a real cap the other scans get about three times the delay, or pay more for time where the delay is at its limit.
 
-**Not mended.** Day blocks keep their prices until they are migrated, since stored jobs rest on them. A lone row in a count of patients, or on another day than its neighbours in an index, was not timed.
+**Not mended.** Day blocks keep their prices until they are migrated, since stored jobs rest on them.
+
+**Other rows.** A lone row in a count of patients took 30 ns of 47. In 61 groups it took 140 ± 120 of 187, which settles nothing. Of 290 of the older comparisons, one passed its price:
+the 7,681st row of `stretches` had a median of 111 ± 18 ns, and 80 ± 13 in a longer run, whose mean was −7 ± 99. That scan now pays 82. The cause is not known.
 
 **The replaced test** compared the slots of every scatter, which no longer holds. The new one still compares all other work, and fixes the number of lanes exactly over all 128 starts of a queue. It is as strict as the claim.
 It supplies the draws itself, so it would not notice if they stopped being random.

@@ -116,6 +116,16 @@ What does lower it is a schema with lower limits: the delay is in proportion to 
 
 **Point 5 failed in one loop.** To note where bins start, an excerpt added 1 at each bin's first record. Empty bins share that place, so a span of 500 made a long chain of additions, which one row could cut.
 `bench/rowtime -only 'an index'` times a row in the middle of such a span. Beside one other row it took 370 to 451 ns, where 60 were paid. The notes are now plain stores, and it takes 10 to 29 ns.
-Beside 0, 2, 63 or 4,096 other rows it takes up to 30 ns. The other points held against the code.
+Beside 0, 2, 63 or 4,096 other rows it takes up to 30 ns.
+
+**It failed in a second way.** Counting and sorting add to one counter for each day, and the records of a bin come in runs of one day. One record of another day among runs of 1,024 took 152, 167 and 396 ns on a busy machine,
+where 63 were paid. The same rows in one place took 37 and 50. So it is [a stray row](failing-rows.md#a-second-reading), twice.
+
+| Option | Result |
+|---|---|
+| Count a run in a register (the commit "Try counting an excerpt's runs of one day in a register") | 40 to 218 ns, with errors of 30 to 90. The two loops alone were about half as slow again. |
+| Pay 120 ns for each bin that a patient-day can reach (kept) | That day now pays 183 ns, which covers two of the three runs. By calculation it about doubles the delay of an indexed cohort job under a real cap, and does more to a count of patients with many rows a day. |
+
+So under a real cap the index may now cost more delay than it saves work. That is not measured, and a loop that no row can upset would win it back. The other points held against the code.
 
 That benchmark keeps all code in the cache. So it doesn't show what a scan's only candidate takes to fetch the two loops that it alone runs. A cohort query pays 10 µs for such things, and a plain count of patients nothing.

@@ -68,6 +68,10 @@ These are nanoseconds for each patient-day, measured and then paid.
 | Binary searches | 494; 801 | 5,114; 6,432 |
 | All pairs | 45,000; 109,000 | Not run |
 
+**A second reader** repeated this with 16 rows a day, pinned, at a load average of 210 on 32 cores. The benchmark now takes the thread's processor time, since a delay too leaves out the time for which it has lost its core.
+Of 48 medians, 9 were above the price. Binary searches were at 1.00 to 1.28 of it in all four runs, so a halving now costs 4 ns and not 3. The other methods passed it by 4 to 11%, and a radix sort once by 24%. That is not mended:
+a margin of 1.75 or 2 would refuse one of the tests' questions as too slow.
+
 Comparing results with the naive twin hardly tests the bounds, since a bound that is too low rarely changes a result. Two planted errors in them passed. A test that holds each operator's bounds against
 the twin's rows caught both, and found a real one: keys that are always NULL were taken to match nothing under `IS NOT DISTINCT FROM`.
 

@@ -70,3 +70,17 @@ Its name now has the schema itself. This was found by reading, and not seen on a
 Building now allows 500 ns for each cache line of a cell and 60 ns for each word, which is 597 for that row. That total had small pages, and a node's has huge ones. The other points held against the code.
 
 **What it shows** is a little more than is said above: also which stretches of days the others read. The columns that a node has in memory already showed much the same. [The limits](../docs/privacy.md#limits) now say so.
+
+## A trial under faults
+
+Five clusters of 7 to 20 nodes, two with a vault, ran for 9 to 24 minutes each, and for 33 in all. Each began with 1.2 million rows in two tables. Analysts repeated 21 forms of query with varied constants, NULLs and ranges, and DuckDB
+checked each answer against every version of the rows that it could have seen. Stewards appended, replaced, corrected, deleted, added codes and erased. Nodes were killed, paused, emptied, corrupted and rolled back, their catalogs were cut short,
+and the clusters with a vault were restored. Metrics, profiles and the files showed that totals, the index, the queue, reading ahead, copies of the newest days and thin entries were in use.
+
+| Clusters | Answers that agreed | Answers that didn't | Retries, all with the same bytes |
+|---|---|---|---|
+| Three with `protect: day` | Over 58,000 | 0 | Over 10,000 |
+| Two with `days_per_year` | Over 34,000 | About 190 | Over 7,000 |
+
+Those 190 were all too low, by up to about 65 rows in 750,000, and came late in their runs. The model knew nothing of the limit on days, and replacing days with new patients uses it up. Dry runs then showed 48 to 90 patients at that limit,
+which fits the shortfall, and a scan that can use no total gave the same count. The dropped rows were not matched one by one.

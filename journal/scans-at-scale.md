@@ -72,6 +72,8 @@ under a huge cap, and the rest is spread over system calls, compiling the scan, 
 The newest days now have further copies, placed as if the dataset had five groups. Each node has a fifth of them, about 100 to 170 MB by calculation, before the index by code. They only save calls: a node that lacks one says so, and the keeper is asked.
 On 40 nodes with one replica and few rows, in two runs each, a job on the newest week cost all nodes 32 ms, and one on an older week 58 and 53. Idle nodes account for about 10 ms of each.
 
+These copies held on a second reading: where they lie follows from the size class and the loaded days alone, and a bucket is still in one call at a time. [A trial](running-totals.md#a-trial-under-faults) had them in use on 20 nodes. On 12 there are none, since five groups then have no more holders than ten.
+
 ## Sixty million visits
 
 On ten nodes with one replica, at 500 jobs/s of the standard mix, a job took 6.7 and 6.0 ms of the nodes' cores, and 6.9 and 6.3 under release 0.3.0, in turn. The median waits were 40 and 50 ms, against 22.

@@ -42,6 +42,8 @@ Holders don't agree on when they thin. Nothing tells a reader that an entry is t
 **What is given up.** Take a cluster with no vault, whose catalog is rolled back by over 1,024 changes, and a node that copied a thin entry but not the checkpoint that passed it. That node can't name the list's files, even if some disk has failed to delete them.
 Its calls on those days fail, as they do when the files are gone, which is the usual case that regaining repairs.
 
+A second reading of the rule against `thin.go` and `rewrite.go` found no gap. [A trial](running-totals.md#a-trial-under-faults) cut thin copies short, rolled members back and restored them.
+
 ## Schemas
 
 A schema with 74,000 codes has 3 MB, and each update logged all of it to add a few codes. No revision is ever dead, since a job is finished under its own, and an export shows each.

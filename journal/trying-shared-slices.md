@@ -45,7 +45,7 @@ Jobs on ranges or lists of values still have the lower limit.
 | The first estimate in a rush | It took the first level for granted, and the first step to see demand lowers that. In the simulator, none of 691 jobs of a rush ran by the time named, and none of 6 with only three analysts. | A job that is judged by the first level is told no time, and to look again after the step. |
 | Lists and ranges lost their slices after about 4,000 values. | Only a single value had the higher limit. | Any slice of up to 16 spans has it. To add two million steps over three years then takes about 64,000 paid jobs (calculated). |
 | That loss was for good, for every job that touched the run. | A job's steps were counted on a shard's last run of it, and all its runs were tested. | Only the run that counts them is tested, which keeps the same bound. With as many shards as a job has runs, nothing changes. |
-| `starved` missed a job that fits only by its slice. | | It takes off what the receipts show that the slice saves. |
+| `starved` missed a job that fits only by its slice. | | It takes off what the receipts show that the slice saves. A second reader found that it only adds jobs to those that must not wait. |
 
 In twelve rushes of 1 to 899 analysts, over 1 to 48 hours, 9 jobs are now told a time within 20 hours, and none of those ran by it. Nearly all the others are told that they will probably expire, and under 4% of 899 analysts' do run.
 On `weekly`, 52 of 64 ran within a step of their time. So a stated time is now rare, and still only an estimate.

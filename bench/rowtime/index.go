@@ -2,9 +2,11 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/segment"
 )
 
 // reportIndex times a row that is alone in a long span of an index's bins. It gives the table enough codes to have an index.
@@ -17,7 +19,10 @@ func reportIndex() (leaks bool) {
 	}
 	sql := fmt.Sprintf("SELECT COUNT(DISTINCT patient_id) FROM visits WHERE diagnosis < 'A%04d'", spanCodes)
 	scan := scanOf(sql, day.Range{First: today - 1, Last: today})
-	open := newOpener(must(column.Compile(visits, scan)))
+	program := must(column.Compile(visits, scan))
+	open, scanner := newOpener(program), segment.NewScanner(program.Checked)
+	start := func() *segment.Pass { return scanner.Start(program.NewPartial(), patients, func() bool { return true }) }
+	leaks = reportLone("a lone row of its day in a warm index", start, loneRecords, scan.Shift(visits))
 	for _, others := range []int{0, 1, 2, 63, 4096} { // which have the span's first code
 		dayOf := func(added bool) func() [][]byte {
 			return func() [][]byte {
@@ -33,4 +38,27 @@ func reportIndex() (leaks bool) {
 		leaks = report(name, open, dayOf(false), dayOf(true), 1, float64(scan.Shift(visits))) || leaks
 	}
 	return leaks
+}
+
+// loneRecords returns rows of one day in many bins. If they are mixed, one row of each bin is of another day.
+func loneRecords(mixed bool) *segment.Segment {
+	days := map[day.Day]segment.Rows{}
+	for row := range loneRows * loneDistance {
+		on := today
+		if mixed && row%loneDistance == 0 {
+			on--
+		}
+		rows := days[on]
+		if rows.Values == nil {
+			rows.Values = make([][]uint32, len(visits.Columns))
+		}
+		for c := range rows.Values {
+			rows.Values[c] = append(rows.Values[c], 1)
+		}
+		rows.Values[visits.Index("diagnosis")][len(rows.Patients)] += uint32(row / loneDistance)
+		rows.Patients = append(rows.Patients, rand.Uint32N(patients))
+		days[on] = rows
+	}
+	header := segment.Header{Days: day.Range{First: today - 1, Last: today}, Patients: patients}
+	return must(segment.Build(visits, header, days))
 }

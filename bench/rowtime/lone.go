@@ -21,10 +21,12 @@ const (
 	coolingBytes = 128 << 20
 )
 
-// loneDay returns rows that all fall in one cell. If they are mixed, each lone row is drawn at random.
+// loneDay returns rows that all fall in one cell. If they are mixed, each lone row is drawn at random,
+// and has the patient of the row after it.
 func loneDay(mixed bool) *segment.Segment {
 	rows := dayRows(loneRows*loneDistance, true, false)
 	for row := 0; mixed && row < len(rows.Patients); row += loneDistance {
+		rows.Patients[row] = rows.Patients[row+1]
 		for c, codes := range rows.Codes {
 			if name := visits.Columns[c].Name; name == "facility" || name == "diagnosis" || name == "wait_minutes" {
 				codes[row] = rand.Uint32N(visits.Columns[c].Size())
@@ -42,6 +44,9 @@ func reportLoneRows() (leaks bool) {
 		{"warm count", "SELECT facility, region, payer, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2, 3"},
 		{"warm sum", "SELECT wait_minutes, SUM(age) FROM visits GROUP BY 1"},
 		{"warm median", "SELECT MEDIAN(wait_minutes) FROM visits WHERE age <> 109"},
+		{"warm count of patients", "SELECT COUNT(DISTINCT patient_id) FROM visits WHERE age <> 109"},
+		{"warm count of patients in groups", "SELECT wait_minutes / 10, COUNT(DISTINCT patient_id) FROM visits WHERE age <> 109 GROUP BY 1"},
+		{"count of patients in many groups", "SELECT facility, wait_minutes, COUNT(DISTINCT patient_id) FROM visits GROUP BY 1, 2"},
 		{"count", "SELECT diagnosis, wait_minutes, COUNT(*) FROM visits GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
 		{"queued count", "SELECT diagnosis, wait_minutes, COUNT(*) FROM visits WHERE age <> 109 GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
 		{"queued sum", "SELECT diagnosis, wait_minutes, SUM(age) FROM visits WHERE age <> 109 GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"},
@@ -50,7 +55,7 @@ func reportLoneRows() (leaks bool) {
 		program := must(column.Compile(visits, scan))
 		scanner := segment.NewScanner(program.Checked)
 		start := func() *segment.Pass { return scanner.Start(program.NewPartial(), patients, proceed) }
-		leaks = reportLone("a lone row in a "+q[0], start, scan.Shift(visits)) || leaks
+		leaks = reportLone("a lone row in a "+q[0], start, loneDay, scan.Shift(visits)) || leaks
 	}
 
 	scan := scanOf("SELECT COUNT(*) FROM visits WHERE diagnosis > 'M' AND wait_minutes > 90 AND payer = 'other'", days)
@@ -58,14 +63,14 @@ func reportLoneRows() (leaks bool) {
 	totals := must(column.Compile(visits, scan)).Totals(1 << 30)
 	words := make([]uint64, totals.Words)
 	start := func() *segment.Pass { return &segment.Pass{Pass: totals.StartBuilding(days, words, proceed)} }
-	return reportLone("a lone row in a running total", start, totals.BuildJitter()) || leaks
+	return reportLone("a lone row in a running total", start, loneDay, totals.BuildJitter()) || leaks
 }
 
-func reportLone(name string, start func() *segment.Pass, paid time.Duration) (leaks bool) {
+func reportLone(name string, start func() *segment.Pass, segmentOf func(mixed bool) *segment.Segment, paid time.Duration) (leaks bool) {
 	if !regexp.MustCompile(*only).MatchString(name) {
 		return false
 	}
-	days, cooling := [2]*segment.Segment{loneDay(false), loneDay(true)}, make([]byte, coolingBytes)
+	days, cooling := [2]*segment.Segment{segmentOf(false), segmentOf(true)}, make([]byte, coolingBytes)
 	if strings.Contains(name, "warm") { // the scan keeps that table in the cache, which a sweep in one go would undo
 		cooling = nil
 	}

@@ -16,7 +16,7 @@ const (
 	divideTime   = 10
 	calendarTime = 25
 	// searchTime is one halving in a binary search.
-	searchTime = 3
+	searchTime = 4
 	// digitTime is one byte of a radix sort.
 	digitTime = 3
 )

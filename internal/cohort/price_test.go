@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -155,6 +157,13 @@ func TestWhatCouldOverflowIsRefused(t *testing.T) {
 	}
 }
 
+// processorTime leaves out the time for which the process has lost its core, as a delay does.
+func processorTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now)
+	return time.Duration(now.Nano())
+}
+
 // BenchmarkWorstPatient reports what a patient with every row that the limits allow adds to the time for each
 // of their days, beside the Shift that jobs pay for.
 func BenchmarkWorstPatient(b *testing.B) {
@@ -176,10 +185,12 @@ func BenchmarkWorstPatient(b *testing.B) {
 		for _, name := range slices.Sorted(maps.Keys(programs)) {
 			b.Run(fmt.Sprintf("%s/rows=%d/indexed=%t", name, rowsPerDay, c.indexed), func(b *testing.B) {
 				checked, added := mustCheck(b, append(tables, eventTables(1)...), programs[name]), []time.Duration(nil) // several tables pay less
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
 				took := func(bucket Bucket) time.Duration {
-					start := time.Now()
+					start := processorTime()
 					mustAdd(b, checked, bucket)
-					return time.Since(start)
+					return processorTime() - start
 				}
 				for b.Loop() {
 					added = append(added, took(with)-took(without))

@@ -11,6 +11,7 @@ import (
 type narrowing struct {
 	column int
 	spans  []Span // of stored numbers; ascending and disjoint
+	bins   int    // that they cover
 }
 
 // A row of an excerpt takes several times as long as a row that is scanned, and each span takes two reads of memory.
@@ -52,6 +53,7 @@ func narrowingOf(table *schema.Schema, f *Filter) *narrowing {
 	if len(n.spans) > mostNarrowingSpans || leastNarrowing*count > finder.null>>finder.shift {
 		return nil
 	}
+	n.bins = int(count)
 	return n
 }
 

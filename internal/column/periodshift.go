@@ -29,6 +29,8 @@ const (
 	excerptShift = 6 * time.Nanosecond
 	// excerptSpanShift is for the two branches that end a span of an excerpt's bins.
 	excerptSpanShift = 10 * time.Nanosecond
+	// excerptBinShift is for a record among those of another day, which strays both when it is counted and when it is sorted.
+	excerptBinShift = 2 * strayShift
 )
 
 // periodShift is Shift for a scan of periods. With no keys or measures, it covers a Selection's filter.
@@ -42,6 +44,7 @@ func (r *reads) periodShift(s *Scan) time.Duration {
 	patientDay := patientDayShift
 	if n := s.narrowing(r.schema); n != nil {
 		row, patientDay = row+excerptShift, patientDay+time.Duration(min(r.schema.Unit.RowsPerDay, len(n.spans)))*excerptSpanShift
+		patientDay += time.Duration(min(r.schema.Unit.RowsPerDay, n.bins)) * excerptBinShift
 	}
 	groups, warm := s.Groups(), r.keepsWarm(s, true)
 	for i := range s.Measures {
