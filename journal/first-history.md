@@ -74,6 +74,12 @@ skips one that is committed already, and a load that gets no reply from the queu
 
 A keeper of the queue that counts as up and never replies costs each request 3 s, which is also how long a place lasts at the next node. Places then lapse, and a further load can pass every few seconds. That wastes trials, and can't commit a wrong one.
 
+## Under faults
+
+Eight clusters of three nodes took 377 loads in 30 minutes: parts with and without shared patients, late rows, resent sources, deletions and repeated keys. Most had a stated size, and six spilled at 4,096 rows.
+There were 146 kills, pauses, and emptied or full disks. All 506 answers matched DuckDB's counts, exactly or, under `days_per_year`, within a noise of 4. Another 19 jobs got no answer at their one try.
+Seven clusters ended with the same files on every node. In the eighth one node had ten more, which were not examined.
+
 ## What is left
 
 - Parts that share patients with earlier ones write nothing again, but they read the runs that they meet. That work still grows with the square of the number of parts.
