@@ -32,6 +32,9 @@ These are µs of processor time for each of 200,000 jobs, with 40 shards and the
 The changes went in together. In the profile, the pass over the recent writes had been 37 µs, and the rest of the reads 32. **A job still costs the leader about a quarter more than in 0.3.0.**
 Every job of the benchmark is a whole answer, where a plain count is not. The profile is flat again.
 
+Skipping a second decoding for jobs that reuse nothing, and keeping each run's newest load, then gave 53 and 54 µs, against 49 and 43 for 0.3.0 in turn. Over 800,000 jobs, where 0.3.0's own cache
+overflows too, one pair of runs gave 71 against 66.
+
 Not built: appending every offer to the archive without a read. Readers would then pay for each repeat of a popular question.
 
 ## A node that never caught up
@@ -56,6 +59,16 @@ One machine has no tunnel, so only separate machines can show whether that is en
 The Go client tried each lost node every 2 s with a real job, which then waited 700 ms for its second copy. With 40 nodes lost that was 1% of all jobs.
 I first sent the second copy after 100 ms. But the winner cancels the other copy, so a distant client's new connection would always have lost, and the node would never have been taken back.
 The client now asks `/readyz` in the background, and risks a job only after a reply.
+
+## Under faults
+
+`bench/failover` struck 67 times in 19 minutes, on a machine whose load from other work was 50 to 310. No job was refused or wrong.
+
+| Cluster | Faults | Those with a job of over 2 s |
+|---|---|---|
+| 10 nodes at 250 jobs/s, all kinds of fault | 40 | 3, of 2.46 to 2.49 s, all before a home [expected a lease's holder](silent-and-slow.md) to answer |
+| The same, with only zones that lose power, on a calmer machine | 12 | None. The slowest took 0.98 s. |
+| 25 nodes with relays, at 700 jobs/s on empty days | 15 | 3, of 2.1 to 2.6 s. That second's p99 was nearly as high, so I take them for backlogs. I did not trace them. |
 
 ## Damaged files after a power cut
 
