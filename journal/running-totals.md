@@ -79,8 +79,8 @@ and the clusters with a vault were restored. Metrics, profiles and the files sho
 
 | Clusters | Answers that agreed | Answers that didn't | Retries, all with the same bytes |
 |---|---|---|---|
-| Three with `protect: day` | Over 58,000 | 0 | Over 10,000 |
-| Two with `days_per_year` | Over 34,000 | About 190 | Over 7,000 |
+| Three with `protect: day` | 63,800 | 0 | 11,200 |
+| Two with `days_per_year` | 38,000 | 399 | 8,100 |
 
-Those 190 were all too low, by up to about 65 rows in 750,000, and came late in their runs. The model knew nothing of the limit on days, and replacing days with new patients uses it up. Dry runs then showed 48 to 90 patients at that limit,
+Those 399 were all too low, by up to 71 rows in 790,000, and came late in their runs. The model knew nothing of the limit on days, and replacing days with new patients uses it up. Dry runs then showed 48 to 90 patients at that limit,
 which fits the shortfall, and a scan that can use no total gave the same count. The dropped rows were not matched one by one.

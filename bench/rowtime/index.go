@@ -21,7 +21,9 @@ func reportIndex() (leaks bool) {
 	scan := scanOf(sql, day.Range{First: today - 1, Last: today})
 	program := must(column.Compile(visits, scan))
 	open, scanner := newOpener(program), segment.NewScanner(program.Checked)
-	start := func() *segment.Pass { return scanner.Start(program.NewPartial(), patients, func() bool { return true }) }
+	start := func() *segment.Pass {
+		return scanner.Start(program.NewPartial(), patients, func() bool { return true })
+	}
 	leaks = reportLone("a lone row of its day in a warm index", start, loneRecords, scan.Shift(visits))
 	for _, others := range []int{0, 1, 2, 63, 4096} { // which have the span's first code
 		dayOf := func(added bool) func() [][]byte {
