@@ -128,4 +128,7 @@ where 63 were paid. The same rows in one place took 37 and 50. So it is [a stray
 
 So under a real cap the index may now cost more delay than it saves work. That is not measured, and a loop that no row can upset would win it back. The other points held against the code.
 
+That price took one job of `criteria` to a mean delay of 1.17 s, and a test allows a second. So the index is now read only if a patient-day can reach at most four of its bins. That shape's delays fell from 532 ms to 468 on average, and to 974 at most.
+No other shape's changed. The better rule is for the planner to choose the index only when a job's delay is short anyway. That needs a flag in the scan, and is not built.
+
 That benchmark keeps all code in the cache. So it doesn't show what a scan's only candidate takes to fetch the two loops that it alone runs. A cohort query pays 10 µs for such things, and a plain count of patients nothing.

@@ -17,6 +17,9 @@ type narrowing struct {
 // A row of an excerpt takes several times as long as a row that is scanned, and each span takes two reads of memory.
 const leastNarrowing, mostNarrowingSpans = 8, 128
 
+// Each bin that one patient-day can reach lengthens a job's delay. So the index is not read for many kinds of a day's lab tests, for example.
+const mostReachedBins = 4
+
 // narrowing returns nil for a scan that decodes no patient. Such a scan is about as fast as an excerpt, and no filter changes its work.
 // A scan with no measures stands for a Selection.
 func (s *Scan) narrowing(table *schema.Schema) *narrowing {
@@ -50,7 +53,7 @@ func narrowingOf(table *schema.Schema, f *Filter) *narrowing {
 			n.spans, count = appendSpan(n.spans, Span{bin << finder.shift, (bin+1)<<finder.shift - 1}), count+1
 		}
 	}
-	if len(n.spans) > mostNarrowingSpans || leastNarrowing*count > finder.null>>finder.shift {
+	if len(n.spans) > mostNarrowingSpans || leastNarrowing*count > finder.null>>finder.shift || min(table.Unit.RowsPerDay, int(count)) > mostReachedBins {
 		return nil
 	}
 	n.bins = int(count)
