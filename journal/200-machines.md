@@ -52,3 +52,60 @@ The hot leader's zone was cut off and lost its unsynced writes at 2,000 jobs/s. 
 | The slowest job at the cut; at the return | 10.6 s | 2.98 s; 2.36 s |
 
 The audit passed with all those answers. Five nodes did not start again, because my script had not synced their configuration.
+
+### The second run
+
+[The hot leader's cache of reuse keys](hot-leader-regression.md) was the cause. These are the same machines, but for two that were replaced.
+
+| The standard mix | 0.3.0 | d1ec8502 |
+|---|---|---|
+| Loading, and the wait until healthy, s | 25; 15 | 22; 14 |
+| 500 jobs/s, just after the load | 50; 122 | 57; 222 |
+| 2,000 jobs/s | 71; 163 | 75; 179 |
+| 6,000 offered | 196; 341 | 198; 304 |
+| A three-year count of patients, ms | 3,542 and 4,287 | A median of 259, and 457 at most, of 10 |
+
+So it is level at the peak, and a tenth worse at 2,000 jobs/s. The power cut was not repeated after the later fixes to the client and to leases.
+
+## Five billion rows
+
+### The first load stalled
+
+Each of the 200 nodes also made and sent one part, in three loads (6c39509d). Commits took 1.3 s at first, 3.5 s by the 340th, and then about 20 s. I gave up after 19 minutes and some 350 of 600 loads. Two machines were lost, probably for want of memory.
+One node had 915 MB of kept days in its heap. Reading the code gave two causes, and I did not tell them apart on the machines.
+
+- Every keeper tries a large load, and the fastest one's reply commits it. A slower keeper gathered trials without end, each with its own state. A bucket now tries one large load at a time, and skips one that is committed.
+- If the keeper of the queue was silent for 3 s, every waiting load counted as the first. They now all ask the next node.
+
+The second attempt (6cdafd0a) had those fixes, a cheaper [admission of a part](speed-of-loads.md), and 20 parts from separate machines of four cores. **So 200 parts at once have not been shown to work.**
+
+| | Under a huge cap | Under a real cap, at 8998b5fb |
+|---|---|---|
+| Loading 5.02 billion rows | 5 minutes, and healthy 72 s later | 5 minutes 20 s |
+| A node's data | 2.16 to 2.23 GB, of which about 0.7 are indexes | |
+| A node's peak memory, with a limit of 3,300 MiB | 2.3 to 3.1 GB | Three machines were lost during the load or just after it. |
+
+A machine is lost if it runs out of memory or if its provider takes it back, and its log goes with it. So I can't say which it was. Nor did I try the default limit.
+
+### Jobs
+
+| Under a huge cap, for 60 s | p50, ms | p99, ms | Refused |
+|---|---|---|---|
+| The cohort mix at 50 jobs/s | 115 | 1,389 | None |
+| At 100 | 834 | 54,748 | None |
+| The standard mix on `visits` at 1,000 | 76 | 428 | None |
+
+Four hundred sampled answers were checked against the rows, made again. None was wrong, and 96.2% of their 33,408 intervals held the exact value.
+Over these runs the median node used 68 s of its core, the busiest 133, and one in ten under 40. So the tail at 100 jobs/s is probably the busiest nodes', and better routing is the first thing to try.
+
+| Under (10, 10⁻⁷), with three nodes down | p50, ms | p99, ms | Answered |
+|---|---|---|---|
+| The cohort mix at 10 jobs/s, at ρ = 10⁻⁶ | 1,741 | 21,817 | All 304 |
+| The standard mix at 100, at ρ = 2 × 10⁻⁷ | 1,511 | 7,576 | All 497 |
+| At 200 | 25,829 | | 66% |
+| At 1,000 | | | 8% |
+| The cohort mix at 50 | | | 15% |
+
+Each run followed the last at once, so the later ones also met its backlog. A client gave up after 30 s.
+**Under a real cap this cluster serves about a tenth of its target.** I had calculated 35 cohort jobs a second, before the prices of time were raised. Every one of a job's 40 groups spins through the whole delay, so the delay's cost grows with the cluster.
+I took no profile of these runs. It is the largest gap that is left.
