@@ -32,7 +32,7 @@ Open, with no test yet:
 - A load can be confirmed in a vault's outage before its new days have a ceiling. Their jobs then wait until it ends.
 - Seen once, cause not found: a quote that promised 10⁻¹² too much under overload, one missed reuse while disks were emptied in turn, a `--delete` that stopped for rounded IDs, an erasure that waited 100 s for the vault, and one unanswered job in a planted round.
 
-With no second reader: the raised prices of time and `mayStray`, `ledger/state/offers.go`, `Transport.Expect`, the report of a fence in `shipping`, and [the checker's own corrections](all-features-together.md).
+With no second reader: the raised prices of time and `mayStray`, `ledger/state/offers.go`, `Transport.Expect`, the report of a fence in `shipping`, the longer wait in `TestTheAnswersOfADeletedFileAreAllFetchedAgain`, and [the checker's own corrections](all-features-together.md).
 With under half an hour of a tester: the client's hedging and slow verdicts (19 minutes), further holders that copy from each other, and one large trial at a time. The slow replay after a restart has no test.
 
 ## The vault

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,10 +150,15 @@ func TestTheAnswersOfADeletedFileAreAllFetchedAgain(t *testing.T) {
 			c := newCluster(t, 3, 3)
 			c.put(1, 20)
 			c.settle()
-			before := c.segmentBytes(2)
+			wanted, earlier := c.segmentBytes(2), maps.Clone(c.answers)
 			must(t, c.disks[2].Remove((&segments{fs: c.disks[2], dir: testDir}).path(1)))
 			notice(c)
-			c.eventually("the answers are written again", func() bool { return c.segmentBytes(2) >= before })
+			for key, answer := range c.answers {
+				if earlier[key] == nil { // its bytes must not stand in for an answer that is still on its way
+					wanted += int64(len(answer))
+				}
+			}
+			c.eventually("the answers are written again", func() bool { return c.segmentBytes(2) >= wanted })
 			c.settle()
 		})
 	}
