@@ -3,8 +3,8 @@ package answerstore
 import (
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
