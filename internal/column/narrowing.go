@@ -14,13 +14,13 @@ type narrowing struct {
 	bins   int    // that they cover
 }
 
-// A row of an excerpt takes several times as long as a row that is scanned, and each span takes two reads of memory.
+// A row of a remnant takes several times as long as a row that is scanned, and each span takes two reads of memory.
 const leastNarrowing, mostNarrowingSpans = 8, 128
 
 // Each bin that one patient-day can reach lengthens a job's delay. So the index is not read for many kinds of a day's lab tests, for example.
 const mostReachedBins = 4
 
-// narrowing returns nil for a scan that decodes no patient. Such a scan is about as fast as an excerpt, and no filter changes its work.
+// narrowing returns nil for a scan that decodes no patient. Such a scan is about as fast as a remnant, and no filter changes its work.
 // A scan with no measures stands for a Selection.
 func (s *Scan) narrowing(table *schema.Schema) *narrowing {
 	if len(s.Measures) == 0 {

@@ -25,12 +25,12 @@ const (
 	sharedCacheShift = 20 * time.Nanosecond
 	// listedShift is an entry of patientLists, apart from its group's counter.
 	listedShift = 40 * time.Nanosecond
-	// excerptShift is for a row of an excerpt, which is counted, sorted and turned into planes.
-	excerptShift = 6 * time.Nanosecond
-	// excerptSpanShift is for the two branches that end a span of an excerpt's bins.
-	excerptSpanShift = 10 * time.Nanosecond
-	// excerptBinShift is for a record among those of another day, which strays both when it is counted and when it is sorted.
-	excerptBinShift = 2 * strayShift
+	// remnantShift is for a row of a remnant, which is counted, sorted and turned into planes.
+	remnantShift = 6 * time.Nanosecond
+	// remnantSpanShift is for the two branches that end a span of a remnant's bins.
+	remnantSpanShift = 10 * time.Nanosecond
+	// remnantBinShift is for a record among those of another day, which strays both when it is counted and when it is sorted.
+	remnantBinShift = 2 * strayShift
 )
 
 // periodShift is Shift for a scan of periods. With no keys or measures, it covers a Selection's filter.
@@ -43,8 +43,8 @@ func (r *reads) periodShift(s *Scan) time.Duration {
 	}
 	patientDay := patientDayShift
 	if n := s.narrowing(r.schema); n != nil {
-		row, patientDay = row+excerptShift, patientDay+time.Duration(min(r.schema.Unit.RowsPerDay, len(n.spans)))*excerptSpanShift
-		patientDay += time.Duration(min(r.schema.Unit.RowsPerDay, n.bins)) * excerptBinShift
+		row, patientDay = row+remnantShift, patientDay+time.Duration(min(r.schema.Unit.RowsPerDay, len(n.spans)))*remnantSpanShift
+		patientDay += time.Duration(min(r.schema.Unit.RowsPerDay, n.bins)) * remnantBinShift
 	}
 	groups, warm := s.Groups(), r.keepsWarm(s, true)
 	for i := range s.Measures {

@@ -29,7 +29,7 @@ type coding struct {
 
 func (c *Checked) layoutOf(p *Period) (layout, error) {
 	l := layout{orders: p.Orders, codings: make([]coding, len(c.reads)), patients: c.patientPlanesOf(p)}
-	if c.narrowing != nil { // one program then suits both a period and its excerpt
+	if c.narrowing != nil { // one program then suits both a period and its remnant
 		l.orders = []Order{{runColumn: noColumn}}
 	}
 	for column, planned := range ShapeOf(c.schema) {

@@ -122,7 +122,7 @@ func (s *Scanner) distinctMeasures() (positions []int) {
 
 // PassBytes returns the memory that one of some rounds over so many rows takes for its Distinct measures.
 func (s *Scanner) PassBytes(patients uint32, rounds int, rows int64) int64 {
-	return int64(ceilingDivide(len(s.distinctMeasures()), rounds))*distinctBytes(s.checked.groups, patients, rows) + s.checked.excerptBytes(rows)
+	return int64(ceilingDivide(len(s.distinctMeasures()), rounds))*distinctBytes(s.checked.groups, patients, rows) + s.checked.remnantBytes(rows)
 }
 
 // Add adds a period's rows. Days outside the scan's range add nothing. The sections are not read once Add has returned.

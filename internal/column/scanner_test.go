@@ -248,8 +248,8 @@ func TestPassesStopAndRefuse(t *testing.T) {
 	}
 }
 
-// BenchmarkExcerpt reports what a row takes if it is read by an index and counted, beside what it pays.
-func BenchmarkExcerpt(b *testing.B) {
+// BenchmarkRemnant reports what a row takes if it is read by an index and counted, beside what it pays.
+func BenchmarkRemnant(b *testing.B) {
 	const days, dayRows, patients, segments = 28, 20_000, 750_000, 16 // which are too many for the cache
 	table, m := column.TableOf(-74_000, -60), column.NewMaker(1)
 	table.OnSegments = true

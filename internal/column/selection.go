@@ -82,7 +82,7 @@ func (s *Selection) compile(l layout) (*Program, error) {
 }
 
 // Bytes estimates the memory that Read takes for an index, if the selection's days have so many rows.
-func (s *Selection) Bytes(rows int64) int64 { return s.scanner.checked.excerptBytes(rows) }
+func (s *Selection) Bytes(rows int64) int64 { return s.scanner.checked.remnantBytes(rows) }
 
 // Read calls use for each tile of a period and each choice, even if no row passes. The batch is valid only
 // during the call. If use returns false, Read stops with ErrStopped.

@@ -140,7 +140,7 @@ func TestSegmentsHaveASmallerShiftThanDayBlocks(t *testing.T) {
 	}
 	table := tableOf(-74_000)
 	table.OnSegments, table.Unit.RowsPerDay = true, 16
-	if shift := (&Scan{Where: In(0, Span{5, 900}), Measures: []Measure{{Kind: Distinct}}}).Shift(table); shift > 16*(10*time.Nanosecond+excerptShift+excerptBinShift)+excerptSpanShift {
+	if shift := (&Scan{Where: In(0, Span{5, 900}), Measures: []Measure{{Kind: Distinct}}}).Shift(table); shift > 16*(10*time.Nanosecond+remnantShift+remnantBinShift)+remnantSpanShift {
 		t.Errorf("a count of patients has a shift of %v for 16 rows", shift)
 	}
 }

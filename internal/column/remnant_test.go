@@ -19,13 +19,13 @@ func (s indexedPlanes) Index() ([]byte, error) {
 	return data, nil
 }
 
-func TestAPassReservesMemoryForItsExcerpt(t *testing.T) {
+func TestAPassReservesMemoryForItsRemnant(t *testing.T) {
 	const rows = 600_000 // of each period
 	scanner := NewScanner(must(Check(tableOf(-2000), &Scan{Days: day.Range{Last: 279}, Where: In(0, Span{}), Measures: []Measure{{Kind: Distinct}}})))
-	var e excerpt
+	var e remnant
 	e.makeRoom(rows + 160_000)
 	if took, reserved := 10*len(e.low)+len(e.planes), scanner.PassBytes(1, 1, 10*rows); reserved < int64(took) {
-		t.Errorf("an excerpt takes %d bytes, and %d were reserved", took, reserved)
+		t.Errorf("a remnant takes %d bytes, and %d were reserved", took, reserved)
 	}
 }
 

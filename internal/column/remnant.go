@@ -6,8 +6,8 @@ import (
 	"unsafe"
 )
 
-// excerpt is the rows of a period that a narrowing leaves, taken from its index. It is a period itself, whose days are unsorted.
-type excerpt struct {
+// remnant is the rows of a period that a narrowing leaves, taken from its index. It is a period itself, whose days are unsorted.
+type remnant struct {
 	Period
 	index     *Index
 	data      []byte   // the index's
@@ -24,18 +24,18 @@ type excerpt struct {
 	touched   byte // so that the compiler keeps the reads
 }
 
-var excerpts = sync.Pool{New: func() any { return new(excerpt) }}
+var remnants = sync.Pool{New: func() any { return new(remnant) }}
 
 const (
-	// excerptRows are handled between two pauses, in a few microseconds.
-	excerptRows = 2048
+	// remnantRows are handled between two pauses, in a few microseconds.
+	remnantRows = 2048
 	// encodeRows are turned into planes at a time.
 	encodeRows = 64
 )
 
-// excerptBytes estimates the memory of an excerpt, if the scan's days have so many rows. That follows the fullest
+// remnantBytes estimates the memory of a remnant, if the scan's days have so many rows. That follows the fullest
 // period, whose size may not decide a reservation. So it allows for two usual periods, and for their spare room.
-func (c *Checked) excerptBytes(rows int64) int64 {
+func (c *Checked) remnantBytes(rows int64) int64 {
 	const rowBytes, twoPeriods, spareRows = 4 + 4 + 2 + 8, 56, 160_000
 	if c.narrowing == nil {
 		return 0
@@ -53,8 +53,8 @@ func (w *worker) addStored(p *Period, sections Sections, proceed func() bool) er
 	if err != nil {
 		return err
 	}
-	e := excerpts.Get().(*excerpt)
-	defer excerpts.Put(e)
+	e := remnants.Get().(*remnant)
+	defer remnants.Put(e)
 	if !e.take(w.Program, p, data, proceed) {
 		return ErrStopped
 	}
@@ -62,9 +62,9 @@ func (w *worker) addStored(p *Period, sections Sections, proceed func() bool) er
 }
 
 // take makes the planes, unless proceed stops it.
-func (e *excerpt) take(program *Program, p *Period, data []byte, proceed func() bool) bool {
+func (e *remnant) take(program *Program, p *Period, data []byte, proceed func() bool) bool {
 	x, starts := p.Index, resized(e.DayStarts, 1<<p.Index.dayBits+1)
-	e.Period, e.index, e.data, e.proceed, e.untilRest = *p, x, data, proceed, 1+program.dither(excerptRows)
+	e.Period, e.index, e.data, e.proceed, e.untilRest = *p, x, data, proceed, 1+program.dither(remnantRows)
 	e.DayStarts = starts
 	defer func() { e.data, e.proceed = nil, nil }()
 	e.makeRoom(x.room(data))
@@ -97,7 +97,7 @@ func (e *excerpt) take(program *Program, p *Period, data []byte, proceed func() 
 }
 
 // makeRoom follows the room in the index, and not its rows.
-func (e *excerpt) makeRoom(records int) {
+func (e *remnant) makeRoom(records int) {
 	if records += 2 * encodeRows; len(e.low) < records {
 		e.low, e.high, e.stride = resident[uint32](records), resident[uint32](records), ScanStride(records)
 		e.newBins, e.planes = resident[uint16](records), resident[byte](64*e.stride)
@@ -106,7 +106,7 @@ func (e *excerpt) makeRoom(records int) {
 
 // findBins also reads a byte before and a byte after each span's records, at distances that add up to a cache line.
 // The lead is random, so where the records lie doesn't change the mean number of lines that are read.
-func (e *excerpt) findBins(spans []Span, lead int) {
+func (e *remnant) findBins(spans []Span, lead int) {
 	x, directory := e.index, e.index.directory(e.data)
 	e.bins = e.bins[:0]
 	free := uint32(0) // two spans can share a bin of a later revision
@@ -126,7 +126,7 @@ func (e *excerpt) findBins(spans []Span, lead int) {
 }
 
 // eachPart gives out the records of some bins, with pauses. It reports whether to go on.
-func (e *excerpt) eachPart(bins Span, use func(first, end uint32)) bool {
+func (e *remnant) eachPart(bins Span, use func(first, end uint32)) bool {
 	directory := e.index.directory(e.data)
 	for first, end := directory[bins.First], directory[bins.Last+1]; first < end; {
 		count := min(end-first, uint32(e.untilRest))
@@ -140,7 +140,7 @@ func (e *excerpt) eachPart(bins Span, use func(first, end uint32)) bool {
 
 // sortBins first notes where each bin starts, so that no loop ends with a bin. One row could decide a branch there.
 // It only stores the notes. Empty bins share a place, and adding to that would make a long chain that one row can cut.
-func (e *excerpt) sortBins(bins Span) bool {
+func (e *remnant) sortBins(bins Span) bool {
 	starts, bin := e.index.directory(e.data)[bins.First:bins.Last+2], bins.First
 	notes, first := e.newBins, starts[0]
 	for i, start := range starts {
@@ -153,11 +153,11 @@ func (e *excerpt) sortBins(bins Span) bool {
 	return done
 }
 
-func (e *excerpt) worked(rows int) bool {
+func (e *remnant) worked(rows int) bool {
 	if e.untilRest -= rows; e.untilRest > 0 {
 		return true
 	}
-	e.untilRest += excerptRows
+	e.untilRest += remnantRows
 	return e.proceed()
 }
 
@@ -166,7 +166,7 @@ func bitsFrom(data unsafe.Pointer, bit uint) uint64 {
 	return *(*uint64)(unsafe.Add(data, bit/8)) >> (bit % 8)
 }
 
-func (e *excerpt) countDays(first, end uint32) {
+func (e *remnant) countDays(first, end uint32) {
 	data, counts, step := unsafe.Pointer(&e.data[0]), e.DayStarts[1:], e.index.recordBits
 	for at, endBit := e.index.firstBit(first), e.index.firstBit(end); at < endBit; at += step {
 		counts[int(bitsFrom(data, uint(at)))&(len(counts)-1)]++
@@ -174,7 +174,7 @@ func (e *excerpt) countDays(first, end uint32) {
 }
 
 // sortByDay takes a record for each of newBins, and returns the bin of the last.
-func (e *excerpt) sortByDay(bin uint32, newBins []uint16, first uint32) uint32 {
+func (e *remnant) sortByDay(bin uint32, newBins []uint16, first uint32) uint32 {
 	data, next, low, high, step := unsafe.Pointer(&e.data[0]), e.next, e.low, e.high[:len(e.low)], uint(e.index.recordBits)&63
 	record, at := uint64(1)<<step-1, uint(e.index.firstBit(first))
 	for _, newBin := range newBins {
@@ -188,19 +188,19 @@ func (e *excerpt) sortByDay(bin uint32, newBins []uint16, first uint32) uint32 {
 	return bin
 }
 
-func (e *excerpt) planesFrom(bit, count int) (Planes, error) {
+func (e *remnant) planesFrom(bit, count int) (Planes, error) {
 	return Planes{e.planes[bit*e.stride:], count, e.stride}, nil
 }
 
-func (e *excerpt) Column(_, column int) (Planes, error) {
+func (e *remnant) Column(_, column int) (Planes, error) {
 	return e.planesFrom(e.index.firstBits[column], e.Shape[column].Planes())
 }
 
-func (e *excerpt) Patients() (Planes, error) {
+func (e *remnant) Patients() (Planes, error) {
 	return e.planesFrom(e.index.dayBits, PatientPlanes(e.Period.Patients))
 }
 
-func (e *excerpt) RunStarts(int) ([]uint32, error) { return e.DayStarts, nil }
+func (e *remnant) RunStarts(int) ([]uint32, error) { return e.DayStarts, nil }
 
 func encode(planes []byte, stride int, lanes []uint32) {
 	for at := 0; len(lanes) > 0; at, lanes = at+8, lanes[encodeRows:] {
