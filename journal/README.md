@@ -12,6 +12,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Charging before the noise](charge-first.md)
 - [Paying for a scan's time](scan-time.md)
 - [Making time cheap](price-of-time.md)
+- [One delay for many scans](convoys.md)
 - [Paying once for a segment's size](paying-once-for-size.md)
 - [A reserve in the cap for the sizes of storage](reserve-for-sizes.md)
 - [Running a patient's operators in a bounded time](patients-executor.md)

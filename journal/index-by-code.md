@@ -132,3 +132,14 @@ That price took one job of `criteria` to a mean delay of 1.17 s, and a test allo
 No other shape's changed. The better rule is for the planner to choose the index only when a job's delay is short anyway. That needs a flag in the scan, and is not built.
 
 That benchmark keeps all code in the cache. So it doesn't show what a scan's only candidate takes to fetch the two loops that it alone runs. A cohort query pays 10 µs for such things, and a plain count of patients nothing.
+
+## Weighing the index against its delay
+
+With 100 days a year the index is over half of a cohort query's shift. For five years of visits it saves about 7 ms of reading at 60 million rows, and adds over 100 ms of delay.
+
+**The rule.** A pass reads the index only if the reading that it saves is more than the mean delay that it adds. It replaces the limit of four bins.
+
+- The saving is a nanosecond for each of 10,000 rows on each of the pass's days. A node's part of a day stays near that size, since groups are added as the data grows.
+- The delay is that of the index's part of the shift, for a patient's most days in that range, at the price of a 250,000th of a day's cap. Long cohort queries pay about that. Under a huge cap it is next to nothing.
+
+Both follow from the schema, the filter and the range of days, so point 2 above still holds. The planner and the scanning node call one function with those three, under the revision that the charge pins. So they cannot disagree, and the scan needs no flag.

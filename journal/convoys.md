@@ -1,0 +1,49 @@
+# One delay for many scans
+
+## The problem
+
+Under a real cap a node spends most of its time in delays, and [200 machines](200-machines.md) served a tenth of their target. Delays are noise, and independent noises add up as squares,
+while the time that they take adds up plainly. So a node with a queue spins far longer than its jobs have paid for.
+
+## The design
+
+A *convoy* is up to 36 scans that run one after another on one core, and then share one delay. No result leaves before that delay has ended.
+
+- A scan may join one if its jitter is over 64 µs, and it has too little work to borrow a second core. So nothing changes under a huge cap.
+- Scans are sorted into *classes* by their jitter, which differs by at most eight times within a class. A convoy is of one class, so a short job never waits for a long job's delay.
+- A class's convoy leaves at once if fewer convoys are under way than there are cores, or if none of that class is. Otherwise its scans wait until that is so. An idle node thus runs each scan alone, as before.
+- Users take the seats in turn, so that a flood from one of them keeps nobody else waiting for a later convoy.
+
+## The argument
+
+Let scan *j* have the jitter *s*ⱼ, and let a patient move its time by *r*ⱼ·*s*ⱼ. The job has paid for *r*ⱼ²/2, and the planner keeps (α + 3)·*r*ⱼ ≤ 1/20.
+
+1. **Who rides together is public.** It follows from the scans' jitters, users and arrivals, and from the ends of earlier convoys, which are already released. It is settled before any of them reads a row, and nobody joins later.
+2. **Only the convoy's end shows.** The core is busy from the first scan's start to the delay's end, under one turn, with one rhythm of pauses that runs on across the scans. Every scan returns at that end,
+   keeps its reserved memory until then, and reports the whole convoy's time as its own.
+3. **No account follows a single scan's time.** The turn queues for cores as one of its users, who is chosen beforehand, with the sum of the scans' public estimates. Each user's share is charged with their scan's estimate before it boards, and with no measured time.
+4. **The price holds.** The convoy's jitter is *S* = √Σ*s*ⱼ². The patient moves its end by *r* = Σ*r*ⱼ*s*ⱼ/*S* jitters, and *r*² ≤ Σ*r*ⱼ² by Cauchy and Schwarz. So a loss of *r*²/2 is within what the scans paid, however an analyst arranges them.
+5. **The distribution must be steeper.** Call *w* = Σ*s*ⱼ/*S* the convoy's *crowding*. It is at most 6. Now only (α + 3)·*r* ≤ *w*/20 is known, so a delay of 12 draws would be too short too often. It is the sum of *m* draws of mean *S*/*c*:
+
+   | *w* up to | 1 | 2 | 3 | 4 | 6 |
+   |---|---|---|---|---|---|
+   | *m* | 12 | 14 | 15 | 16 | 17 |
+   | *c* | 3 | 3.3 | 3.3 | 3.2 | 2.9 |
+   | The mean, in *S* | 4 | 4.2 | 4.5 | 5 | 5.9 |
+   | So *w*² equal scans spin this many times less | 1 | 1.9 | 2.6 | 3.2 | 4.1 |
+
+   [The proof](../docs/privacy.md#why-a-delay-is-worth-its-price) keeps its steps, with *m* − 1 for 11 and a shift of *u* = ±*c*·*r* units. A delay is too short below (1 + α/3)·|*u*|, as before. Two bounds are tighter.
+   Step 2 takes Taylor's remainder as an integral, *F*(*u*) ≤ 1 + *u*²∫(1 − *t*)·*F*″(*tu*) d*t*, in place of the largest *F*″. Step 4 keeps the factor exp(α*tu*(1 − (*m* − 1)/*y*)) also where it is below 1.
+   With α|*u*| ≤ *c*·*w*/20, the weighted means of both integrals are at most (63/64)/*c*². That leaves each scan's noisy count of rows its 1/64. A test computes this for every column, and another integrates the loss directly.
+6. **δ does not grow.** All of a patient's delays are too short with a chance below 2ρ(α + 3)²·(*c*/3)ᵐ·(*w*/20)ᵐ⁻²/*m*!, for the worst column. That is the first one, so the documented bound stands.
+7. **Cancelling shows nothing more.** A scan that is cancelled at a time τ skips the rest of its rows, and still returns only at the convoy's end. If the scans before it took *P* and it would take *t*, the next one starts at max(*P*, min(*P* + *t*, τ)).
+   A patient moves that no further than they move *P* and *t* together. The jitter stays as it was. Once all scans are cancelled the convoy stops, at the lesser of τ and its end. A scan that fails is a fault, as before.
+
+## Less delay for days that come from totals
+
+A job's jitter *s* is for a patient with *n* kept days in its range, and each day pays *p* = *n*·(*d*/*s*)²/2. But [no row moves the time of reading a total](running-totals.md#time).
+If a patient can have only *n*′ kept days among those whose rows a pass really reads, that pass gets the jitter *s*′ = *s*·√(*n*′/*n*).
+
+- A patient with *j* ≤ *n*′ days there loses (*j*·*d*/*s*′)²/2 ≤ *j*·*n*′·(*d*/*s*′)²/2 = *j*·*p*. Building a total and scanning the rest read different days, so each day still pays once.
+- They move the pass by *r* ≤ *n*′·*d*/*s*′ = √(*n*·*n*′)·*d*/*s*, which is within the planner's bound.
+- *n*′ is the sum of *M* over the unbroken stretches of days that are read, or *n* if that is less. Which totals exist is public.
