@@ -38,6 +38,11 @@ An **outage** starts when the vault has been silent for a second. A day's **expo
 
 Ceilings ride on every swap, so they are millionths of the cap, rounded down to a hundredth of the allowance, and stored as changes from day to day. A day that equals the one before costs nothing.
 
+## A new day's first ceiling
+
+A day's logged ceiling is 0 until a record with that day has landed. A load that was confirmed just before, or in an outage that only a shard saw, left days on which no job could run until the vault was back.
+So a load is now confirmed only once each shard has logged a ceiling for its days. That only withholds a reply, so the argument above stands. It can add the 100 ms between two entries of ceilings to a load of new days.
+
 ## What is given up
 
 - A job that is charged in the second before an outage is noticed, beyond a ceiling, gets `finishing` until the vault is back.

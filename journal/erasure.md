@@ -59,7 +59,17 @@ A source can still find out that a row which it sent itself is gone, since sendi
 ## If the list is lost
 
 Without the list, an append could give an erased patient's places to new rows, with no fold. So a bucket that loses every copy of it marks all of its days as lost, and only loads that fold can bring them back.
-The erasure's status tells the steward to erase again whenever files were given up after it.
+
+Those loads would bring the erased patients back too. At first only the erasure's status warned of that. Now **a bucket that has lost its list takes no load until a steward has sent the list again,** in an erasure with `--restore`.
+
+| Danger | Why it can't happen |
+|---|---|
+| A load slips in before the bucket knows. | Every load reads the list. Without its file, the load's trial must give that file up, which marks the list as partial in the same state. The mark is in the manifest, so cuts and restarts keep it. |
+| The manifest is lost, and with it the name of the list. | The list then counts as partial if the catalog has any erasure. |
+| Tonight's few opt-outs pass for the whole list. | Only `--restore` ends the mark. |
+| Neither can go first, since an erasure is refused beside lost files. | With `--restore` it gives up all of them, whoever its patients are. So its outcome shows nothing of who had rows. |
+
+The catalog could have refused loads after any files were given up, with no mark. But the loss of one segment would then cost the steward a list that the cluster still has.
 
 ## Retiring days
 

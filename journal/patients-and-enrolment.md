@@ -50,6 +50,10 @@ A history that fits in 365 days touches at most two calendar years, so it has at
 
 I first kept the *last* copy, so that a nightly load could cover only the current year. The second reader showed that a span which is ended in an earlier year then vanishes from all years. With the first copy, a source that is late for a new year is missing only from ranges that start there.
 
+**Such a range is refused,** since the cluster holds open spans that the answer would leave out. The same goes for a year before a source's first. A job needs every source that has spans to have loaded the first day of its range.
+That follows from the list of loads, which is public, and from no row. A load that names no source empties the others, so they don't count until they load again. Each load covers all of the table's years, so a job that has passed would pass later too.
+A note was the other option, and is what late visits get. But late visits were never sent, and these spans were.
+
 | Option | Why not |
 |---|---|
 | An extra ledger day for each year, with a mask of months | It has the same ρ/(*K* + 2). But a claim would be a range and some extra days, in the ledger, the scheduler, receipts and both verifiers. A mask also loses the dates that measures of continuous enrolment test. |

@@ -40,8 +40,11 @@ Those are its loads, erasures, checkpoints, schema updates, expected sources and
 
 Nothing is regained then. A load reads each bucket's list of patients, so the side that loaded had a holder of every bucket. That side never heard of the lost checkpoints and deleted nothing, so the earlier rows are there.
 
-A schema update or an expected source needs no file. A new source is no obstacle if the lost history added none: no file has its number, so the state is compared without it.
-After an update, after a new source on each side, after a lost reclaim, or with a holder that had yet to fetch its files, earlier rows can still be lost.
+A schema update or a new expected source needs no file, and either could leave the rows in files that no state of the catalog fits. So **with no vault, both are refused unless every file of the dataset's rows is found.**
+Those files are then live in the history that has the change, and there is nothing to regain. The price is that neither works while all holders of some rows are down.
+An earlier rule compared states without the sources that only one side had added. It covered neither an update nor a new source on each side, and is gone.
+
+After a lost reclaim, or a load on a holder that had yet to fetch its files, earlier rows can still be lost.
 `ration status` then names their days, and the newer files stay until a steward loads those days again.
 
 Until the regaining, usually for a second or two, the status can call those days lost. The nodes can't yet tell that from a true loss.
