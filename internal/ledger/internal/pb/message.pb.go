@@ -1278,7 +1278,9 @@ type Read struct {
 	// Includes what the jobs that wait here need.
 	Queue bool `protobuf:"varint,42,opt,name=queue,proto3" json:"queue,omitempty"`
 	// Asks for no reply unless the vault has all that it rests on, even in an outage.
-	Shipped       bool `protobuf:"varint,50,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	Shipped bool `protobuf:"varint,50,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	// Asks for no reply until the days from first to last of this dataset have logged ceilings, if they need any.
+	CeilingsOf    uint32 `protobuf:"varint,51,opt,name=ceilings_of,json=ceilingsOf,proto3" json:"ceilings_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,6 +1432,13 @@ func (x *Read) GetShipped() bool {
 		return x.Shipped
 	}
 	return false
+}
+
+func (x *Read) GetCeilingsOf() uint32 {
+	if x != nil {
+		return x.CeilingsOf
+	}
+	return 0
 }
 
 // ReadAnswers asks for a home's stored answers of one period. Package tally defines periods and keys.
@@ -2967,7 +2976,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aReserve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xea\x04\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\x8b\x05\n" +
 	"\x04Read\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -2989,7 +2998,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\acolumns\x18( \x03(\v2\x16.ration.budget.OutlineR\acolumns\x12\x19\n" +
 	"\bonly_own\x18) \x01(\bR\aonlyOwn\x12\x14\n" +
 	"\x05queue\x18* \x01(\bR\x05queue\x12\x18\n" +
-	"\ashipped\x182 \x01(\bR\ashipped\"e\n" +
+	"\ashipped\x182 \x01(\bR\ashipped\x12\x1f\n" +
+	"\vceilings_of\x183 \x01(\rR\n" +
+	"ceilingsOf\"e\n" +
 	"\vReadAnswers\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12\x12\n" +

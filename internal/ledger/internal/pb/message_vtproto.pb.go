@@ -1277,6 +1277,13 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
+	if m.CeilingsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CeilingsOf))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Shipped {
 		i--
 		if m.Shipped {
@@ -3522,6 +3529,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.Shipped {
 		n += 3
+	}
+	if m.CeilingsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CeilingsOf))
 	}
 	if m.Answers != nil {
 		l = m.Answers.SizeVT()
@@ -6798,6 +6808,25 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Shipped = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CeilingsOf", wireType)
+			}
+			m.CeilingsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CeilingsOf |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Answers", wireType)
@@ -13260,6 +13289,25 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Shipped = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CeilingsOf", wireType)
+			}
+			m.CeilingsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CeilingsOf |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Answers", wireType)
