@@ -123,7 +123,7 @@ func (c *Catalog) Age() time.Duration { return time.Since(*c.confirmedAt.Load())
 func (c *Catalog) IsRecent() bool { return c.Age() <= recentAge }
 
 // AdviceOnFounding is for the operator of a node that knows of no founded cluster.
-const AdviceOnFounding = `A new cluster needs all of its first nodes, and "ration disk new --found" on each. If every disk is lost, see docs/lost-disk.md`
+const AdviceOnFounding = `A new cluster needs all of its first nodes, and "ration disk new --found" on each. If every disk is lost, see docs/recovery.md`
 
 // Current returns why the node must not answer from its copy, or nil.
 func (c *Catalog) Current() error {

@@ -13,7 +13,7 @@ import (
 // One node wins Claim. That node calls Replay, and founds a new Raft group on the result.
 
 // ErrNoLog means that the vault has nothing of a group to restore.
-var ErrNoLog = errors.New("the vault has no record of it: see docs/vault.md")
+var ErrNoLog = errors.New("the vault has no record of it: see docs/recovery.md")
 
 // Order starts a new epoch, over the very record that was read. The restore becomes the log's next
 // entry, and carries that record's ceilings. It fails if the record has changed since.

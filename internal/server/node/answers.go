@@ -136,9 +136,9 @@ func (n *node) checkList(ctx context.Context, view *catalog.View, reports []repo
 	case len(missing.silent) > 0:
 		found.add(nothing, "nodes %v are silent, and may have the only copies of %d answers", missing.silent, missing.count)
 	case view.Vault != nil:
-		found.add(nothing, `%s. The nodes fetch those that the vault has. If this stays, see docs/lost-disk.md, then run "ration cluster acknowledge"`, missing.loss)
+		found.add(nothing, `%s. The nodes fetch those that the vault has. If this stays, see docs/recovery.md, then run "ration cluster acknowledge"`, missing.loss)
 	default:
-		found.add(nothing, `%s. Mount any disk that is late, or else see docs/lost-disk.md, then run "ration cluster acknowledge"`, missing.loss)
+		found.add(nothing, `%s. Mount any disk that is late, or else see docs/recovery.md, then run "ration cluster acknowledge"`, missing.loss)
 	}
 	return found
 }

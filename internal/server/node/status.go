@@ -166,7 +166,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 	status := apitypes.Status{Replicas: view.Replicas, Release: uint32(view.Release), Survives: view.Survives(addresses), Warnings: view.Warnings()}
 	var found problems
 	for _, loss := range view.Losses {
-		found.add(nothing, `%s: see docs/lost-disk.md, then run "ration cluster acknowledge"`, loss)
+		found.add(nothing, `%s: see docs/recovery.md, then run "ration cluster acknowledge"`, loss)
 	}
 	for _, dataset := range view.Datasets() {
 		for _, expected := range dataset.Expectations() {
