@@ -126,7 +126,7 @@ func printAnswerNotes(w io.Writer, job *client.Job, price *client.Price) {
 	fmt.Fprintf(w, "Intervals cover 95%%. Protected unit: %s\n", printable(job.Unit))
 	switch {
 	case job.Reused:
-		fmt.Fprintf(w, "Job %s reused an earlier release, free.\n", job.ID)
+		fmt.Fprintf(w, "Job %s reused an earlier answer, free.\n", job.ID)
 	case job.Charged > 0 && job.From != nil && job.To != nil:
 		fmt.Fprintf(w, "Job %s cost %s.\n", job.ID, apitypes.DescribeCharge(job.Charged, *job.From, *job.To))
 	}

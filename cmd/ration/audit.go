@@ -34,7 +34,7 @@ func init() {
 func newAuditExport() *cobra.Command {
 	command := &cobra.Command{
 		Use: "export DATASET --out FILE", Short: "Save a dataset's signed ledger", Args: cobra.ExactArgs(1),
-		Long: "Save a dataset's signed ledger. It covers every answer released before the command starts,\nso collect the answers that you want to check first.",
+		Long: "Save a dataset's signed ledger. It covers every answer given before the command starts,\nso collect the answers that you want to check first.",
 	}
 	out := command.Flags().String("out", "", "the `file` to write")
 	partial := command.Flags().Bool("partial", false, "leave out the shards that have no majority, instead of failing")
@@ -99,7 +99,7 @@ const verifyMemoryBytes = 300 << 20
 
 func newAuditVerify() *cobra.Command {
 	command := &cobra.Command{
-		Use: "verify FILE [--answers FILE]...", Short: "Check an export offline, and against released answers", Args: cobra.ExactArgs(1),
+		Use: "verify FILE [--answers FILE]...", Short: "Check an export offline, and against the answers that analysts got", Args: cobra.ExactArgs(1),
 		Long: "Check an export offline. A ledger that lost a job is consistent with itself,\nso also give the answers that analysts received, an earlier export, or both.",
 	}
 	flags := command.Flags()

@@ -46,7 +46,7 @@ other. With --rows, every value is also checked against the exact one.`,
 	flags.StringVar(&options.Dataset, "dataset", "", "the dataset that the trace's queries name (default: the trace's own, or visits)")
 	flags.IntVar(&options.Rows, "rows", 0, "the --rows given to ration synth for the loaded days")
 	flags.Uint64Var(&options.Seed, "seed", 1, "the --seed given to ration synth")
-	flags.BoolVar(&options.Reuse, "reuse", false, "accept earlier releases")
+	flags.BoolVar(&options.Reuse, "reuse", false, "accept earlier answers")
 	flags.DurationVar(&options.Timeout, "timeout", 5*time.Minute, "give a job up after this long")
 	flags.StringVar(&answers, "answers", "", "write the answers to this `file`, for ration audit verify")
 	flags.StringVar(&sample, "sample", "", "write 100 of the jobs with their answers to this `file`, for ration bench exact")

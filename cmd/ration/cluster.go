@@ -31,7 +31,7 @@ func newAddNodeCommand() *cobra.Command {
 		Use:   "add --dir DIR [HOST[:PORT][@ZONE]]",
 		Short: "Add a node, and write its configuration",
 		Long: `Enters a node in the cluster, and writes its configuration folder under DIR, the folder
-of "ration init". Once started, the node takes on its share of replicas and blocks.
+of "ration init". Once started, the node takes on its part of the replicas and rows.
 For a cluster of "ration up", leave the host out.`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -111,7 +111,7 @@ func siteOfNewNode(folder *deploy.Folder, args []string) (deploy.Site, error) {
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain ID",
-		Short: "Start moving a node's replicas and blocks to the others",
+		Short: "Start moving a node's replicas and rows to the others",
 		Args:  cobra.ExactArgs(1),
 	}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
@@ -147,9 +147,9 @@ func newRemoveNodeCommand() *cobra.Command {
 		Short: "Wait until a draining or lost node is not needed, and remove it for good",
 		Args:  cobra.ExactArgs(1),
 	}
-	command.Flags().DurationVar(&wait, "wait", time.Hour, "how long to wait for its replicas and blocks to move")
+	command.Flags().DurationVar(&wait, "wait", time.Hour, "how long to wait for its replicas and rows to move")
 	command.Flags().StringSliceVar(&lose, "lose", nil,
-		"remove it even if it may have the only copies of these `kinds` of data: answers, blocks, replicas")
+		"remove it even if it may have the only copies of these `kinds` of data: answers, blocks (the rows), replicas")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		var last string
 		for deadline := time.Now().Add(wait); ; time.Sleep(statusPollInterval) {

@@ -23,7 +23,7 @@ func newDatasetCreate() *cobra.Command {
 		Use:   "create FILE",
 		Short: "Create a dataset from a schema file",
 		Long: "Create a dataset from a schema file, and say what its cap means and buys.\n" +
-			"Its cap and its unit can never be changed, so try them with --dry-run first.",
+			"Its cap and its limits on a patient can never be changed, so try them with --dry-run first.",
 		Args: cobra.ExactArgs(1),
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "check the schema and say what its cap means and buys, without a cluster")
@@ -40,7 +40,11 @@ func newDatasetCreate() *cobra.Command {
 		return printResult(command, dataset, func(w io.Writer) {
 			fmt.Fprintf(w, "Created %s.\n\n", dataset.Name)
 			printMeaning(w, dataset.Schema, buysOf(dataset.Schema, *analysts))
-			fmt.Fprintf(w, "\nNext: ration load %s FILE --from DATE --to DATE\n", dataset.Name)
+			table := ""
+			if len(dataset.Schema.Tables) > 1 {
+				table = " --table NAME"
+			}
+			fmt.Fprintf(w, "\nNext: ration load %s FILE%s --from DATE --to DATE\n", dataset.Name, table)
 		})
 	})
 	create := command.RunE
@@ -129,7 +133,7 @@ func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 	for _, number := range numbers {
 		for _, days := range exampleDays {
 			for _, halfWidth := range exampleErrors {
-				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared, days, halfWidth)
+				counts := declared.DayCap() / privacy.Rho(number) / countPrice(declared, "*", days, halfWidth)
 				buys = append(buys, purchase{number, days, halfWidth, int64(counts)})
 			}
 		}
@@ -137,9 +141,9 @@ func buysOf(declared *schema.Dataset, analysts int) (buys []purchase) {
 	return buys
 }
 
-// countPrice returns more than any cap if the count cannot be had.
-func countPrice(declared *schema.Dataset, days, halfWidth int) privacy.Rho {
-	statement, err := query.Parse(`SELECT COUNT(*) FROM "` + exampleTable(declared).Name + `"`)
+// countPrice returns the price of COUNT(counted), or more than any cap if it cannot be had.
+func countPrice(declared *schema.Dataset, counted string, days, halfWidth int) privacy.Rho {
+	statement, err := query.Parse(`SELECT COUNT(` + counted + `) FROM "` + exampleTable(declared).Name + `"`)
 	if err != nil {
 		return privacy.MaxRho + 1
 	}
@@ -169,7 +173,16 @@ func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 		rows[i/perRow] = append(rows[i/perRow], strconv.FormatInt(buy.Counts, 10))
 	}
 	printTable(w, heading, rows)
-	fmt.Fprintln(w, "A column gives the days that a count adds together, and its 95% error. GROUP BY gives a whole table for about the price of one count.")
+	fmt.Fprintln(w, "A column gives the days that a count adds together, and its 95% error. GROUP BY gives all groups for about the price of one count.")
+	patients := `DISTINCT "` + declared.Unit.Column + `"`
+	fmt.Fprint(w, "\nOr all analysts together can count a year's patients")
+	for i, halfWidth := range exampleErrors {
+		if i > 0 {
+			fmt.Fprint(w, ", or")
+		}
+		fmt.Fprintf(w, " %s within ± %d", count(int(declared.DayCap()/countPrice(declared, patients, schema.YearDays, halfWidth)), "time"), halfWidth)
+	}
+	fmt.Fprintln(w, ".")
 }
 
 // exampleTable returns the first table whose rows can be counted alone.

@@ -13,7 +13,7 @@ func newDrillCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drill --config DIR",
 		Short: "Check that the cluster could be restored from the vault, and change nothing",
-		Long: `Replays the catalog and every shard from the vault, in memory, and reads every block and
+		Long: `Replays the catalog and every shard from the vault, in memory, and reads every row and
 answer there. It needs no running node, and fails if anything is missing or damaged.`,
 		Args: cobra.NoArgs,
 	}

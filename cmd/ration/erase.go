@@ -25,7 +25,7 @@ func newEraseCommand() *cobra.Command {
 	}
 	var options load.EraseOptions
 	flags := command.Flags()
-	patients := flags.String("patients", "", "a CSV or Parquet `file` whose header has the unit's column")
+	patients := flags.String("patients", "", "a CSV or Parquet `file` whose header has the column of patient IDs")
 	onlyStatus := flags.Bool("status", false, "erase nobody, and say whether the last copy of all erased and retired rows is gone")
 	wait := flags.Bool("wait", false, "wait until the last copy is gone")
 	flags.StringVar(&options.Encoding, "encoding", "", "the file's encoding, if it is not UTF-8")

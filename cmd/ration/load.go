@@ -79,7 +79,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.StringVar((*string)(&options.INT96), "int96", "",
 		"`utc` or local, for Parquet's INT96 timestamps if the file doesn't say")
 	flags.StringVar(&options.IDForm, "id-form", "", "declare the `form` of the dataset's patient IDs from now on, such as 'MRN<digits:8>'")
-	flags.BoolVar(&options.TrustIDs, "trust-ids", false, "vouch that IDs which look rounded or reordered are as their source has them")
+	flags.BoolVar(&options.TrustIDs, "trust-ids", false, "vouch that IDs which look rounded or reordered are as they were issued")
 	flags.BoolVar(&options.ExactIDs, "exact-ids", false, "vouch that IDs which differ in any way are different people; implies --trust-ids")
 	command.MarkFlagsRequiredTogether("from", "to")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
@@ -215,7 +215,7 @@ func printGroups(w io.Writer, groups []load.Group) {
 		})
 	}
 	fmt.Fprintln(w, "\nThese groups of the file lose most.")
-	printTable(w, []string{"COLUMN", "VALUE", "ROWS", "DROPPED", "CLAMPED", "SHARE"}, rows)
+	printTable(w, []string{"COLUMN", "VALUE", "ROWS", "DROPPED", "CLAMPED", "LOST"}, rows)
 }
 
 func printFindings(w io.Writer, report *load.Report) {
@@ -253,7 +253,7 @@ func printTrials(w io.Writer, report *load.Report) {
 		}
 		rows[len(rows)-1] = append(rows[len(rows)-1], fmt.Sprintf("%.2f%%", 100*float64(trial.Dropped)/float64(inRange)))
 	}
-	fmt.Fprintln(w, "\nThe share of these rows that other limits would drop, in a new dataset. A file of a year or more shows it best.")
+	fmt.Fprintln(w, "\nThe fraction of these rows that other limits would drop, in a new dataset. A file of a year or more shows it best.")
 	printTable(w, header, rows)
 }
 

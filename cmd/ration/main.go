@@ -39,8 +39,8 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "ration",
 		Short: "Private statistics over daily records, with a replicated privacy budget",
-		Long: `Ration answers statistics over daily blocks of sensitive records, with noise,
-and meters the privacy loss of every block in a replicated ledger.
+		Long: `Ration answers SQL statistics over sensitive records, with noise that hides each
+patient. Every day of records has a privacy budget, which answers use up.
 
 New here? Run "ration demo".`,
 		SilenceUsage:  true,

@@ -13,7 +13,7 @@ import (
 func newReplicasCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replicas N",
-		Short: "Raise the number of replicas of every shard, block and answer, for good",
+		Short: "Raise the number of replicas of every shard, row and answer, for good",
 		Args:  cobra.ExactArgs(1),
 	}
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {

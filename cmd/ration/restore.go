@@ -45,7 +45,7 @@ running, and may have empty disks. Restore only what has lost most of its disks,
 "ration status" says the vault has fenced: what is written off never comes back.
 
 Run it on the machine of one of those nodes, with that node's configuration folder.
-What is left of a restored group on the nodes is deleted. Never restore from a copy of a vault.`,
+What is left of a restored Raft group on the nodes is deleted. Never restore from a copy of a vault.`,
 		Args: cobra.NoArgs,
 	}
 	dir := addNodeConfigFlag(command)

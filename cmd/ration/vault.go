@@ -55,7 +55,7 @@ func newAttachCommand() *cobra.Command {
 catalog and ledger, encrypted. URL is file:///FOLDER, on storage that every node mounts,
 or s3://BUCKET/PREFIX, with the usual AWS_* variables.
 
-Nodes take a bucket's keys from their own vault.yaml or environment. --dir writes the
+Nodes take an S3 bucket's keys from their own vault.yaml or environment. --dir writes the
 vault and your keys to each vault.yaml in the cluster's folder, which a restore needs.
 
 ` + allowanceHelp,

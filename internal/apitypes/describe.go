@@ -48,7 +48,7 @@ func (q Quote) Facts() [][]string {
 	if q.FromSharedTables {
 		cost = "free, as shared tables answer it. With --reuse=false: " + cost
 	} else if q.Reused {
-		cost = "free, as an earlier release answers it. With --reuse=false: " + cost
+		cost = "free, as an earlier answer will do. With --reuse=false: " + cost
 	}
 	rows := [][]string{{"Cost", cost}}
 	add := func(label, text string) {

@@ -2,7 +2,7 @@ package apitypes
 
 // NewVault is an order to attach a vault.
 type NewVault struct {
-	URL string `json:"url" doc:"file:///FOLDER, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. A bucket's keys are in each node's configuration or environment."`
+	URL string `json:"url" doc:"file:///FOLDER, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. An S3 bucket's keys are in each node's configuration or environment."`
 	VaultAllowance
 }
 

@@ -61,8 +61,8 @@ func (c Config) Folder() string {
 // These errors do not repeat the URL, in case somebody has put a secret in it.
 var (
 	errURL = errors.New("a vault's URL is file:///FOLDER, with three slashes, or s3://BUCKET/PREFIX, which may end with " +
-		"?endpoint=URL&region=NAME; a bucket's keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and never in the URL")
-	errEndpoint = errors.New("a bucket's endpoint is https://HOST[:PORT] or http://HOST[:PORT], with nothing else")
+		"?endpoint=URL&region=NAME; an S3 bucket's keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and never in the URL")
+	errEndpoint = errors.New("an S3 bucket's endpoint is https://HOST[:PORT] or http://HOST[:PORT], with nothing else")
 )
 
 func parseURL(address string) (*url.URL, error) {
@@ -108,5 +108,5 @@ func openStore(config Config) (Store, error) {
 	if place.Scheme == "file" {
 		return newFolder(place.Path), nil
 	}
-	return newBucket(place, cmp.Or(config.Keys, keysFromEnvironment()))
+	return newS3Store(place, cmp.Or(config.Keys, keysFromEnvironment()))
 }

@@ -151,7 +151,7 @@ func checkAnswers(b *tab) {
 	b.run()
 	b.expect("#answer", "95% interval", "medicare", markup, "Charged ρ = ", "of your share", "charged on all rows")
 	b.do(chromedp.WaitVisible(chromedp.CSS("#answer canvas")))
-	b.expect("#price", "free: an earlier release")
+	b.expect("#price", "free: an earlier answer")
 	b.screenshot("bars")
 	if file := b.download("#csv", "*.csv"); !strings.HasPrefix(file, `"payer","visits","visits_low","visits_high"`) || !strings.Contains(file, "\n\"'=<img") {
 		b.t.Errorf("the CSV is\n%s", file)

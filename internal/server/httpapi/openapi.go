@@ -59,7 +59,7 @@ func newOpenAPI() *huma.OpenAPI {
 		Info: &huma.Info{
 			Title:       "Ration",
 			Version:     "1",
-			Description: "Noisy statistics over daily blocks of sensitive records, each charged exactly once. Any node serves any request.",
+			Description: "Noisy statistics over sensitive records, each charged exactly once. Any node serves any request.",
 		},
 		Components: &huma.Components{
 			Schemas:         registry,

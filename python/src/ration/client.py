@@ -54,7 +54,7 @@ class Terms(TypedDict, total=False):
     patience: float | timedelta
     """How long the job may wait for budget, in seconds. Default: a day."""
     reuse: bool
-    """Whether an earlier release of the same question will do, free. Default: True."""
+    """Whether an earlier answer to the same question will do, free. Default: True."""
 
 
 def new_id() -> str:

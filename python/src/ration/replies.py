@@ -134,7 +134,7 @@ class Quote:
     A second column named sum is sum.1, as pandas names it in a CSV file.
     """
     reused: bool
-    """An earlier release would answer it, free. cost is then the price of a new one."""
+    """An earlier answer would do, free. cost is then the price of a new one."""
     runs_now: bool
     wait_seconds: float | None
     more_like_this: int

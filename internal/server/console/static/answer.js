@@ -94,7 +94,7 @@ export function answerCard(job, dummy) {
   const draw = () => fill(picture, plot(job, sql, keys, measures[choice.selectedIndex]));
   if (measures.length > 0 && job.rows.length > 0) draw();
 
-  const cost = job.reused ? "An earlier release, free" : `Charged ${describeCharge(job.charged, job)}`;
+  const cost = job.reused ? "An earlier answer, free" : `Charged ${describeCharge(job.charged, job)}`;
   return el("section.card", { id: dummy ? "dummy" : "answer" },
     el("div.row",
       el("h2", dummy ? ["Dry run ", badge("warn", "dummy data")] : "Answer"),

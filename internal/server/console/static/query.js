@@ -274,7 +274,7 @@ function describeQuote(quote, edit) {
   const errors = quote.errors.map(({ column, error }) => el("div", `${column}: `, error === null ? "depends on group size" : `± ${number(error)}`));
   return [
     facts([
-      ["Cost", quote.reused ? `free: ${quote.from_shared_tables ? "shared tables answer" : "an earlier release answers"} it. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
+      ["Cost", quote.reused ? `free: ${quote.from_shared_tables ? "shared tables answer it" : "an earlier answer will do"}. A new one would cost ${describeCharge(quote.cost, quote)}` : describeCharge(quote.cost, quote)],
       ...priceFacts(quote),
       ["Days", range(quote)],
       ["Error", errors],
