@@ -14,8 +14,8 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-// runExample runs a program in dir, with ration on PATH and pointed at the cluster.
-func runExample(t *testing.T, cluster *clustertest.Cluster, dir, program string, args ...string) {
+// runExample runs a program in dir, with ration on PATH and pointed at the cluster, and returns its output.
+func runExample(t *testing.T, cluster *clustertest.Cluster, dir, program string, args ...string) string {
 	source, err := filepath.Abs("../../python/src")
 	clustertest.Must(t, err)
 	command := exec.CommandContext(t.Context(), program, args...)
@@ -27,6 +27,7 @@ func runExample(t *testing.T, cluster *clustertest.Cluster, dir, program string,
 		t.Fatalf("%v\n%s", err, output)
 	}
 	t.Logf("%s", output)
+	return string(output)
 }
 
 // codeIn returns a page's code blocks in one language, joined.
@@ -44,12 +45,15 @@ func codeIn(t *testing.T, page, language string) string {
 }
 
 // runShell runs a page's sh blocks as one script, which stops at the first failure.
-func runShell(t *testing.T, cluster *clustertest.Cluster, page string) {
-	runExample(t, cluster, t.TempDir(), "bash", "-euxo", "pipefail", "-c", codeIn(t, page, "sh"))
+func runShell(t *testing.T, cluster *clustertest.Cluster, page string) string {
+	return runExample(t, cluster, t.TempDir(), "bash", "-euxo", "pipefail", "-c", codeIn(t, page, "sh"))
 }
 
 // The loading page creates the dataset that the others start with.
 const loadingPage = "docs/loading.md"
+
+// The steward's worked path starts from an empty cluster too.
+const firstDatasetPage = "docs/first-dataset.md"
 
 var shellPages = []string{"docs/analyst.md", "docs/api.md", "docs/auditor.md", "docs/operator.md", "docs/scheduler.md", "docs/schemas.md", "docs/steward.md"}
 
@@ -58,8 +62,17 @@ func TestEveryPageWithExamplesIsRun(t *testing.T) {
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		clustertest.Must(t, err)
-		if page := "docs/" + filepath.Base(path); strings.Contains(string(text), "```sh\n") && page != loadingPage && !slices.Contains(shellPages, page) {
+		if page := "docs/" + filepath.Base(path); strings.Contains(string(text), "```sh\n") && page != loadingPage && page != firstDatasetPage && !slices.Contains(shellPages, page) {
 			t.Errorf("add %s to shellPages, or mark its blocks bash if a test cannot run them", page)
+		}
+	}
+}
+
+func TestAStewardGetsFromFilesToAnAnswer(t *testing.T) {
+	output := runShell(t, clustertest.Start(t, clustertest.Options{Nodes: 1}), firstDatasetPage)
+	for _, shown := range []string{`a year's patients [1-9]\d+ times within ± 100,`, `load health FILE --table NAME`, `health\.labs as south`, `patients\n\d{4} ± `} {
+		if !regexp.MustCompile(shown).MatchString(output) {
+			t.Errorf("the output has nothing like %s", shown)
 		}
 	}
 }
