@@ -96,6 +96,29 @@ Each short run spoils its record in eleven ways. These were planted in the produ
 - It expected every answered job to keep its charge on every shard. A restore [drops a shard's holds](vault-check.md) and writes them off. Jobs within three seconds of a restore are now checked against the spend with its write-off.
 - One job of the reader of misdated days ended unanswered, in a round with a planted fault whose record was not kept. That reader lost access along with the guest, which cancels waiting jobs. This is the likely cause, and it has not come back since the reader keeps its access.
 
+## A job that waits again after a restore
+
+One short round in CI, of seed 973794, broke `stale_value`: a paid count had `data_version` 81, though version 110 was confirmed before the request. Its record was not kept.
+
+The first guess was a kept charge whose answer was computed again with other notes. The audit rules that out, since it had passed with both answers.
+The fault `restore_in_outage_with_waiters` then gave the same report at its first try:
+
+1. A split leaves one of a job's shards with no majority. The job waits, and the vault gets that entry.
+2. The vault is cut off and the split ends. The job is answered within the allowance.
+3. Every disk is lost. The restored home knows only that the job waits, so it runs the job, on the rows of that moment.
+4. A minute later the analyst retries, and gets that second answer. The checker took it for a new job, sent at the time of the retry.
+
+The answer is right for the data at its charge, so the rule was wrong. The same round broke `wrong_charge` by the same path, with a job that had expired in the outage. The manual spoke of neither, and now does.
+
+| Option | Verdict |
+|---|---|
+| A restore drops or cancels every waiting job | No. It cannot tell which of them ended, so it would lose jobs that it had confirmed as waiting, to save a few charges that the cap covers. |
+| A waiting job ends only once the vault knows | No. That gives up promise 5 in an outage. |
+| The checker dates such an answer from the outage's end | Chosen, only for a job that was sent before the cut and ended in the outage. Any other forgotten job still counts from its retry. |
+
+Two rules are new. Every paid answer must now reflect all that was confirmed before the sending of any job that precedes it in its home's log, which also binds jobs that waited.
+And a job that keeps its charge through a restore must keep its bytes, even if it was answered in the outage.
+
 ## A second reading of changed tests
 
 | Change | Verdict |

@@ -7,7 +7,7 @@ import sys
 from collections import Counter, defaultdict
 from decimal import Decimal
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import model
 import plant
@@ -37,6 +37,25 @@ def source_of(answer: dict[str, Any]) -> str:
     return "excerpt" if "whole_sha256" in release else "reused" if answer.get("reused") else "paid"
 
 
+class Outage(NamedTuple):
+    """An outage of the vault that a restore followed."""
+
+    began: float  # the vault has all that came before
+    cut: float  # it has nothing that came after
+    ended: float
+
+    def has(self, reply: dict[str, Any]) -> bool:
+        return self.began <= reply["time"] and reply["sent"] <= self.ended
+
+
+def outages_of(faults: Events) -> list[Outage]:
+    outages = [Outage(fault["began"], **fault["detail"]) for fault in faults if "in_outage" in fault["name"]]
+    for fault, later in itertools.pairwise(faults):
+        if "vault" in fault["name"] and re.match("restore_(all|in_outage)", later["name"]):
+            outages.append(Outage(fault["began"], fault["began"], fault["time"]))
+    return outages
+
+
 class Checker:
     def __init__(self, record: Events, exports: dict[str, Events]) -> None:
         self.events: dict[str, Events] = defaultdict(list)
@@ -46,6 +65,7 @@ class Checker:
         self.tally: Counter[str] = Counter()
         self.answers: Events = []  # the first reply with each answer
         self.uncharged: set[tuple[str, str]] = set()
+        self.outages = outages_of(self.events["fault"])
         self.check_replies()
         self.check_the_rest()
         for dataset, export in exports.items():
@@ -55,6 +75,7 @@ class Checker:
                     lines[line["type"]].append(line)
                 answers = [reply for reply in self.answers if reply["dataset"] == dataset]
                 changes = self.place_changes(dataset, lines["change"])
+                self.place_charges(answers)
                 self.check_values(dataset, answers, changes)
                 self.check_charges(answers, lines)
                 self.check_spend(dataset, answers, changes, lines)
@@ -65,12 +86,14 @@ class Checker:
 
     def may_be_forgotten(self, reply: dict[str, Any]) -> bool:
         """Whether it came in an outage of the vault that a restore followed."""
-        faults = self.events["fault"]
-        outages = [(f["began"], f["detail"]) for f in faults if f["name"] == "restore_in_outage"]
-        for fault, later in itertools.pairwise(faults):
-            if "vault" in fault["name"] and later["name"] in ("restore_all", "restore_in_outage"):
-                outages.append((fault["began"], fault["time"]))
-        return any(began <= reply["time"] and reply["sent"] <= ended for began, ended in outages)
+        return any(outage.has(reply) for outage in self.outages)
+
+    def waits_again_from(self, reply: dict[str, Any]) -> float | None:
+        """When a restore may have put the job that this reply ended back among the waiting, or None.
+
+        Only of a job that was sent before an outage can the vault know the wait, and not the end.
+        """
+        return next((o.ended for o in self.outages if o.has(reply) and reply["began"] < o.cut), None)
 
     def check_replies(self) -> None:
         jobs = defaultdict(list)
@@ -78,7 +101,7 @@ class Checker:
             jobs[reply["analyst"], reply["job"]].append(reply)
         self.tally["jobs"] = len(jobs)
         for job, replies in jobs.items():
-            final, is_resolved = None, False
+            final, is_resolved, waits_again_from, nonces = None, False, None, set()
             for reply in replies:
                 body = json.loads(reply["text"] or "{}")
                 if reply["status"] in UNDECIDED or reply["status"] in (401, 403):
@@ -96,12 +119,20 @@ class Checker:
                 # A refusal with no ID is of one request, and not of the job.
                 final, is_resolved = (outcome, reply) if "id" in body else None, True
                 if body["state"] == "answered":
-                    self.answers.append(reply | {"answer": body})
+                    # A job that waits again needs no retry to run.
+                    decided_after = min(reply["began"], waits_again_from or reply["began"])
+                    self.answers.append(reply | {"answer": body, "decided_after": decided_after})
                     self.tally[f"answers, {reply['dataset']}, {source_of(body)}"] += 1
                     self.uncharged.discard(job)
+                    if source_of(body) == "paid":
+                        if (nonce := body["receipt"]["release"]["nonce"]) in nonces:
+                            self.broken("outcome_changed", f"{job} kept its charge, and then got {reply}")
+                        nonces.add(nonce)
                 else:
                     self.check_ending(reply, body, replies)
-                    self.uncharged.add(job)
+                    if not self.waits_again_from(reply):
+                        self.uncharged.add(job)
+                waits_again_from = waits_again_from or self.waits_again_from(reply)
             if not is_resolved and job[0] != "guest":
                 self.broken("unresolved", replies[-1])
 
@@ -196,12 +227,20 @@ class Checker:
                 self.broken("applied_too_often", change | {"rows": "..."})
         return placed
 
+    def place_charges(self, answers: Events) -> None:
+        """A charge came after the sending of every job that is before it in its home's log."""
+        kept = [r for r in answers if source_of(r["answer"]) == "paid" and not self.may_be_forgotten(r)]
+        latest: dict[int, float] = defaultdict(float)
+        for reply in sorted(kept, key=lambda reply: reply["answer"]["receipt"]["charge"]["charges"]):
+            home = reply["answer"]["receipt"]["charge"]["shard"]
+            reply["decided_after"] = latest[home] = max(latest[home], reply["decided_after"])
+
     def check_values(self, dataset: str, answers: Events, changes: Changes) -> None:
         truth, covered = Truth(dataset, changes), Counter()
         for reply in answers:
             answer, request = reply["answer"], reply["request"]
             release, shared = answer["receipt"]["release"], source_of(answer) == "shared"
-            confirmed = [(version, change) for version, change in changes if change["time"] < reply["began"]]
+            confirmed = [(version, c) for version, c in changes if c["time"] < reply["decided_after"]]
             if any(change["kind"] == "retire" and change["to"] >= answer["from"] for _, change in confirmed):
                 self.broken("retired_served", reply)
             pinned = release["data_version"]

@@ -24,8 +24,14 @@ MAJOR = [
     "restore_some",
     "restore_all",
     "restore_in_outage",
+    "restore_in_outage_with_waiters",
     "restore_backups",
 ]
+
+
+def between(side: list[int]) -> list[tuple[int, int]]:
+    """The links between some nodes and the rest."""
+    return [(a, b) for a in EVERY_NODE for b in EVERY_NODE if (a in side) != (b in side)]
 
 
 class Faults:
@@ -72,7 +78,7 @@ class Faults:
         return links
 
     def _apart(self, side: list[int]) -> list[int]:
-        self._cut([(a, b) for a in EVERY_NODE for b in EVERY_NODE if (a in side) != (b in side)])
+        self._cut(between(side))
         return side
 
     def _restart(self, nodes: list[int], change_disk: Callable[[int], None] | None = None) -> list[int]:
@@ -178,17 +184,26 @@ class Faults:
         self._restart(EVERY_NODE, self.cluster.empty)
         self._restore(self.chance.randrange(NODES), "--all")
 
-    def restore_in_outage(self) -> float:
-        """Every disk is lost during an outage of the vault, whose end this returns."""
+    def restore_in_outage(self, split_first: bool = False) -> dict[str, float]:
+        """Every disk is lost during an outage of the vault."""
         self.await_health()  # so that no earlier outage lasts, as on a busy machine
-        links = [(node, VAULT) for node in EVERY_NODE]
+        links, split = [(node, VAULT) for node in EVERY_NODE], []
+        if split_first:
+            self.cluster.links.cut(split := between(self.chance.sample(EVERY_NODE, NODES // 2)))
+            time.sleep(self.longest)
         self.cluster.links.cut(links)
+        cut = time.time()
+        self.cluster.links.cut(split, False)
         self._last()
         self._restart(EVERY_NODE, self.cluster.empty)
         self.cluster.links.cut(links, False)
         ended = time.time()
         self._restore(self.chance.randrange(NODES), "--all")
-        return ended
+        return {"cut": cut, "ended": ended}
+
+    def restore_in_outage_with_waiters(self) -> dict[str, float]:
+        """The vault hears that jobs wait for a split to end, and not that they are then answered."""
+        return self.restore_in_outage(split_first=True)
 
     def restore_backups(self) -> None:
         """Every machine is put back from a snapshot, and runs for a while before the restore."""

@@ -28,13 +28,13 @@ def spoil(record: list[dict[str, Any]], exports: dict[str, list[dict[str, Any]]]
     record.append(load | {"report": {"version": last["version"] + 1}})
     exports["wide"].append(load | {"type": "change", "kind": "load", "version": last["version"] + 1})
     # A job is charged twice.
-    exports["wide"].append(next(e for e in exports["wide"] if "job" in e and "slice" in e))
+    exports["wide"].append(next(e for e in exports["wide"] if e.get("job") == reply["job"]))
     # The ledger shows less than the answers cost, or the answers cost more than the cap.
     for dataset, field in (("wide", "spent"), ("real", "cap")):
         for line in exports[dataset]:
             if line["type"] == "block":
                 line[field] = "0"
-    first("shut_out")["status"] = 200
+    record.append({"event": "shut_out", "by": "rule", "job": "in", "status": 200})
     record.append(
         {
             "event": "postgres",
