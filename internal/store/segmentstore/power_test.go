@@ -34,3 +34,17 @@ func TestAPowerCutDamagesOnlySpareCopiesAndIsNoError(t *testing.T) {
 		}
 	}, func(c *cluster) { c.logger = slog.New(slog.NewTextHandler(&log, nil)) })
 }
+
+func TestACopyThatWasTornBeforeTheStartIsNoErrorThoughItIsThenSynced(t *testing.T) {
+	for wasSound, level := range map[bool]string{false: "level=WARN", true: "level=ERROR"} {
+		var log bytes.Buffer
+		held := newCopy(key{}, 0)
+		s := &shelf{logger: slog.New(slog.NewTextHandler(&log, nil)), copies: map[key]*fileCopy{held.key: held}}
+		if held.synced.Store(true); wasSound {
+			held.checked.Store(&check{})
+		}
+		if _ = s.noteDamage(held, errDamaged); !bytes.Contains(log.Bytes(), []byte(level)) {
+			t.Errorf("the log should have %s, and is %s", level, &log)
+		}
+	}
+}

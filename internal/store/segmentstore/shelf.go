@@ -355,10 +355,10 @@ func (s *shelf) readAt(c *fileCopy, data []byte, offset int, step func()) (modif
 // noteDamage has a copy fetched again, and returns the cause without the file's name.
 func (s *shelf) noteDamage(c *fileCopy, cause error) error {
 	cause = withoutPath(cause)
-	c.checked.Store(nil)
+	wasSound := c.checked.Swap(nil) != nil
 	if !c.damaged.Swap(true) && s.hasAnyCopy(c.key) {
-		report := s.logger.Warn // only a keeper syncs its copies, so a power cut may well damage the others
-		if c.synced.Load() {
+		report := s.logger.Warn // a power cut may well damage an unsynced copy, which its keeper then syncs unread
+		if wasSound && c.synced.Load() {
 			report = s.logger.Error
 		}
 		report("a file of rows is unreadable, and will be fetched again", "dataset", c.key.dataset, "error", cause)
