@@ -47,27 +47,35 @@ class Analyst:
             time.sleep(0.1)
         return status
 
-    def ask(self, dataset: str, request: dict[str, Any]) -> None:
+    def ask(self, dataset: str, request: dict[str, Any], may_cancel: bool = True) -> bool:
+        """Says whether the job was answered."""
         body = {"rho": self.cost(dataset), "patience": 2 if dataset == "real" else 600, **request}
         job, began = f"job-{next(self.numbers)}", time.time()
-        if random.random() < 0.03:
+        if may_cancel and random.random() < 0.03:
             self.send(job, dataset, body, began, random.choice(["PUT", "DELETE"]))
             self.send(job, dataset, body, began, "DELETE")
-        if self.follow(job, dataset, body, began) == 200:
+        if is_answered := self.follow(job, dataset, body, began) == 200:
             self.send(job, dataset, body, began, random.choice(["PUT", "GET"]))
             self.ended.append((job, dataset, body))
+        return is_answered
 
     def ask_for_all_that_is_open(self, dataset: Any) -> None:
-        """With nothing else under way, a job that costs just what its quote calls available must run."""
-        request = questions.draw(dataset.name, dataset.newest)[0] | {
-            "reuse": False,
-            "patience": SETTLE_SECONDS,
-        }
-        status, text = self.session.cluster.request(
-            "POST", "/v1/quote", self.token, request | {"rho": 0.0001}
-        )
-        if status == 200 and (available := json.loads(text)["available"]) >= 0.0001:
-            self.ask(dataset.name, request | {"rho": available})
+        """With no other job under way, one that costs just what its quote calls available must run.
+
+        The scheduler's step, or a purchase of shared tables, can come between the two. So a job may be
+        turned away once, and is then quoted anew. The checker lets only one with little patience fail.
+        """
+        request = questions.draw(dataset.name, dataset.newest)[0] | {"reuse": False}
+        for patience in (2, SETTLE_SECONDS):
+            request["patience"] = patience
+            status, text = self.session.cluster.request(
+                "POST", "/v1/quote", self.token, request | {"rho": 0.0001}
+            )
+            if status != 200 or (available := json.loads(text)["available"]) < 0.0001:
+                return
+            if self.ask(dataset.name, request | {"rho": available}, may_cancel=False):
+                return
+            self.session.note("quote_missed", analyst=self.name, request=request, available=available)
 
     def step(self) -> None:
         dataset = random.choice(self.datasets)

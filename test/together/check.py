@@ -172,10 +172,13 @@ class Checker:
             self.tally["requests after a withdrawal"] += 1
             if knock["status"] in (200, 202):
                 self.broken("withdrawn_served", knock)
+        self.tally["jobs turned away at their quoted cost"] = len(missed := self.events["quote_missed"])
+        if len(missed) > 1:
+            self.broken("wrong_refusal", missed)
         losses = [fault for fault in self.events["fault"] if re.search("restore|old_disk", fault["name"])]
         for status in self.events["status"]:
             alarm = re.search(
-                "frozen|decides nothing|restore|rolled back|lost|ERROR", str(status["problems"])
+                "frozen|decides nothing|restore|(?<!not )rolled back|lost|ERROR", str(status["problems"])
             )
             if alarm and not any(f["began"] < status["time"] and status["sent"] < f["time"] for f in losses):
                 self.broken("false_alarm", status)

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from disks import Disk
 from links import VAULT, Links
 
 NODES, SHARDS, REPLICAS, ZONES = 6, 4, 3, 3
@@ -26,6 +27,7 @@ class Cluster:
     def __init__(self, binary: str, folder: Path, port: int) -> None:
         self.binary, self.folder, self.port = binary, folder, port
         self.processes: dict[Any, subprocess.Popen[bytes]] = {}
+        self.disks: dict[int, Disk] = {}  # only for power cuts
         self.admin = ""
         self.vault_port = port + 3 * NODES
         pairs = {(a, b): self.http_port(b) + 1 for a in range(NODES) for b in range(NODES) if a != b}
@@ -37,13 +39,16 @@ class Cluster:
     def postgres_port(self, node: int) -> int:
         return self.http_port(node) + 2
 
+    def machine(self, node: int) -> Path:
+        return self.folder / "machines" / f"node{node + 1}"
+
     def config(self, node: int) -> Path:
-        return self.folder / "cluster/config" / f"node{node + 1}"
+        return self.machine(node) / "config"
 
     def data(self, node: int) -> Path:
-        return self.folder / "data" / f"node{node + 1}"
+        return self.machine(node) / "data"
 
-    def found(self) -> None:
+    def found(self, power_cuts: bool, has_vault: bool) -> None:
         (self.folder / "minio/vault").mkdir(parents=True)
         address = f"127.0.0.1:{self.vault_port}"
         self._spawn(
@@ -59,18 +64,24 @@ class Cluster:
                 raise RuntimeError("MinIO has ended: see minio.log")
             time.sleep(0.1)
         hosts = [f"127.0.0.1:{self.http_port(node)}@zone{node % ZONES}" for node in range(NODES)]
+        vault = f"s3://vault/ration?endpoint=http://{address}&region=local"
         self.admin = self.must(
             *("init", "--dir", self.folder / "cluster", "--shards", SHARDS, "--replicas", REPLICAS),
-            *("--vault", f"s3://vault/ration?endpoint=http://{address}&region=local"),
-            *("--allowance", ALLOWANCE, *hosts),
+            *(("--vault", vault, "--allowance", ALLOWANCE) if has_vault else ()),
+            *hosts,
         )["admin_token"]
         for node in range(NODES):
+            self.machine(node).mkdir(parents=True)
+            if power_cuts:
+                self.disks[node] = Disk(self.machine(node))
+                self.disks[node].prove()
             self._configure(node)
             self.start(node)
         if problems := self.await_health():
             raise RuntimeError(f"the cluster did not form: {problems}")
 
     def _configure(self, node: int) -> None:
+        shutil.move(self.folder / "cluster/config" / f"node{node + 1}", self.config(node))
         file = self.config(node) / "node.yaml"
         kept = re.sub(r"(?m)^(data_dir|url|tls_\w+|memory_mib|disks):.*\n", "", file.read_text())
         peers = "".join(
@@ -94,6 +105,8 @@ class Cluster:
             )
 
     def start(self, node: int) -> None:
+        if node in self.disks:
+            self.disks[node].sync()  # what this program has put there
         self._spawn(node, [self.binary, "node", "--config", self.config(node)])
 
     def kill(self, nodes: list[Any]) -> None:
@@ -102,6 +115,11 @@ class Cluster:
             process.kill()
         for process in ending:
             process.wait()
+
+    def cut_power(self, node: int) -> None:
+        """Boots a killed node's machine with only what it had synced."""
+        self.disks[node].cut_power()
+        self._forget(node)
 
     def empty(self, node: int) -> None:
         """Gives a stopped node a new machine."""
@@ -136,6 +154,8 @@ class Cluster:
         self.links.close()
         for node in range(NODES):
             self._forget(node)
+        for disk in self.disks.values():
+            disk.unmount()
 
     def command(self, *words: Any, token: str = "", interrupt_after: float = 600) -> tuple[int, str, str]:
         """Runs the ration command, and presses Ctrl-C if it lasts long enough."""
@@ -173,6 +193,7 @@ class Cluster:
             if status == 200:
                 self.status = json.loads(text)
                 checking = [f"node {n['id']} is checking" for n in self.status["nodes"] if n.get("checking")]
+                checking += [w for w in self.status.get("warnings") or [] if "has yet to compare" in w]
                 problems = [p for p in self.status["problems"] if not (loading and "to be merged" in p)]
                 if not (problems := problems + checking):
                     return []

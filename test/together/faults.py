@@ -14,8 +14,19 @@ from links import VAULT
 from session import SETTLE_SECONDS, Session
 
 EVERY_NODE = list(range(NODES))
+TO_VAULT = [(node, VAULT) for node in EVERY_NODE]
 # Each group keeps a majority through these, since it has one replica in each zone.
-MINOR = ["kill", "pause", "cut_zone", "cut_links", "empty_disk", "old_disk", "one_loses_vault", "drain"]
+MINOR = [
+    "kill",
+    "pause",
+    "cut_zone",
+    "cut_links",
+    "empty_disk",
+    "old_disk",
+    "one_loses_vault",
+    "drain",
+    "power_cut",
+]
 MAJOR = [
     "split",
     "kill_all",
@@ -26,6 +37,9 @@ MAJOR = [
     "restore_in_outage",
     "restore_in_outage_with_waiters",
     "restore_backups",
+    "power_cut_most",
+    "power_cut_all",
+    "power_cut_without_vault",
 ]
 
 
@@ -102,6 +116,22 @@ class Faults:
     def kill_all(self) -> list[int]:
         return self._restart(EVERY_NODE)
 
+    def power_cut(self) -> list[int]:
+        return self._restart(self._zone()[: self.chance.randint(1, 2)], self.cluster.cut_power)
+
+    def power_cut_most(self) -> list[int]:
+        return self._restart(self.chance.sample(EVERY_NODE, NODES - 2), self.cluster.cut_power)
+
+    def power_cut_all(self) -> list[int]:
+        return self._restart(EVERY_NODE, self.cluster.cut_power)
+
+    def power_cut_without_vault(self) -> None:
+        """The vault is out of reach, so only the disks have the newest charges and answers."""
+        self.cluster.links.cut(TO_VAULT)
+        self._last()
+        self.power_cut_all()
+        self.cluster.links.cut(TO_VAULT, False)
+
     def pause(self) -> int:
         node = self.chance.randrange(NODES)
         self.cluster.processes[node].send_signal(signal.SIGSTOP)
@@ -161,7 +191,7 @@ class Faults:
         return self._cut([(self.chance.randrange(NODES), VAULT)])
 
     def vault_outage(self) -> None:
-        self._cut([(node, VAULT) for node in EVERY_NODE])
+        self._cut(TO_VAULT)
 
     def _restore(self, node: int, *groups: str) -> None:
         self._insist("restore", "--config", self.cluster.config(node), *groups, "--yes", "--wait", "2m")
@@ -187,16 +217,16 @@ class Faults:
     def restore_in_outage(self, split_first: bool = False) -> dict[str, float]:
         """Every disk is lost during an outage of the vault."""
         self.await_health()  # so that no earlier outage lasts, as on a busy machine
-        links, split = [(node, VAULT) for node in EVERY_NODE], []
+        split = []
         if split_first:
             self.cluster.links.cut(split := between(self.chance.sample(EVERY_NODE, NODES // 2)))
             time.sleep(self.longest)
-        self.cluster.links.cut(links)
+        self.cluster.links.cut(TO_VAULT)
         cut = time.time()
         self.cluster.links.cut(split, False)
         self._last()
         self._restart(EVERY_NODE, self.cluster.empty)
-        self.cluster.links.cut(links, False)
+        self.cluster.links.cut(TO_VAULT, False)
         ended = time.time()
         self._restore(self.chance.randrange(NODES), "--all")
         return {"cut": cut, "ended": ended}

@@ -7,6 +7,7 @@ python3 check.py FOLDER/seed17     # checks a record again
 import argparse
 import contextlib
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import check
+import disks
 import model
 import questions
 from analysts import Analyst
@@ -76,7 +78,7 @@ def settle(session: Session, datasets: list[Dataset], analysts: list[Analyst]) -
     for sql in questions.LAST_WORD:
         first = model.NEW_YEAR if "enrolment" in sql else model.FIRST_FED_DAY
         request = {"sql": sql.replace("@", "wide."), "from": first, "to": datasets[0].newest}
-        analysts[0].ask("wide", request | {"rho": questions.LAST_COST, "reuse": False})
+        analysts[0].ask("wide", request | {"rho": questions.LAST_COST, "reuse": False}, may_cancel=False)
     for analyst in analysts * 3:
         analyst.ask_for_all_that_is_open(datasets[1])
     with ThreadPoolExecutor(len(analysts)) as pool:
@@ -86,23 +88,29 @@ def settle(session: Session, datasets: list[Dataset], analysts: list[Analyst]) -
 
 
 def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
+    has_vault = not options.no_vault
     folder.mkdir(parents=True)
     chance = random.Random(seed)
     with contextlib.closing(Cluster(str(options.binary.resolve()), folder, options.port)) as cluster:
-        cluster.found()
+        cluster.found(options.power_cuts, has_vault)
         session = Session(cluster, folder)
         datasets, analysts = start_traffic(session, chance)
         faults, end = Faults(session, chance, options.longest), time.time() + options.seconds
         session.repeat(faults.watch, 0.3)
         names = options.faults.split(",") if options.faults else []
+        choices = [name for name in MINOR * 2 + MAJOR if options.power_cuts or "power" not in name]
+        choices = [name for name in choices if has_vault or not re.search("vault|restore", name)]
         try:
             while names or time.time() < end:
                 time.sleep(chance.uniform(0.2, 1) * options.longest)
-                faults.strike(names.pop(0) if names else chance.choice(MINOR * 2 + MAJOR))
+                faults.strike(names.pop(0) if names else chance.choice(choices))
             time.sleep(options.longest)
             session.end()
             faults.await_health()
             settle(session, datasets, analysts)
+            if options.seconds and has_vault:  # it fails unless the vault has all rows and answers
+                faults.await_health()
+                cluster.must("vault", "drill", "--config", cluster.config(0))
             faults.read_logs()
         except RuntimeError as error:
             session.note("problem", what=str(error))
@@ -121,7 +129,11 @@ def main() -> int:
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="chooses the faults")
     parser.add_argument("--plant", action="store_true", help="also spoil the record, and expect that to show")
+    parser.add_argument("--power-cuts", action="store_true", help="also drop unsynced writes, as root")
+    parser.add_argument("--no-vault", action="store_true", help="so that none makes up for a lost write")
     options = parser.parse_args()
+    if options.power_cuts:
+        disks.make_mounts_private()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     failed = False
     for seed in range(options.seed, options.seed + options.rounds):
