@@ -1,7 +1,11 @@
 # The journal
 
-Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the code as it was when the decision was made, and the [manual](../README.md#the-manual) describes it
-as it is. Start with [what is open](open-work.md) and [the contracts between the parts](contracts.md). [bugs](bugs) has a note for each bug that was fixed before 0.4.0.
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the
+code as it was when the decision was made. The [manual](../README.md#the-manual) describes it as it is now.
+
+Start with [what is open](open-work.md) and [the contracts between the parts](contracts.md). A *trial* is a test of a
+finished part on real processes, as its users would run it. The folder [bugs](bugs) has a note on each bug that was found
+before the work on 0.4.0.
 
 ## Privacy and prices
 
@@ -15,14 +19,11 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One delay for many scans](convoys.md)
 - [Paying once for a segment's size](paying-once-for-size.md)
 - [A reserve in the cap for the sizes of storage](reserve-for-sizes.md)
-- [Running a patient's operators in a bounded time](patients-executor.md)
-- [An index by code](index-by-code.md)
 - [Slices](slices.md)
 - [Means, variances and percentiles from noisy integers](derived-statistics.md)
 - [Intervals for rows that noise picks](picked-rows.md)
 - [Pricing questions about cohorts](cohort-planner.md)
 - [A table of patients, and enrolment](patients-and-enrolment.md)
-- [Binding a statement to a tree](binding.md)
 
 ## The ledger and the scheduler
 
@@ -50,12 +51,16 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [Ceilings: what a shard may release before the vault has it](ceilings.md)
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [Rows and answers in the vault](vault-files.md)
+- [The vault, checked on real processes](vault-check.md)
+
+## Storing rows
+
+- [The segment format, and what a row does to a scan's time](segment-format.md)
 - [The store for segments](segment-store.md)
+- [Moving stored datasets to segments](migration.md)
 - [Trying the store for segments, and the migration](trial-of-the-store.md)
-- [Scans of billions of rows, on many nodes](scans-at-scale.md)
 - [Erasing patients, days and datasets](erasure.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
-- [The vault, checked on real processes](vault-check.md)
 
 ## Queries and scans
 
@@ -63,14 +68,16 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [One rule for partial periods](partial-periods.md)
 - [Mending answers whose bytes are promised](revised-plans.md)
 - [Column layout and the scan engine](column-layout.md)
-- [The segment format, and what a row does to a scan's time](segment-format.md)
 - [Counting distinct patients without telling which rows matched](distinct-patients.md)
 - [Totals, shared scans and faster kernels](scan-speed.md)
 - [Waiting less for memory](scan-memory.md)
-- [Two hundred machines](200-machines.md)
 - [Scattering only the rows that pass](failing-rows.md)
 - [Running totals on segments](running-totals.md)
 - [Sending scans to holders that have room](scan-routing.md)
+- [Binding a statement to a tree](binding.md)
+- [Running a patient's operators in a bounded time](patients-executor.md)
+- [An index by code](index-by-code.md)
+- [Scans of billions of rows, on many nodes](scans-at-scale.md)
 
 ## Loading
 
@@ -91,7 +98,6 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 - [A trial of loading on segments](trial-of-feeds.md)
 - [A catalog of 730,000 loads](many-loads.md)
 - [Thinning the catalog's log](thinning-the-catalog.md)
-- [Moving stored datasets to segments](migration.md)
 - [A public bound on what loading loses](bound-on-losses.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)
 
@@ -150,6 +156,7 @@ as it is. Start with [what is open](open-work.md) and [the contracts between the
 ## Tests and measurements
 
 - [The baseline, and measuring against it and the peers](baseline.md)
+- [Two hundred machines](200-machines.md)
 - [The simulator: how much is real, and whether it has teeth](simulation.md)
 - [Fault testing on real processes](fault-testing.md)
 - [A record of clients' requests, checked against the promises](record-check.md)

@@ -3,7 +3,7 @@
 ## The problem
 
 [The first record check](record-check.md) knows plain jobs on one table. Slices, shared tables, excerpts, cohorts, patients and enrolment, feeds, erasure, reclaiming and restores each had tests of their own, and had never run in one cluster.
-So `test/together` was written from the brief and the manual, before its writer read any of the product's code. [The manual](../docs/promises.md#all-features-together) says how to run it.
+So `test/together` was written from the promises and the manual, without reading the product's code. [The manual](../docs/promises.md#all-features-together) says how to run it.
 
 ## How it knows the truth
 

@@ -1,7 +1,7 @@
 # A node that has joined begins no second mark file
 
 The manual advises keeping `mark_file` on a second disk. A node that started before that disk was mounted began a second mark file on the bare mount point, and each file then missed what the other had seen.
-Two testers showed nine bugs from that: sound ledgers were set aside, old ones passed, and a second ledger was founded.
+Two trials showed nine bugs from that: sound ledgers were set aside, old ones passed, and a second ledger was founded.
 
 **Tried first, and undone.** Four fixes tried to live with two files. Each passed its own case, and the retester then found the next.
 

@@ -98,7 +98,7 @@ Two of the 30 sample questions count the table of patients alone. They ran while
 
 ## A trial, and a third reading
 
-A tester made an exchange of 4,000 members, with two payers, two hospitals' tables of patients and member-months, and compared answers with DuckDB on the raw files.
+A trial made an exchange of 4,000 members, with two payers, two hospitals' tables of patients and member-months, and compared answers with DuckDB on the raw files.
 That took 102 questions by hand, about 2,900 generated ones, and 6,700 between random refreshes while nodes were killed. Twelve more in dbplyr ran, and were not compared.
 Refreshes that replace a payer's whole file never gave a wrong answer. These did:
 

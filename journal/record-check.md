@@ -1,6 +1,6 @@
 # A record of clients' requests, checked against the promises
 
-A tester who wrote none of the fixes ran a checker that shares no code with Ration, on `4ea9e53`, `09fdc10` and `a6b216c`. It records what clients send
+A trial that was separate from the fixes ran a checker that shares no code with Ration, on `4ea9e53`, `09fdc10` and `a6b216c`. It records what clients send
 and get back while nodes are killed, paused, cut off, rolled back and upgraded, on one busy machine. There were 53 runs, with 233,648 jobs and 594 faults.
 Counting the limits that the manual states as failures, 34 passed.
 
@@ -22,7 +22,7 @@ In every other run no cap was passed, spend equalled the answers, and no retry h
 
 ## A later check
 
-Another tester who wrote none of the fixes recorded two runs on `9a10645`, on clusters of 16 shards, with 7,945 IDs, 47,485 requests and 53 faults. Three runs just before, on `3e24123`,
+A second trial recorded two runs on `9a10645`, on clusters of 16 shards, with 7,945 IDs, 47,485 requests and 53 faults. Three runs just before, on `3e24123`,
 had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses, partitions, and one-way and slow links, and analysts' queues were kept full. The checker caught two errors that were planted in a record.
 
 | Promise | Verdict |
@@ -37,11 +37,11 @@ had 25,763 IDs and 110 faults. The faults were kills of one or all nodes, pauses
 | A job that fits runs within five minutes | Partly checked: none with 10 seconds of patience or more expired |
 | Fairness, noise, privacy, scale, wrong clocks, relays | Not checked |
 
-Power cuts that drop unsynced writes were tried on earlier commits, between `30c3a0d` and `0fc00f0`, by the tester of disks and upgrades: seven runs on loop devices, with 37,160 jobs, and none failed.
+Power cuts that drop unsynced writes were tried on earlier commits, between `30c3a0d` and `0fc00f0`, by the trial of disks and upgrades: seven runs on loop devices, with 37,160 jobs, and none failed.
 
 ## A third check
 
-A third tester recorded seven runs on `ec3ec8e`, with two checkers: 90,094 jobs, 307,115 requests and 163 faults. The faults were kills, pauses, stops, slow and damaged disks, and partitions.
+A third trial recorded seven runs on `ec3ec8e`, with two checkers: 90,094 jobs, 307,115 requests and 163 faults. The faults were kills, pauses, stops, slow and damaged disks, and partitions.
 The load had six datasets, four policies, long requests and 8,416 jobs that waited. Two small changes of that commit, to a header's sign and to a missing file of answers, were undone afterwards.
 
 | Promise | Verdict |
@@ -60,7 +60,7 @@ The three bugs in that table have since been fixed.
 
 ## The last check
 
-A fourth tester wrote a new checker, and recorded 23 runs on `1e7ba9c`: about 132,000 jobs and 360 faults, on 1 to 25 nodes and 1 to 12 shards. It noticed all nine ways in which a record was spoilt on purpose.
+A fourth trial wrote a new checker, and recorded 23 runs on `1e7ba9c`: about 132,000 jobs and 360 faults, on 1 to 25 nodes and 1 to 12 shards. It noticed all nine ways in which a record was spoilt on purpose.
 Another ran it on `64cadbc`, with 8,569 jobs, 32,045 requests and 37 faults. The faults were kills, pauses, cuts, slow links, and power cuts that drop unsynced writes, and in the first runs also empty, old, hung and full disks.
 
 | Promise | Verdict |

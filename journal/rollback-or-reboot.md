@@ -41,7 +41,7 @@ At first any node's answer counted, which [left two holes](bugs/restored-machine
 The third row also holds for a container that gets a new `/dev/shm`, for the first start of this release, and for every start on macOS. It costs
 promise 2 as well: a hold whose home is waiting stays in doubt, although a majority of the home's processes run, so it can last four and a half minutes from their return.
 
-A tester who upgraded two nodes of three from 0.2.0 met that wait, where the changelog had promised only a partition. The changelog was mended, and the wait stays.
+A trial that upgraded two nodes of three from 0.2.0 met that wait, where the changelog had promised only a partition. The changelog was mended, and the wait stays.
 Data that an earlier release wrote last cannot be excused: a snapshot from just before an upgrade is the likeliest one to be restored, and it looks the same. Nor does it help that the mark file
 was written since the boot, because the restored machine runs its old binary first.
 

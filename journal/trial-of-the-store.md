@@ -1,6 +1,6 @@
 # Trying the store for segments, and the migration
 
-A tester who wrote neither [the store](segment-store.md) nor [the migration](migration.md) ran them on real processes: 5 to 7 nodes in three zones, with three replicas and two shards.
+A trial that was separate from the work on [the store](segment-store.md) and [the migration](migration.md) ran them on real processes: 5 to 7 nodes in three zones, with three replicas and two shards.
 The machine was shared, with a load of 80 to 900.
 
 ## Method

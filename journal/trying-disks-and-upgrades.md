@@ -1,6 +1,6 @@
 # Trying the new rules for disks and slow nodes, and the upgrade from 0.3.0
 
-A tester who wrote none of [the rules for disks](disks.md) or [for slow nodes](judging-nodes.md) used them from the manual, on real processes.
+A trial that was separate from the work on [the rules for disks](disks.md) and [for slow nodes](judging-nodes.md) used them from the manual, on real processes.
 Clients sent jobs throughout, and kept every reply. Afterwards up to 5,000 jobs were retried and compared byte for byte, and both verifiers checked an export against all the answers.
 The machine was shared, with a load of 30 to 400, so the times are rough.
 

@@ -1,6 +1,6 @@
 # A repeated add ignored --replace
 
-**Found by** the tester of the operator's tools. The command said "Node 2 is draining", and node 2 stayed active.
+**Found by** a trial of the operator's tools. The command said "Node 2 is draining", and node 2 stayed active.
 
 **Cause.** The node returned early for a repeat, before it looked at what to replace.
 

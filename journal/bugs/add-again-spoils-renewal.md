@@ -1,6 +1,6 @@
 # A repeated add replaced a running node's key, and undid its renewal
 
-**Found by** the tester of the operator's tools. After the next `renew` the node fell back to its first certificate.
+**Found by** a trial of the operator's tools. After the next `renew` the node fell back to its first certificate.
 
 **Cause.** The command wrote the folder whatever the cluster replied. The catalog kept only the newest renewal, which was then for a key that the node didn't have.
 

@@ -1,6 +1,6 @@
 # A new machine got the ID of a node that had moved
 
-**Found by** the tester of the operator's tools. `cluster add` for the address that node 2 had left said "Added node 2", and two machines ran as it.
+**Found by** a trial of the operator's tools. `cluster add` for the address that node 2 had left said "Added node 2", and two machines ran as it.
 
 **Cause.** A request that equals a node's record was taken for a repeat, and the catalog never hears of `peers`.
 

@@ -1,6 +1,6 @@
 # A restarted node could not find a shard that was wanted only on new nodes
 
-**Found by:** The tester who checked a record of requests against the promises.
+**Found by:** The check of a record of requests against the promises.
 
 **How it showed:** Three nodes were added and not yet installed, and the old ones were restarted in turn. Jobs got `no_majority` for good, though
 every shard had a leader.

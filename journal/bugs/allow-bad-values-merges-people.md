@@ -1,6 +1,6 @@
 # `--allow-bad-values` merged people
 
-Found by the tester of the fixes to loading. With that flag, 3,844 IDs in base 62 became 1,296 patients, and `17` joined `017` despite `--exact-ids`.
+Found by a trial of the fixes to loading. With that flag, 3,844 IDs in base 62 became 1,296 patients, and `17` joined `017` despite `--exact-ids`.
 
 **Cause.** The flag was also the way past the stops that keep IDs apart.
 

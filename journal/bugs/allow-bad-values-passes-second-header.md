@@ -1,9 +1,9 @@
 # `--allow-bad-values` let a second header through
 
-Found by the tester of the fixes to loading. Two sites' files were joined, and the rows below the second header were read by the wrong names.
+Found by a trial of the fixes to loading. Two sites' files were joined, and the rows below the second header were read by the wrong names.
 
 **Cause.** The fix for [a dirty date](dirty-date-called-second-header.md) let the flag lift this stop.
 
-**Fix.** No flag does. A row is dirt only if its other fields are readable or empty. `TestAWordForADateIsNoHeader` shows it, and so does the tester's script on a cluster.
+**Fix.** No flag does. A row is dirt only if its other fields are readable or empty. `TestAWordForADateIsNoHeader` shows it, and so does the trial's script on a cluster.
 
 **Cost.** None beyond that fix's.

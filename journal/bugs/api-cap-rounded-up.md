@@ -1,6 +1,6 @@
 # A cap sent as JSON was rounded up
 
-**Found by** the tester of the privacy guarantee. A cap of 0.30000000000000004 let a job of 0.300000000001 run.
+**Found by** a trial of the privacy guarantee. A cap of 0.30000000000000004 let a job of 0.300000000001 run.
 
 **Cause.** Every amount in JSON was read as a cost, which rounds up. Only a schema file's cap was rounded down. Analysts' limits had the same fault, also on the command line.
 

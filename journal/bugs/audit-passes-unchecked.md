@@ -1,6 +1,6 @@
 # The audit passed what it had not checked
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** Both verifiers read only the last `--answers`, passed an empty file, and saved an export that a proxy had cut.
 

@@ -10,7 +10,7 @@ peers that cannot answer. A first replica whose log is whole needs no peer. If e
 My first plan was the one for a rollback: keep the vote, drop the log, and wait for a snapshot. It fails on paper in the very case that was seen.
 The damaged node is the leader that was sending the snapshot, so its log is the longest, and it could vote for nobody.
 
-A tester found three ways in which the first version gave up too soon: [a peer that had just started](power-cut-mend-gives-up-votes.md),
+A trial found three ways in which the first version gave up too soon: [a peer that had just started](power-cut-mend-gives-up-votes.md),
 [one that was being replaced](mend-skips-draining-peer.md) and [a log with a stale end](mend-refuses-state-over-stale-tail.md).
 
 **Still so.** Damage to the *log* or the mark counts as a lost disk, unless it is [one bit](bad-log-bit-and-lost-disk.md). So does a damaged state

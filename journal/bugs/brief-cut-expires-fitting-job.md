@@ -1,6 +1,6 @@
 # A brief cut ended a job that fitted
 
-**Found by** the tester of the core. It came with [the wait for an absent day](job-waits-for-absent-day.md).
+**Found by** a trial of the core. It came with [the wait for an absent day](job-waits-for-absent-day.md).
 
 **How it showed.** Seven nodes, with a day's three holders cut off for eight seconds. `ration query --patience 1s` on that day was queued, and expired. Before, it got 503, and the client's retry ran it.
 

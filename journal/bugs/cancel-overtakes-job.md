@@ -1,6 +1,6 @@
 # A `DELETE` that overtook its job let it be charged
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** The `DELETE` got 404, and the job then ran.
 

@@ -1,6 +1,6 @@
 # The cap protected a patient's day, and not the patient
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** One modest query named a frequent patient's diagnosis in 99 of 100 trials.
 

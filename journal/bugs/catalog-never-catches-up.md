@@ -1,6 +1,6 @@
 # A node never caught up on a large change
 
-**Found by** the tester of limits and access. A node on a 100 Mbit/s link missed a schema of 7.5 MB, fetched it again for as long as it was watched, and accepted revoked tokens.
+**Found by** a trial of limits and access. A node on a 100 Mbit/s link missed a schema of 7.5 MB, fetched it again for as long as it was watched, and accepted revoked tokens.
 
 **Cause.** A pull had 500 ms for a reply of any size, and kept nothing of a late one. Status did not compare the nodes' versions.
 

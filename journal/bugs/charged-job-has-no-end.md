@@ -1,6 +1,6 @@
 # A charged job could stay at `finishing` for good
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** A waiting job was priced again with another mechanism. A job on a day with no copy was charged and never answered.
 

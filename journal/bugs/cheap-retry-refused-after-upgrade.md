@@ -1,6 +1,6 @@
 # After an upgrade, the retry of a paid job was refused
 
-**Found by:** the tester of the operator's tools, and the tester of the core.
+**Found by:** a trial of the operator's tools, and the trial of the core.
 
 **How it showed:** A job at ρ = 1e-7 that 0.2.0 had answered got 400 `cost_too_low` under its own ID, which says that nothing was charged.
 

@@ -1,6 +1,6 @@
 # Ordinary IDs of one system were refused
 
-Found by the tester of the fixes to loading. Check letters, `1.01` beside `10.01`, unpadded hashes and sites before a short hash stopped as two forms.
+Found by a trial of the fixes to loading. Check letters, `1.01` beside `10.01`, unpadded hashes and sites before a short hash stopped as two forms.
 
 **Cause.** Only hexadecimal could stand beside digits, and one needless zero fixed the length of the whole ID.
 

@@ -1,6 +1,6 @@
 # A query within every limit was charged and never answered
 
-**Found by** the tester of answers, with 2,000 diagnosis codes, four keys and three sums.
+**Found by** a trial of answers, with 2,000 diagnosis codes, four keys and three sums.
 
 **Cause.** The planner took a scan of few spans to be sure to compile. A key was built again for each tally, and the circuit passed its limit after the charge.
 

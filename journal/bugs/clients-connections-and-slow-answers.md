@@ -1,6 +1,6 @@
 # Clients reconnected, gave up on slow answers, and misread a refused ID
 
-**Found by** testers of the clients, on 0.2.0.
+**Found by** trials of the clients, on 0.2.0.
 
 | It showed as | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Appends that collided filled the disks
 
-Found by the tester of loading. Thirty small appends at once left up to 117 copies of the data, and on a small disk stopped the cluster.
+Found by a trial of loading. Thirty small appends at once left up to 117 copies of the data, and on a small disk stopped the cluster.
 
 **Cause.** Each lost attempt's blocks were kept for the six hours of a lease. With a full disk the catalog had no leader, and then no lease ever ended.
 

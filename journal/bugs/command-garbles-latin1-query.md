@@ -1,6 +1,6 @@
 # A query in Windows-1252 was paid for, and read 0
 
-**Found by** the tester of answers and clients. A file with a byte order mark was refused as bad syntax.
+**Found by** a trial of answers and clients. A file with a byte order mark was refused as bad syntax.
 
 **Cause.** JSON libraries, in the client and in the node, replace bytes that are not UTF-8 with U+FFFD, so the lexer's refusal was never reached.
 

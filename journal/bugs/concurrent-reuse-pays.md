@@ -1,6 +1,6 @@
 # A slow or silent check made a job pay for an answer that could be read
 
-**Found by:** the tester of the core.
+**Found by:** a trial of the core.
 
 **How it showed:** Of 80 jobs that repeated 80 large questions at once, half paid again. And a waiting job whose last poll had come through a node
 that was now down was refused for want of budget.

@@ -1,6 +1,6 @@
 # Back returned to a node where the analyst was still signed in
 
-**Found by** the tester of the console's fixes. She had followed a link to another node, and signed out there.
+**Found by** a trial of the console's fixes. An analyst had followed a link to another node, and signed out there.
 
 **Cause.** Each node's origin has its own storage.
 

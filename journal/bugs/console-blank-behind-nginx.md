@@ -1,6 +1,6 @@
 # A node on a read-only disk left the console blank
 
-**Found by** the tester of the clients. Behind the manual's nginx, none of ten visits showed the sign-in form.
+**Found by** a trial of the clients. Behind the manual's nginx, none of ten visits showed the sign-in form.
 
 **Cause.** A node that stands by answered the console's files with 503, and the proxy sent it every third.
 

@@ -1,6 +1,6 @@
 # A steward's budget page never loaded while the catalog had no majority
 
-**Found by** the tester of the fixes for stale copies. One of those fixes caused it.
+**Found by** a trial of the fixes for stale copies. One of those fixes caused it.
 
 **Cause.** The page waited for the steward's controls, and the policy and the users [now need that majority](../stale-copies.md).
 

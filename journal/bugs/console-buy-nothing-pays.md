@@ -1,6 +1,6 @@
 # Run paid at a price that said "Buy nothing"
 
-**Found by** the tester of the clients. A charged job lost its rows, and was abandoned while the price offered its answer.
+**Found by** a trial of the clients. A charged job lost its rows, and was abandoned while the price offered its answer.
 
 **Cause.** A job that is finishing counts as answered. When Run then found no answer, it went on to send a new job.
 

@@ -1,6 +1,6 @@
 # A double click cancelled a second job, or listed jobs twice
 
-**Found by** the tester of the console.
+**Found by** a trial of the console.
 
 **Cause.** A cancellation drew the first page of jobs again, so the second click met another job's button. "Older jobs" appended each reply to whatever the list was by then.
 

@@ -1,6 +1,6 @@
 # An edit while Run was cancelling hid the job that it then sent
 
-**Found by** the tester of the console's fixes. The next Run missed that job, and both were charged.
+**Found by** a trial of the console's fixes. The next Run missed that job, and both were charged.
 
 **Cause.** The price was made before the job was sent, and Run trusted it.
 

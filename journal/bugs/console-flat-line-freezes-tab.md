@@ -1,6 +1,6 @@
 # A nearly flat line froze the tab
 
-**Found by** the tester of the console's fixes, with values near 0.9999998. The tab stood still for seconds, and drew nothing.
+**Found by** a trial of the console's fixes, with values near 0.9999998. The tab stood still for seconds, and drew nothing.
 
 **Cause.** uPlot rounds such a value to 1, so its loop over the ticks never advanced.
 

@@ -1,6 +1,6 @@
 # Run charged under a price that said free
 
-**Found by** the tester of the console's fixes. The day had been loaded again since the price was shown.
+**Found by** a trial of the console's fixes. The day had been loaded again since the price was shown.
 
 **Cause.** Run trusted a price of any age, and a job could not say that it must not pay.
 

@@ -1,6 +1,6 @@
 # The console waited for ever on a silent node
 
-**Found by** testers of 0.2.0: "Running…" or "healthy" stayed when the node hung or died, and a lost majority looked like an election. They also saw the budget chart
+**Found by** trials of 0.2.0: "Running…" or "healthy" stayed when the node hung or died, and a lost majority looked like an election. They also saw the budget chart
 point at the next day, a reused answer priced in full, and unreadable charts.
 
 **Cause.** Requests had no time limit.

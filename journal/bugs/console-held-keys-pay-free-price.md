@@ -1,6 +1,6 @@
 # Held keys paid at a price that had said free
 
-**Found by** the tester of the clients. The days were loaded again after a free price. Ctrl+Enter was held for two thirds of a second: the press sent nothing, and its first repeat bought at the new price.
+**Found by** a trial of the clients. The days were loaded again after a free price. Ctrl+Enter was held for two thirds of a second: the press sent nothing, and its first repeat bought at the new price.
 
 **Cause.** Every `keydown` clicked Run.
 

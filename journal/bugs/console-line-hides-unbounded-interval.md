@@ -1,6 +1,6 @@
 # A line had no band where its interval was unbounded
 
-**Found by** the tester of the console's fixes. The noisiest points looked the most exact.
+**Found by** a trial of the console's fixes. The noisiest points looked the most exact.
 
 **Cause.** uPlot takes a null end for a gap.
 

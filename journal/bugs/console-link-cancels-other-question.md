@@ -1,6 +1,6 @@
 # After a link to another node, Run cancelled a job that asked something else
 
-**Found by** the tester of the console's fixes. A COUNT was waiting when its node died, and the next node could not list the jobs. There, Run of a SUM cancelled the COUNT as the same question.
+**Found by** a trial of the console's fixes. A COUNT was waiting when its node died, and the next node could not list the jobs. There, Run of a SUM cancelled the COUNT as the same question.
 
 **Cause.** The fix for [the banner's links](console-banner-link-pays-twice.md) put every open job in them by its bare ID, and a job with no known query is taken to match any.
 

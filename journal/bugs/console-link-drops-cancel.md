@@ -1,6 +1,6 @@
 # Following a link to another node ended a cancellation
 
-**Found by** the tester of the console's fixes. The node died, Cancel said that it kept trying, and the analyst followed the card's link. The job was later charged.
+**Found by** a trial of the console's fixes. The node died, Cancel said that it kept trying, and the analyst followed the card's link. The job was later charged.
 
 **Cause.** The repeated cancellation lived in the page's memory alone.
 

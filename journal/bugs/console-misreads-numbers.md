@@ -1,6 +1,6 @@
 # The console read `0,01` as 1
 
-**Found by** the tester of the console, who typed `0,01` as ρ and was charged 1. `1/100` was read as 1100. The tester of the clients then typed `7,5` into a steward's
+**Found by** a trial of the console, which typed `0,01` as ρ and was charged 1. `1/100` was read as 1100. The trial of the clients then typed `7,5` into a steward's
 "% of the cap", which opened 75% for good, and `0,01` as a limit.
 
 **Cause.** Chromium's `<input type=number>` drops the keys that it doesn't know, so the page never saw them. The tests pasted values, and never typed.

@@ -1,6 +1,6 @@
 # A waiting job behind 200 newer ones was paid for twice
 
-**Found by** the tester of the console's fixes.
+**Found by** a trial of the console's fixes.
 
 **Cause.** The form read one page of the list of jobs, and took it for the whole.
 

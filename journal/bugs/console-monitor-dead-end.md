@@ -1,6 +1,6 @@
 # A monitor's token left the console with an exception and no way out
 
-**Found by** the tester of the clients.
+**Found by** a trial of the clients.
 
 **Cause.** The role was new, and no page named it.
 

@@ -1,6 +1,6 @@
 # The query page needed every shard while the catalog was away
 
-**Found by** the tester of clients and answers. With the catalog and one of two shards down, a job on the other shard's days ran, but a new tab never showed the form.
+**Found by** a trial of clients and answers. With the catalog and one of two shards down, a job on the other shard's days ran, but a new tab never showed the form.
 
 **Cause.** The page waited for the list of datasets, which it uses only for its first draft and its help.
 

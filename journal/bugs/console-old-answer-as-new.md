@@ -1,6 +1,6 @@
 # Run showed an old answer as if it had just been bought
 
-**Found by** the tester of the clients. A waiting job was answered while the tab showed another. The day was loaded again, and the same form then gave the old rows' answer, with no word.
+**Found by** a trial of the clients. A waiting job was answered while the tab showed another. The day was loaded again, and the same form then gave the old rows' answer, with no word.
 
 **Cause.** The tab keeps a job until it has shown its end, and Run silently took up such a job's ID.
 

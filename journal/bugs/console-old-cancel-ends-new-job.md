@@ -1,6 +1,6 @@
 # A tab's unfinished Cancel ends a later job (open)
 
-**Found by** the tester of clients and answers. A job never arrives, and its Cancel cannot be delivered. The analyst asks the same question at another node, and that job waits. When the first node is back, it is cancelled.
+**Found by** a trial of clients and answers. A job never arrives, and its Cancel cannot be delivered. The analyst asks the same question at another node, and that job waits. When the first node is back, it is cancelled.
 
 **Cause.** [Both jobs have one ID](../console-job-ids.md), which is what keeps them from both paying. A cancellation names only the ID.
 

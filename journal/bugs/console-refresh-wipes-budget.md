@@ -1,9 +1,9 @@
 # Refresh replaced the budget with the catalog's error
 
-**Found by** the tester of the console's fixes. Only the catalog had lost its majority.
+**Found by** a trial of the console's fixes. Only the catalog had lost its majority.
 
 **Cause.** A failure to read the policy was shown in the budget's place.
 
 **Fix.** It is shown in place of the steward's controls.
 
-**Test.** The tester's script alone. It has no Go test.
+**Test.** The trial's script alone. It has no Go test.

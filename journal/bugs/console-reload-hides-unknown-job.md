@@ -1,6 +1,6 @@
 # A reload without a majority hid a job whose outcome was unknown
 
-**Found by** the tester of the console's fixes. The page was one line of error, with no ID or link.
+**Found by** a trial of the console's fixes. The page was one line of error, with no ID or link.
 
 **Cause.** Only silence showed the open jobs, and a 503 is a reply.
 

@@ -1,6 +1,6 @@
 # Run sent a lost job again under a price that was no longer free
 
-**Found by** the tester of clients and answers. A free job's request was lost, its day got an append, and the next Run paid ρ = 0.3 under a price that still said free.
+**Found by** a trial of clients and answers. A free job's request was lost, its day got an append, and the next Run paid ρ = 0.3 under a price that still said free.
 
 **Cause.** Run checks a free price once more before it sends. Sending a job again came before that check.
 

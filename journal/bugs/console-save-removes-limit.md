@@ -1,6 +1,6 @@
 # Saving a weight removed a newer limit
 
-**Found by** the tester of the clients. A limit of 0 was set while a steward's page was open. Saving that analyst's weight removed it, and the analyst spent.
+**Found by** a trial of the clients. A limit of 0 was set while a steward's page was open. Saving that analyst's weight removed it, and the analyst spent.
 
 **Cause.** Save sent both fields, from a policy that was read once.
 

@@ -1,6 +1,6 @@
 # A tab that was priced earlier missed a job from another tab
 
-**Found by** the tester of the console's fixes. Two tabs had one question at two costs. Run in each left two jobs waiting, and both were charged.
+**Found by** a trial of the console's fixes. Two tabs had one question at two costs. Run in each left two jobs waiting, and both were charged.
 
 **Cause.** Run went by the list of jobs as it was when the form was last edited.
 

@@ -1,6 +1,6 @@
 # The console sent a job again after the analyst had moved on
 
-**Found by** the tester of the console. A node was killed before Run. The analyst asked at another node, as the page advised, and when the first came back both jobs were
+**Found by** a trial of the console. A node was killed before Run. The analyst asked at another node, as the page advised, and when the first came back both jobs were
 charged. And a Cancel with no majority said "Trying again", while it was the job that was sent again.
 
 **Cause.** The page repeated the `PUT` for as long as it was open, also for a job that was already queued. A cancellation was tried once. Any 4xx, a gateway's too, was taken for the job's end.
@@ -12,4 +12,4 @@ Not sending again is not enough: a copy may lie at a paused node. So the links t
 
 **Cost.** If the network drops just as Run is clicked, the analyst must click again. Who types another node's URL by hand carries no ID there.
 
-**Test.** `TestOutages`. Two of the tester's rows were mended already: a job sent on returning to the page, and a slow job's answer beside the next form. It covers both.
+**Test.** `TestOutages`. Two of the trial's rows were mended already: a job sent on returning to the page, and a slow job's answer beside the next form. It covers both.

@@ -1,6 +1,6 @@
 # The console ticked its cancel box again, and showed the last user's job IDs
 
-**Found by** the tester of the console's fixes, as leads.
+**Found by** a trial of the console's fixes, as leads.
 
 **Cause.** Every new price ticked the box. The banner outlived a sign-out, and was drawn from the tab's work before the node had said whose token it was.
 

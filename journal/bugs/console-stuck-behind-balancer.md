@@ -1,6 +1,6 @@
 # The console never gave a price behind a balancer
 
-**Found by** the tester of the clients. One node of three was cut off, behind the manual's nginx or HAProxy, and Run stayed disabled.
+**Found by** a trial of the clients. One node of three was cut off, behind the manual's nginx or HAProxy, and Run stayed disabled.
 
 **Cause.** A price takes three requests, and all were repeated when one failed. The proxy took three nodes in turn, so the list of waiting jobs always fell on the same one.
 

@@ -1,6 +1,6 @@
 # The console showed 4.9e-27 as 0, and dropped a minus sign
 
-**Found by** the tester of the console. The interval read "0 to 0", and an axis at -0.000005 had no sign.
+**Found by** a trial of the console. The interval read "0 to 0", and an axis at -0.000005 had no sign.
 
 **Cause.** Numbers were cut at 20 places, and the axis had a fixed width.
 

@@ -1,6 +1,6 @@
 # A question asked again at a node whose URL was typed is paid for twice
 
-**Found by** the developer of the console's fixes, by reading. A node falls silent with a job on its way or answered unseen, and the analyst types another node's URL and asks again.
+**Found by** work on the console's fixes, by reading. A node falls silent with a job on its way or answered unseen, and the analyst types another node's URL and asks again.
 
 **Cause.** Only the first node's tab knows the job's ID, and only its links pass it on. From the cluster's list, Run takes just the jobs that still wait.
 

@@ -1,6 +1,6 @@
 # Containers that shared `/dev/shm` deleted each other's marks
 
-**Found by** the tester of disks and upgrades.
+**Found by** a trial of disks and upgrades.
 
 **How it showed.** Three nodes on one host each saw only their own folders. All were stopped and two started, and the shard waited four minutes as after a boot.
 

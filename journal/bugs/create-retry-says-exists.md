@@ -1,6 +1,6 @@
 # `dataset create` said that its own dataset already existed
 
-**Found by** the tester of the clients, by dropping one reply.
+**Found by** a trial of the clients, by dropping one reply.
 
 **Cause.** The retry was a new change.
 

@@ -1,6 +1,6 @@
 # `--csv` wrote a lone NULL as a blank line
 
-**Found by** the tester of the clients. pandas and R each read 2 rows of 3.
+**Found by** a trial of the clients. pandas and R each read 2 rows of 3.
 
 **Cause.** Go's CSV writer never quotes an empty field.
 

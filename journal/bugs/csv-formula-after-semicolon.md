@@ -1,6 +1,6 @@
 # A formula after a semicolon went into a CSV as it was
 
-**Found by** a tester who read the code, as a lead. A spreadsheet that splits lines at semicolons would make a cell of the end of `x;=1+1`.
+**Found by** reading the code, as a lead. A spreadsheet that splits lines at semicolons would make a cell of the end of `x;=1+1`.
 
 **Cause.** Only the start of a value was checked.
 

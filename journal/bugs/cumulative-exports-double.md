@@ -1,6 +1,6 @@
 # An export inside a newer one was loaded twice
 
-**Found by** the tester of the clients, before 0.3.0 was released. Two month-to-date exports in a folder doubled ten days, if the smaller
+**Found by** a trial of the clients, before 0.3.0 was released. Two month-to-date exports in a folder doubled ten days, if the smaller
 one's name came first.
 
 **Cause.** A repeat was counted only against the later part.

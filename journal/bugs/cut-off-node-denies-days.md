@@ -1,6 +1,6 @@
 # A cut-off node denied days and analysts
 
-**Found by** the tester of the clients. `quote` and `dataset unlock` said that a loaded day was not, `budget` and `usage` were empty with exit 0, and a new analyst was "not an analyst".
+**Found by** a trial of the clients. `quote` and `dataset unlock` said that a loaded day was not, `budget` and `usage` were empty with exit 0, and a new analyst was "not an analyst".
 
 **Cause.** Each went by the node's own copy of the catalog.
 

@@ -1,6 +1,6 @@
 # One flipped bit in the catalog's mark kept a node out for good
 
-**Found by** the tester of the operator's tools. The node stayed at "still catching up on the catalog", also with an empty `data_dir`.
+**Found by** a trial of the operator's tools. The node stayed at "still catching up on the catalog", also with an empty `data_dir`.
 
 **Cause.** It believed any eight bytes, and waited for that version.
 

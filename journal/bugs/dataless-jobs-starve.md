@@ -1,6 +1,6 @@
 # Jobs whose data was out of reach kept a job that fitted waiting
 
-**Found by:** the tester of the core.
+**Found by:** a trial of the core.
 
 **How it showed:** With the holders of some old days down, twenty wide jobs took turns at being granted and finding no data, and a job on the newest
 week waited for over five minutes.

@@ -1,6 +1,6 @@
 # A list of datasets left out one that was confirmed
 
-**Found by** the tester of the fixes for stale copies. A node with its shard's majority, and not the catalog's, listed the datasets without the newest.
+**Found by** a trial of the fixes for stale copies. A node with its shard's majority, and not the catalog's, listed the datasets without the newest.
 
 **Cause.** [The shards vouch](../stale-copies.md) for that list, and a dataset's creation did not wait for any of them.
 

@@ -1,6 +1,6 @@
 # `--date-format` also changed how the patient file was read
 
-**Found by** the tester of loading, once and with no script. With the schema's format month first and the flag day first, birth dates had
+**Found by** a trial of loading, once and with no script. With the schema's format month first and the flag day first, birth dates had
 day and month exchanged.
 
 **Cause.** The flag replaced the schema's format in both files, though the manual says that it is for the one file.

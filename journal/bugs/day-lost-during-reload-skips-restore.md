@@ -1,6 +1,6 @@
 # A day that was lost during its reload lost its record
 
-**Found by** the tester of loads. A reload had read who was kept on its days, and every copy of them was lost before its upload came. It exited 0 with no `--restore`, and 100 patients were later kept on six days where three were allowed.
+**Found by** a trial of loads. A reload had read who was kept on its days, and every copy of them was lost before its upload came. It exited 0 with no `--restore`, and 100 patients were later kept on six days where three were allowed.
 
 **Cause.** Only the loader asked whether a day was lost. The node took any replacement of a lost day, and had no record to carry over.
 

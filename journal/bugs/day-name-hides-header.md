@@ -1,6 +1,6 @@
 # A header with the day's SQL name was read as the day
 
-Found by the tester of loading. With `day: {column: visit_date, source: discharged}`, `days_between: [visit_date, discharged]` gave stays of 0.
+Found by a trial of loading. With `day: {column: visit_date, source: discharged}`, `days_between: [visit_date, discharged]` gave stays of 0.
 
 **Cause.** The plan took the SQL name for the day before it had seen the header.
 
@@ -8,4 +8,4 @@ Found by the tester of loading. With `day: {column: visit_date, source: discharg
 
 **Cost.** Where the day stands in, its column is parsed twice.
 
-At first a partition such as `visit_date=2026-12-01` also beat the row's day, which two testers saw. Only a header does now.
+At first a partition such as `visit_date=2026-12-01` also beat the row's day, which two trials saw. Only a header does now.

@@ -1,6 +1,6 @@
 # One silent connection between two nodes was never replaced
 
-Found by the tester of leads in the core. A proxy stopped carrying the connection for large calls. Loads and large scans hung for good, and the peer counted as up.
+Found by a trial of leads in the core. A proxy stopped carrying the connection for large calls. Loads and large scans hung for good, and the peer counted as up.
 
 **Cause.** Bytes on any lane were a sign of life for all three, and pings took only the quickest.
 

@@ -1,7 +1,7 @@
 # A node went on storing answers in a file that was deleted or replaced
 
-**Found by** the tester of the record. The newest file of answers was deleted under a running node. It noticed, reported health, and confirmed new copies that it could never read, so one later fault lost a paid answer.
-The tester of the last mends showed the same for a file that is replaced by a copy. While mending it I saw a node stay healthy with its whole folder of answers deleted.
+**Found by** a trial of the record. The newest file of answers was deleted under a running node. It noticed, reported health, and confirmed new copies that it could never read, so one later fault lost a paid answer.
+The trial of the last mends showed the same for a file that is replaced by a copy. While mending it I saw a node stay healthy with its whole folder of answers deleted.
 
 **Cause.** The writer keeps the file open, while readers open it by name. Repair wrote the fetched copies into the same file.
 
@@ -15,4 +15,4 @@ And nothing is written while `folder.N` is not in place, since every name in ano
 
 **Cost.** Three `stat` calls for each sync, which [does not show](../cost-of-fixes.md). A node whose folder is away refuses answers until it is back. If its index then misses a table, the store opens again on what is there, as it always did.
 
-**Tests.** `internal/store/answerstore/displaced_test.go`. The testers' scripts for a deleted, a replaced and a returned file pass on a cluster.
+**Tests.** `internal/store/answerstore/displaced_test.go`. The trials' scripts for a deleted, a replaced and a returned file pass on a cluster.

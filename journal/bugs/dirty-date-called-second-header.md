@@ -1,6 +1,6 @@
 # A word for a date was called a second header
 
-Found by the tester of loading. `K3X9AB2Q,unknown` stopped a load, and no flag let it in.
+Found by a trial of loading. `K3X9AB2Q,unknown` stopped a load, and no flag let it in.
 
 **Cause.** Any row without two adjacent digits in its ID or date was a header.
 

@@ -1,6 +1,6 @@
 # Five faults of disks that no test met
 
-**Found by** a tester of 0.2.0, the last two by reading. All were [mended earlier in this release](../full-disks.md#four-faults-that-no-test-met).
+**Found by** a trial of 0.2.0, the last two by reading. All were [mended earlier in this release](../full-disks.md#four-faults-that-no-test-met).
 
 | Showed as | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The manual's example of a cap was refused
 
-**Found by** the tester of the engine's fixes. `SUM(LEAST(cost * stay, 1000))` got `query_too_complex` on the demo's schema. I had written the example without trying it there.
+**Found by** a trial of the engine's fixes. `SUM(LEAST(cost * stay, 1000))` got `query_too_complex` on the demo's schema. I had written the example without trying it there.
 
 **Cause.** The planner split on the cap first and on the stay second, so each stay's measures carried a filter with every stay in it.
 

@@ -1,6 +1,6 @@
 # Under DPF-N a change of leader lost the last arrivals
 
-**Found by:** The tester of leads in the core.
+**Found by:** A trial of leads in the core.
 
 **How it showed:** Five jobs of 1/N were queued, the leader was stopped, and they waited until somebody else's job arrived.
 

@@ -1,6 +1,6 @@
 # Under dpf-n a waiting job was told a time
 
-**Found by** the tester of the core. It was told that unlocking makes room for it in about 60 minutes, though time unlocks nothing under that policy.
+**Found by** a trial of the core. It was told that unlocking makes room for it in about 60 minutes, though time unlocks nothing under that policy.
 
 **Cause.** The last arrival's 1/N was read as an hour's pace.
 

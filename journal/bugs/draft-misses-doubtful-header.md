@@ -4,4 +4,4 @@ Found by the last retester of loading. `dataset draft` refused plain files, and 
 
 **Cause.** [A fix](draft-protects-visit-number.md) made one function say "none" for "several". Three other callers used it to ask whether any name fits.
 
-**Fix.** Those ask that, as before. **Test.** `TestAHeaderIsKnownThoughSeveralOfItsNamesFit`, and the tester's script. It cost nothing.
+**Fix.** Those ask that, as before. **Test.** `TestAHeaderIsKnownThoughSeveralOfItsNamesFit`, and the trial's script. It cost nothing.

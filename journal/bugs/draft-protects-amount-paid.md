@@ -6,4 +6,4 @@ Found by the last retester of loading. With `patient_uuid` and `amount_paid_by_p
 
 **Fix.** The pattern is as wide as before, and the draft asks when several names match. So it never names a column that it did not name before.
 
-**Test.** `TestADraftAsksWhereTheHeaderLeavesADoubt`, and the tester's script. **Cost.** It now also asks beside `PAT_ENC_CSN_ID,PAT_ID`.
+**Test.** `TestADraftAsksWhereTheHeaderLeavesADoubt`, and the trial's script. **Cost.** It now also asks beside `PAT_ENC_CSN_ID,PAT_ID`.

@@ -1,6 +1,6 @@
 # `dataset draft` took a record for the header
 
-**Found by** the tester of the clients, before 0.3.0 was released. A row with no date and the note "patient left" put a name and a diagnosis
+**Found by** a trial of the clients, before 0.3.0 was released. A row with no date and the note "patient left" put a name and a diagnosis
 into the draft of a public schema.
 
 **Cause.** The last row that could be a header won, since titles come first.

@@ -1,6 +1,6 @@
 # Draining nodes stored no new answer
 
-**Found by** the tester of leads in the tools, with [the missing alert](unstored-answer-no-alert.md).
+**Found by** a trial of leads in the tools, with [the missing alert](unstored-answer-no-alert.md).
 
 **How it showed.** All three nodes were being replaced, and no replacement ran yet. A job was charged and answered, and no node had a copy of the answer. The job stayed unfinished and kept its seed.
 

@@ -1,6 +1,6 @@
 # A dry run among the replies failed an honest audit
 
-**Found by:** the tester of the operator's tools.
+**Found by:** a trial of the operator's tools.
 
 **How it showed:** Both verifiers said REJECTED, for an answer without a receipt.
 

@@ -1,6 +1,6 @@
 # Sixteen dry runs ran a node out of memory
 
-**Found by** the tester of leads in the tools.
+**Found by** a trial of leads in the tools.
 
 **Cause.** A dry run reserved by its result's size, and built the same tables as a job.
 

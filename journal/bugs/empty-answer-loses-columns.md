@@ -1,6 +1,6 @@
 # An answer with no rows lost its `_low` and `_high` columns
 
-**Found by** the tester of the clients. When no group passed `HAVING`, the manual's own script raised `KeyError` after paying.
+**Found by** a trial of the clients. When no group passed `HAVING`, the manual's own script raised `KeyError` after paying.
 
 **Cause.** The clients told a noisy column by its rows' intervals, and the reply had nothing else that said so.
 

@@ -1,6 +1,6 @@
 # A sum was 25,000 times as wide as its `error`
 
-**Found by** the tester of answers and clients. The mean of the same column stood in `ORDER BY` or `HAVING`.
+**Found by** a trial of answers and clients. The mean of the same column stood in `ORDER BY` or `HAVING`.
 
 **Cause.** Such a sum is derived from the mean's count and centred sum, and each of those got the error in its own units. Only selected means were refused.
 

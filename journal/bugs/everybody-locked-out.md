@@ -1,6 +1,6 @@
 # A cluster could lock everybody out for good
 
-**Found by** the testers of the operator's tools, in an earlier round. With `admin` revoked and the other operator's token expired, nobody could issue a token. A renewal from a clock that was ahead shut out every client.
+**Found by** the trials of the operator's tools, in an earlier round. With `admin` revoked and the other operator's token expired, nobody could issue a token. A renewal from a clock that was ahead shut out every client.
 
 **Cause.** An operator whose token would expire counted as one who remained, and nodes served a certificate that was not yet valid.
 

@@ -1,6 +1,6 @@
 # An ended certificate got a remedy that could not help
 
-**Found by** the tester of leads in the tools. Every command said to set `RATION_CA`.
+**Found by** a trial of leads in the tools. Every command said to set `RATION_CA`.
 
 **Cause.** One remedy served for every certificate that failed.
 

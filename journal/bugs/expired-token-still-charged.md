@@ -1,6 +1,6 @@
 # A new job was charged after its token had expired
 
-**Found by** the tester of the core. A `PUT` sent its headers while its token lasted and its body six seconds after. It got 401, and 0.9 of a cap was spent.
+**Found by** a trial of the core. A `PUT` sent its headers while its token lasted and its body six seconds after. It got 401, and 0.9 of a cap was spent.
 
 **Cause.** The [earlier fix](expired-token-spends.md) asked about expiry only for a job that had waited in the ledger. A job can also wait at its node, for up to ten minutes.
 

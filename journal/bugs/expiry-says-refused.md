@@ -1,6 +1,6 @@
 # A token that expired under a waiting job made it look refused
 
-**Found by** the tester of the clients. The job stayed queued and was charged, while Python raised `RefusedError` and the command printed
+**Found by** a trial of the clients. The job stayed queued and was charged, while Python raised `RefusedError` and the command printed
 `refused` with no ID.
 
 **Cause.** The 401 to a later poll was taken for the job's verdict. A node also put that 401, with the state `refused`, in place of an

@@ -1,6 +1,6 @@
 # One row dated 2062 opened every day's budget early
 
-Found by the tester of leads in the core. A day's age is counted from the newest loaded day, and a load can't be taken back.
+Found by a trial of leads in the core. A day's age is counted from the newest loaded day, and a load can't be taken back.
 
 **Cause.** A day after today only needed a row.
 

@@ -1,6 +1,6 @@
 # The fault test excused more than the promises do
 
-**Found by** the reader of the journal and the documents. Outside testers also found bugs under faults that the test never made.
+**Found by** the reader of the journal and the documents. Outside trials also found bugs under faults that the test never made.
 
 | It excused, or missed | Now |
 |---|---|

@@ -1,6 +1,6 @@
 # A frequent feed kept a backfill from ever finishing
 
-Found by the tester of the clients. Under `days_per_year` any commit spoils every load in progress, so a backfill beside a faster feed retried in silence for hours, and left blocks at each try.
+Found by a trial of the clients. Under `days_per_year` any commit spoils every load in progress, so a backfill beside a faster feed retried in silence for hours, and left blocks at each try.
 
 **A first fix fell short.** A spoilt try now ends at its next step, and [its blocks go at once](colliding-appends-fill-the-disks.md). The load stops when 100 others have finished first, and says to pause
 them. `TestALoadThatKeepsLosingSaysToPauseTheOthers` shows it.

@@ -1,6 +1,6 @@
 # IDs in Parquet's bytes of a fixed length became other patients
 
-**Found by** the tester of the clients, before 0.3.0 was released. `00000017` in such a column was hashed as `3030303030303137`, so 100
+**Found by** a trial of the clients, before 0.3.0 was released. `00000017` in such a column was hashed as `3030303030303137`, so 100
 patients from CSV counted 200.
 
 **Cause.** Every such column was spelled in hexadecimal, which is right for binary IDs.

@@ -1,6 +1,6 @@
 # Floats' errors got into numerics
 
-**Found by** the tester of answers. `ROUND((23::float / 40)::numeric, 2)` was 0.57, and `FLOOR(POWER(25, 1.5))` 124.
+**Found by** a trial of answers. `ROUND((23::float / 40)::numeric, 2)` was 0.57, and `FLOOR(POWER(25, 1.5))` 124.
 
 **Cause.** The cast only changed the type, where PostgreSQL keeps 15 digits. Numeric powers, roots and logarithms were floats.
 

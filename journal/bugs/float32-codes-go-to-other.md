@@ -1,6 +1,6 @@
 # Codes in a column of 32-bit floats went to `other`
 
-**Found by** the tester of the fixes to loads. SNOMED codes in Parquet's `FLOAT` loaded with exit 0, and two of three counted 0. So did `1.551e+12` and `1,551,000,119,108` in CSV.
+**Found by** a trial of the fixes to loads. SNOMED codes in Parquet's `FLOAT` loaded with exit 0, and two of three counted 0. So did `1.551e+12` and `1,551,000,119,108` in CSV.
 
 **Cause.** [The check for codes that went through a number](mapped-and-long-codes-go-to-other.md) assumed a double or a spreadsheet, and took R's short form for exact.
 

@@ -1,6 +1,6 @@
 # Folding case and zeros merged different people
 
-**Found by** the tester of the clients, in [the fix for split patients](id-spellings-split-patient.md). `17.01` and `17.1` became one
+**Found by** a trial of the clients, in [the fix for split patients](id-spellings-split-patient.md). `17.01` and `17.1` became one
 patient, and so did IDs in base 62 that differed only in case and came on different nights.
 
 **Cause.** Zeros were cut after a point too. Twins in case were looked for only within one file.

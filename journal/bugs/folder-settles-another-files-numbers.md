@@ -1,6 +1,6 @@
 # One file's decimal point settled another's numbers
 
-**Found by** the tester of loading. `1.250` in one site's file stopped the load alone, but read as 1 beside another site's `1250.00`.
+**Found by** a trial of loading. `1.250` in one site's file stopped the load alone, but read as 1 beside another site's `1250.00`.
 
 **Cause.** The evidence on decimal marks was pooled over the folder.
 

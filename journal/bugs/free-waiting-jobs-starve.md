@@ -1,6 +1,6 @@
 # Waiting jobs that had become free kept a paying one out
 
-**Found by:** the tester of the core.
+**Found by:** a trial of the core.
 
 **How it showed:** 200 jobs waited with one question. Once one had paid, the rest left the queue one a pass, and a job that fitted waited for over
 five minutes behind them.

@@ -1,6 +1,6 @@
 # One frozen shard ended all exports, removals and revocations
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** Exports of datasets with no day on that shard failed, and so did revocations.
 

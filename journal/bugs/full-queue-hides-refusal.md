@@ -1,6 +1,6 @@
 # A full queue hid a final refusal
 
-**Found by** the tester of the last fixes. While an analyst's queue was full, a job that can never fit got 429 in place of 422, and one that would wait under a used ID got 429 in place of 409.
+**Found by** a trial of the last fixes. While an analyst's queue was full, a job that can never fit got 429 in place of 422, and one that would wait under a used ID got 429 in place of 409.
 
 **Cause.** The home said that the queue was full if anything stood in the job's way, before it asked whether that was final, or whether the ID was taken.
 

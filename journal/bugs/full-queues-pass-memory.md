@@ -1,6 +1,6 @@
 # Many analysts' full queues took a leader past its memory
 
-**Found by** the tester of the core. With `memory_mib: 256`, fifteen analysts' full queues took the leader to 331 MiB, and nothing refused the next.
+**Found by** a trial of the core. With `memory_mib: 256`, fifteen analysts' full queues took the leader to 331 MiB, and nothing refused the next.
 
 **Cause.** Waiting jobs were limited for each analyst only.
 

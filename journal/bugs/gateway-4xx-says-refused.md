@@ -1,6 +1,6 @@
 # A gateway's own 404 was reported as a job's refusal
 
-**Found by** the tester of the clients. A proxy restarted after it had passed a job on, and answered the retry itself. Each client said that
+**Found by** a trial of the clients. A proxy restarted after it had passed a job on, and answered the retry itself. Each client said that
 the charged job was refused.
 
 **Cause.** They saw that the body was not a node's, and went by the status all the same. Go also took any JSON object with 200 for a job.

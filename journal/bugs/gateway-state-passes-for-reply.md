@@ -1,6 +1,6 @@
 # A gateway's own `200 {"state":"ok"}` passed for a node's reply
 
-**Found by** the developer of the clients' fixes, as a lead.
+**Found by** work on the clients' fixes, as a lead.
 
 **Cause.** Any object with a `state` counted as a job. In Go and the command, any object at all counted as a quote, a list or a change that was made.
 

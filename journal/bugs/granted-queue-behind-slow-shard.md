@@ -1,6 +1,6 @@
 # Granted jobs behind a slow shard kept others waiting
 
-Found by the tester of the record. With 64,000 wide jobs unlocked while one shard's syncs took 0.8 s, another analyst's job on the sound shard waited over five minutes.
+Found by a trial of the record. With 64,000 wide jobs unlocked while one shard's syncs took 0.8 s, another analyst's job on the sound shard waited over five minutes.
 
 **Cause.** A home started granted jobs in one order for all analysts and datasets. Those that awaited the slow shard filled the 128 places, and then one started in a turn.
 
@@ -9,6 +9,6 @@ that fit in any order, so this changes no outcome of that pass. With one shard t
 
 Putting the newest grant first was considered and dropped: the next 16,384 jobs of a long queue would have gone ahead again.
 
-**Test.** `TestGrantedJobsThatAwaitASlowShardKeepNoOtherBehindThem`. On six nodes the tester's script still had no answer after 60 s before the fix, and had one within a second in three runs after it.
+**Test.** `TestGrantedJobsThatAwaitASlowShardKeepNoOtherBehindThem`. On six nodes the trial's script still had no answer after 60 s before the fix, and had one within a second in three runs after it.
 
 **Cost.** See [the timings](../cost-of-fixes.md).

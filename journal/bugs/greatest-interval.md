@@ -1,6 +1,6 @@
 # The interval of GREATEST covered 88%
 
-**Found by** the tester of answers, on the busiest of five equal weekdays.
+**Found by** a trial of answers, on the busiest of five equal weekdays.
 
 **Cause.** An expression got its range over each aggregate's own 95% interval. In arithmetic the errors partly cancel, but a choice or a step fails if any one interval does.
 

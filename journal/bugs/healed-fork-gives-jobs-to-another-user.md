@@ -1,6 +1,6 @@
 # After a fork healed, a new user owned a lost user's jobs
 
-**Found by** the tester of the operator's tools. She listed his SQL, read his answers, and got receipts in her own name.
+**Found by** a trial of the operator's tools. A new user listed a lost user's SQL, read his answers, and got receipts in her own name.
 
 **Cause.** A user's number is their place in the catalog, and the lost history's numbers were given out again.
 

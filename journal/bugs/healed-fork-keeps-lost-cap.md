@@ -1,6 +1,6 @@
 # After a fork healed, a new dataset had a lost one's cap
 
-**Found by** the tester of the operator's tools. It sold 45 under a cap of 1. In a variant, a surviving load never reached the shard.
+**Found by** a trial of the operator's tools. It sold 45 under a cap of 1. In a variant, a surviving load never reached the shard.
 
 **Cause.** A shard follows the catalog by version, and knows a dataset by number. One that was not rolled back kept the lost history, and the catalog gave its numbers out again.
 

@@ -1,6 +1,6 @@
 # A healing catalog let a revoked operator back in
 
-**Found by** the tester of the fixes to disks and membership. A successor was added and `admin` revoked, and both changes were lost. Status said that the revocations were repeated, and the old token had every role.
+**Found by** a trial of the fixes to disks and membership. A successor was added and `admin` revoked, and both changes were lost. Status said that the revocations were repeated, and the old token had every role.
 
 **Cause.** Every refusal of the repeat was taken for a user who was lost too, also the one that keeps the last operator.
 

@@ -1,6 +1,6 @@
 # After a fork healed, a job was given the answer of a lost load
 
-**Found by** the tester of the operator's tools, after [the shards had learnt to leave a lost history](healed-fork-keeps-lost-cap.md). Both histories had loaded
+**Found by** a trial of the operator's tools, after [the shards had learnt to leave a lost history](healed-fork-keeps-lost-cap.md). Both histories had loaded
 one day under one version, and a count of 500 rows was reused as 100.
 
 **Cause.** A question for reuse names its data by version alone.

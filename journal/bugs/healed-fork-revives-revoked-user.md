@@ -1,6 +1,6 @@
 # A healing catalog let a revoked user back in
 
-**Found by** the tester of the operator's tools. A lost `token --replace` was repeated over a later `revoke`.
+**Found by** a trial of the operator's tools. A lost `token --replace` was repeated over a later `revoke`.
 
 **Cause.** Every lost revocation was committed again, with its new token.
 

@@ -1,6 +1,6 @@
 # Status said healthy while a node lacked its blocks
 
-**Found by** a tester, as a lead: just after a cut healed, a node had none of 300 blocks.
+**Found by** a trial, as a lead: just after a cut healed, a node had none of 300 blocks.
 
 **Cause.** There were two. A node's count of missing blocks was believed if it was as new as the last change of nodes, and not the last load. That
 was mended earlier in this release. And the node that gathered the status judged by its own catalog, which lacked the load if it was the one

@@ -1,6 +1,6 @@
 # With one node dead and one paused, a job hung for a minute
 
-**Found by** the tester of the clients. Of 25 commands, up to 14 took 60 seconds and up to 8 failed, while three nodes were well.
+**Found by** a trial of the clients. Of 25 commands, up to 14 took 60 seconds and up to 8 failed, while three nodes were well.
 
 **Cause.** The Go client asked one second node once, and a new client always chose the first URL.
 

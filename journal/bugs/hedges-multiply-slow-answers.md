@@ -1,6 +1,6 @@
 # A long answer on a slow line was fetched from one node after another
 
-**Found by** the tester of the clients, in [the fix for hedging](hedge-goes-to-dead-node.md). A download of 10 seconds took 47, with
+**Found by** a trial of the clients, in [the fix for hedging](hedge-goes-to-dead-node.md). A download of 10 seconds took 47, with
 five URLs.
 
 **Cause.** A node counted as silent until its whole reply was read. That had always cost one more copy, and hedging now went on to further

@@ -1,6 +1,6 @@
 # A prefix from A to F hid an ID's padding
 
-Found by the tester of the fixes to loading. In a dataset of 0.2.0, `E00000001234` and `E1234` loaded as two patients.
+Found by a trial of the fixes to loading. In a dataset of 0.2.0, `E00000001234` and `E1234` loaded as two patients.
 
 **Cause.** Each ID was taken for a hash, whose zeros come by chance, if it had 12 hexadecimal characters or 32 bytes.
 

@@ -1,6 +1,6 @@
 # A hold outlasts 30 seconds while its job's home has no majority
 
-**Found by** the design of [the commit protocol](../commit-protocol.md), and shown on real processes by a tester's checker of histories.
+**Found by** the design of [the commit protocol](../commit-protocol.md), and shown on real processes by a trial's checker of histories.
 
 **How it shows.** A job's home loses its majority after another shard has logged the hold. That shard is sound, and the budget stays held until the home is back.
 

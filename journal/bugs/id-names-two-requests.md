@@ -1,6 +1,6 @@
 # One ID could name two charged requests
 
-**Found by** [the simulation](../simulation.md), and shown on real processes by a tester's checker of histories. The second and third rows were found by reading.
+**Found by** [the simulation](../simulation.md), and shown on real processes by a trial's checker of histories. The second and third rows were found by reading.
 
 **Cause.** Only the analyst's index and the job's home knew an ID. A job may depend on no shard but its own, so without the index its home merely looked at the shards in reach.
 

@@ -1,12 +1,12 @@
 # More spellings split a patient
 
-**Found by** the tester of the clients, before 0.3.0 was released. `Patient/ab…` and `Patient/AB…`, `00000017` and `MRN00017`, and
+**Found by** a trial of the clients, before 0.3.0 was released. `Patient/ab…` and `Patient/AB…`, `00000017` and `MRN00017`, and
 `H1-00017` and `H1-17` each loaded as two patients.
 
 **Cause.** Case was folded only if the whole ID had one case. IDs of one length agreed if one had no letter, a rule that was meant for
 hexadecimal. Zeros were cut only from digits that end an ID.
 
-**A first fix fell short.** It folded case word by word, and took padding anywhere in IDs of two lengths for two forms. The tester then
+**A first fix fell short.** It folded case word by word, and took padding anywhere in IDs of two lengths for two forms. The trial then
 split `McCoy17` from `Mccoy17` and `00000017` from `E0000017`, and showed that `east-UUID` beside `north-UUID` was now refused.
 
 **Fix.** Unless a dataset's IDs are exact, all case is folded. Two IDs of mixed case that meet in one file stop the load, as they may be in

@@ -1,6 +1,6 @@
 # A misspelt value after `ILIKE` read 0 with no note
 
-**Found by** the tester of answers and clients. So did one beside `LOWER` or `COALESCE`.
+**Found by** a trial of answers and clients. So did one beside `LOWER` or `COALESCE`.
 
 **Cause.** Only tests of the bare column were looked at.
 

@@ -1,6 +1,6 @@
 # Going from immediate to paced took all earlier jobs for one hour's
 
-**Found by:** the tester of leads in the core.
+**Found by:** a trial of leads in the core.
 
 **How it showed:** After 30 quiet days under `immediate`, a paced dataset opened only an equal share, and a newcomer's job waited for days.
 

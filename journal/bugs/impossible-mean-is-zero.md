@@ -1,6 +1,6 @@
 # The mean of values that no row can have was 0
 
-**Found by** the tester of the clients. With ages from 18 to 90, `AVG(age) WHERE age > 90` read 0, "0 to 0", in a quarter of the groups.
+**Found by** a trial of the clients. With ages from 18 to 90, `AVG(age) WHERE age > 90` read 0, "0 to 0", in a quarter of the groups.
 
 **Cause.** An empty range was taken as 0 to 0, and a percentile's as the column's first value. Noise then made some counts positive.
 

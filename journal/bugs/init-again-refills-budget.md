@@ -1,6 +1,6 @@
 # A second init sold spent days again
 
-**Found by** the tester of the operator's tools. After `init --shards 3` for the same machines, the nodes took the old data, founded two blank shards beside the old one, and 83 of 111 spent days were sold again with status healthy.
+**Found by** a trial of the operator's tools. After `init --shards 3` for the same machines, the nodes took the old data, founded two blank shards beside the old one, and 83 of 111 spent days were sold again with status healthy.
 
 **Cause.** Nothing in `data_dir` named its cluster.
 

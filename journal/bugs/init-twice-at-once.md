@@ -1,6 +1,6 @@
 # Two runs of init at once mixed two clusters' keys
 
-**Found by** the tester of the operator's tools. Both could exit with 0, or the folder had files of each.
+**Found by** a trial of the operator's tools. Both could exit with 0, or the folder had files of each.
 
 **Cause.** The command looked for `config`, and wrote it later.
 

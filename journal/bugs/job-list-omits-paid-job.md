@@ -1,6 +1,6 @@
 # The list of jobs can leave out a paid one (open)
 
-**Found by** a tester of the core. A job ran while its analyst's index was away. The index came back while the job's home was away, and `ration jobs` said "You have no jobs." With the home up, the gap lasted 0.02 s.
+**Found by** a trial of the core. A job ran while its analyst's index was away. The index came back while the job's home was away, and `ration jobs` said "You have no jobs." With the home up, the gap lasted 0.02 s.
 
 **Cause.** `List` takes the index's page as whole. A job that went ahead without its index reaches it only from its home.
 

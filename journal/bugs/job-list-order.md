@@ -1,6 +1,6 @@
 # Jobs that an index missed were listed by their IDs
 
-**Found by:** The tester of the ledger and scheduler.
+**Found by:** A trial of the ledger and scheduler.
 
 **How it showed:** Six jobs sent while their analyst's index was away were listed in the reverse order of their IDs.
 

@@ -1,6 +1,6 @@
 # `ration jobs export` left answers out
 
-**Found by:** the tester of the operator's tools.
+**Found by:** a trial of the operator's tools.
 
 **How it showed:** While a shard had no majority it left that shard's answers out with exit 0, and one lost answer ended it for good.
 

@@ -1,6 +1,6 @@
 # Paid jobs were listed as charged 0, in 1970
 
-**Found by** the tester of the clients, while one shard had no majority.
+**Found by** a trial of the clients, while one shard had no majority.
 
 **Cause.** A job that could not be read was written with the zero of every field.
 

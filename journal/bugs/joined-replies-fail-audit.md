@@ -1,6 +1,6 @@
 # Raw replies that were joined failed an honest audit
 
-**Found by:** the tester of leads in the tools.
+**Found by:** a trial of leads in the tools.
 
 **How it showed:** Two replies that were saved by `curl` and joined by `cat` were one malformed line.
 

@@ -1,6 +1,6 @@
 # The cache of plans counted a plan of 5 MB as under 32 KiB
 
-**Found by** the tester of the engine's fixes. 1,476 free quotes took a node past 4 GiB, for good.
+**Found by** a trial of the engine's fixes. 1,476 free quotes took a node past 4 GiB, for good.
 
 **Cause.** A scan's key pointed into a larger value, which kept a table of up to 5,000 values alive. A term for each had kept such plans out of the cache, until
 [narrowing](where-does-not-narrow.md) took most of the terms away. So that fix caused this.

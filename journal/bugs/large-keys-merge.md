@@ -1,6 +1,6 @@
 # Two keys of 16 digits looked alike
 
-**Found by** the tester of the clients. 9999999990000000 and 9999999990000001 both read as the first.
+**Found by** a trial of the clients. 9999999990000000 and 9999999990000001 both read as the first.
 
 **Cause.** Numbers are written through a float. A cast to text did the same, and so really merged such groups.
 

@@ -1,6 +1,6 @@
 # An ID that named an answered job was said to have been cancelled unused
 
-**Found by:** the tester of the core.
+**Found by:** a trial of the core.
 
 **How it showed:** After a `DELETE` had lost the race with its job, another request under that ID got 410 and "nothing was charged", in place of 409.
 

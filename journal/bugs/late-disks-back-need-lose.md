@@ -1,6 +1,6 @@
 # Nodes that went back to their disks by themselves can need `--lose`
 
-**Found by** the tester of the operator's tools. Three disks of six were late under load, two of them the catalog's. They were mounted, and the cluster turned healthy.
+**Found by** a trial of the operator's tools. Three disks of six were late under load, two of them the catalog's. They were mounted, and the cluster turned healthy.
 A removal was then refused, since the mount points might have the only copies of some answers. None was lost.
 
 **Cause,** by reading. The mount points were offered answers while the catalog was frozen, and are listed the moment that it is back. A node has the cluster settle before it leaves only if its own copy of

@@ -1,6 +1,6 @@
 # The status called answers lost that were on late disks
 
-**Found by** the tester of disks and upgrades. Five nodes of nine started before their disks, and an analyst retried a job meanwhile. After the mounts all 45 retries got their bytes, and the status still said that answers had lost every copy.
+**Found by** a trial of disks and upgrades. Five nodes of nine started before their disks, and an analyst retried a job meanwhile. After the mounts all 45 retries got their bytes, and the status still said that answers had lost every copy.
 
 **Cause.** A read that every node denies is reported to the catalog, where it stays until a steward acknowledges it. A node cannot tell a late disk from a lost one.
 

@@ -1,6 +1,6 @@
 # A plain HTTP change that arrives late undoes a newer one
 
-**Found by** the tester of the clients, as part of [a wider bug](late-policy-undoes-newer.md).
+**Found by** a trial of the clients, as part of [a wider bug](late-policy-undoes-newer.md).
 
 **How it shows.** A request for a limit of 5 names no `change` and `seen`. A proxy delivers it after a limit of 0 was confirmed, and the limit is 5 again.
 

@@ -5,4 +5,4 @@
 **Cause.** They looked blank: 0.2.0 wrote no `joined.ID`, a read-only folder takes none, and the mark file on the mount point was empty.
 
 **Fix.** [A node that has joined begins no second mark file](../late-marks.md), which also gives the tests, the cost and the tries that failed.
-The tester's script, with real mounts, showed the bug before and passes now.
+The trial's script, with real mounts, showed the bug before and passes now.

@@ -1,6 +1,6 @@
 # After a rollback, mounting a late disk froze every group
 
-**Found by** the tester of the fixes to disks and rollbacks.
+**Found by** a trial of the fixes to disks and rollbacks.
 
 **How it showed.** A machine is restored unnoticed. The node that knows better starts before its disk is mounted, and the cluster heals. When the disk was mounted, the catalog and the shards were called frozen.
 

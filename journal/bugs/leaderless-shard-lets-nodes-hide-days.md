@@ -1,6 +1,6 @@
 # Nodes went back to their late disks together, and hid every copy of some days
 
-**Found by** the tester of the fixes to disks and membership. Eight nodes had healed onto their mount points, and one shard had no leader. When their disks came they all left within seconds, and 50 to 200 days were called lost.
+**Found by** a trial of the fixes to disks and membership. Eight nodes had healed onto their mount points, and one shard had no leader. When their disks came they all left within seconds, and 50 to 200 days were called lost.
 
 **Cause.** The fixes for [a pending node](pending-node-keeps-disks-hidden.md) and [a full folder](full-mount-point-never-left.md) skipped the wait for copies: if any group had no leader, or the node's own folder failed. Only voters of one group heeded each other's word that they were leaving. By reading, a node whose replicas had stopped also took itself to have no vote.
 

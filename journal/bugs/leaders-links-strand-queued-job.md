@@ -1,6 +1,6 @@
 # A queued job stayed queued while only its home's leader was cut off from its day
 
-**Found by** the tester of the core, after [the wait for an absent day](job-waits-for-absent-day.md) came in.
+**Found by** a trial of the core, after [the wait for an absent day](job-waits-for-absent-day.md) came in.
 
 **How it showed.** Seven nodes, with only the links between the shard's leader and a day's three holders cut. A job sent through that leader was queued with `data_unavailable`, and still waited after 45 seconds, though three other nodes could scan the day.
 

@@ -1,6 +1,6 @@
 # A job was given an earlier release's less accurate answer
 
-**Found by** the tester of the engine's fixes. A job with `error: 70` reused an answer with an error of 100, and cost half as much again when it paid.
+**Found by** a trial of the engine's fixes. A job with `error: 70` reused an answer with an error of 100, and cost half as much again when it paid.
 
 **Cause.** [Negating a filter](sensitivity-too-low.md) gave a comparison's terms another order, so two totals that 0.2.0 had shared became two. The fingerprint stayed, and reuse
 compares the sum of the noises' scales, which means nothing between different totals.

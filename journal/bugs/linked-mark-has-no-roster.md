@@ -5,4 +5,4 @@
 **Cause.** The first fix took a path in that folder for a file that cannot be late. So did the first form of the rule that replaced it.
 
 **Fix.** [A node that has joined begins no second mark file](../late-marks.md), which also gives the tests, the cost and the tries that failed.
-The tester's script, with real mounts, showed the bug before and passes now.
+The trial's script, with real mounts, showed the bug before and passes now.

@@ -1,6 +1,6 @@
 # The list of jobs kept an old reason for a job without data
 
-Found by the tester of the record. After the whole cap was unlocked, a job whose day was out of reach was still listed as lacking budget.
+Found by a trial of the record. After the whole cap was unlocked, a job whose day was out of reach was still listed as lacking budget.
 The reverse showed in the test: a job that arrived without data was still listed so when its data was back and its budget locked.
 
 **Cause.** The list gives the obstacle of a job's last attempt. No pass tries a job whose day is noted as missing, nor one that lacks budget.
@@ -9,6 +9,6 @@ The reverse showed in the test: a job that arrived without data was still listed
 
 Looking again whenever the reason was not the missing day was considered and dropped: a job that lacks both data and budget would have been probed on every walk.
 
-**Test.** `TestAListedJobLacksDataForAsLongAsADayIsAway`, and the tester's script on nine nodes.
+**Test.** `TestAListedJobLacksDataForAsLongAsADayIsAway`, and the trial's script on nine nodes.
 
 **Cost.** One probe for each such job when its data is back.

@@ -7,6 +7,6 @@ Found by the last retester of loading. A column had dates as midnights in the sc
 **Fix.** They count only in a column that has nothing but midnights. Any other is judged as before that fix.
 Leaving out the midnights of the schema's own zone would not do: London's winter midnights are such under `zone: UTC`.
 
-**Test.** `TestTheZonesOwnMidnightsMakeNoDateOfARealTime`, and the tester's script.
+**Test.** `TestTheZonesOwnMidnightsMakeNoDateOfARealTime`, and the trial's script.
 
 **Cost.** One real time among London's midnights hides them again, if most are of the winter.

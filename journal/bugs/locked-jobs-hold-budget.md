@@ -1,6 +1,6 @@
 # A stream of jobs with a locked day kept another day held
 
-**Found by** a tester of the core.
+**Found by** a trial of the core.
 
 **How it showed.** One analyst sent wide jobs with no patience, whose oldest days were locked. Each expired, free. Another's job on an unlocked and untouched day expired beside them.
 

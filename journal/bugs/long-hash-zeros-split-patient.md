@@ -1,6 +1,6 @@
 # Two more spellings split a patient
 
-Found by the tester of the fixes to loading. A SHA-256 without its leading zeros, and `患者17` after `17`, were second patients.
+Found by a trial of the fixes to loading. A SHA-256 without its leading zeros, and `患者17` after `17`, were second patients.
 
 **Cause.** Long IDs never counted as padded, and letters without case counted as nothing.
 

@@ -1,6 +1,6 @@
 # One free quote kept a core for six seconds
 
-**Found by** the tester of answers, clients and files, with a number of 50,000 digits as the subject of nested `CASE`s.
+**Found by** a trial of answers, clients and files, with a number of 50,000 digits as the subject of nested `CASE`s.
 
 **Cause.** A simple `CASE` binds its subject again for each arm, and reading a number counted as one step whatever its length. So did an interval's text, and a short number such as `1e-320` that is [slow to read](tiny-floats-stall-others.md).
 

@@ -1,6 +1,6 @@
 # A long `numeric` was rounded to a float, and moved the rows on a boundary
 
-**Found by:** The tester of clients and answers.
+**Found by:** A trial of clients and answers.
 
 **How it showed:** With 500 rows of age 3, `WHERE age * 0.33333333333333333333 < 1` and `WHERE age > 3 - 1e-20` each counted 0, and were charged.
 PostgreSQL counts 500.

@@ -1,6 +1,6 @@
 # Long numerics still crossed a boundary in some forms
 
-**Found by** the tester of the planner's fixes, beyond [the first fix](long-numeric-becomes-float.md). The forms from the fifth on were found while fixing it.
+**Found by** a trial of the planner's fixes, beyond [the first fix](long-numeric-becomes-float.md). The forms from the fifth on were found while fixing it.
 
 **How it showed.** With T for 0.33333333333333333333, each of these was charged, and differed from PostgreSQL.
 

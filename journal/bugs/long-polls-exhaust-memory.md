@@ -1,6 +1,6 @@
 # Polls of long queries could run a node out of memory
 
-**Found by:** The tester of leads in the tools.
+**Found by:** A trial of leads in the tools.
 
 **How it showed:** 6,900 polls of jobs with 64 KB of SQL took a node from 1.1 to 3.4 of its 4 GiB, and in some runs one was killed.
 

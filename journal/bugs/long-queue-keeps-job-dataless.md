@@ -1,6 +1,6 @@
 # A job waited for minutes after its data was back
 
-**Found by** the tester of the core. With a million jobs of other analysts waiting, a job that had met a few seconds' outage of its data waited 491 seconds in a healthy cluster.
+**Found by** a trial of the core. With a million jobs of other analysts waiting, a job that had met a few seconds' outage of its data waited 491 seconds in a healthy cluster.
 
 **Cause.** A job that is noted to be without data is left out of every pass, and only the walk round the whole queue took that note back.
 

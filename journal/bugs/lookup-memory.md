@@ -1,6 +1,6 @@
 # One job's bitmaps ran every node out of memory
 
-**Found by** the tester of answers. One job at ρ = 10⁻¹², or a free quote, passed 4 GiB.
+**Found by** a trial of answers. One job at ρ = 10⁻¹², or a free quote, passed 4 GiB.
 
 **Cause.** A key with uneven bands takes a bitmap of its column for each bit of its group, and was built again for each tally. Nothing counted those.
 

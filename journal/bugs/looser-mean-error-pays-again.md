@@ -1,6 +1,6 @@
 # A mean was charged again for a larger error
 
-**Found by** the tester of answers and clients. It had been answered for the same or a smaller `min_group_size`.
+**Found by** a trial of answers and clients. It had been answered for the same or a smaller `min_group_size`.
 
 **Cause.** The fingerprint held each noise's half-width, so only the very same noises matched.
 

@@ -1,6 +1,6 @@
 # Free quotes with 256 keys ran a node out of memory
 
-**Found by** the tester of answers, clients and files. Each quote allocated up to 2 GB before it was refused.
+**Found by** a trial of answers, clients and files. Each quote allocated up to 2 GB before it was refused.
 
 **Cause.** The planner made room for every key's value in every group before it spent a step on any. Keys that are constant over the range cost next to nothing to tabulate.
 

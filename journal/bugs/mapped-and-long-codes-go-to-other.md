@@ -1,6 +1,6 @@
 # Keys of `map`, and long codes, still went to `other` after a spreadsheet
 
-Found by the tester of loads, in [an earlier fix](numeric-codes-go-to-other.md). A mapped `01` saved as `1`, and a SNOMED code saved as `1.551E+12`, loaded with exit 0 and counted 0.
+Found by a trial of loads, in [an earlier fix](numeric-codes-go-to-other.md). A mapped `01` saved as `1`, and a SNOMED code saved as `1.551E+12`, loaded with exit 0 and counted 0.
 
 **Cause.** The check knew only a category's `values`, and only the shortest plain spelling of a number.
 

@@ -6,4 +6,4 @@ When its machine booted with an older `data_dir` and the other witness was down,
 **Cause.** The mark file was opened once, on the mount point.
 
 **Fix.** [A node that has joined begins no second mark file](../late-marks.md), which also gives the tests, the cost and the tries that failed.
-The tester's script now gets 503 for the second job.
+The trial's script now gets 503 for the second job.

@@ -1,6 +1,6 @@
 # IDs with punctuation merged by case
 
-Found by the tester of the fixes to loading. `usr_auQz` and `usr_AUQz` in one file became one patient.
+Found by a trial of the fixes to loading. `usr_auQz` and `usr_AUQz` in one file became one patient.
 
 **Cause.** Only IDs without punctuation were searched for twins.
 

@@ -1,6 +1,6 @@
 # Masked IDs left one row a day
 
-**Found by** the tester of loading. With every ID `xxxx`, a reload turned 3,000 visits into 3, with exit 0.
+**Found by** a trial of loading. With every ID `xxxx`, a reload turned 3,000 visits into 3, with exit 0.
 
 **Cause.** The check for a file that loses most of its rows ran before `rows_per_day` was applied.
 

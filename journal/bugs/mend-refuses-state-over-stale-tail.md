@@ -1,6 +1,6 @@
 # A former leader with a damaged state refused a sound one
 
-**Found by** the tester of the fixes to disks and membership. Its log ended in entries that never committed. It gave up every group, and with one disk lost the shard froze.
+**Found by** a trial of the fixes to disks and membership. Its log ended in entries that never committed. It gave up every group, and with one disk lost the shard froze.
 
 **Cause.** A state that ended within the log had to match it.
 

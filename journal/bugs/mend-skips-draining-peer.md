@@ -1,6 +1,6 @@
 # A node with a damaged state never asked a peer that was being replaced
 
-**Found by** the tester of the fixes to disks and membership. With one disk lost, the shard froze.
+**Found by** a trial of the fixes to disks and membership. With one disk lost, the shard froze.
 
 **Cause.** It asked only the nodes on which the group should be.
 

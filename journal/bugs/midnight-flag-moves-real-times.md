@@ -1,6 +1,6 @@
 # `--midnight date` moved real times too
 
-**Found by** the tester of the clients, before 0.3.0 was released. The flag was demanded for birth dates, and then put every visit at 19:00
+**Found by** a trial of the clients, before 0.3.0 was released. The flag was demanded for birth dates, and then put every visit at 19:00
 in New York on the next day.
 
 **Cause.** The need for the flag was judged for each column, and the flag applied to all.

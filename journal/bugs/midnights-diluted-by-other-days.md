@@ -1,6 +1,6 @@
 # Real times on other days hid a day of midnights
 
-Found by the tester of loading. In a whole-history export whose loaded days had only dates, each visit fell a day early, and `--midnight date` was refused.
+Found by a trial of loading. In a whole-history export whose loaded days had only dates, each visit fell a day early, and `--midnight date` was refused.
 
 **Cause.** Midnights were weighed against the whole file.
 

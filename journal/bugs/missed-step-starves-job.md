@@ -1,6 +1,6 @@
 # A shard that missed a step kept a job that fitted waiting
 
-**Found by:** The tester of leads in the core.
+**Found by:** A trial of leads in the core.
 
 **How it showed:** After an outage, a job that fitted the unlocked budget waited over five minutes in a healthy cluster.
 

@@ -1,6 +1,6 @@
 # A number under `missing` was loaded as a value in another spelling
 
-**Found by** the tester of the clients, before 0.3.0 was released. With `missing: [99.9]`, `99,9` and `99.90` made a mean of 37 read 68.
+**Found by** a trial of the clients, before 0.3.0 was released. With `missing: [99.9]`, `99,9` and `99.90` made a mean of 37 read 68.
 
 **Cause.** The list was compared as text.
 

@@ -1,6 +1,6 @@
 # A missing NEUT% was read from NEUT#
 
-Found by the tester of loading. A mean of 61 read 4.2. `Neut#,Neut%` was refused as one name twice, and a draft dropped one of the two.
+Found by a trial of loading. A mean of 61 read 4.2. `Neut#,Neut%` was refused as one name twice, and a draft dropped one of the two.
 
 **Cause.** Headers were matched without any punctuation.
 

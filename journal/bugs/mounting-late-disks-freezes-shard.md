@@ -1,6 +1,6 @@
 # Mounting two late disks froze a healthy cluster
 
-**Found by** the tester of the fixes to disks and membership. Two nodes in turn had healed onto their bare mount points. When the disks came, both left the folders that had their votes at once, and the manual said to delete those. [The fix for late mounts](start-before-mount.md) caused it.
+**Found by** a trial of the fixes to disks and membership. Two nodes in turn had healed onto their bare mount points. When the disks came, both left the folders that had their votes at once, and the manual said to delete those. [The fix for late mounts](start-before-mount.md) caused it.
 
 **Cause.** A node went to a newly mounted disk at once, whatever its present folder held.
 

@@ -1,6 +1,6 @@
 # An ID whose hyphens move becomes two patients
 
-**Found by** the tester of the fixes to loads. `768-83-5601` and then `768-835-601` made about 600 patients of 300 people, with exit 0.
+**Found by** a trial of the fixes to loads. `768-83-5601` and then `768-835-601` made about 600 patients of 300 people, with exit 0.
 
 **Cause.** An ID's form has the kinds and the number of its marks. Their places are not compared.
 

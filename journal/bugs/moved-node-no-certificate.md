@@ -1,6 +1,6 @@
 # A moved node could get no certificate for its new name
 
-**Found by** the tester of leads in the tools. Every client refused it, while `renew` said "renewed".
+**Found by** a trial of leads in the tools. Every client refused it, while `renew` said "renewed".
 
 **Cause.** A renewal had the old names, and a node would take no others.
 

@@ -1,6 +1,6 @@
 # With `--multiline`, two stray quotation marks swallowed rows
 
-**Found by** the tester of the clients, before 0.3.0 was released. 20 of 300 visits were loaded, with an empty report.
+**Found by** a trial of the clients, before 0.3.0 was released. 20 of 300 visits were loaded, with an empty report.
 
 **Cause.** The flag had replaced 0.2.0's check for lines that look like rows, and a nightly script gives it for good.
 

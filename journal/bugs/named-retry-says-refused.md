@@ -1,6 +1,6 @@
 # A retry under its ID was called refused once the token had expired
 
-**Found by** the developer of the clients' fixes, as a lead. An earlier run had been charged.
+**Found by** work on the clients' fixes, as a lead. An earlier run had been charged.
 
 **Cause.** A call counted only its own copies of the job, and a node that refuses a token does not look for the job.
 

@@ -1,6 +1,6 @@
 # A power that is very near a short decimal was taken for it
 
-Found by the tester of the fixes to queries: 2 of 9,306 random queries differed from PostgreSQL. `FLOOR(POWER(10.0, 11.97))` was 933254300797 here, and one less there.
+Found by a trial of the fixes to queries: 2 of 9,306 random queries differed from PostgreSQL. `FLOOR(POWER(10.0, 11.97))` was 933254300797 here, and one less there.
 
 **Cause.** There were two. A result within 10⁻¹⁴ of a decimal of 12 digits is shortened to it, so that `SQRT(2.25)` is 1.5. [The check of rounding](long-numeric-missed.md) trusted that, and up to 2% of
 irrational results pass by chance. And the check lets a number that is not exact differ in its last digits, which in a large number took in a whole step of `FLOOR`.

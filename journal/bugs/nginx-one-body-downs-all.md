@@ -1,6 +1,6 @@
 # One refused upload made nginx call every node dead
 
-**Found by** the tester of the clients. Behind the manual's nginx, a 20 MB request without a valid token, twice a second, gave 502 to 97 of another analyst's 99 jobs. A load whose token expired did it too.
+**Found by** a trial of the clients. Behind the manual's nginx, a 20 MB request without a valid token, twice a second, gave 502 to 97 of another analyst's 99 jobs. A load whose token expired did it too.
 
 **Cause.** A node replies and hangs up without reading a body that it refuses. nginx counted that as a failure, tried each other node, and by default left out each that had failed once for 10 seconds.
 

@@ -1,6 +1,6 @@
 # Behind nginx, a charged job was called refused
 
-**Found by** the tester of the clients. A node charged a job and died, and the token expired. nginx sent the `PUT` to the next node, whose 401 had the state `refused`.
+**Found by** a trial of the clients. A node charged a job and died, and the token expired. nginx sent the `PUT` to the next node, whose 401 had the state `refused`.
 
 **Cause.** A client counts only the copies that it sent, so one refusal of one copy was a verdict.
 

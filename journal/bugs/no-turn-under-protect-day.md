@@ -1,6 +1,6 @@
 # A reload got no turn under `protect: day`
 
-Found by the tester of loads, in [the fix for starved backfills](feed-starves-backfill.md). A reload of 2 seconds, beside a feed to its last day, gave up after 71.
+Found by a trial of loads, in [the fix for starved backfills](feed-starves-backfill.md). A reload of 2 seconds, beside a feed to its last day, gave up after 71.
 
 **Cause.** Nodes gave turns only under `days_per_year`, though loads of one day collide in any dataset. The count of rivals also took in loads of other days, and began at 0 after a ticket of release 0.2.
 

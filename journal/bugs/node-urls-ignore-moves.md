@@ -1,6 +1,6 @@
 # The console linked to addresses that nodes had left
 
-**Found by** the tester of the operator's tools, after `ration up --port` and after moving a node.
+**Found by** a trial of the operator's tools, after `ration up --port` and after moving a node.
 
 **Cause.** `GET /v1/node-urls` read the catalog, which has only a node's first address.
 

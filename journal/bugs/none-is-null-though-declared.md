@@ -1,6 +1,6 @@
 # `None` was stored as NULL although `none` was declared
 
-**Found by** the tester of loading. Of 30 each of `None`, `Mild` and `Severe`, the first counted 0.
+**Found by** a trial of loading. Of 30 each of `None`, `Mild` and `Severe`, the first counted 0.
 
 **Cause.** The words for a missing value were tried before the declared values in another case.
 

@@ -1,6 +1,6 @@
 # A note that lists the columns was taken for the header
 
-**Found by** a tester who read the code, as a lead. In a file with tabs, a note such as `check,id,date,x` in the last row became the header,
+**Found by** reading the code, as a lead. In a file with tabs, a note such as `check,id,date,x` in the last row became the header,
 and the rows above it were dropped as titles.
 
 **Cause.** Of the rows with the most wanted names, the first delimiter that was tried won, and not the first row.

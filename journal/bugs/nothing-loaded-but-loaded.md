@@ -1,6 +1,6 @@
 # "Nothing was loaded" after the day had been replaced
 
-Found by the tester of leads in the tools, with Ctrl-C during a partition.
+Found by a trial of leads in the tools, with Ctrl-C during a partition.
 
 **Cause.** As for [the doubled append](load-appends-twice.md): a node's own `load_incomplete` made the client forget a commit that had gone through. The client also took any other 4xx, such as a gateway's, for a no.
 

@@ -1,6 +1,6 @@
 # Codes that had been through a number went to `other`
 
-Found by the tester of answers, clients and files. With `other` in the schema, ZIP `02155` saved as `2155` loaded with exit 0 and counted 0.
+Found by a trial of answers, clients and files. With `other` in the schema, ZIP `02155` saved as `2155` loaded with exit 0 and counted 0.
 
 **Cause.** `other` took every undeclared text, even one that was a declared value's number.
 

@@ -1,6 +1,6 @@
 # The days that a refusal offered did not run
 
-**Found by:** the tester of the ledger and scheduler.
+**Found by:** a trial of the ledger and scheduler.
 
 **How it showed:** A three-year job was offered the same range a day earlier, and that job waited.
 

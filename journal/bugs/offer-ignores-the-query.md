@@ -1,6 +1,6 @@
 # An offer could be refused, or cost more than it said
 
-**Found by** the tester of the clients. The offered days could be ones that `WHERE` rules out, and the offered ρ could be below the query's least price. A weekly count under `error` was charged 74% more on the days where "this cost would run now".
+**Found by** a trial of the clients. The offered days could be ones that `WHERE` rules out, and the offered ρ could be below the query's least price. A weekly count under `error` was charged 74% more on the days where "this cost would run now".
 
 **Cause.** An offer came from the job's days and ρ alone.
 

@@ -1,6 +1,6 @@
 # An export and its corrected copy were mixed
 
-Found by the tester of answers, clients and files. With `rows_per_day: 1`, a folder that held both loaded, and half of the corrected rows lost to old ones.
+Found by a trial of answers, clients and files. With `rows_per_day: 1`, a folder that held both loaded, and half of the corrected rows lost to old ones.
 
 **Cause.** The check for repeated parts was skipped at that limit, as twins are dropped anyway. But rows that differ draw lots.
 

@@ -1,6 +1,6 @@
 # Release 0.2.0 opened a folder that this one had written
 
-**Found by** the tester of the operator's tools. After one step of an upgrade and back, it forgot a cancelled job, or panicked at every start.
+**Found by** a trial of the operator's tools. After one step of an upgrade and back, it forgot a cancelled job, or panicked at every start.
 
 **Cause.** A checkpoint has the format of the last entry, though this release writes the state in its own way.
 

@@ -1,6 +1,6 @@
 # 0.1.0's `--default-limit none` shut out every analyst
 
-**Found by** the tester of the operator's tools, after an upgrade of the nodes alone.
+**Found by** a trial of the operator's tools, after an upgrade of the nodes alone.
 
 **Cause.** 0.1.0 sends 0 for none, and since 0.2.0 that allows nothing. The two commands' requests are the same bytes.
 

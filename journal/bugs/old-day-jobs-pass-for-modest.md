@@ -1,6 +1,6 @@
 # One analyst's free jobs on old days closed every younger day to larger jobs
 
-**Found by** the tester of the ledger.
+**Found by** a trial of the ledger.
 
 **How it showed.** Of 20 analysts, one asked each day for 0.02 on days 100 to 399 days old, with no patience. Nearly all her jobs expired, free. Yet on the newest week another analyst's first job, of 0.08, still waited after 39 days.
 
@@ -8,10 +8,10 @@
 demand, which every younger block set aside. A newcomer's means also span days before they came, and ages past 1,100 days counted nowhere.
 
 **Fix.** The guess takes the larger of that and a second figure, which is scaled up to the analyst's own tenure. For a job that leaves out the newest week, it is all that they have asked around the job's ages.
-The tester then found that small jobs on ages 6 to 399 still held the job up for 12 days. So within the newest week, the tenure now counts from the job's youngest day.
-The tester of the fixes then held it up for 4 days from age 7. So older jobs too are now judged by at least a week of their analyst's asking.
+The trial then found that small jobs on ages 6 to 399 still held the job up for 12 days. So within the newest week, the tenure now counts from the job's youngest day.
+The trial of the fixes then held it up for 4 days from age 7. So older jobs too are now judged by at least a week of their analyst's asking.
 
-**Test.** `TestAFloodDoesNotPassForModestDemand`, with seven kinds of flood. In all three of the testers' scripts the job now runs at once.
+**Test.** `TestAFloodDoesNotPassForModestDemand`, with seven kinds of flood. In all three of the trials' scripts the job now runs at once.
 
 **Cost.** None seen. At seed 201, all modest jobs of the 22 traces still run and no block is exhausted. `peers` leaves 0.1 points more unanswered, `pilot` 11.2 fewer, and six others up to 0.7 fewer. The forecast's format is the same.
 

@@ -1,6 +1,6 @@
 # An ID from before the upgrade paid again while a shard was down
 
-**Found by** the tester of the operator's tools. A job was answered under 0.2.0. After the upgrade its home, which was also its analyst's index, went down, and another request under that ID was charged by the other shard.
+**Found by** a trial of the operator's tools. A job was answered under 0.2.0. After the upgrade its home, which was also its analyst's index, went down, and another request under that ID was charged by the other shard.
 
 **Cause.** A home told the other shards only of the IDs that it logged under 0.3.0.
 

@@ -1,6 +1,6 @@
 # A file from an earlier cluster kept a new one from forming
 
-**Found by** the tester of disks and upgrades. [A fix](reinstall-founds-second-ledger.md) caused it.
+**Found by** a trial of disks and upgrades. [A fix](reinstall-founds-second-ledger.md) caused it.
 
 **How it showed.** The folders of a new `ration init` were copied over those of a trial, whose data and marks were deleted. Every node replied 503 for good, and logged no reason.
 

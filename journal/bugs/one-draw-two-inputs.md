@@ -1,6 +1,6 @@
 # One draw of noise could meet two inputs
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** After a catalog rollback, one job read twice gave two tables that differed in just the cells of two patients.
 

@@ -1,6 +1,6 @@
 # One patient's note decided how the whole file was read
 
-**Found by** the tester of the privacy guarantee. With a quoted note of 700 CRs in an LF file, the load read 0 rows and emptied the day. So
+**Found by** a trial of the privacy guarantee. With a quoted note of 700 CRs in an LF file, the load read 0 rows and emptied the day. So
 one patient changed everybody's rows. The guard against shrinking days had since turned that into a stop, but a first load or an append
 still read nothing.
 

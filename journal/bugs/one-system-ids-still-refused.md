@@ -1,6 +1,6 @@
 # IDs of one system were still refused
 
-Found by the tester of the fixes to loading: RUTs of two lengths, `PT-` before a hash, a hash with a member's or site's number, and `0x` hashes.
+Found by a trial of the fixes to loading: RUTs of two lengths, `PT-` before a hash, a hash with a member's or site's number, and `0x` hashes.
 
 **Cause.** Rules that each guessed from an ID's length what was a hash or a check letter.
 

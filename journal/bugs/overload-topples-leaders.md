@@ -1,6 +1,6 @@
 # Load alone toppled leaders, and was reported as a lost majority
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** A burst of wide jobs, a long queue that was unlocked, or slow writes of answers gave elections and `no_majority` with no fault.
 

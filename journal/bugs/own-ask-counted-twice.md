@@ -1,6 +1,6 @@
 # A waiting job was counted against itself
 
-**Found by:** The tester of the ledger and scheduler.
+**Found by:** A trial of the ledger and scheduler.
 
 **How it showed:** A job of 0.12 waited over a step. Its analyst's share was then raised to 0.174, and it went on waiting.
 

@@ -1,6 +1,6 @@
 # Replacing one's own token could lock the only operator out
 
-**Found by** the tester of the clients, by pausing the catalog's majority during the command.
+**Found by** a trial of the clients, by pausing the catalog's majority during the command.
 
 **Cause.** The client made the token, and dropped it with the error. The change committed later.
 

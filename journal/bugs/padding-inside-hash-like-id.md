@@ -1,6 +1,6 @@
 # Zeros inside an ID that looks like a hash make a second patient
 
-**Found by** the developer of [the fix for hidden padding](hex-prefix-hides-padding.md). `1A2B00017` on one night and `1A2B17` on the next load as two patients, with exit 0.
+**Found by** work on [the fix for hidden padding](hex-prefix-hides-padding.md). `1A2B00017` on one night and `1A2B17` on the next load as two patients, with exit 0.
 
 **Cause.** A hexadecimal hash has such zeros by chance, and hashes that are written without leading zeros have several widths. So the form passes over both.
 

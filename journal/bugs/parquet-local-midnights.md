@@ -1,6 +1,6 @@
 # Parquet's local midnights fell a day early
 
-Found by the tester of loading. Dates stored as midnight in Berlin moved to the day before, even with `--midnight date`.
+Found by a trial of loading. Dates stored as midnight in Berlin moved to the day before, even with `--midnight date`.
 
 **Cause.** Every instant was spelled in UTC, where it is no midnight.
 

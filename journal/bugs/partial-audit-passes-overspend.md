@@ -1,6 +1,6 @@
 # A partial export hid an overspend that the answers proved
 
-**Found by** the tester of the operator's tools. A day's cap was sold twice across a restored snapshot, and its shard then lost its majority. Given a partial export and both signed answers, both verifiers said VERIFIED.
+**Found by** a trial of the operator's tools. A day's cap was sold twice across a restored snapshot, and its shard then lost its majority. Given a partial export and both signed answers, both verifiers said VERIFIED.
 
 **Cause.** Answers whose home is absent were compared only with the shards that are shown. The absent days were set to their cap, whatever the evidence cost. Two answers for one job there passed too.
 

@@ -1,6 +1,6 @@
 # A partial export could hide the charges of a shard that it showed
 
-**Found by:** the tester of the operator's tools.
+**Found by:** a trial of the operator's tools.
 
 **How it showed:** With a job's home marked absent and its charge left off the other shard, both verifiers said VERIFIED, and that those days were
 unspent.

@@ -1,6 +1,6 @@
 # An honest partial export is rejected as rolled back
 
-**Found by** the tester of the clients. Two nodes of five were cut off from the catalog's majority, which then added a user. Both verifiers rejected a partial export from those two as `rolled_back`,
+**Found by** a trial of the clients. Two nodes of five were cut off from the catalog's majority, which then added a user. Both verifiers rejected a partial export from those two as `rolled_back`,
 when given the analysts' answers or an export from the other side. Nothing was lost, and an export after the partition passed.
 
 **Cause.** An export can mark a shard absent, but cannot say that its catalog may be behind. The verifiers hold the answers and the earlier export to that catalog.

@@ -1,6 +1,6 @@
 # A month made from a date's text was not marked, and a whole week of weekdays was
 
-**Found by** the tester of the clients. With `LEFT(visit_date::text, 7)` or `visit_date - EXTRACT(dow FROM visit_date)::int` as the key, no row was `partial`. With `isodow <= 5` in `WHERE`, the last of four whole weeks was.
+**Found by** a trial of the clients. With `LEFT(visit_date::text, 7)` or `visit_date - EXTRACT(dow FROM visit_date)::int` as the key, no row was `partial`. With `isodow <= 5` in `WHERE`, the last of four whole weeks was.
 
 **Cause.** A period was known only by its function. And it counted as cut if it went on past the days that pay, even on weekdays that no period counts.
 

@@ -1,6 +1,6 @@
 # A month that was cut short was not marked beside other keys
 
-**Found by** the tester of answers, with `GROUP BY month, weekday` over 3 to 16 December.
+**Found by** a trial of answers, with `GROUP BY month, weekday` over 3 to 16 December.
 
 **Cause.** The whole tuple of date keys was compared on the days inside and outside the range, so any key that changes overnight hid the cut. A key that read a second column was not looked at.
 

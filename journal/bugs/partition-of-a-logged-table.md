@@ -1,6 +1,6 @@
 # A Delta partition, or Spark's streaming output, doubled rows
 
-**Found by** the tester of loading, once and with no script.
+**Found by** a trial of loading, once and with no script.
 
 **Cause.** Such folders keep replaced files, and a log says which count. The loader looked for a log only below the folder that it was
 given, and did not know `_spark_metadata`.

@@ -1,6 +1,6 @@
 # A large patient file hid its visitors' bad values
 
-Found by the tester of loading. With 20,000 patients, all 100 visits got NULL ages or a clamped -9, with exit 0.
+Found by a trial of loading. With 20,000 patients, all 100 visits got NULL ages or a clamped -9, with exit 0.
 
 **Cause.** The rule for bad values saw only the patient file's rows.
 

@@ -1,6 +1,6 @@
 # Behind a load balancer, a paused node stalled a job for a minute
 
-**Found by** a tester of operations.
+**Found by** a trial of operations.
 
 **Cause.** With one URL the clients had no second node to ask. The manual's configurations for nginx and HAProxy time out sooner, but other
 balancers don't.

@@ -1,6 +1,6 @@
 # A node that was added and not installed kept others from their disks
 
-**Found by** the tester of the fixes to disks and membership. Two late disks were mounted, and the shards that waited for them stayed frozen. [Going back one node at a time](mounting-late-disks-freezes-shard.md) caused it.
+**Found by** a trial of the fixes to disks and membership. Two late disks were mounted, and the shards that waited for them stayed frozen. [Going back one node at a time](mounting-late-disks-freezes-shard.md) caused it.
 
 **Cause.** A group that was moving to the new node counted as unable to spare a member.
 

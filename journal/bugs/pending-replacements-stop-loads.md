@@ -1,6 +1,6 @@
 # Loads failed while replacements were not yet installed
 
-Found by the tester of leads in the tools. After `cluster add --replace` for two of three nodes, every load failed although all three were up.
+Found by a trial of leads in the tools. After `cluster add --replace` for two of three nodes, every load failed although all three were up.
 
 **Cause.** Writes went only to active nodes, and the old ones drain at once.
 

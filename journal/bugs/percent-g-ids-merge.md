@@ -1,6 +1,6 @@
 # IDs that `%g` had rounded were merged
 
-**Found by** the tester of leads in the tools. 300 patients written as `1.01e+11`, `1.02e+11` and `1.03e+11` loaded as 3.
+**Found by** a trial of leads in the tools. 300 patients written as `1.01e+11`, `1.02e+11` and `1.03e+11` loaded as 3.
 
 **Cause.** R writes an exact round number in that way, so each such ID was trusted.
 

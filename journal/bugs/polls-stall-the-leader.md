@@ -1,6 +1,6 @@
 # Polls of one job stalled its leader
 
-**Found by:** the tester of limits and access.
+**Found by:** a trial of limits and access.
 
 **How it showed:** 6,000 long polls of one waiting job took other analysts' jobs from 6 ms to seconds, and the shard changed its leader again and
 again.

@@ -1,6 +1,6 @@
 # A node with a damaged state gave up on a peer that had just started
 
-**Found by** the tester of the fixes to disks and membership. After a power cut, and with one disk lost, the shard froze.
+**Found by** a trial of the fixes to disks and membership. After a power cut, and with one disk lost, the shard froze.
 
 **Cause.** The peer lent its last flushed checkpoint, which was from before the start of the asker's log, and that counted as a no.
 

@@ -1,6 +1,6 @@
 # Python gave up on a slow job for one untrusted node
 
-**Found by** the tester of the clients. With one such node of three, every job of over 3 seconds raised an error that blamed `RATION_CA`, and was charged.
+**Found by** a trial of the clients. With one such node of three, every job of over 3 seconds raised an error that blamed `RATION_CA`, and was charged.
 
 **Cause.** The client counted failures, and not nodes. While the others worked, it asked the untrusted one again and again.
 

@@ -1,6 +1,6 @@
 # Python gave up after three minutes, and not 30 seconds
 
-**Found by** the tester of the clients. All three nodes were paused.
+**Found by** a trial of the clients. All three nodes were paused.
 
 **Cause.** The clock started only once every node had failed, and was read only after every node had failed again, at 60 seconds each.
 

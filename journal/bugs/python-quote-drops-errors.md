@@ -1,6 +1,6 @@
 # Python's quote kept one error for two columns of one name
 
-**Found by** the tester of the clients. For `SUM(cost), SUM(age)` it gave only the smaller, 450 times too low.
+**Found by** a trial of the clients. For `SUM(cost), SUM(age)` it gave only the smaller, 450 times too low.
 
 **Cause.** The errors were a dictionary by column name.
 

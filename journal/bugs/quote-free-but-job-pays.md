@@ -1,6 +1,6 @@
 # A quote said free of a job that then paid
 
-**Found by:** the tester of the operator's tools.
+**Found by:** a trial of the operator's tools.
 
 **How it showed:** With the keepers of an answer out of reach, a quote said `reused`, and the same job was charged.
 

@@ -1,6 +1,6 @@
 # `GROUP BY "Age"` grouped by the column, and not by the alias
 
-**Found by** the tester of the clients. `SELECT LEFT(diagnosis, 1) AS "Diagnosis", COUNT(*) ... GROUP BY "Diagnosis" ORDER BY 2 DESC LIMIT 5` gave the top five codes, each labelled as a chapter.
+**Found by** a trial of the clients. `SELECT LEFT(diagnosis, 1) AS "Diagnosis", COUNT(*) ... GROUP BY "Diagnosis" ORDER BY 2 DESC LIMIT 5` gave the top five codes, each labelled as a chapter.
 
 **Cause.** In `GROUP BY` a column hides an alias, and columns are matched in any case. In PostgreSQL a quoted name keeps its case, so `"Diagnosis"` is no column.
 

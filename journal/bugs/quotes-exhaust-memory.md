@@ -1,6 +1,6 @@
 # Free quotes ran a node out of memory
 
-**Found by** the tester of limits and access, with 700 quotes of 64 KB at once.
+**Found by** a trial of limits and access, with 700 quotes of 64 KB at once.
 
 **Cause.** A request counts for four times its body, and its syntax tree takes over 100 times. Every request was parsed, and then waited for a core with its tree. A planner that had paused was not counted either.
 

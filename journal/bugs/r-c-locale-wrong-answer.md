@@ -1,6 +1,6 @@
 # Under the C locale, R changed the query
 
-**Found by** the tester of the clients. Under cron, `city = 'Zürich'` counted 0 for 500, and the job was charged.
+**Found by** a trial of the clients. Under cron, `city = 'Zürich'` counted 0 for 500, and the job was charged.
 
 **Cause.** In that locale R's conversion to UTF-8 writes each byte above 127 of an unmarked string as text, so the node got `Z<c3><bc>rich`.
 The node's note about that value was only in an attribute of the frame.

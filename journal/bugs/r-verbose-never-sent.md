@@ -1,6 +1,6 @@
 # With verbosity on, R said that a charged job was never sent
 
-**Found by** the tester of the clients. It took `HTTR2_VERBOSITY=1` and a proxy that lost the replies.
+**Found by** a trial of the clients. It took `HTTR2_VERBOSITY=1` and a proxy that lost the replies.
 
 **Cause.** R learns of sending from curl's debug callback, which httr2 replaces whenever it is verbose.
 

@@ -1,6 +1,6 @@
 # A ratio was promised an error that it could not meet
 
-**Found by** the tester of answers and clients. Visits per readmission were quoted ± 0.05, and came with ± 0.5.
+**Found by** a trial of answers and clients. Visits per readmission were quoted ± 0.05, and came with ± 0.5.
 
 **Cause.** The promise rests on the dividend's rows being among the divisor's, and nothing checked that.
 

@@ -5,4 +5,4 @@
 **Cause.** The first fix listed a node's disks in that folder, and only warned if it could not.
 
 **Fix.** [A node that has joined begins no second mark file](../late-marks.md), which also gives the tests, the cost and the tries that failed.
-The tester's script, with real mounts, showed the bug before and passes now.
+The trial's script, with real mounts, showed the bug before and passes now.

@@ -1,6 +1,6 @@
 # A node exited if its disk had become read-only
 
-**Found by** the tester of leads in the tools. Status said only that it was down.
+**Found by** a trial of leads in the tools. Status said only that it was down.
 
 **Cause.** The catalog gave up if it could not open its file or its mark for writing.
 

@@ -1,6 +1,6 @@
 # A node that had started on a read-only disk could not be removed
 
-**Found by** the tester of the operator's tools. The node was drained, and `cluster remove` waited out its hour for it "to compare its answers".
+**Found by** a trial of the operator's tools. The node was drained, and `cluster remove` waited out its hour for it "to compare its answers".
 
 **Cause.** A node that stands by answers the status, and said nothing of its answers. So it was neither silent nor able to hand over.
 

@@ -1,6 +1,6 @@
 # Of two recoveries at once, one printed a token that was never issued
 
-**Found by** the tester of the operator's tools.
+**Found by** a trial of the operator's tools.
 
 **Cause.** Both wrote the one file `recovery`, and took its disappearance for success.
 

@@ -1,6 +1,6 @@
 # A stream of refused jobs kept a day held
 
-**Found by:** the tester of the ledger and scheduler.
+**Found by:** a trial of the ledger and scheduler.
 
 **How it showed:** One analyst's jobs over a spent day were each refused, free, and another's job on an untouched day expired beside them. It was told
 that the day was not yet unlocked.

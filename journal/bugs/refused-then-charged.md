@@ -1,6 +1,6 @@
 # A job that was reported as refused was charged afterwards
 
-**Found by** the tester of the clients. A script asked for a day that was not loaded yet. Its first copy lay at a paused node, and a second
+**Found by** a trial of the clients. A script asked for a day that was not loaded yet. Its first copy lay at a paused node, and a second
 node refused the other. The day was loaded, the node woke, and the job was charged under an ID that the analyst never saw.
 
 **Cause.** Every client took any 4xx for the job's verdict. But a node that refuses a request before it reaches the ledger knows nothing of

@@ -1,6 +1,6 @@
 # An upload that got 503 became one node's copy of a day
 
-Found by the tester of leads in the core. A cut-off node kept its own write of other rows under a load's ID, and nodes counted 100, 100 and 7 for good.
+Found by a trial of leads in the core. A cut-off node kept its own write of other rows under a load's ID, and nodes counted 100, 100 and 7 for good.
 
 **Cause.** Any file with the right name was taken for the block. Reading the code showed a second use: the limit on a patient's days could be checked on such a copy, while other rows were committed.
 

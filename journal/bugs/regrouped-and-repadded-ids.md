@@ -1,6 +1,6 @@
 # An ID that lost both hyphens and padding became two patients
 
-**Found by** the tester of the fixes to loads, as a regression from [the last fix](regrouped-ids-after-letters.md). `MRN-000-091-644` and then `MRN-91644` made 600 patients of 300 people, with exit 0.
+**Found by** a trial of the fixes to loads, as a regression from [the last fix](regrouped-ids-after-letters.md). `MRN-000-091-644` and then `MRN-91644` made 600 patients of 300 people, with exit 0.
 
 **Cause.** That fix compared the marks only of IDs with as many letters and digits, and padding counts among those.
 

@@ -1,6 +1,6 @@
 # An ID with a prefix became two patients when some of its hyphens were dropped
 
-**Found by** the tester of loads. `MRN-623-832096` and then `MRN-623832096` loaded with exit 0, and 300 people were 600 patients.
+**Found by** a trial of loads. `MRN-623-832096` and then `MRN-623832096` loaded with exit 0, and 300 people were 600 patients.
 
 **Cause.** Marks were counted only in IDs with no letters. In the others only their kinds were compared, and one hyphen was left.
 

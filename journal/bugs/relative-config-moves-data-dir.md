@@ -1,6 +1,6 @@
 # A relative --config under a symbolic link named another data_dir
 
-**Found by** the tester of the fixes to disks and membership. The upgraded node started on an empty folder. [Working inside `data_dir`](start-before-mount.md) caused it.
+**Found by** a trial of the fixes to disks and membership. The upgraded node started on an empty folder. [Working inside `data_dir`](start-before-mount.md) caused it.
 
 **Cause.** The path was made absolute by the shell's working directory, against which `..` was then cancelled as text.
 

@@ -1,6 +1,6 @@
 # A removal took the only copy of a load that ended at that moment
 
-**Found by** the tester of loads, with `--replicas 1`. A load's commit and the removal of a drained node arrived within milliseconds. Both succeeded, and days that had been confirmed were lost.
+**Found by** a trial of loads, with `--replicas 1`. A load's commit and the removal of a drained node arrived within milliseconds. Both succeeded, and days that had been confirmed were lost.
 
 **Cause.** Each counted copies first and was proposed afterwards, and the catalog applied it whatever had come between.
 

@@ -1,6 +1,6 @@
 # Nodes that had healed without their disks could be removed with the last copies
 
-**Found by** the tester of disks and upgrades, beyond [an earlier fix](remove-takes-answers-of-late-disks.md).
+**Found by** a trial of disks and upgrades, beyond [an earlier fix](remove-takes-answers-of-late-disks.md).
 
 **How it showed.** Five nodes of nine booted without their disks. The cluster turned healthy, and they were drained and removed with no `--lose`. Five paid answers of 45 were gone.
 
@@ -10,7 +10,7 @@
 
 Calling the cluster unhealthy until a steward acknowledges would have alarmed after any two lost disks, whose answers nearly always have a third copy.
 
-A second tester lost answers in the same way on nodes that were added while another was down, since only settling recorded a disk. Having the catalog's leader note a node's first disk at its
+A second trial lost answers in the same way on nodes that were added while another was down, since only settling recorded a disk. Having the catalog's leader note a node's first disk at its
 next look left a gap of ten seconds, which [a later fix](remove-takes-unnoted-disks.md) closed.
 
 **Cost.** After disks were truly lost together, removing those nodes needs the flag for good.

@@ -1,6 +1,6 @@
 # A waiting removal went through when its nodes came back before their disks
 
-**Found by** the tester of disks and upgrades. Five silent nodes of nine were drained, and `remove` rightly waited. They booted before their disks were mounted, every removal succeeded, and 20 of 45 paid answers were gone.
+**Found by** a trial of disks and upgrades. Five silent nodes of nine were drained, and `remove` rightly waited. They booted before their disks were mounted, every removal succeeded, and 20 of 45 paid answers were gone.
 
 **Cause.** A node on another disk counted as one whose answers are lost, and the check ended with "without a silent node, waiting can save nothing". That is false of a disk that is late.
 

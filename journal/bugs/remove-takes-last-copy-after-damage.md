@@ -1,6 +1,6 @@
 # A removal took the last copy of an answer whose other copy was damaged
 
-**Found by** the tester of the operator's tools. An answer was stored on two nodes while the third was down. One of the two died, and the other restarted with a flipped bit or a file cut short. The dead node was removed with no `--lose`.
+**Found by** a trial of the operator's tools. An answer was stored on two nodes while the third was down. One of the two died, and the other restarted with a flipped bit or a file cut short. The dead node was removed with no `--lose`.
 
 **Cause.** A node that opens its answers passes over records that it cannot read, unless the index on disk knows them. Its folder kept its number, so [the count](../last-copies.md) had one failure where there were two.
 

@@ -1,6 +1,6 @@
 # A node that had been accounted for was removed with the last copy
 
-**Found by** the tester of the operator's tools. A dead node with a sound disk was drained, and the cluster settled. Then an answer's three keepers lost
+**Found by** a trial of the operator's tools. A dead node with a sound disk was drained, and the cluster settled. Then an answer's three keepers lost
 their disks. `cluster remove` took the dead node without `--lose`, and advised erasing it.
 
 **Cause.** Once the others had all of a node's answers, it never counted again.

@@ -1,6 +1,6 @@
 # A removal took every replica of a shard, unasked
 
-**Found by** the tester of disks and upgrades. A shard's three machines booted before their disks, so it was called frozen. All three were removed with exit 0 and no `--lose`, though their disks were sound.
+**Found by** a trial of disks and upgrades. A shard's three machines booted before their disks, so it was called frozen. All three were removed with exit 0 and no `--lose`, though their disks were sound.
 
 **Cause.** A frozen shard holds up only the removal of its members. With no replica to name them, the list of members was empty, so it held up none.
 

@@ -1,6 +1,6 @@
 # A removal took answers from disks that were late a second time
 
-**Found by** the tester of the last fixes. New nodes began on their mount points, went over to their disks, and took answers. Ten started on the same mount points again, and most were removed with no `--lose`. Up to 5 of 120 paid answers were gone.
+**Found by** a trial of the last fixes. New nodes began on their mount points, went over to their disks, and took answers. Ten started on the same mount points again, and most were removed with no `--lose`. Up to 5 of 120 paid answers were gone.
 
 **Cause.** When the nodes first changed disks together, the catalog [awaited the old ones](remove-after-healthy-on-late-disks.md), which were the mount points. A return to an awaited disk did not count as leaving
 another, so the real disks were forgotten.

@@ -1,6 +1,6 @@
 # `cluster renew` did not trust the system's authorities
 
-**Found by** the tester of the operator's tools, who followed the upgrade steps on nodes with certificates of their own. The command failed with "unknown authority", so the folder of `init` was not marked as founded.
+**Found by** a trial of the operator's tools, which followed the upgrade steps on nodes with certificates of their own. The command failed with "unknown authority", so the folder of `init` was not marked as founded.
 
 **Cause.** It added the folder's authority to an empty pool, where every other command uses the system's.
 

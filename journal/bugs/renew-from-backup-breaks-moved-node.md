@@ -1,6 +1,6 @@
 # Renewing from an old folder took a moved node's name away
 
-**Found by** the tester of the operator's tools. A node was moved and renewed. A later renewal, from a copy of the folder made before the move, reported a failure, but the node served its certificate and clients could no longer reach it.
+**Found by** a trial of the operator's tools. A node was moved and renewed. A later renewal, from a copy of the folder made before the move, reported a failure, but the node served its certificate and clients could no longer reach it.
 
 **Cause.** A node checked a renewal's names against its installed file, and not against the renewal in use.
 

@@ -1,6 +1,6 @@
 # Clients took a reply about another job for their own
 
-**Found by** a developer, from a tester's lead. Behind a gateway that mixes up its replies, Go, the command, Python and R called a job cancelled or refused that could still be charged, or gave another job's answer. The console did not.
+**Found by** reading the code, from a trial's lead. Behind a gateway that mixes up its replies, Go, the command, Python and R called a job cancelled or refused that could still be charged, or gave another job's answer. The console did not.
 
 **Cause.** They asked whether a reply had a node's shape and an `id`, and not whose.
 

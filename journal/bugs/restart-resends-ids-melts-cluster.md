@@ -1,6 +1,6 @@
 # After a restart, a cluster of many shards served almost nothing
 
-**Found by** the tester of the ledger. It came with [telling every shard each ID](id-names-two-requests.md).
+**Found by** a trial of the ledger. It came with [telling every shard each ID](id-names-two-requests.md).
 
 **How it showed.** Five nodes of two cores and 40 shards, with some hundreds of answered jobs at each home. After a restart of all nodes no job was answered for over 30 seconds, and shards kept losing their leaders.
 
@@ -9,6 +9,6 @@ an archive's page, in its Raft loop. Stalled shards logged each resend too, and 
 
 **Fix.** A home logs a shard's place within the page after each KiB, which is about 15 IDs. A shard logs one message from a home at a time, and drops those that come meanwhile.
 
-**Tests.** `TestANewLeaderRepeatsFewIDs` and `TestASlowShardLogsIDsOnceThoughTheyAreResent`. With 850 jobs at each home, the tester's script saw none of 35 jobs answered. It now sees all, the slowest in 5 seconds.
+**Tests.** `TestANewLeaderRepeatsFewIDs` and `TestASlowShardLogsIDsOnceThoughTheyAreResent`. With 850 jobs at each home, the trial's script saw none of 35 jobs answered. It now sees all, the slowest in 5 seconds.
 
 **Cost.** One more field in the `Told` command and in the header, both in format 3. A home logs up to one small command for each message of IDs, which shares an entry with others.

@@ -1,6 +1,6 @@
 # A node that had just restarted charged jobs on lost days
 
-Found by the tester of the operator's tools. In a rolling restart, up to a third of the jobs on days that status had long called lost were charged, and could never be answered.
+Found by a trial of the operator's tools. In a rolling restart, up to a third of the jobs on days that status had long called lost were charged, and could never be answered.
 
 **Cause.** Only a node's memory said what is out of reach, and a new process heard of it with a keeper's next search.
 

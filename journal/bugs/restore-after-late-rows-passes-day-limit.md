@@ -1,6 +1,6 @@
 # A restore kept other days than the lost ones had
 
-Found by the tester of the fixes to loading. After late rows, or days loaded out of order, a restore from the same source gave patients six days in a row under a burst of 3.
+Found by a trial of the fixes to loading. After late rows, or days loaded out of order, a restore from the same source gave patients six days in a row under a burst of 3.
 
 **Cause.** Which days a patient keeps depends on the order in which rows came. A restore kept the earliest, and the record of the others was gone.
 

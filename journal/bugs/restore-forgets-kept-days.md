@@ -1,6 +1,6 @@
 # A restore forgot the patients whom its file lacked
 
-Found by the developer of [the last fix to restores](restore-after-late-rows-passes-day-limit.md). Three lost days were loaded again with other patients, with exit 0.
+Found by work on [the last fix to restores](restore-after-late-rows-passes-day-limit.md). Three lost days were loaded again with other patients, with exit 0.
 The first hundred were then kept on three more, under a burst of 3.
 
 **Cause.** The record of who was kept is lost with the day, and the loader took any file as complete evidence of it.

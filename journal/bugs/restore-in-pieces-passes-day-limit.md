@@ -1,6 +1,6 @@
 # Restoring later lost days first passed the limit
 
-Found by the tester of the fixes to loading. The later piece kept patients whom the first load had dropped there.
+Found by a trial of the fixes to loading. The later piece kept patients whom the first load had dropped there.
 
 **Cause.** A restoring load went on without the record of earlier lost days.
 

@@ -1,6 +1,6 @@
 # Restoring one lost day let new days pass the limit
 
-Found by the tester of the fixes to loading. With ten days lost, a feed that replaced the last and added three gave patients a second burst, with exit 0.
+Found by a trial of the fixes to loading. With ten days lost, a feed that replaced the last and added three gave patients a second burst, with exit 0.
 
 **Cause.** [The fix for a false refusal](restore-with-new-day-refused.md) excused every lost day if any day of the load was lost.
 

@@ -1,6 +1,6 @@
 # A restored machine took the word of peers that could not know
 
-**Found by** the tester of disks and upgrades, in [the wait after a boot](../rollback-or-reboot.md).
+**Found by** a trial of disks and upgrades, in [the wait after a boot](../rollback-or-reboot.md).
 
 **How it showed.** A cap was sold again 0.3 seconds after a restored machine booted, in two ways. The peer that knew better was up, but its disk was not mounted yet. Or two
 machines of five were restored together.

@@ -1,6 +1,6 @@
 # A load that met the upgrade's stop could never be resumed
 
-Found by the tester of loads. Nodes of 0.2.0 stopped as they answered a commit. After the upgrade, each `--resume` failed with `unknown_load`, and advised itself.
+Found by a trial of loads. Nodes of 0.2.0 stopped as they answered a commit. After the upgrade, each `--resume` failed with `unknown_load`, and advised itself.
 
 **Cause.** Nodes read no ticket of an earlier release.
 

@@ -1,6 +1,6 @@
 # Each run of one `--resume` command appended again
 
-Found by the tester of the fixes to loading. If the first commit never arrived and another load came between, 100 rows counted 200 after two runs.
+Found by a trial of the fixes to loading. If the first commit never arrived and another load came between, 100 rows counted 200 after two runs.
 
 **Cause.** Once the old ticket was refused, the file went in under a new one that had no tie to the ID.
 

@@ -1,6 +1,6 @@
 # `--resume` denied a load that had gone through
 
-Found by the tester of the fixes to loading. A file with an empty column, fine for a new day, was refused as replacing the day that its own first try had loaded.
+Found by a trial of the fixes to loading. A file with an empty column, fine for a new day, was refused as replacing the day that its own first try had loaded.
 
 **Cause.** That guard ran before the commit was repeated, and every early error said that nothing was loaded.
 

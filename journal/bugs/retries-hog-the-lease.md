@@ -1,6 +1,6 @@
 # A client that kept retrying kept a charged job from nodes that could finish it
 
-**Found by:** The tester of the core.
+**Found by:** A trial of the core.
 
 **How it showed:** A client's node was cut off from a charged job's rows. The client got 503 `finishing` for as long as it asked, though six nodes
 could compute the answer.

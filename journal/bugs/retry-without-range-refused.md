@@ -1,6 +1,6 @@
 # A retry that takes its days from WHERE was refused after the upgrade
 
-**Found by** the tester of the core. A paid job of 0.2.0 with `SUBSTRING(code, '2')` in its `WHERE`, and no range, got 400 on a retry.
+**Found by** a trial of the core. A paid job of 0.2.0 with `SUBSTRING(code, '2')` in its `WHERE`, and no range, got 400 on a retry.
 
 **Cause.** The [refusal of that form](substring-pattern-read-as-position.md) came while the range was being worked out, before the job's ID could be looked up.
 

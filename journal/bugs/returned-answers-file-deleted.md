@@ -1,6 +1,6 @@
 # A file of answers that is put back while its node runs was deleted unread
 
-**Found by** the tester of the fixes to disks and stored answers. The files of all three keepers were away across a restart. They were copied back, or moved back after one more restart, and all 20 answers in them were lost.
+**Found by** a trial of the fixes to disks and stored answers. The files of all three keepers were away across a restart. They were copied back, or moved back after one more restart, and all 20 answers in them were lost.
 
 **Cause.** A start without the newest file uses its number again, so the returning file takes a live one's name. The newer answers are fetched again, and the file then counts as empty.
 The node notices a replacement only of the file that it has open, and only by its inode.
@@ -13,4 +13,4 @@ The node notices a replacement only of the file that it has open, and only by it
 the file longer. `test/known/cases/returned-answers-file-overwritten.py` shows it.
 If it is moved there instead, and a newer answer that it replaces has no other copy, its first records stay unindexed: 1 of 4 was not found.
 
-**Test.** `TestAFileThatIsPutBackIsNeitherOverwrittenNorDeleted`, and both forms of the tester's script.
+**Test.** `TestAFileThatIsPutBackIsNeitherOverwrittenNorDeleted`, and both forms of the trial's script.

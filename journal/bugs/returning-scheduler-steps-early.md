@@ -1,6 +1,6 @@
 # A scheduler that returned could make a step half a period early
 
-**Found by:** The tester of the ledger's fixes.
+**Found by:** A trial of the ledger's fixes.
 
 **How it showed:** With five outages of the newest day's shard, a day opened at 1/76 of its cap a day, where 1/90 is promised.
 

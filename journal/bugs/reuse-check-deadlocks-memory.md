@@ -1,6 +1,6 @@
 # Checks of a reused answer waited for the jobs that waited for them
 
-**Found by:** The tester of the core, in a fix made an hour before.
+**Found by:** A trial of the core, in a fix made an hour before.
 
 **How it showed:** Twelve analysts reused one answer of 10 MB through a node of 4 GiB. Another analyst's small job there took 9 to 15 s, and four of
 the twelve got 503.

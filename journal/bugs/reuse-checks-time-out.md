@@ -1,6 +1,6 @@
 # Jobs that would reuse one answer timed each other out
 
-**Found by:** the tester of the core.
+**Found by:** a trial of the core.
 
 **How it showed:** 1,500 jobs waited for one question with an answer of 10 MB. When one had paid, most of the others were refused for want of budget.
 

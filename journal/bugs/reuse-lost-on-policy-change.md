@@ -1,6 +1,6 @@
 # A change of `--reuse` forgot every answer
 
-**Found by:** the tester of the ledger and scheduler.
+**Found by:** a trial of the ledger and scheduler.
 
 **How it showed:** After a change from `anyone` to `own`, or back, an analyst paid again for their own question.
 

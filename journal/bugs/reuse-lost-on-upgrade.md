@@ -1,6 +1,6 @@
 # After an upgrade the same question was paid for again
 
-**Found by:** the tester of the core.
+**Found by:** a trial of the core.
 
 **How it showed:** A count at `error` 100 that 0.2.0 had answered was charged again, for noise of the same scale.
 

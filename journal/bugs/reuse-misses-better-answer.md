@@ -1,6 +1,6 @@
 # Reuse misses a better answer that has another kind of noise
 
-**Found by** the tester of the ledger and scheduler.
+**Found by** a trial of the ledger and scheduler.
 
 **How it shows.** A count is answered to within 2 or 3, for `error` 2, for `epsilon` 1, or beside another count for `rho` 0.5. The same question with `error` 20 is then charged, for a worse answer.
 

@@ -1,6 +1,6 @@
 # A job that reused an abandoned one was listed as answered
 
-**Found by:** the tester of the operator's tools, and the tester of the core.
+**Found by:** a trial of the operator's tools, and the trial of the core.
 
 **How it showed:** The list said `answered` for good, and reading the job gave 410 `abandoned`.
 

@@ -1,6 +1,6 @@
 # A new job was bound to an answer that could not be read
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** With three of seven nodes cut off, new jobs were logged as reused and got 503. If the answer was lost, nobody could ask that
 question again.

@@ -1,6 +1,6 @@
 # One reused machine stopped every sound node
 
-**Found by** the tester of the operator's tools. A node was added with an earlier cluster's data. The three sound nodes stopped, and their logs said to empty `data_dir`.
+**Found by** a trial of the operator's tools. A node was added with an earlier cluster's data. The three sound nodes stopped, and their logs said to empty `data_dir`.
 
 **Cause.** The new node spoke with the older cluster's lineage, and a node that hears an older lineage stops.
 

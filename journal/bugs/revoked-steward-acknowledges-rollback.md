@@ -1,6 +1,6 @@
 # A revoked steward ended the report of an overspent day
 
-**Found by** the tester of leads in the core, through a node that was cut off.
+**Found by** a trial of leads in the core, through a node that was cut off.
 
 **Cause.** The acknowledgement only asked the nodes that answered. The catalog never saw it, so it checked no token and recorded nothing.
 

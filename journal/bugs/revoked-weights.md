@@ -1,6 +1,6 @@
 # Revoked analysts' weights made an equal share the whole cap
 
-**Found by:** the tester of the ledger and scheduler.
+**Found by:** a trial of the ledger and scheduler.
 
 **How it showed:** After ten interns with a weight of 0.1 were revoked, an equal share was the whole cap, and four jobs spent days that were 0.004%
 unlocked.

@@ -1,6 +1,6 @@
 # Ever better answers to one question stopped a shard
 
-**Found by** the tester of the core. One analyst sent 3,000 tiny jobs at rising costs, beside 500 that waited. The shard then gave everybody 503, long after she had gone.
+**Found by** a trial of the core. One analyst sent 3,000 tiny jobs at rising costs, beside 500 that waited. The shard then gave everybody 503, long after she had gone.
 
 **Cause.** Each better answer was added to its question's list in the archive, and every search read the whole list, a page for each entry. The leader searches for its waiting jobs too, so its turns took seconds and it was deposed.
 

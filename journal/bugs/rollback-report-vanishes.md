@@ -1,6 +1,6 @@
 # The report of a rollback died with one node
 
-**Found by** the tester of the operator's tools. Status turned healthy with 1.8 spent of a cap of 1.
+**Found by** a trial of the operator's tools. Status turned healthy with 1.8 spent of a cap of 1.
 
 **Cause.** The only record was the kept state on the node that had recovered the charges.
 

@@ -1,6 +1,6 @@
 # A rolled-back machine lets a cap be spent twice
 
-**Found by** reasoning about [rollbacks](../proven-rollback.md), and shown on real processes by a tester's checker of histories.
+**Found by** reasoning about [rollbacks](../proven-rollback.md), and shown on real processes by a trial's checker of histories.
 
 **How it showed.** One node of three is down while the others sell a day's whole cap. They die, and one is restored from a snapshot. It and the node that was down sell the cap again.
 

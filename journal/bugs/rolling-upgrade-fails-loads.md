@@ -1,6 +1,6 @@
 # Loads failed while one node still ran release 0.2
 
-Found by the tester of the fixes to loading. Most loads stopped with `unknown_load`, although the upgraded majority was well.
+Found by a trial of the fixes to loading. Most loads stopped with `unknown_load`, although the upgraded majority was well.
 
 **Cause.** The two releases refuse each other's tickets for good, and the client spreads a load's steps over the nodes.
 

@@ -4,4 +4,4 @@ Found by the last retester of loading. With `missing: [999999.99]` in a column o
 
 **Cause.** [A fix](widened-float-misses-missing-code.md) rounded the declared code to seven digits too.
 
-**Fix.** Only the file's number is rounded. **Test.** `TestARoundNumberIsNotTakenForTheCodeBelowIt`, and the tester's script. It cost nothing.
+**Fix.** Only the file's number is rounded. **Test.** `TestARoundNumberIsNotTakenForTheCodeBelowIt`, and the trial's script. It cost nothing.

@@ -1,6 +1,6 @@
 # The limit on a patient's rows favoured rare values
 
-**Found by** the tester of loading. 20,000 patients had five tests each on one day, 10% of them positive. With `rows_per_day: 1` the answer
+**Found by** a trial of loading. 20,000 patients had five tests each on one day, 10% of them positive. With `rows_per_day: 1` the answer
 was 20.6%, and with 2 it was 12%.
 
 **Cause.** Rows were ranked by a hash of the patient, the day and the codes. Equal rows shared a rank, so the draw was among distinct

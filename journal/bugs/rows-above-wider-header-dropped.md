@@ -1,6 +1,6 @@
 # An export with fewer columns was taken for titles
 
-Found by the tester of answers, clients and files. Of two joined exports, the first was dropped with exit 0 if it was short and lacked a column.
+Found by a trial of answers, clients and files. Of two joined exports, the first was dropped with exit 0 if it was short and lacked a column.
 
 **Cause.** The row with the most wanted names was the header, and only rows of its width were looked at above it.
 

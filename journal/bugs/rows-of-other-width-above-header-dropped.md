@@ -1,6 +1,6 @@
 # Rows of another width above the header were taken for titles
 
-Found by the tester of loads. Of two joined exports, the first had 90 rows and one more column. The load exited 0 with the second's rows alone.
+Found by a trial of loads. Of two joined exports, the first had 90 rows and one more column. The load exited 0 with the second's rows alone.
 
 **Cause.** A row above the header was read by the header's positions, which needs the header's width.
 

@@ -1,6 +1,6 @@
 # A changed patient record doubled appended visits
 
-Found by the tester of loading. A file of 1,000 visits, appended twice with `--repeats skip`, counted 1,030 after 30 patients moved.
+Found by a trial of loading. A file of 1,000 visits, appended twice with `--repeats skip`, counted 1,030 after 30 patients moved.
 
 **Cause.** Rows were compared in the patient file's columns too.
 

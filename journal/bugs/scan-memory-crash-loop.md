@@ -1,6 +1,6 @@
 # Small jobs ran every node out of memory, again after each restart
 
-**Found by** the tester of limits and access. 32 jobs of six groups took hundreds of MiB each, having reserved 1.
+**Found by** a trial of limits and access. 32 jobs of six groups took hundreds of MiB each, having reserved 1.
 
 **Cause.** A job reserved memory by its result's cells, and each of up to 400 tallies had 2¹⁷ slots. The home handed the charged jobs to each node in turn.
 

@@ -1,6 +1,6 @@
 # A second header in another order was missed
 
-**Found by** the tester of the clients, before 0.3.0 was released. In a patient file, under a folder named for its day, or with a name such
+**Found by** a trial of the clients, before 0.3.0 was released. In a patient file, under a folder named for its day, or with a name such
 as `patient_sha256`, waits were stored as ages.
 
 **Cause.** The check ran only on a visit whose date was unreadable, and passed any name with two digits.

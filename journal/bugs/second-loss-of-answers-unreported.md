@@ -1,6 +1,6 @@
 # After one acknowledged loss of answers, later ones went unreported
 
-**Found by** the tester of the operator's tools. An answer was read after the acknowledgement, lost its three disks, and status stayed healthy.
+**Found by** a trial of the operator's tools. An answer was read after the acknowledgement, lost its three disks, and status stayed healthy.
 
 **Cause.** The acknowledgement covered every answer that was charged before it, for good.
 

@@ -1,6 +1,6 @@
 # One row added 30 to a sum whose sensitivity was 1
 
-**Found by** the tester of answers, on 0.2.0. One job at ρ = 0.02 told which of 2,000 cells held a patient, with 1,997 right, and the audit passed.
+**Found by** a trial of answers, on 0.2.0. One job at ρ = 0.02 told which of 2,000 cells held a patient, with 1,997 right, and the audit passed.
 
 **Cause.** A sum of a `CASE` is bounded by its largest arm. The planner asked for a condition's true rows and for its other rows separately, and took
 the two for disjoint. A comparison of linear forms is planned exactly unless a float sum of its terms reaches 2⁵⁹. "False" swapped the sides, which changed

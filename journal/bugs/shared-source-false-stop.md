@@ -1,6 +1,6 @@
 # Two columns with one source made it look empty
 
-**Found by** the tester of the clients, before 0.3.0 was released. A half-empty column stopped the load as having no value at all.
+**Found by** a trial of the clients, before 0.3.0 was released. A half-empty column stopped the load as having no value at all.
 
 **Cause.** Both columns' NULLs were added up under their header.
 

@@ -1,6 +1,6 @@
 # Short hashes of varying length were refused
 
-Found by the tester of the fixes to loading, and left open at first. `4ebb02c4` beside `f1dacbb` stopped as two forms.
+Found by a trial of the fixes to loading, and left open at first. `4ebb02c4` beside `f1dacbb` stopped as two forms.
 
 **Cause.** Only 12 digits or more counted as a hash, so the zero in `02` was padding.
 

@@ -1,6 +1,6 @@
 # A slow job paid, or was refused, for a question that had been answered meanwhile
 
-**Found by** the tester of the core. Two analysts asked one question, and one's job waited three seconds for its index. It was then charged, or refused for good with `budget_exhausted`, though the other's answer was stored.
+**Found by** a trial of the core. Two analysts asked one question, and one's job waited three seconds for its index. It was then charged, or refused for good with `budget_exhausted`, though the other's answer was stored.
 
 **Cause.** The home looked for a release to reuse only when an attempt began. The entry that decides a job takes an unchecked release only while that is unfinished. One that was charged and stored in between met neither.
 

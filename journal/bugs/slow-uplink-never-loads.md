@@ -1,6 +1,6 @@
 # A load over a slow line never finished
 
-Found by the tester of loading. Over 6 Mbit/s, sixteen uploads at once all timed out together, and began again from their first byte.
+Found by a trial of loading. Over 6 Mbit/s, sixteen uploads at once all timed out together, and began again from their first byte.
 
 **Cause.** An upload's time limit came from its size, whether or not it was moving.
 

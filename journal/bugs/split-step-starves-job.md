@@ -1,6 +1,6 @@
 # Two shards that made a step apart kept a job that fitted waiting
 
-**Found by:** The tester of the ledger's fixes.
+**Found by:** A trial of the ledger's fixes.
 
 **How it showed:** After a partition of 12 s across a step, a job of 0.02 waited in a healthy cluster while 0.03 was free.
 

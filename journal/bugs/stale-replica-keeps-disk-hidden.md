@@ -1,6 +1,6 @@
 # An outdated replica on a mount point kept its node from its disk
 
-**Found by** the tester of disks and upgrades.
+**Found by** a trial of disks and upgrades.
 
 **How it showed.** Two disks of three were late for a second time, and their mount points still had what the first time wrote. They were mounted, and the shard stayed frozen until a restart.
 

@@ -1,6 +1,6 @@
 # A job blamed an outage that was long over
 
-**Found by:** the tester of the ledger and scheduler.
+**Found by:** a trial of the ledger and scheduler.
 
 **How it showed:** A job that was queued while a shard had no majority kept that reason in lists, and expired with it.
 

@@ -1,6 +1,6 @@
 # Starting before the disks were mounted froze the cluster for good
 
-**Found by** the tester of the operator's tools. Two of three nodes ran for 3 s on empty mount points, and then set their sound ledgers aside.
+**Found by** a trial of the operator's tools. Two of three nodes ran for 3 s on empty mount points, and then set their sound ledgers aside.
 
 **Cause.** An empty folder got a new identity, whose mark overwrote the only one. The true disk then failed its own test.
 

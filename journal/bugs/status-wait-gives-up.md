@@ -1,6 +1,6 @@
 # `status --wait 2m` gave up after 15 seconds
 
-**Found by** the tester of the operator's tools, on a cluster that was still being founded.
+**Found by** a trial of the operator's tools, on a cluster that was still being founded.
 
 **Cause.** The wait ended at the first error, which came after `--retry-for`.
 

@@ -1,6 +1,6 @@
 # A last week since the first day was not marked as cut short
 
-Found by the tester of the fixes to queries, with `(visit_date - DATE '2026-01-05') / 7` as the key.
+Found by a trial of the fixes to queries, with `(visit_date - DATE '2026-01-05') / 7` as the key.
 
 **Cause.** A key counted as a period if it was one around both ends of the range. Integer division rounds towards zero, so week 0 has 13 days.
 

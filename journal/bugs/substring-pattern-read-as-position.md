@@ -1,6 +1,6 @@
 # A quoted pattern of SUBSTRING was read as a position
 
-**Found by** the tester of leads in the tools. `SUBSTRING(dx FROM '11') IS NOT NULL` counted 300 rows for PostgreSQL's 100.
+**Found by** a trial of leads in the tools. `SUBSTRING(dx FROM '11') IS NOT NULL` counted 300 rows for PostgreSQL's 100.
 
 **Cause.** Quoted text was made an integer. PostgreSQL does that for `substr`, but takes it for a regular expression in `substring`.
 

@@ -1,6 +1,6 @@
 # `17` and `17A` loaded as two patients
 
-**Found by** the tester of loads. A dataset had the counter 1 to 1,500, and an append named 900 of those people with a letter after the number. It exited 0, and there were 2,400 patients.
+**Found by** a trial of loads. A dataset had the counter 1 to 1,500, and an append named 900 of those people with a letter after the number. It exited 0, and there were 2,400 patients.
 
 **Cause.** [The fix that lets check letters load](one-system-ids-still-refused.md) took a letter for one in a digit's place if the dataset had any number of that whole width. A counter has every width.
 

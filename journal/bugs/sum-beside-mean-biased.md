@@ -1,6 +1,6 @@
 # A sum beside its mean was a quarter too low in every group
 
-**Found by** the tester of answers. 5,000 readmissions in 20,000 groups added up to about 0.
+**Found by** a trial of answers. 5,000 readmissions in 20,000 groups added up to about 0.
 
 **Cause.** Such a sum comes from a noisy doubled sum, which was halved with a shift. That rounds every odd one down.
 

@@ -1,6 +1,6 @@
 # The command's table printed intervals too narrow
 
-**Found by** the tester of leads in the tools. [23.484, 27.429] was printed as [23.5, 27.4].
+**Found by** a trial of leads in the tools. [23.484, 27.429] was printed as [23.5, 27.4].
 
 **Cause.** Ends and margins were rounded to the nearest.
 

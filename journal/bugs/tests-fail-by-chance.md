@@ -1,6 +1,6 @@
 # Tests that failed by chance
 
-**Found by:** CI, which refused two submissions, and the tester who ran the suite under pauses. One more showed while the machine's load was over 100.
+**Found by:** CI, which refused two submissions, and a run of the suite under pauses. One more showed while the machine's load was over 100.
 
 **How it showed:** A test of the block store failed in a scan, for want of a node that was running. The others are listed with their fixes.
 

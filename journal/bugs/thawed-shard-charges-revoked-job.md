@@ -1,6 +1,6 @@
 # A shard that had been frozen charged a revoked user's job
 
-**Found by** the tester of the fixes for stale copies. Two nodes ran before their disks were mounted, so a revocation did not wait for their shard.
+**Found by** a trial of the fixes for stale copies. Two nodes ran before their disks were mounted, so a revocation did not wait for their shard.
 They came back with their disks while the catalog's nodes were away, and the user's waiting job spent 0.85 of the cap.
 
 **Cause.** A revocation takes "frozen" for final, and a disk that is mounted late can now be used again. The nodes' marks showed that their

@@ -1,6 +1,6 @@
 # The last of three whole weeks of weekdays was marked as cut
 
-Found by the tester of the fixes to queries. Releases before did the same for any number of weeks.
+Found by a trial of the fixes to queries. Releases before did the same for any number of weeks.
 
 **Cause.** [The rule for holidays](holiday-unmarks-cut-week.md) guessed the unwanted weekdays from the scanned days. It wanted 21 of them, and `WHERE` narrows three weeks to 19.
 

@@ -1,6 +1,6 @@
 # The price for time left out a scan's gates
 
-**Found by** the tester of the core. With a dozen comparisons of two columns, a patient-day took 1.5 µs where the price assumed 0.4.
+**Found by** a trial of the core. With a dozen comparisons of two columns, a patient-day took 1.5 µs where the price assumed 0.4.
 
 **Cause.** The price had a constant 10 ns for a row's gates, but each set bit of a factor is an adder. The estimate behind `query_too_slow` was as far out.
 

@@ -1,6 +1,6 @@
 # The time of a nearly free job showed rows
 
-**Found by:** The outside testers of release 0.2.0.
+**Found by:** The outside checks of release 0.2.0.
 
 **How it showed:** At ρ = 10⁻¹² an empty day took 51 ms, and one with a row 227.
 

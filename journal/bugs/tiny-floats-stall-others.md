@@ -1,6 +1,6 @@
 # Casts of tiny floats held up other analysts for a minute
 
-**Found by** the tester of answers, clients and files. A chain of `::numeric::float` on `age * 1e-320` was estimated at 0.3 s and took 63, in work that cannot pause.
+**Found by** a trial of answers, clients and files. A chain of `::numeric::float` on `age * 1e-320` was estimated at 0.3 s and took 63, in work that cannot pause.
 
 **Cause.** `strconv.ParseFloat` takes about 20 µs, and not 0.1, for a number at either end of a float's range. A cast to `numeric` calls it twice, and a cast of text once.
 

@@ -1,6 +1,6 @@
 # `COUNT(*) * 1e-40` read 0, with the interval [0, 0]
 
-**Found by** the developer of the console's fixes, as a lead.
+**Found by** work on the console's fixes, as a lead.
 
 **Cause.** Answers have plain decimals of a bounded length, so anything below 10⁻³⁰ was written as 0, an interval's ends too.
 

@@ -1,6 +1,6 @@
 # Two half connected leaders could not reach each other
 
-**Found by** the tester of the core. The leaders of two shards each lost their links to the other's nodes, and all followers kept theirs. A job over both was told `no_majority` for as long as that lasted, though four nodes reached both majorities.
+**Found by** a trial of the core. The leaders of two shards each lost their links to the other's nodes, and all followers kept theirs. A job over both was told `no_majority` for as long as that lasted, though four nodes reached both majorities.
 
 **Cause.** Only leaders talk across shards, and a detour had one hop. Each leader kept its own followers, so neither lost its place.
 

@@ -1,6 +1,6 @@
 # Two hung nodes ended a load
 
-Found by the tester of loading. With two of five nodes stopped, most loads failed with "no node answered", and never asked the other three.
+Found by a trial of loading. With two of five nodes stopped, most loads failed with "no node answered", and never asked the other three.
 
 **Cause.** A call gave up a fixed time after its first failure, and one silent node could use all of that. A commit waited five minutes for one node.
 

@@ -1,6 +1,6 @@
 # Without two of five nodes, no load worked and no answer was stored
 
-Found by the tester of the operator's tools, with zones of 3, 1 and 1 nodes, of which status says that any two nodes can be spared.
+Found by a trial of the operator's tools, with zones of 3, 1 and 1 nodes, of which status says that any two nodes can be spared.
 
 **Cause.** With three zones a write had to reach two, although here the large zone alone holds every majority.
 

@@ -1,6 +1,6 @@
 # An undeclared value had no note inside an expression
 
-**Found by** the tester of answers. `COUNT(CASE WHEN visit_type = 'Emergency' THEN 1 END)` paid and gave 0 without a word.
+**Found by** a trial of answers. `COUNT(CASE WHEN visit_type = 'Emergency' THEN 1 END)` paid and gave 0 without a word.
 
 **Cause.** The note was written only where a test stood by itself in a filter.
 

@@ -1,6 +1,6 @@
 # No day unlocked while the newest day's shard was down
 
-**Found by:** The tester of the ledger and scheduler.
+**Found by:** A trial of the ledger and scheduler.
 
 **How it showed:** With that shard away, healthy shards' days stood still, and under DPF-N their jobs waited.
 

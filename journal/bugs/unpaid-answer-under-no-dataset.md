@@ -1,6 +1,6 @@
 # The audit passed an unpaid answer under a misspelt dataset
 
-**Found by:** the tester of the operator's tools.
+**Found by:** a trial of the operator's tools.
 
 **How it showed:** A receipt that named `vislts` was counted among other datasets, where no audit would ever check it.
 

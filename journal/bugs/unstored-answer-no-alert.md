@@ -1,6 +1,6 @@
 # With every node draining, nobody tried again to store a paid answer
 
-**Found by:** The tester of leads in the tools.
+**Found by:** A trial of leads in the tools.
 
 **How it showed:** All three nodes were being replaced. A paid answer had no copy, and no alert fired.
 

@@ -1,6 +1,6 @@
 # An upgrade from 0.1.0 forgot charges
 
-**Found by:** the tester of the operator's tools.
+**Found by:** a trial of the operator's tools.
 
 **How it showed:** After an upgrade one node at a time, or after a crash, spend fell from 0.24 to 0.09 and five answers were gone, with status
 healthy.

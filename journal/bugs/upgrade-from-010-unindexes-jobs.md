@@ -1,6 +1,6 @@
 # Replaying 0.1.0's log left its wide jobs out of the index
 
-**Found by:** the tester of the operator's tools.
+**Found by:** a trial of the operator's tools.
 
 **How it showed:** After a crash and an upgrade, a job was listed once for each retry, and another request under its ID was charged.
 

@@ -1,6 +1,6 @@
 # An old dataset with binary IDs took no more loads
 
-**Found by** the tester of the clients, before 0.3.0 was released. The IDs had "too many forms", with any flag.
+**Found by** a trial of the clients, before 0.3.0 was released. The IDs had "too many forms", with any flag.
 
 **Cause.** Earlier releases hash the raw bytes, and random bytes have more shapes than a form can hold.
 

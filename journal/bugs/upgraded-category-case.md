@@ -1,6 +1,6 @@
 # After an upgrade, `Emergency` no longer matched `emergency`
 
-**Found by** the tester of the clients, before 0.3.0 was released. A nightly file that 0.2.0 had loaded right was refused, and the advised
+**Found by** a trial of the clients, before 0.3.0 was released. A nightly file that 0.2.0 had loaded right was refused, and the advised
 flag stored its values as NULL.
 
 **Cause.** Matching in any case had become the setting `ignore_case`, which no stored schema has or can be given.

@@ -1,6 +1,6 @@
 # A dataset of 0.2.0 with base-62 IDs took no more loads
 
-**Found by** the tester of the clients, before 0.3.0 was released. Without `--exact-ids` the load asked for it, and with it for a new
+**Found by** a trial of the clients, before 0.3.0 was released. Without `--exact-ids` the load asked for it, and with it for a new
 dataset.
 
 **Cause.** One ID in 4,000 is by chance hexadecimal, and is folded. With IDs in two cases anywhere in the file, that was taken for a sign of

@@ -1,6 +1,6 @@
 # A cluster that grew under 0.1.0 could be founded again
 
-**Found by** the tester of the operator's tools. Its first machines were reinstalled from the newest folder while the added node was down, and founded an empty, healthy cluster.
+**Found by** a trial of the operator's tools. Its first machines were reinstalled from the newest folder while the added node was down, and founded an empty, healthy cluster.
 
 **Cause.** Only `cluster add` of 0.2.0 wrote the `founded` files.
 

@@ -1,6 +1,6 @@
 # A job that 0.2.0 had queued outlived its token
 
-**Found by** a tester of the upgrade. A job waited under 0.2.0, the cluster was upgraded, the analyst's token expired, and the job was charged when its day unlocked. The documents say that it is cancelled.
+**Found by** a trial of the upgrade. A job waited under 0.2.0, the cluster was upgraded, the analyst's token expired, and the job was charged when its day unlocked. The documents say that it is cancelled.
 
 **Cause.** [The earlier fix](expired-token-spends.md) rests on an expiry that the job carries, and 0.2.0 stored none, nor which token had sent the job.
 

@@ -1,6 +1,6 @@
 # A metric gave an uploaded day's exact row count
 
-Found by the tester of the privacy guarantee. `result_bytes` read twice the upload's length.
+Found by a trial of the privacy guarantee. `result_bytes` read twice the upload's length.
 
 **Fix.** Uploads take their memory from pools of their own, which no metric shows. Rounding was set aside, since one patient can cross any step. `TestAnUploadShowsInNoMetric` shows it.
 An upload now also reserves what rebuilding a stored day takes, which nothing did (found by reading).

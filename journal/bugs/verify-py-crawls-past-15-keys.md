@@ -1,6 +1,6 @@
 # The Python verifier crawled once a reused charge was 15 rotations old
 
-**Found by** the tester of the operator's tools: 100 reuses took 73 s. Every removal of a node rotates the key.
+**Found by** a trial of the operator's tools: 100 reuses took 73 s. Every removal of a node rotates the key.
 
 **Cause.** It tried each key since the charge, in order, and keeps tables for 16. That cycle missed the cache every time.
 

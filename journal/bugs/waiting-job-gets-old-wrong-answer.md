@@ -1,6 +1,6 @@
 # A job that waited through the upgrade got the old, wrong answer
 
-**Found by** the tester of the engine's fixes. It was charged by the new release, and 5,000 readmissions added up to 74.
+**Found by** a trial of the engine's fixes. It was charged by the new release, and 5,000 readmissions added up to 74.
 
 **Cause.** A job's sampler is stored when it is queued, and [the fixes](../revised-plans.md) went by that. But only a job that was charged already can have had an answer.
 

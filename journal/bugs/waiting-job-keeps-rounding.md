@@ -1,6 +1,6 @@
 # A job that waited through the upgrade has a long `numeric` rounded (open)
 
-Noted with [the fix for long numerics](long-numeric-missed.md), and shown by a developer on 0.2.0 and today's binary. `WHERE age * 0.33333333333333333333 < 1` waited, was charged after the upgrade, and counted 0 of 500, with a note.
+Noted with [the fix for long numerics](long-numeric-missed.md), and shown on 0.2.0 and today's binary. `WHERE age * 0.33333333333333333333 < 1` waited, was charged after the upgrade, and counted 0 of 500, with a note.
 
 **Cause.** A new job like it is refused free. A waiting one was accepted by 0.2.0, and the ledger, which knows no SQL, charges it before any node plans it again.
 

@@ -1,6 +1,6 @@
 # One user's waiting jobs could take a node past `memory_mib`
 
-**Found by:** The tester of clients and answers, as a lead: 787,000 waiting jobs on 16 shards took a node of 4,096 MiB to 3,544.
+**Found by:** A trial of clients and answers, as a lead: 787,000 waiting jobs on 16 shards took a node of 4,096 MiB to 3,544.
 
 **How it showed:** One node with `memory_mib: 1024` and 16 shards took every job of one user. With about 480,000 waiting it had used 1,077 MiB, and was still growing.
 

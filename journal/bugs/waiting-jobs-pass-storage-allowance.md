@@ -1,6 +1,6 @@
 # Waiting jobs stored answers past the storage allowance
 
-**Found by:** The tester of limits and access.
+**Found by:** A trial of limits and access.
 
 **How it showed:** Two hundred jobs waited, were charged together, and stored five times the allowance.
 

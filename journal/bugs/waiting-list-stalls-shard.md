@@ -1,6 +1,6 @@
 # A list of waiting jobs held up everybody on the shard
 
-**Found by** a tester of the latest changes, in the list that the console uses to find a job that waits.
+**Found by** a trial of the latest changes, in the list that the console uses to find a job that waits.
 
 **How it showed.** One analyst had 200,000 jobs waiting, and listed those on other days from 24 clients. Another analyst's median job took 4 seconds, against 6 ms.
 

@@ -1,6 +1,6 @@
 # A load that had waited for a turn slept for up to as long again
 
-**Found by** the tester of the fixes to loads. Six appends waited out a reload of 80 seconds, and collided. Four then took over 45 seconds more, on an idle cluster.
+**Found by** a trial of the fixes to loads. Six appends waited out a reload of 80 seconds, and collided. Four then took over 45 seconds more, on an idle cluster.
 
 **Cause.** The pause after a collision grows with the attempt's length, which included the wait.
 

@@ -1,6 +1,6 @@
 # Conditions and caps did not narrow most sums
 
-**Found by** the tester of answers. `SUM(age * age) WHERE age <= 17` and four others cost 101 to 2,523 times too much.
+**Found by** a trial of answers. `SUM(age * age) WHERE age <= 17` and four others cost 101 to 2,523 times too much.
 
 **Cause.** Only a plain column's bounds looked at the filters. A table counted all its values, and a split all its branches.
 

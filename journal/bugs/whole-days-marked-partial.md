@@ -1,6 +1,6 @@
 # Rows of one whole day were marked as cut short
 
-Found by the tester of answers and loading. `GROUP BY` year, month and day marked every row, and so did a year of birth, `EXTRACT(year FROM visit_date) - age`.
+Found by a trial of answers and loading. `GROUP BY` year, month and day marked every row, and so did a year of birth, `EXTRACT(year FROM visit_date) - age`.
 
 **Cause.** [The fix for a month beside other keys](partial-unmarked.md) looked at the period alone, unless a key was the date itself. And it took a year inside any key for the row's period.
 

@@ -1,6 +1,6 @@
 # A narrow job took the budget that a pass had given to a wide one
 
-**Found by:** the tester of the ledger and scheduler.
+**Found by:** a trial of the ledger and scheduler.
 
 **How it showed:** On four shards, a three-year job that ranked first and fitted went on waiting, and the one-week job behind it ran.
 

@@ -1,6 +1,6 @@
 # `WIDTH_BUCKET` of an integer differed from PostgreSQL's, unlisted
 
-Found by the tester of the clients, and shown by the tester of the fixes to queries. `WIDTH_BUCKET(58, 0, 100, 50)` is 30 here, and 29 there.
+Found by a trial of the clients, and shown by the trial of the fixes to queries. `WIDTH_BUCKET(58, 0, 100, 50)` is 30 here, and 29 there.
 
 **Cause.** PostgreSQL takes integers for floats, and 58 / 100 × 50 rounds to just under 29. Ration's bucket is the right one.
 

@@ -1,6 +1,6 @@
 # A cheap answer from an outage hid a dear one for good
 
-**Found by:** the tester of the core.
+**Found by:** a trial of the core.
 
 **How it showed:** While an answer's keepers were down, a cheap job rightly paid. Afterwards the dear question was charged again.
 

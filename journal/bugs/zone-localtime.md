@@ -1,6 +1,6 @@
 # `zone: localtime` made a row's day depend on the machine
 
-**Found by** the tester of leads in the tools. The same 100 visits, appended from two machines, lay on two days.
+**Found by** a trial of leads in the tools. The same 100 visits, appended from two machines, lay on two days.
 
 **Cause.** Go prefers the machine's folder of zones to its own copy, and Debian links `localtime` there to the machine's zone.
 
