@@ -203,7 +203,7 @@ func newQuote() *cobra.Command {
 	var job jobFlags
 	command := &cobra.Command{
 		Use:     "quote SQL",
-		Short:   "Show a query's cost, error and likely wait, free",
+		Short:   "Show a query's cost, error and any wait, free",
 		Example: `  ration quote "SELECT region, COUNT(*) FROM visits GROUP BY region" --from 2026-12-01 --to 2026-12-07 --error 50`,
 		Args:    cobra.ExactArgs(1),
 	}

@@ -190,7 +190,6 @@ func scoreLines(s policysim.Score) [][2]string {
 	return append(lines, [][2]string{
 		{"Seconds that answered jobs waited: p50 p90 p99", fmt.Sprintf("%.0f %.0f %.0f", s.Waits[0], s.Waits[1], s.Waits[2])},
 		{"Queued jobs that ran before the time named", percent(s.Sooner)},
-		{"  by that time, if they had the patience", percent(s.OnTime)},
 		{"Budget unspent", number(s.Unspent)},
 		{"  in blocks past their horizon", number(s.Stranded)},
 		{"Most of a block's cap spent on time", number(s.Time)},

@@ -17,7 +17,7 @@ type Reason struct {
 	Code        string  `json:"code" doc:"Stable name of the cause, for programs."`
 	Message     string  `json:"message" doc:"The cause and what to do about it, for people."`
 	Position    int     `json:"position,omitempty" doc:"Place of a fault in the SQL text, counted in characters from 1."`
-	WaitSeconds float64 `json:"wait_seconds,omitempty" doc:"When unlocking, at its present pace, makes room for the job and the waiting jobs ahead of it. Later jobs may go first."`
+	WaitSeconds float64 `json:"wait_seconds,omitempty" doc:"The least time until there can be room for the job, unless a steward steps in. It may take much longer. Absent if the scheduler's next step may make room."`
 }
 
 // Error is a request that was refused or could not be served.

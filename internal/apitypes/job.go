@@ -173,7 +173,7 @@ type Quote struct {
 	FromSharedTables bool          `json:"from_shared_tables,omitempty" doc:"It would be free because shared tables answer it. Errors are then theirs."`
 	NotFree          string        `json:"not_free,omitempty" doc:"Why the dataset's shared tables do not answer it."`
 	RunsNow          bool          `json:"runs_now"`
-	WaitSeconds      *float64      `json:"wait_seconds" doc:"Expected wait if no other job goes first: 0 if it runs now, null if there is no estimate or it can never run."`
+	WaitSeconds      *float64      `json:"wait_seconds" doc:"The least wait: 0 if it runs now, null if the scheduler's next step may make room or it can never run."`
 	MoreLikeThis     int64         `json:"more_like_this" doc:"How many more jobs of this cost on these days are open to the caller now, after this one."`
 	Reason           *Reason       `json:"reason,omitempty"`
 	Offer            *Offer        `json:"offer,omitempty"`

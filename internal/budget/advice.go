@@ -77,7 +77,7 @@ func (b *Book) Check(claim Claim) *Verdict {
 		if room >= claim.Cost {
 			return room, estimate{}
 		}
-		return room, terms.estimate(r, i, own)
+		return room, terms.estimate(r, i)
 	})
 	if verdict != nil {
 		verdict.AwaitsVault = !verdict.Final() && b.awaitsVault(claim)

@@ -54,7 +54,6 @@ type run struct {
 	excess   amounts             // spent besides used: see ForceCharge
 	proposed amounts             // see Propose
 	levels   amounts             // see terms.room
-	pace     amounts             // what the last step unlocked, besides repaying advances
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
 	accounts map[Analyst]*account
 	growth   int64 // see mostGrowth

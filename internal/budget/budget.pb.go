@@ -424,15 +424,17 @@ type Verdict struct {
 	// The one of those days with the least room, and that room.
 	Tightest int32 `protobuf:"zigzag32,5,opt,name=tightest,proto3" json:"tightest,omitempty"`
 	Free     int64 `protobuf:"varint,6,opt,name=free,proto3" json:"free,omitempty"`
-	// Unlock steps until there is room for the claim. Zero means that only
+	// The fewest unlock steps that could make room for the claim. Zero means that only
 	// other jobs' holds are in its way.
 	Steps uint32 `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`
-	// The claim is above a level. It fits sooner than steps says if that rises, which nobody can foresee.
+	// Only releases up to 0.3.0 set it.
 	ByChance bool `protobuf:"varint,8,opt,name=by_chance,json=byChance,proto3" json:"by_chance,omitempty"`
 	// A hold in its way is in doubt, and lasts until its own home has a majority.
 	InDoubt bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The vault is out of reach, and the claim would pass a ceiling.
-	AwaitsVault   bool `protobuf:"varint,50,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
+	AwaitsVault bool `protobuf:"varint,50,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
+	// The most jobs of about the same cost or less that wait for one of those days.
+	Ahead         uint32 `protobuf:"varint,51,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +537,13 @@ func (x *Verdict) GetAwaitsVault() bool {
 		return x.AwaitsVault
 	}
 	return false
+}
+
+func (x *Verdict) GetAhead() uint32 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
 }
 
 // Step is one round of unlocking, the same for every shard.
@@ -1017,12 +1026,12 @@ func (x *Snapshot) GetShards() uint32 {
 	return 0
 }
 
-// Waiting is what the waiting jobs of one class of costs need of each day of a run.
+// Waiting is how many jobs of one class of costs wait for each day of a run.
 type Waiting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           int32                  `protobuf:"zigzag32,1,opt,name=run,proto3" json:"run,omitempty"`
 	Class         uint32                 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
-	Needs         []float64              `protobuf:"fixed64,3,rep,packed,name=needs,proto3" json:"needs,omitempty"`
+	Jobs          []int32                `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,9 +1080,9 @@ func (x *Waiting) GetClass() uint32 {
 	return 0
 }
 
-func (x *Waiting) GetNeeds() []float64 {
+func (x *Waiting) GetJobs() []int32 {
 	if x != nil {
-		return x.Needs
+		return x.Jobs
 	}
 	return nil
 }
@@ -1443,7 +1452,6 @@ type RunState struct {
 	Unlocked []int64  `protobuf:"varint,3,rep,packed,name=unlocked,proto3" json:"unlocked,omitempty"`
 	Used     []int64  `protobuf:"varint,4,rep,packed,name=used,proto3" json:"used,omitempty"`
 	Held     []int64  `protobuf:"varint,5,rep,packed,name=held,proto3" json:"held,omitempty"`
-	Pace     []int64  `protobuf:"varint,6,rep,packed,name=pace,proto3" json:"pace,omitempty"`
 	Steps    []uint64 `protobuf:"varint,7,rep,packed,name=steps,proto3" json:"steps,omitempty"`
 	Levels   []int64  `protobuf:"varint,8,rep,packed,name=levels,proto3" json:"levels,omitempty"`
 	// Empty if it is zero on every day.
@@ -1526,13 +1534,6 @@ func (x *RunState) GetUsed() []int64 {
 func (x *RunState) GetHeld() []int64 {
 	if x != nil {
 		return x.Held
-	}
-	return nil
-}
-
-func (x *RunState) GetPace() []int64 {
-	if x != nil {
-		return x.Pace
 	}
 	return nil
 }
@@ -1737,7 +1738,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05Order\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\x9d\x02\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\xb3\x02\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1748,7 +1749,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05steps\x18\a \x01(\rR\x05steps\x12\x1b\n" +
 	"\tby_chance\x18\b \x01(\bR\bbyChance\x12\x19\n" +
 	"\bin_doubt\x18\t \x01(\bR\ainDoubt\x12!\n" +
-	"\fawaits_vault\x182 \x01(\bR\vawaitsVault\"\xde\x01\n" +
+	"\fawaits_vault\x182 \x01(\bR\vawaitsVault\x12\x14\n" +
+	"\x05ahead\x183 \x01(\rR\x05ahead\"\xde\x01\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x1a\n" +
@@ -1791,11 +1793,11 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\n" +
 	"kept_folds\x18* \x03(\v2\x17.ration.budget.KeptFoldR\tkeptFolds\x12,\n" +
 	"\x05queue\x18+ \x03(\v2\x16.ration.budget.WaitingR\x05queue\x12\x16\n" +
-	"\x06shards\x18, \x01(\rR\x06shards\"G\n" +
+	"\x06shards\x18, \x01(\rR\x06shards\"E\n" +
 	"\aWaiting\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x14\n" +
-	"\x05class\x18\x02 \x01(\rR\x05class\x12\x14\n" +
-	"\x05needs\x18\x03 \x03(\x01R\x05needs\"7\n" +
+	"\x05class\x18\x02 \x01(\rR\x05class\x12\x12\n" +
+	"\x04jobs\x18\x03 \x03(\x05R\x04jobs\"7\n" +
 	"\aOutline\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x14\n" +
 	"\x05edges\x18\x02 \x03(\rR\x05edges\"~\n" +
@@ -1823,14 +1825,13 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xe8\x03\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\xda\x03\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
 	"\bunlocked\x18\x03 \x03(\x03R\bunlocked\x12\x12\n" +
 	"\x04used\x18\x04 \x03(\x03R\x04used\x12\x12\n" +
-	"\x04held\x18\x05 \x03(\x03R\x04held\x12\x12\n" +
-	"\x04pace\x18\x06 \x03(\x03R\x04pace\x12\x14\n" +
+	"\x04held\x18\x05 \x03(\x03R\x04held\x12\x14\n" +
 	"\x05steps\x18\a \x03(\x04R\x05steps\x12\x16\n" +
 	"\x06levels\x18\b \x03(\x03R\x06levels\x12\x16\n" +
 	"\x06excess\x18\t \x03(\x03R\x06excess\x12\x16\n" +
@@ -1843,7 +1844,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x06outage\x186 \x01(\bR\x06outage\x12%\n" +
 	"\x0eagainst_limits\x18+ \x03(\x03R\ragainstLimits\x12!\n" +
 	"\fcounts_whole\x18, \x01(\bR\vcountsWhole\x12\x16\n" +
-	"\x06shared\x18- \x03(\x03R\x06shared\"\x91\x01\n" +
+	"\x06shared\x18- \x03(\x03R\x06sharedJ\x04\b\x06\x10\a\"\x91\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +

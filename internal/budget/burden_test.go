@@ -76,24 +76,24 @@ func TestOneOfManyAnalystsCannotTakeAWholeAdvance(t *testing.T) {
 func TestAWaitCountsTheJobsAhead(t *testing.T) {
 	b, claim := openBook(1_000_000, &Settings{Policy: PolicyDPFT}), unsliced(1, days(20, 40), 1500)
 	b.Unlock(&Step{Number: 1, Unlocked: slices.Repeat([]int64{1000}, 100)})
-	want := func(steps uint32) {
+	want := func(ahead uint32) {
 		t.Helper()
 		snapshot := b.Export(claim.Days, nil)
 		b.ExportQueue(snapshot, claim.Days)
-		if own, quoted := b.Check(claim).Steps, Assemble(snapshot).Check(claim).Steps; own != steps || quoted != steps {
-			t.Errorf("the shard says %d steps and a quote %d, want %d", own, quoted, steps)
+		if own, quoted := b.Check(claim).Ahead, Assemble(snapshot).Check(claim).Ahead; own != ahead || quoted != ahead {
+			t.Errorf("the shard says %d jobs and a quote %d, want %d", own, quoted, ahead)
 		}
 	}
 	b.Enqueue(unsliced(2, days(20, 40), 900_000))
 	b.Enqueue(unsliced(2, days(41, 50), 1500))
-	want(1)
+	want(0)
 	var leaves []func()
 	for range 100 {
 		leaves = append(leaves, b.Enqueue(unsliced(2, days(30, 50), 1500)))
 	}
-	want(151)
+	want(100)
 	for _, leave := range leaves {
 		leave()
 	}
-	want(1)
+	want(0)
 }

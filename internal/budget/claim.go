@@ -114,7 +114,7 @@ func (b *Book) ownedRuns(days day.Range) int {
 }
 
 // explain says why a claim was turned down. room gives the largest cost that a
-// block would take now, and when unlocking makes room for the claim's. The verdict
+// block would take now, and how soon it could take the claim's. The verdict
 // is nil only if none of the claim's days is this shard's.
 func (b *Book) explain(claim Claim, room func(r *run, i int, own *account) (privacy.Rho, estimate)) *Verdict {
 	if b.ownedRuns(claim.Days) == 0 {

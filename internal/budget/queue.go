@@ -8,18 +8,17 @@ import (
 	"ration/internal/privacy"
 )
 
-// A book adds up what the jobs that wait at its shard need, so that it can tell a job how much
-// is ahead of it. Budget goes to a job as soon as it fits, so the jobs ahead are those that cost
-// no more. Like proposals, these sums are no part of the replicated state.
+// A book counts the jobs that wait at its shard, so that it can tell a job how many are ahead
+// of it. Budget goes to a job as soon as it fits, so the jobs ahead are those that cost
+// no more. Like proposals, these counts are no part of the replicated state.
 
-// queue has what the waiting jobs need of each of a run's days, by their costClass.
-// The sums may pass any cap, so they are not amounts.
+// queue has how many jobs wait for each of a run's days, by their costClass.
 type queue []*waitingClass
 
 type waitingClass struct {
 	class uint32
-	jobs  int
-	needs [day.RunDays]float64
+	jobs  int32
+	byDay [day.RunDays]int32
 }
 
 // costClass is the same for costs that have the same power of two below them.
@@ -27,13 +26,12 @@ func costClass(cost privacy.Rho) uint32 { return uint32(bits.Len64(uint64(cost))
 
 // Enqueue counts a claim as waiting, until leave is called.
 func (b *Book) Enqueue(claim Claim) (leave func()) {
-	runs, days := slices.Clone(b.overlapping(claim.Days)), claim.Days
-	class, need := costClass(claim.Cost), float64(claim.Cost)*b.UsualBurden(claim)
-	count := func(jobs int) {
+	runs, days, class := slices.Clone(b.overlapping(claim.Days)), claim.Days, costClass(claim.Cost)
+	count := func(jobs int32) {
 		for _, r := range runs {
 			waiting := r.ensureWaiting(class)
 			for i, end := offsets(r.number, days); i < end; i++ {
-				waiting.needs[i] += float64(jobs) * need
+				waiting.byDay[i] += jobs
 			}
 			if waiting.jobs += jobs; waiting.jobs == 0 {
 				r.queue = slices.DeleteFunc(r.queue, func(other *waitingClass) bool { return other == waiting })
@@ -54,27 +52,27 @@ func (r *run) ensureWaiting(class uint32) *waitingClass {
 	return r.queue[len(r.queue)-1]
 }
 
-// ahead returns what a block must give to waiting jobs before one of some cost has its turn, up to the cap.
-func (q queue) ahead(i int, cost, cap privacy.Rho) (sum privacy.Rho) {
+// ahead returns how many of the jobs that wait for a block cost about as much, or less.
+func (q queue) ahead(i int, cost privacy.Rho) (jobs uint32) {
 	for _, waiting := range q {
 		if waiting.class <= costClass(cost) {
-			sum = min(cap, sum+privacy.Rho(max(0, min(waiting.needs[i], float64(cap)))))
+			jobs += uint32(waiting.byDay[i])
 		}
 	}
-	return sum
+	return jobs
 }
 
-// ExportQueue adds what waits for some days to a snapshot, so that a scratch book can estimate a wait.
+// ExportQueue adds what waits for some days to a snapshot, so that a scratch book can count the jobs ahead.
 func (b *Book) ExportQueue(snapshot *Snapshot, days day.Range) {
 	for _, r := range b.overlapping(days) {
 		for _, waiting := range r.queue {
-			snapshot.Queue = append(snapshot.Queue, &Waiting{Run: int32(r.number), Class: waiting.class, Needs: slices.Clone(waiting.needs[:])})
+			snapshot.Queue = append(snapshot.Queue, &Waiting{Run: int32(r.number), Class: waiting.class, Jobs: slices.Clone(waiting.byDay[:])})
 		}
 	}
 }
 
 func (b *Book) absorbQueue(s *Snapshot) {
 	for _, waiting := range s.Queue {
-		copy(b.ensureRun(day.Run(waiting.Run)).ensureWaiting(waiting.Class).needs[:], waiting.Needs)
+		copy(b.ensureRun(day.Run(waiting.Run)).ensureWaiting(waiting.Class).byDay[:], waiting.Jobs)
 	}
 }

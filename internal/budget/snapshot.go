@@ -187,7 +187,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
 		r.growth, r.shared = state.Growth, toAmounts(state.Shared)
-		r.unlocked, r.used, r.held, r.pace = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held), toAmounts(state.Pace)
+		r.unlocked, r.used, r.held = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		for i, version := range r.versions {
 			if version != 0 {
@@ -206,7 +206,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 func (r *run) state() *RunState {
 	return &RunState{
 		Run: int32(r.number), Versions: slices.Clone(r.versions[:]), Steps: slices.Clone(r.steps[:]),
-		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Pace: r.pace.list(), Levels: r.levels.list(),
+		Unlocked: r.unlocked.list(), Used: r.used.list(), Held: r.held.list(), Levels: r.levels.list(),
 		Excess: r.excess.listIfAny(), WrittenOff: r.writtenOff.listIfAny(), AgainstLimits: r.againstLimits.listIfAny(), Growth: r.growth,
 		Shared: r.shared.listIfAny(),
 	}

@@ -9,11 +9,23 @@ import (
 const (
 	// StepsPerDay is how often the policies that follow time unlock.
 	StepsPerDay = 24
+	// ShortestLifeDays is the least time over which the default policy unlocks a cap, whatever the block's age.
+	// So a late load, or a far-future one that ages every block, opens none at once.
+	ShortestLifeDays = 90
 	// fewestSteps is the least number of steps that can open a whole block. A
 	// step never stands for more time than that, however far a clock jumped.
 	fewestSteps = 16
 	million     = 1_000_000
 )
+
+// FastestPace returns the most that the policy unlocks of a block in one step, besides repaying advances.
+func (b *Book) FastestPace() privacy.Rho {
+	days := ShortestLifeDays
+	if b.settings.PolicyName() != PolicyFair {
+		days = b.settings.PolicyParameter()
+	}
+	return b.cap/privacy.Rho(days*StepsPerDay) + 1
+}
 
 // LastStep returns the number and the forecast of the last step applied.
 func (b *Book) LastStep() (number uint64, forecast []byte) { return b.step, b.forecast }
@@ -48,9 +60,7 @@ func (b *Book) Unlock(step *Step) bool {
 
 // raise is one step of unlocking on one block.
 func (r *run) raise(i int, unlocked privacy.Rho) {
-	before := r.unlocked[i]
-	r.unlocked[i] = max(before, unlocked)
-	r.pace[i] = max(0, r.unlocked[i]-max(before, r.used[i]-r.held[i]))
+	r.unlocked[i] = max(r.unlocked[i], unlocked)
 	r.steps[i]++
 	r.changed = true
 }

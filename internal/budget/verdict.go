@@ -25,13 +25,9 @@ func Merge(a, b *Verdict) *Verdict {
 	if b.Free < a.Free || b.Free == a.Free && b.Tightest < a.Tightest {
 		a, b = b, a
 	}
-	latest := a
-	if b.estimate().after(a.estimate()) {
-		latest = b
-	}
 	return &Verdict{
 		Obstacle: a.Obstacle, First: min(a.First, b.First), Last: max(a.Last, b.Last), Days: a.Days + b.Days,
-		Tightest: a.Tightest, Free: a.Free, Steps: latest.Steps, ByChance: latest.ByChance, InDoubt: a.InDoubt || b.InDoubt,
+		Tightest: a.Tightest, Free: a.Free, Steps: max(a.Steps, b.Steps), Ahead: max(a.Ahead, b.Ahead), InDoubt: a.InDoubt || b.InDoubt,
 		AwaitsVault: a.AwaitsVault || b.AwaitsVault,
 	}
 }
@@ -42,15 +38,11 @@ func (v *Verdict) add(obstacle Obstacle, d day.Day, free privacy.Rho, start esti
 		return
 	}
 	if obstacle > v.Obstacle {
-		v.Obstacle, v.First, v.Days = obstacle, int32(d), 0
+		v.Obstacle, v.First, v.Days, v.Steps, v.Ahead = obstacle, int32(d), 0, 0, 0
 	}
 	if v.Days == 0 || int64(free) < v.Free {
 		v.Tightest, v.Free = int32(d), int64(free)
 	}
-	if v.Days == 0 || start.after(v.estimate()) {
-		v.Steps, v.ByChance = start.steps, start.byChance
-	}
+	v.Steps, v.Ahead = max(v.Steps, start.steps), max(v.Ahead, start.ahead)
 	v.Last, v.Days = int32(d), v.Days+1
 }
-
-func (v *Verdict) estimate() estimate { return estimate{v.Steps, v.ByChance} }

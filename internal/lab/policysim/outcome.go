@@ -22,8 +22,7 @@ type Outcome struct {
 	// Shared marks those of them that shared tables answered, and SharedSpend has what each day spent on those.
 	Shared      []bool
 	SharedSpend map[day.Day]privacy.Rho
-	// Estimates holds the wait, in seconds, that each job was told to expect
-	// when it was queued, and zero for the others, and for those that were told that it is up to demand.
+	// Estimates holds the least wait, in seconds, that each job was told when it was queued, or zero.
 	Estimates []float32
 }
 

@@ -28,8 +28,7 @@ type replay struct {
 	// waiting and indexes list the same jobs.
 	waiting []scheduler.Job
 	indexes []int
-	leave   map[int]func() // by index: see budget.Book.Enqueue
-	watch   *watch         // in their place under DPF-N
+	watch   *watch // in their place under DPF-N
 
 	newest      int
 	steps       int
@@ -44,7 +43,7 @@ func Run(w *Workload, settings *budget.Settings) Outcome {
 	settings.Analysts = uint32(w.accounts())
 	r := &replay{
 		Workload: w, book: budget.NewBook(w.Cap, 0, 1), released: map[release]privacy.Rho{},
-		Outcome: newOutcome(len(w.Jobs)), leave: map[int]func(){}, shared: newSharedTables(w, settings),
+		Outcome: newOutcome(len(w.Jobs)), shared: newSharedTables(w, settings),
 		newest: w.Header.Blocks - 1, stepSeconds: w.Header.DaySeconds / budget.StepsPerDay,
 	}
 	r.book.Configure(settings)
@@ -94,8 +93,6 @@ func (r *replay) step() {
 		if r.pending(index, now) {
 			r.waiting[kept], r.indexes[kept] = r.waiting[i], index
 			kept++
-		} else {
-			r.leaveQueue(index)
 		}
 	}
 	r.waiting, r.indexes = r.waiting[:kept], r.indexes[:kept]
@@ -105,7 +102,6 @@ func (r *replay) step() {
 func (r *replay) pass(now float64) {
 	for i := range scheduler.Pass(r.book, r.waiting) {
 		r.grant(r.indexes[i], now)
-		r.leaveQueue(r.indexes[i])
 	}
 }
 
@@ -135,18 +131,8 @@ func (r *replay) arrive(index int) {
 	case verdict == nil:
 		r.grant(index, job.At)
 	case !verdict.Final():
-		if !verdict.ByChance && !verdict.IsTooEarly() {
-			r.Estimates[index] = float32(float64(verdict.Steps) * r.stepSeconds)
-		}
+		r.Estimates[index] = float32(float64(max(verdict.Steps, 1)-1) * r.stepSeconds)
 		r.enqueue(index)
-		r.leave[index] = r.book.Enqueue(job.Claim)
-	}
-}
-
-func (r *replay) leaveQueue(index int) {
-	if leave := r.leave[index]; leave != nil {
-		leave()
-		delete(r.leave, index)
 	}
 }
 

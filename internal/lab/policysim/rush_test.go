@@ -28,11 +28,33 @@ func rush(analysts int, hours, fewestShares, mostShares float64) *Workload {
 	return w
 }
 
-func TestARushOnANewDatasetIsPromisedNoTimeThatIsNotKept(t *testing.T) {
-	for i, w := range []*Workload{rush(899, 1, 0.3, 2.4), rush(899, 1, 3, 20), rush(100, 4, 0.3, 2.4), rush(20, 4, 3, 20)} {
+func TestARushOnANewDatasetIsPromisedNoTime(t *testing.T) {
+	for i, w := range []*Workload{rush(899, 1, 0.3, 2.4), rush(899, 1, 3, 20), rush(100, 4, 0.3, 2.4), rush(20, 4, 3, 20), rush(899, 24, 3, 20)} {
 		score := w.Score(Run(w, budget.DefaultSettings()), 1100)
-		if score.Answered.Part == score.Answered.Of || score.OnTime.Part < score.OnTime.Of {
-			t.Errorf("rush %d: %+v were answered, and %+v by the time named", i, score.Answered, score.OnTime)
+		if score.Answered.Part == score.Answered.Of || score.Sooner.Of > 0 {
+			t.Errorf("rush %d: %+v were answered, and %d were told a time", i, score.Answered, score.Sooner.Of)
+		}
+	}
+}
+
+func TestNoJobRunsBeforeItsLeastWait(t *testing.T) {
+	for _, policy := range []string{budget.PolicyFair, budget.PolicyDPFT, budget.PolicyDPack} {
+		ran := 0
+		for _, w := range []*Workload{rush(1, 1, 200, 400), rush(2, 100, 100, 300), rush(20, 500, 1, 200)} {
+			for i := range w.Jobs {
+				w.Jobs[i].Deadline += 60 * 24 * hour
+			}
+			outcome := Run(w, &budget.Settings{Policy: policy, Parameter: 50, HorizonDays: 1})
+			for i, job := range w.Jobs {
+				if least := float64(outcome.Estimates[i]); least > 0 && outcome.GrantedAt[i] != Never {
+					if ran++; outcome.GrantedAt[i] < job.At+least {
+						t.Errorf("%s: %+v was told of at least %v s, and ran at %v", policy, job, least, outcome.GrantedAt[i])
+					}
+				}
+			}
+		}
+		if ran == 0 {
+			t.Errorf("%s: no job that was told a time ran", policy)
 		}
 	}
 }

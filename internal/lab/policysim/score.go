@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/lab/workload"
 	"ration/internal/privacy"
@@ -62,10 +61,8 @@ type Score struct {
 
 	// Waits are the median, 90th and 99th percentile of answered jobs, in seconds.
 	Waits [3]float64 `json:"wait_seconds"`
-	// Sooner counts the queued jobs that ran over a step before the time that they were told, among those who were told one.
+	// Sooner counts the queued jobs that ran before the time that they were told, among those who were told one.
 	Sooner Count `json:"ran_before_named_time"`
-	// OnTime counts the jobs that ran within a step of that time, among those that had the patience.
-	OnTime Count `json:"ran_by_named_time"`
 
 	// Load is what was asked over the sum of all caps.
 	Load float64 `json:"load"`
@@ -123,10 +120,8 @@ func (w *Workload) Score(outcome Outcome, horizonDays int) Score {
 		if job.Cost > w.share() && jobsOf[job.Analyst] <= rare {
 			s.Large.add(answered)
 		}
-		if named, step := float64(outcome.Estimates[index]), w.Header.DaySeconds/budget.StepsPerDay; named > 0 {
-			if s.Sooner.add(wait < named-step); job.At+named+step <= job.Deadline {
-				s.OnTime.add(wait <= named+step)
-			}
+		if named := float64(outcome.Estimates[index]); named > 0 {
+			s.Sooner.add(wait < named)
 		}
 	}
 	s.addAnalysts(w.Analysts, perAnalyst)

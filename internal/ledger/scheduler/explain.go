@@ -22,11 +22,8 @@ const (
 	CodeVaultUnreachable = "vault_unreachable"
 )
 
-// farthestNamed is as far as today's pace of unlocking says anything.
-const farthestNamed = 100 * 24 * time.Hour
-
-// Explain puts a verdict that is not nil into words, for a job with this much
-// patience. The wait is what unlocking needs for it and the jobs ahead, and zero if the verdict is final or nobody can tell.
+// Explain puts a verdict that is not nil into words, for a job with this much patience.
+// The wait is the least that the job must expect. It is zero if the verdict is final, or the next step may make room.
 func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration, settings *budget.Settings) (code, message string, wait time.Duration) {
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
@@ -55,21 +52,12 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 		return CodeBudgetHeld, fmt.Sprintf("Jobs under way hold the budget of %s: this job asks for rho %s a day, and %s has %s free. It runs within seconds if they fail.",
 			days, claim.Cost, tightest, free), time.Second
 	}
-	millis := float64(verdict.Steps) * float64(settings.DayMillis()) / budget.StepsPerDay
-	wait = time.Duration(min(millis, math.MaxInt64/2e6)) * time.Millisecond
-	if wait > farthestNamed {
-		wait = 0
+	start, wait := describeStart(verdict, patience, settings)
+	if verdict.Ahead > 1 { // one may be the job itself
+		start = fmt.Sprintf("At least %d jobs that cost about as much or less are in the queue for those days. %s", verdict.Ahead, start)
 	}
-	start := describeStart(wait, patience, verdict.ByChance)
-	if verdict.IsTooEarly() {
-		start = "No time can be named until the scheduler has seen this dataset's first jobs, which takes up to " +
-			describeDuration(time.Duration(settings.DayMillis())*time.Millisecond/budget.StepsPerDay) + ". Look again then."
-	}
-	if settings.GetPolicy() == budget.PolicyDPFN {
-		start, wait = "Under this dataset's policy, budget is unlocked only as more jobs arrive for those days, so nobody can tell when it will run.", 0
-	}
-	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. %s A lower cost would run sooner.",
-		days, claim.Cost, tightest, free, start), wait
+	return CodeBudgetLocked, fmt.Sprintf("Not enough budget is open to you yet on %s: this job asks for rho %s a day, and %s has %s free for it. %s "+
+		"Waiting and expiring cost nothing, and a lower cost fits sooner.", days, claim.Cost, tightest, free, start), wait
 }
 
 func describeDays(verdict *budget.Verdict) string {
@@ -79,29 +67,32 @@ func describeDays(verdict *budget.Verdict) string {
 	return verdict.Range().String()
 }
 
-// describeStart says only what is known. That is not who else will come, nor when demand will ease.
-func describeStart(wait, patience time.Duration, byChance bool) string {
-	start := "Unlocking will not make room for it in the next three months"
-	if wait > 0 {
-		start = "Unlocking makes room for it and the waiting jobs ahead of it in about " + describeDuration(wait) + ", and later jobs may go first"
+// describeStart says only what is known. That is not who else will come, nor what the next step will allow.
+func describeStart(verdict *budget.Verdict, patience time.Duration, settings *budget.Settings) (start string, leastWait time.Duration) {
+	if settings.GetPolicy() == budget.PolicyDPFN {
+		return "Under this dataset's policy, budget is unlocked only as more jobs arrive for those days, so nobody can tell when it will run.", 0
 	}
-	if wait == 0 || wait > patience {
-		start += ", so it will probably expire, at no cost"
+	step := time.Duration(StepMillis(settings)) * time.Millisecond
+	leastWait = min(time.Duration(verdict.Steps-1), math.MaxInt64/step) * step // the first step may be due now
+	if leastWait == 0 {
+		return "It is tried again every " + describeDuration(step) + ", but later jobs may go first, so it may not run before it expires.", 0
 	}
-	if byChance {
-		return start + ". It runs sooner only if demand eases."
+	start = "Unless a steward unlocks early, there is no room for it for at least " + describeDuration(leastWait)
+	if leastWait > patience {
+		return start + ", which is longer than its patience.", leastWait
 	}
-	return start + "."
+	return start + ", and perhaps for much longer.", leastWait
 }
 
+// describeDuration rounds down.
 func describeDuration(wait time.Duration) string {
 	switch {
 	case wait >= 48*time.Hour:
-		return fmt.Sprintf("%.0f days", wait.Hours()/24)
-	case wait >= 90*time.Minute:
-		return fmt.Sprintf("%.0f hours", wait.Hours())
-	case wait >= 90*time.Second:
-		return fmt.Sprintf("%.0f minutes", wait.Minutes())
+		return fmt.Sprintf("%d days", wait/(24*time.Hour))
+	case wait >= 2*time.Hour:
+		return fmt.Sprintf("%d hours", wait/time.Hour)
+	case wait >= 2*time.Minute:
+		return fmt.Sprintf("%d minutes", wait/time.Minute)
 	}
-	return "a minute"
+	return wait.String()
 }

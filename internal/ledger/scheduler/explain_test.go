@@ -28,38 +28,37 @@ func TestExplainNamesTheDays(t *testing.T) {
 	}
 }
 
-func TestEstimateMatchesAnEvenPace(t *testing.T) {
+func TestTheLeastWaitIsExactAtTheFastestPace(t *testing.T) {
 	for _, policy := range []string{budget.PolicyFair, budget.PolicyDPFT} {
-		book, large := openBook(privacy.One, &budget.Settings{Policy: policy, HorizonDays: 200, Parameter: 100}), claim(1, 93, 99, privacy.One*6/10)
+		book, large := openBook(privacy.One, &budget.Settings{Policy: policy, HorizonDays: 1, Parameter: 100}), claim(1, 93, 99, privacy.One*6/10)
 		book.Unlock(Step(book, &Demand{}))
-		_, _, estimate := Explain(book.Check(large), large, time.Hour, book.Settings())
+		_, _, least := Explain(book.Check(large), large, time.Hour, book.Settings())
 		var waited time.Duration
 		for ; !book.Fits(large); waited += time.Hour {
 			book.Unlock(Step(book, &Demand{}))
 		}
-		if (estimate - waited).Abs() > waited/10 {
-			t.Errorf("%s: estimated %v, waited %v", policy, estimate, waited)
+		if waited != least+time.Hour {
+			t.Errorf("%s: told of at least %v, and waited %v", policy, least, waited)
 		}
 	}
 }
 
-func TestExplainNamesOnlyWhatUnlockingWillDo(t *testing.T) {
+func TestExplainNamesNoTimeThatALevelDecides(t *testing.T) {
 	book := openBook(privacy.One, &budget.Settings{Analysts: 1000})
 	book.Charge(claim(2, 0, 99, privacy.One/4))
-	first := claim(1, 0, 99, privacy.One/20)
-	if _, message, wait := Explain(book.Check(first), first, time.Hour, book.Settings()); wait != 0 || !strings.Contains(message, "up to 60 minutes. Look again") {
-		t.Errorf("before any step, got %q and %v", message, wait)
-	}
 	book.Unlock(&budget.Step{Number: 1, Unlocked: make([]int64, 100), Levels: slices.Repeat([]int64{int64(privacy.One / 9)}, 100), Outlook: &budget.Outlook{BaseRate: 1000}})
+	for range 875 {
+		book.Enqueue(claim(3, 90, 99, privacy.One/20))
+	}
 	for _, c := range []struct {
 		cost     privacy.Rho
 		patience time.Duration
 		want     string
 		named    bool
 	}{
-		{privacy.One / 5, time.Hour, "not make room for it in the next three months, so it will probably expire, at no cost. It runs sooner only if demand eases.", false},
-		{privacy.One / 20, 2 * time.Hour, "ahead of it in about 60 minutes, and later jobs may go first. A", true},
-		{privacy.One / 20, time.Minute, "may go first, so it will probably expire, at no cost. A", true},
+		{privacy.One / 5, time.Hour, "for at least 8 days, which is longer than its patience.", true},
+		{privacy.One / 5, 1000 * time.Hour, "for at least 8 days, and perhaps for much longer.", true},
+		{privacy.One / 20, 2 * time.Hour, "At least 875 jobs that cost about as much or less are in the queue for those days. It is tried again every 60 minutes", false},
 	} {
 		wide := claim(1, 0, 99, c.cost)
 		if _, message, wait := Explain(book.Check(wide), wide, c.patience, book.Settings()); !strings.Contains(message, c.want) || (wait > 0) != c.named {

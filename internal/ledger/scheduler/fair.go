@@ -53,10 +53,6 @@ const (
 	// The level is multiplied by this, and by up to 2 as appetites grow alike: turning a job away
 	// gains nothing if the job that takes its place is no better, and that one may never come.
 	stretch = 0.85
-
-	// No block's cap unlocks faster than over this long, whatever its age. So a
-	// late load, or a far-future one that ages every block, opens none at once.
-	shortestLifeDays = 90.0
 )
 
 // cumulative holds, for each class, the demand of all classes from 1 up to it.
@@ -108,10 +104,10 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		step.Levels[block.Day-span.First] = units(future.level(float64(block.Cap-block.Spent)/limit - o.keptForSharing(book, block)))
 
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
-		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*shortestLifeDays-float64(block.Steps), 1)
+		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*budget.ShortestLifeDays-float64(block.Steps), 1)
 		surplus := max(0, float64(block.Cap-unlocked)-future.reserve()*limit)
-		more := math.Ceil(min(surplus/lifeSteps, limit/(budget.StepsPerDay*shortestLifeDays)))
-		step.Unlocked[block.Day-span.First] = int64(unlocked + privacy.Rho(more))
+		more := min(privacy.Rho(math.Ceil(surplus/lifeSteps)), book.FastestPace())
+		step.Unlocked[block.Day-span.First] = int64(unlocked + more)
 	}
 	return step
 }

@@ -1,10 +1,6 @@
 package scheduler
 
-import (
-	"ration/internal/budget"
-	"ration/internal/day"
-	"ration/internal/privacy"
-)
+import "ration/internal/budget"
 
 // StepMillis returns the time between two steps. After an outage or a jump of
 // the clock the caller makes one step, not all that were missed.
@@ -19,26 +15,26 @@ func StepMillis(settings *budget.Settings) int64 {
 // Step returns the next round of unlocking for the blocks in book, given the
 // demand since the last step, which it consumes.
 func Step(book *budget.Book, demand *Demand) (step *budget.Step) {
-	asks, parameter := demand.Export().Asks, privacy.Rho(book.Settings().PolicyParameter())
+	asks := demand.Export().Asks
 	switch book.Settings().PolicyName() {
 	case budget.PolicyFair:
 		step = fairStep(book, asks)
 	case budget.PolicyDPFN:
 		step = &budget.Step{}
 	default:
-		each := book.Cap()/(parameter*budget.StepsPerDay) + 1
-		step = raise(book, book.Span(), func(day.Day) privacy.Rho { return each })
+		step = evenStep(book)
 	}
 	last, _ := book.LastStep()
 	step.Number = last + 1
 	return step
 }
 
-// raise returns a step that unlocks more of each loaded day among days.
-func raise(book *budget.Book, days day.Range, more func(day.Day) privacy.Rho) *budget.Step {
+// evenStep returns a step that unlocks as much more of every loaded day.
+func evenStep(book *budget.Book) *budget.Step {
+	days := book.Span()
 	step := &budget.Step{First: int32(days.First), Unlocked: make([]int64, days.Len())}
 	for block := range book.All(days) {
-		step.Unlocked[block.Day-days.First] = int64(block.Unlocked - block.Advanced + more(block.Day))
+		step.Unlocked[block.Day-days.First] = int64(block.Unlocked - block.Advanced + book.FastestPace())
 	}
 	return step
 }

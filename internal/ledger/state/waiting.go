@@ -101,7 +101,7 @@ func (s *Shard) enqueue(record *pb.Record) []byte {
 	return stored
 }
 
-// countInBook makes the waits that a job's book estimates allow for it.
+// countInBook makes a job's book count it among those ahead of others.
 func (s *Shard) countInBook(waiter *pb.Waiter) {
 	s.waiting.leaveBook[waiter.Ticket] = s.datasets[waiter.Claim.Dataset].book.Enqueue(waiter.Claim.Budget())
 }

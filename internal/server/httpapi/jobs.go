@@ -47,7 +47,7 @@ func (s *Server) addJobRoutes() {
 	}, s.listJobs)
 	s.handle(route{
 		name: "quoteJob", method: http.MethodPost, path: "/v1/quote", roles: catalog.Analyst, witness: nobody,
-		summary: "Get a job's cost, error and expected wait, free", request: apitypes.JobRequest{}, response: apitypes.Quote{},
+		summary: "Get a job's cost, error and any wait, free", request: apitypes.JobRequest{}, response: apitypes.Quote{},
 	}, s.quoteJob)
 	s.handle(route{
 		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst, witness: nobody,
