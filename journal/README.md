@@ -23,6 +23,7 @@ before the work on 0.4.0.
 - [Means, variances and percentiles from noisy integers](derived-statistics.md)
 - [Intervals for rows that noise picks](picked-rows.md)
 - [Pricing questions about cohorts](cohort-planner.md)
+- [The top ten of a large product of keys](large-products.md)
 - [A table of patients, and enrolment](patients-and-enrolment.md)
 
 ## The ledger and the scheduler
@@ -35,6 +36,7 @@ before the work on 0.4.0.
 - [Trying shared tables on real processes](trying-shared-tables.md)
 - [Sharing what slices free](sharing-slices.md)
 - [Trying the scheduler's slices on real processes](trying-shared-slices.md)
+- [What a waiting job is told](stated-waits.md)
 - [When a change binds](when-a-change-binds.md)
 - [One seed, one input, one scan](leases.md)
 - [Why two sides of a partition can both use an ID](one-id-two-sides.md)

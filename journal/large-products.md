@@ -18,3 +18,14 @@ The top ten of 200 facilities by 74,000 diagnoses has 14.8 million declared cell
 5. **The release's time** depends on noisy values, through the cutting of the ranked list. Those are paid for: the charge covers all cells, and not only the rows shown.
 
 `HAVING` with no `LIMIT` keeps the limit of 250,000 groups. Its answer could list every cell, and to refuse it after the charge would waste budget. The refusal says to add a `LIMIT`.
+
+## Memory
+
+A second reader found the argument sound, and asked what becomes of a small node. A node already made only one such answer at a time, but it would scan for four other nodes at once, and add up results for any number.
+Now it does one of each. Answering waits for relays and relays wait for scans, never the other way round, so the three turns cannot deadlock.
+
+With 2.6 million rows on six nodes, the top ten of 14.8 million cells took 2 to 7 s on a busy machine. Under a huge cap, the counts of rows and of patients equalled DuckDB's.
+The largest node's resident memory, garbage included, reached 1.2 GB after one job and 2.5 GB with nine at once. Stored columns may take half of a node, which leaves one of 4 GiB only 1.5 GiB.
+So a node refuses, before any charge, a query of over 2²² cells unless it has 448 bytes for each. It knows only its own memory, so this assumes that the other nodes are as large.
+
+1,500 facilities by 74,000 diagnoses is still refused. The refusal says to keep fewer values with `WHERE`, and seven such queries cover them all.

@@ -92,8 +92,8 @@ type Controller struct {
 	Patients *Pool
 	// large is the bytes of the scans that need more than Patients counts for one take.
 	large *semaphore.Weighted
-	// giants has room for one take, since a take must leave as much free. See TakeGiant.
-	giants *Pool
+	// These each have room for one take, since a take must leave as much free. See TakeGiant.
+	giants [giantRoles]*Pool
 	// Serving is the bytes of the scans and checks of answers that this node runs for others.
 	// Jobs wait for those while they hold Memory, so it is apart from the rest.
 	Serving *Pool
@@ -120,7 +120,7 @@ func New(config Config) *Controller {
 		Memory:   NewPool(memory), Patients: NewPool(memory), Serving: NewPool(memory), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
-	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), NewPool(2)
+	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
 	return c
 }

@@ -67,14 +67,32 @@ func (c *Controller) Read(ctx context.Context) (end func(), err error) {
 // TryRead is Read for work that a reply can do without. It returns nil if it would have to wait.
 func (c *Controller) TryRead(ctx context.Context) *Hold { return c.reads.TryTake(ctx, 1) }
 
-// TakeGiant waits for the turn of a job that needs over half of Memory, and returns nil for any other.
-// Memory would count such a job as a fifth, and let in four at once. So they run one at a time.
-func (c *Controller) TakeGiant(ctx context.Context, bytes int64) (*Hold, error) {
+// GiantRole is what a node does for a job. Each waits only for those after it, on any node, so none waits for ever.
+type GiantRole int
+
+// The roles are to make the answer, to add up other nodes' scans, and only to scan.
+const (
+	Answering GiantRole = iota
+	Relaying
+	Scanning
+	giantRoles
+)
+
+// TakeGiant waits for the turn of work that needs over half of Memory, and returns nil for any other.
+// A pool would count such work as a fifth, and let in four at once. So it runs one at a time in each role.
+func (c *Controller) TakeGiant(ctx context.Context, role GiantRole, bytes int64) (*Hold, error) {
 	if bytes <= c.Memory.capacity/2 {
 		return nil, nil
 	}
-	return c.giants.Take(ctx, 1)
+	return c.giants[role].Take(ctx, 1)
 }
+
+// BytesPerCell is the memory that a node must have for each cell of a giant. Stored
+// columns may take half of that, and the rest must hold one giant in each role.
+const BytesPerCell = 448
+
+// MostCells returns how many cells the node has memory for.
+func (c *Controller) MostCells() int { return int(c.config.MemoryBytes / BytesPerCell) }
 
 // MostScanBytes returns the memory that a scan should keep within. Twice that is what the stored columns and the kernel leave.
 func (c *Controller) MostScanBytes() int64 { return c.config.MemoryBytes * 3 / 16 }

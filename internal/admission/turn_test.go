@@ -90,7 +90,7 @@ func TestJobsThatNeedMostOfTheMemoryRunOneAtATime(t *testing.T) {
 		c, running := newController(), make(chan *Hold, 3)
 		for user := range uint32(cap(running)) {
 			go func() {
-				hold, _ := c.TakeGiant(as(t, 1+user), c.Memory.capacity)
+				hold, _ := c.TakeGiant(as(t, 1+user), Relaying, c.Memory.capacity)
 				running <- hold
 			}()
 		}
@@ -98,7 +98,9 @@ func TestJobsThatNeedMostOfTheMemoryRunOneAtATime(t *testing.T) {
 			if synctest.Wait(); len(running) != 1 {
 				t.Fatalf("%d run at once", len(running))
 			}
-			if _, err := c.TakeGiant(as(t, 9), c.Memory.LargestTake()); err != nil {
+			scan, _ := c.TakeGiant(as(t, 9), Scanning, c.Memory.capacity) // which a relay may be waiting for
+			scan.Release()
+			if _, err := c.TakeGiant(as(t, 9), Relaying, c.Memory.LargestTake()); err != nil {
 				t.Errorf("a smaller job got %v", err)
 			}
 			(<-running).Release()

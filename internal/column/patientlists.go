@@ -1,13 +1,16 @@
 package column
 
+import "math/bits"
+
 // patientLists counts distinct patients in too many groups for patientMarks.
 //
 // It keeps an entry of four bytes for every row, whether or not the row counts, and only the
-// patient decides where the entry goes. A family is the patients whose numbers differ only in the low
-// memberBits. Entries are sorted by family as they come, a batch at a time. At the end, each
+// patient decides where the entry goes. A family is the patients whose numbers differ only in the low bits
+// that fit beside a tag. Entries are sorted by family as they come, a batch at a time. At the end, each
 // family's entries are sorted by patient, so that a group need only remember its last patient.
 type patientLists struct {
 	groups, families int
+	tagBits          int
 	staged           []uint64 // a patient above a tag. Its capacity is drawn for each batch.
 	room             []uint64 // for staged
 	batches          []listBatch
@@ -19,23 +22,27 @@ type listBatch struct {
 }
 
 const (
-	tagBits    = 24 // a group below MaxCells, above the bit that says whether the row counts
-	memberBits = 32 - tagBits
+	leastTagBits = 24
 
 	leastBatchEntries = 1 << 16
 )
 
-func families(patients uint32) int { return 1 << max(0, PatientPlanes(patients)-memberBits) }
+// tagBits has room for a group, above the bit that says whether the row counts.
+func tagBits(groups int) int { return max(leastTagBits, bits.Len(uint(groups-1))+1) }
+
+func families(groups int, patients uint32) int {
+	return 1 << max(0, PatientPlanes(patients)+tagBits(groups)-32)
+}
 
 // batchSize returns the least size of a batch. It keeps the batch's starts far smaller than its entries.
 func batchSize(families int) int { return max(leastBatchEntries, 16*families) }
 
 func listBytes(groups int, patients uint32, rows int64) int64 {
-	return 5*rows + 8*int64(groups) + 16*int64(batchSize(families(patients)))
+	return 5*rows + 8*int64(groups) + 16*int64(batchSize(families(groups, patients)))
 }
 
 func newPatientLists(groups int, patients uint32) *patientLists {
-	l := &patientLists{groups: groups, families: families(patients)}
+	l := &patientLists{groups: groups, families: families(groups, patients), tagBits: tagBits(groups)}
 	l.room = resident[uint64](2 * batchSize(l.families))
 	// Entries that count for nothing keep one row from deciding which size of memory the last batch takes.
 	l.staged = l.room[: dithered(tileRows)-tileRows : dithered(batchSize(l.families))]
@@ -48,7 +55,7 @@ func (l *patientLists) add(patients, lanes []uint32, cells []int32, offset uint3
 	if len(l.staged)+len(lanes) > cap(l.staged) {
 		l.seal()
 	}
-	added := l.staged[len(l.staged):][:len(lanes)]
+	added, tagBits := l.staged[len(l.staged):][:len(lanes)], l.tagBits&31
 	for i, lane := range lanes {
 		added[i] = uint64(patients[i])<<tagBits | uint64(tagOf(lane, cells, offset))
 	}
@@ -84,14 +91,16 @@ func (l *patientLists) finish(cells []Cell, proceed func() bool) bool {
 	type group struct{ lastPatient, patients uint32 } // the last patient's number plus 1
 	groups := resident[group](l.groups)
 	var sorted []uint32
+	tagBits := l.tagBits & 31
 	for family := range l.families {
 		if !proceed() {
 			return false
 		}
 		sorted = l.sortFamily(sorted, family)
+		first := uint32(family) << (32 - tagBits)
 		for _, entry := range sorted {
 			g := &groups[entry&(1<<tagBits-1)>>1]
-			change := ((uint32(family)<<memberBits + entry>>tagBits + 1) ^ g.lastPatient) & -(entry & 1)
+			change := ((first + entry>>tagBits + 1) ^ g.lastPatient) & -(entry & 1)
 			g.lastPatient ^= change
 			g.patients += 1 - uint32(isZero(uint64(change)))
 		}
@@ -104,14 +113,15 @@ func (l *patientLists) finish(cells []Cell, proceed func() bool) bool {
 
 // sortFamily returns a family's entries in order of their patients. It reuses the memory of sorted.
 func (l *patientLists) sortFamily(sorted []uint32, family int) []uint32 {
-	var next [1<<memberBits + 1]uint32
+	var next [1<<(32-leastTagBits) + 1]uint32
+	tagBits := l.tagBits & 31
 	for _, b := range l.batches {
 		for _, entry := range b.entries[b.starts[family]:b.starts[family+1]] {
 			next[entry>>tagBits+1]++
 		}
 	}
 	accumulate(next[:])
-	sorted = resized(sorted, int(next[1<<memberBits]))
+	sorted = resized(sorted, int(next[len(next)-1]))
 	for _, b := range l.batches {
 		for _, entry := range b.entries[b.starts[family]:b.starts[family+1]] {
 			sorted[next[entry>>tagBits]] = entry

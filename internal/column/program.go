@@ -30,8 +30,9 @@ type Program struct {
 	bytes     int64               // that it took to make
 }
 
-// MaxProgramBytes bounds Program.Bytes, so that no scan can run a node out of memory.
-const MaxProgramBytes = 384 << 20
+// MaxProgramBytes bounds Program.Bytes, so that no scan can run a node out of memory. Each group
+// beyond half of MaxCells adds extraGroupBytes to any such bound, for its slot and its running total.
+const MaxProgramBytes, extraGroupBytes = 384 << 20, 24
 
 // nodeBytes is what a gate or an input takes while it is compiled, and slotBytes a slot.
 const nodeBytes, slotBytes = 256, 12
@@ -112,7 +113,7 @@ func (c *Checked) compileFor(l layout, k *kernels, mostBytes int64) (*Program, e
 		return nil, errTooLarge
 	}
 	program := compiler.program(tallies)
-	if program.Bytes() > mostBytes {
+	if program.Bytes() > mostBytes+int64(max(0, c.groups-MaxCells/2))*extraGroupBytes {
 		return nil, errTooLarge
 	}
 	return program, nil

@@ -18,7 +18,7 @@ const DayColumn = -1
 // Limits on a Scan. Compile refuses anything past them.
 const (
 	// MaxCells bounds groups times buckets, summed over the measures.
-	MaxCells = 1 << 23
+	MaxCells = 1 << 24
 	// MaxCells030 is that bound in release 0.3.0. Only a query with a LIMIT may pass it.
 	MaxCells030 = 1 << 22
 	// MaxFilterDepth bounds the nesting of filters.

@@ -62,7 +62,7 @@ func (p *planner) planKeys(keys []*expr.Node, where *expr.Node) {
 		}
 		if !ok {
 			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value that WHERE allows gets a row, which here makes too many. The limit is %d, or %d for several keys with a LIMIT: "+
-				"group by fewer columns, or by bands such as FLOOR(cost / 1000)", MaxGroups, column.MaxCells)
+				"add a LIMIT, keep fewer of a key's values with WHERE, group by fewer columns, or use bands such as FLOOR(cost / 1000)", MaxGroups, column.MaxCells)
 		}
 		if d.slots = slots; key.Reads == dayVariable {
 			cutPeriods() // its notes have their place among those of the keys

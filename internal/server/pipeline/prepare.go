@@ -15,10 +15,12 @@ import (
 	"ration/internal/budget"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
+	"ration/internal/column"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/syntax"
 )
 
 // prepared is a request that has been planned and priced against this node's
@@ -127,6 +129,10 @@ func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request a
 	}
 	if dataset.KeepsBlocks() && runsProgram(plan) {
 		return prepared{}, errMigrating
+	}
+	if most := max(column.MaxCells030, s.Admission.MostCells()); plan.Cells > most {
+		return prepared{}, apitypes.Errorf(http.StatusBadRequest, syntax.TooLarge, "this query has %d totals, and this node's memory allows %d: "+
+			"keep fewer of a key's values with WHERE, or ask the operator for nodes with more memory", plan.Cells, most)
 	}
 	if plan.IsOutdated() {
 		return prepared{}, errUpgrading

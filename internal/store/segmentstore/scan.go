@@ -144,6 +144,15 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if err != nil {
 		return nil, err
 	}
+	role := admission.Scanning
+	if len(request.Batches) > 1 {
+		role = admission.Relaying
+	}
+	giant, err := s.config.Admission.TakeGiant(ctx, role, s.ScanBytes(g.cost))
+	if err != nil {
+		return nil, err
+	}
+	defer giant.Release()
 	skipped, err := g.run(ctx, decodeBatches(request.Batches), 1)
 	if err != nil {
 		return nil, err
