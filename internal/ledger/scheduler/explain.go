@@ -73,7 +73,7 @@ func describeStart(verdict *budget.Verdict, patience time.Duration, settings *bu
 		return "Under this dataset's policy, budget is unlocked only as more jobs arrive for those days, so nobody can tell when it will run.", 0
 	}
 	step := time.Duration(StepMillis(settings)) * time.Millisecond
-	leastWait = min(time.Duration(verdict.Steps-1), math.MaxInt64/step) * step // the first step may be due now
+	leastWait = time.Duration(min(int64(verdict.Steps-1), math.MaxInt64/int64(step))) * step // the first step may be due now
 	if leastWait == 0 {
 		return "It is tried again every " + describeDuration(step) + ", but later jobs may go first, so it may not run before it expires.", 0
 	}
