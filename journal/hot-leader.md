@@ -100,7 +100,7 @@ also shared a third of their time with the next setting.
 
 **The longest beat** at 25, 35 and 40 ms could not be told apart with any confidence. It is now 30.
 
-**At 2,000 jobs/s nothing helped.** More relays with shorter beats gave a p99 of 219 ms, and rounds at least 20 ms apart 247, against 234 and 247 unchanged on the same machines. The virtual machine's monitoring stops
+**At 2,000 jobs/s nothing helped.** More relays with shorter beats gave a p99 of 219 ms, and rounds at least 20 ms apart 247, against 234 and 247 unchanged on the same machines. A service of the virtual machine stops
 each core for 30 to 60 ms every 2 s, and for longer the more sockets the tunnels have. I had wondered whether it was my own sampler, and it is not. The seconds that it spares have a p99 of 60 to 75 ms with
 one shard, and 85 to 145 with 40.
 

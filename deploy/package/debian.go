@@ -2,7 +2,7 @@ package main
 
 import (
 	"bytes"
-	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -12,9 +12,6 @@ import (
 )
 
 const manualFolder = "/usr/share/doc/ration"
-
-// The manual keeps the checkout's layout, so that the links between its pages work.
-var manualPatterns = []string{"README.md", "CHANGELOG.md", "docs/*", "deploy/alerts.yml", "deploy/kubernetes/*"}
 
 // writeDebian writes the Debian package. The package owns no path under /etc/ration or /var/lib/ration,
 // so dpkg has nothing there to replace or delete. Its script postinst makes those two folders.
@@ -57,11 +54,16 @@ func debianContents(built build) (contents files.Contents, err error) {
 	add("debian/sysusers.conf", "/usr/lib/sysusers.d/ration.conf", 0o644)
 	add("debian/tmpfiles.conf", "/usr/lib/tmpfiles.d/ration.conf", 0o644)
 	add(filepath.Join(repository, "LICENSE"), manualFolder+"/copyright", 0o644)
-	for _, pattern := range manualPatterns {
-		names, _ := fs.Glob(os.DirFS(repository), pattern) // the patterns are well formed
-		for _, name := range names {
-			add(filepath.Join(repository, name), manualFolder+"/"+name, 0o644)
+	manual, err := readManual()
+	if err != nil {
+		return nil, err
+	}
+	for name, text := range manual {
+		copied := filepath.Join(built.scratch, url.PathEscape(name))
+		if err := os.WriteFile(copied, text, 0o644); err != nil {
+			return nil, err
 		}
+		add(copied, manualFolder+"/"+name, 0o644)
 	}
 	return contents, nil
 }

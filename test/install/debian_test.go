@@ -28,7 +28,7 @@ func testDebianPackage(t *testing.T, file string) {
 
 	unit := read(t, root, "usr/lib/systemd/system/ration.service")
 	runDemo(t, filepath.Join(root, regexp.MustCompile(`ExecStart=(\S+)`).FindStringSubmatch(unit)[1]))
-	read(t, root, "usr/share/doc/ration/docs/operator.md")
+	checkManual(t, filepath.Join(root, "usr/share/doc/ration"))
 
 	folders := []string{filepath.Join(root, "etc/ration"), filepath.Join(root, "var/lib/ration")}
 	for _, folder := range folders {
@@ -50,6 +50,20 @@ func testDebianPackage(t *testing.T, file string) {
 		clustertest.Must(t, syscall.Stat(folder, &info))
 		if !strings.Contains(read(t, root, "etc/passwd"), fmt.Sprintf("ration:x:%d:", info.Uid)) || info.Mode&0o777 != 0o700 {
 			t.Errorf("%s is not private to the user ration: owner %d, mode %o", folder, info.Uid, info.Mode)
+		}
+	}
+}
+
+// checkManual follows every link from one file to another.
+func checkManual(t *testing.T, folder string) {
+	link := regexp.MustCompile(`\]\(([^():#\s]+)[#)]`)
+	pages, _ := filepath.Glob(filepath.Join(folder, "docs/*.md"))
+	for _, page := range append(pages, filepath.Join(folder, "README.md"), filepath.Join(folder, "CHANGELOG.md")) {
+		dir, name := filepath.Split(page)
+		for _, match := range link.FindAllStringSubmatch(read(t, dir, name), -1) {
+			if _, err := os.Stat(filepath.Join(dir, match[1])); err != nil {
+				t.Errorf("the packaged %s has a dead link to %s", name, match[1])
+			}
 		}
 	}
 }
