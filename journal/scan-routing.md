@@ -32,3 +32,21 @@ Fifty nodes and 40 shards of 5 replicas, as processes on 16 cores of a busy mach
 | Varied queries, 300 jobs/s | 1.25 | 0 | 50 ms; 286 ms |
 
 Those nodes were all equally fast, so this does not show what the choice of holder gains.
+
+## Few jobs, each of them long
+
+The choice above was made for 100 jobs a second on each node. [The cohort mix on 200 machines](200-machines.md#jobs) gives a node one job in two seconds, and its p99 at 100 jobs/s was 55 s. Two things went wrong.
+
+- A node had forgotten every wait before its next job. So it always asked its favourite, however long that holder's queue was.
+- The 40 shards' leaders were spared, and used half the processor time of the rest. Everybody whose favourite was spared asked the next in rank, which so got a double share.
+
+**The rules.** Nodes with the same favourite now differ in their second choice. And a long scan is first offered: a holder whose cores all have scans declines, and says how many it has for each core.
+The caller offers it to up to four holders in turn, and if all decline it sends the scan to the one with fewest. A scan is long if its estimate is many times a call's cost, so offers add little to an overload.
+
+**Why this tells nothing unpaid of the rows.**
+
+1. A holder declines before it reads the question, so it has touched no row. A bucket is still in one call at a time, and is scanned once for a charge.
+2. Whether a scan is long follows from the query, its jitter, the size class and the noisy bound on patients' numbers. A scan's place in the queue for a core follows from the same estimate.
+3. A scan counts as under way from before its first row until after its delay. So the count follows from when scans arrive and when they end. A job pays for the end of each core's work as if everybody saw it, since another request can tell when a core falls idle.
+   The choice of a holder is thus computed from paid times. No measured speed and no progress within a scan enters it.
+4. Every holder returns the same exact result, so the answer doesn't depend on the choice.
