@@ -46,7 +46,7 @@ The caller offers it to up to four holders in turn, and if all decline it sends 
 **Why this tells nothing unpaid of the rows.**
 
 1. A holder declines before it reads the question, so it has touched no row. A bucket is still in one call at a time, and is scanned once for a charge.
-2. Whether a scan is long follows from the query, its jitter, the size class and the noisy bound on patients' numbers. A scan's place in the queue for a core follows from the same estimate.
+2. Whether a scan is long follows from the query, the size class and the noisy bound on patients' numbers. A scan's place in the queue for a core follows from the same estimate.
 3. A scan counts as under way from before its first row until after its delay. So the count follows from when scans arrive and when they end. A job pays for the end of each core's work as if everybody saw it, since another request can tell when a core falls idle.
    The choice of a holder is thus computed from paid times. No measured speed and no progress within a scan enters it.
 4. Every holder returns the same exact result, so the answer doesn't depend on the choice.

@@ -52,12 +52,21 @@ type Choice struct {
 	Usable, Spared, Called func(transport.NodeID) bool
 }
 
+// place returns the rank of the holder that comes so many after the favourite. Nodes that
+// share a favourite differ in the next, so that no holder inherits all the calls of another.
+func (c Choice) place(after int) int {
+	if after > 0 {
+		after = 1 + (c.Favourite/c.Holders+after-1)%(c.Holders-1)
+	}
+	return (c.Favourite + after) % c.Holders
+}
+
 // Choose returns the node to ask for a stripe, or 0 if no usable one is left. It is
 // willing if it is a holder and is not spared.
 func (p *Peers) Choose(ranking []transport.NodeID, c Choice) (best transport.NodeID, willing bool) {
 	now, bestCost := time.Now(), time.Duration(math.MaxInt64)
 	for i := range c.Holders {
-		node, cost := ranking[(c.Favourite+i)%c.Holders], time.Duration(i)*rankCost
+		node, cost := ranking[c.place(i)], time.Duration(i)*rankCost
 		if cost-callCost >= bestCost {
 			break
 		}

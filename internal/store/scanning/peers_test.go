@@ -43,3 +43,21 @@ func TestChoiceOfNode(t *testing.T) {
 	lowest = 5
 	check("for none", 0, false)
 }
+
+func TestTheOtherHoldersShareTheCallsOfASparedOne(t *testing.T) {
+	calls := map[transport.NodeID]int{}
+	for caller := range 200 {
+		node, _ := new(Peers).Choose([]transport.NodeID{1, 2, 3, 4, 5}, Choice{
+			Holders: 5, Favourite: caller,
+			Usable: func(transport.NodeID) bool { return true },
+			Spared: func(node transport.NodeID) bool { return node == 1 },
+			Called: func(transport.NodeID) bool { return false },
+		})
+		calls[node]++
+	}
+	for node, count := range calls {
+		if count != 50 {
+			t.Errorf("node %d got %d of 200 calls", node, count)
+		}
+	}
+}

@@ -53,6 +53,8 @@ type gather struct {
 type batch struct {
 	node    transport.NodeID
 	buckets []bucketID
+	// substitutes are other holders of all those buckets. Only a long scan has any: see offer.
+	substitutes []transport.NodeID
 }
 
 // collect adds buckets to the total. It returns those that none of their holders has answered.
@@ -127,9 +129,14 @@ func (g *gather) assign(
 		if i := indexOf(node); node == 0 {
 			unassigned = append(unassigned, b)
 		} else if i < 0 {
-			batches = append(batches, batch{node, []bucketID{b}})
+			batches = append(batches, batch{node: node, buckets: []bucketID{b}})
 		} else {
 			batches[i].buckets = append(batches[i].buckets, b)
+		}
+	}
+	for i, one := range batches {
+		if len(tried) == 0 && !g.isLastResort && one.node != s.self && g.isLong(at.base, one) {
+			batches[i].substitutes = s.substitutesFor(one, p, choice)
 		}
 	}
 	return batches, unassigned
@@ -167,7 +174,7 @@ func (g *gather) scanThrough(ctx context.Context, batches []batch) (skipped []ba
 	if err != nil {
 		return nil, err
 	}
-	reply, err := g.call(ctx, batches[0].node, request)
+	reply, err := g.offer(ctx, &batches[0], request)
 	if err != nil {
 		for i := 1; i < len(batches); i++ {
 			batches[i].node = 0 // which may never have been asked
@@ -243,22 +250,22 @@ func (s *Store) callForScan(ctx context.Context, node transport.NodeID, request 
 
 func encodeBatches(batches []batch) (encoded []*segmentstorepb.Batch) {
 	for _, one := range batches {
-		message := &segmentstorepb.Batch{Node: uint32(one.node)}
-		for _, b := range one.buckets {
-			message.Buckets = append(message.Buckets, uint32(b))
-		}
-		encoded = append(encoded, message)
+		encoded = append(encoded, &segmentstorepb.Batch{Node: uint32(one.node), Buckets: convert[uint32](one.buckets), Substitutes: convert[uint32](one.substitutes)})
 	}
 	return encoded
 }
 
 func decodeBatches(encoded []*segmentstorepb.Batch) (batches []batch) {
 	for _, message := range encoded {
-		one := batch{node: transport.NodeID(message.Node)}
-		for _, b := range message.Buckets {
-			one.buckets = append(one.buckets, bucketID(b))
-		}
-		batches = append(batches, one)
+		batches = append(batches, batch{transport.NodeID(message.Node), convert[bucketID](message.Buckets), convert[transport.NodeID](message.Substitutes)})
 	}
 	return batches
+}
+
+func convert[To, From ~uint32](numbers []From) []To {
+	converted := make([]To, len(numbers))
+	for i, number := range numbers {
+		converted[i] = To(number)
+	}
+	return converted
 }

@@ -58,6 +58,8 @@ func (g *gather) isReady(dataset *catalog.Dataset, p *placement, at point, b buc
 func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err error) {
 	s := g.store
 	defer s.shelf.beginTask()()
+	s.scansUnderWay.Add(1)
+	defer s.scansUnderWay.Add(-1)
 	view := s.view()
 	dataset := view.DatasetByID(g.dataset)
 	at, err := pointFor(dataset, g.days, g.pinVersion)
@@ -65,7 +67,7 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 		return nil, err
 	}
 	p, left := s.placementOf(view, dataset), batch{node: s.self}
-	local := &localScan{gather: g, rounds: 1, dayRows: typicalDayRows << (2 * at.base.SizeClass) / int64(len(at.base.Manifests))}
+	local := g.newLocalScan(at.base)
 	local.bucketRows = int64(s.limits.classRows(dataset.Schema, at.base.SizeClass)) / int64(len(at.base.Manifests))
 	var ready []bucketID
 	for _, b := range own.buckets {
@@ -134,6 +136,10 @@ type localScan struct {
 
 	division
 	toBuild []piece // the segments of the total that is being built
+}
+
+func (g *gather) newLocalScan(base *catalog.Checkpoint) *localScan {
+	return &localScan{gather: g, rounds: 1, dayRows: typicalDayRows << (2 * base.SizeClass) / int64(len(base.Manifests))}
 }
 
 // A piece is what one core takes at a time: a whole bucket if the question follows patients, and otherwise one segment.

@@ -139,6 +139,9 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if request.OnlyProgress {
 		return proto.Marshal(&segmentstorepb.ScanReply{IdleMillis: s.progress.Idle().Milliseconds(), IsWaiting: s.peers.AnyFlying()})
 	}
+	if scans := s.scansPerCore(); request.IsOffer && scans > 0 {
+		return proto.Marshal(&segmentstorepb.ScanReply{ScansPerCore: scans})
+	}
 	ctx = admission.For(ctx, request.User)
 	g, err := s.gatherFor(ctx, request)
 	if err != nil {

@@ -93,6 +93,7 @@ type limits struct {
 	lease    time.Duration // for which a load that shows no sign of life may still commit
 	stuck    time.Duration // before a node whose scans make no progress is given up
 	stalled  time.Duration // before a read that makes no progress is given up
+	longScan time.Duration // is so many times a call's cost that offers add little to an overload
 
 	firstClassRows float64 // about where the first size class ends
 	popularRows    float64 // the most that a node copies of the newest days, by the size class
@@ -102,7 +103,7 @@ type limits struct {
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
-	firstClassRows: 128e6, popularRows: 32e6,
+	longScan: 10 * time.Millisecond, firstClassRows: 128e6, popularRows: 32e6,
 }
 
 // Store is one node's part of the store. It is safe for concurrent use.
@@ -121,6 +122,8 @@ type Store struct {
 	leftovers  leftovers
 	peers      scanning.Peers
 	progress   scanning.Progress
+	// scansUnderWay counts each of this node's scans until its delay is over.
+	scansUnderWay atomic.Int64
 
 	damagedInVault sync.Map // has the key of each file that this node could not read there
 

@@ -132,7 +132,9 @@ type ScanRequest struct {
 	// The nodes fetch the files that they lack, and wait longer for their disks.
 	LastResort bool `protobuf:"varint,11,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// Asks only for ScanReply.idle_millis.
-	OnlyProgress  bool `protobuf:"varint,12,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
+	OnlyProgress bool `protobuf:"varint,12,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
+	// The node declines unless it has a core without a scan.
+	IsOffer       bool `protobuf:"varint,13,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,10 +253,19 @@ func (x *ScanRequest) GetOnlyProgress() bool {
 	return false
 }
 
+func (x *ScanRequest) GetIsOffer() bool {
+	if x != nil {
+		return x.IsOffer
+	}
+	return false
+}
+
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Buckets       []uint32               `protobuf:"varint,2,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Buckets []uint32               `protobuf:"varint,2,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	// Other holders of the buckets, to ask in turn if the node declines.
+	Substitutes   []uint32 `protobuf:"varint,3,rep,packed,name=substitutes,proto3" json:"substitutes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +314,13 @@ func (x *Batch) GetBuckets() []uint32 {
 	return nil
 }
 
+func (x *Batch) GetSubstitutes() []uint32 {
+	if x != nil {
+		return x.Substitutes
+	}
+	return nil
+}
+
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if every bucket was skipped.
@@ -314,7 +332,9 @@ type ScanReply struct {
 	IdleMillis     int64  `protobuf:"varint,4,opt,name=idle_millis,json=idleMillis,proto3" json:"idle_millis,omitempty"`
 	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The node has calls to others under way.
-	IsWaiting     bool `protobuf:"varint,6,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	IsWaiting bool `protobuf:"varint,6,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	// Is above 0 only if the node declines an offer. It has then done nothing.
+	ScansPerCore  int64 `protobuf:"varint,7,opt,name=scans_per_core,json=scansPerCore,proto3" json:"scans_per_core,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +409,13 @@ func (x *ScanReply) GetIsWaiting() bool {
 		return x.IsWaiting
 	}
 	return false
+}
+
+func (x *ScanReply) GetScansPerCore() int64 {
+	if x != nil {
+		return x.ScansPerCore
+	}
+	return 0
 }
 
 // FileRequest is any other call between two stores.
@@ -645,7 +672,7 @@ var File_internal_store_segmentstore_segmentstorepb_segmentstore_proto protorefl
 
 const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc = "" +
 	"\n" +
-	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\x82\x03\n" +
+	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\x9d\x03\n" +
 	"\vScanRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x1f\n" +
@@ -662,10 +689,12 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	" \x03(\v2\x1a.ration.segmentstore.BatchR\abatches\x12\x1f\n" +
 	"\vlast_resort\x18\v \x01(\bR\n" +
 	"lastResort\x12#\n" +
-	"\ronly_progress\x18\f \x01(\bR\fonlyProgress\"5\n" +
+	"\ronly_progress\x18\f \x01(\bR\fonlyProgress\x12\x19\n" +
+	"\bis_offer\x18\r \x01(\bR\aisOffer\"W\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
-	"\abuckets\x18\x02 \x03(\rR\abuckets\"\xe9\x01\n" +
+	"\abuckets\x18\x02 \x03(\rR\abuckets\x12 \n" +
+	"\vsubstitutes\x18\x03 \x03(\rR\vsubstitutes\"\x8f\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\x124\n" +
 	"\askipped\x18\x02 \x03(\v2\x1a.ration.segmentstore.BatchR\askipped\x12#\n" +
@@ -674,7 +703,8 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"idleMillis\x12'\n" +
 	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
-	"is_waiting\x18\x06 \x01(\bR\tisWaiting\"\x8a\x04\n" +
+	"is_waiting\x18\x06 \x01(\bR\tisWaiting\x12$\n" +
+	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\x8a\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +
