@@ -55,7 +55,7 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 	load.covered = d.OpenDays()
 	lasting, createsNoDay := load, load.CreatesNoDay()
 	lasting.Parcels = nil
-	d.days = d.days.rewritten(load.Changed(), func(old *dayPage, within day.Range) *dayPage {
+	d.days = d.days.rewritten(load.Changed(), sharingPages(func(old *dayPage, within day.Range) *dayPage {
 		page := new(dayPage)
 		if old != nil {
 			*page = *old
@@ -77,7 +77,7 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 			loaded.add(&lasting, d.addFeed(load.Table, load.Source), isMeasured)
 		}
 		return page
-	})
+	}))
 	if !createsNoDay {
 		if !d.hasDays {
 			d.Oldest, d.Newest, d.hasDays = load.Days.First, load.Days.Last, true

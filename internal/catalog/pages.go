@@ -55,3 +55,18 @@ func (p pages[Page]) rewritten(days day.Range, rewrite func(old *Page, within da
 	}
 	return next
 }
+
+// sharingPages wraps a rewrite that treats all days alike. Whole pages that were one before are one afterwards,
+// so each part of a long history takes a few new pages, and not one for every month.
+func sharingPages[Page any](rewrite func(*Page, day.Range) *Page) func(*Page, day.Range) *Page {
+	whole := map[*Page]*Page{}
+	return func(old *Page, within day.Range) *Page {
+		if within.Len() < pageDays {
+			return rewrite(old, within)
+		}
+		if whole[old] == nil {
+			whole[old] = rewrite(old, within)
+		}
+		return whole[old]
+	}
+}
