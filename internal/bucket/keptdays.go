@@ -71,6 +71,13 @@ func (k *keptRun) read(files Files) (*keptDays, error) {
 	return days, nil
 }
 
+// leaveMemory is for a record that a later one has replaced. If it has a file, the next read goes to that.
+func (k *keptRun) leaveMemory() {
+	if k != nil && k.file.exists() {
+		k.days.Store(nil)
+	}
+}
+
 // A maskTable gives each patient's number a mask, which is 0 for most. It is immutable,
 // and a changed table shares its other pages with this one. A page of zeros is nil.
 type maskTable []*maskPage

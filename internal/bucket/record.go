@@ -112,6 +112,7 @@ func (r *record) admitSorted(run day.Run, everybody dayMask) {
 	}
 	if len(kept)+len(doubted) > 0 || everybody != 0 {
 		after := &keptDays{before.kept.with(kept), before.doubted.with(doubted), before.everybody | everybody}
+		r.state.kept[run].leaveMemory()
 		r.runs[run-r.first], r.state.kept[run] = after, newKeptRun(after, stored{})
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// seem down for a moment, and a failure would cost the steward the whole load.
 	loadPatience = 5 * time.Second
 	retryPause   = 250 * time.Millisecond
+	// A node writes so many parcels at once. The others wait, and leave its memory as soon as their senders give up.
+	parallelStores = 32
 	// Loads leave one of this many parts of a disk free, and at most so many bytes.
 	reservedParts, mostReservedBytes = 10, 1 << 30
 )
@@ -55,7 +57,12 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load catalog.
 
 // storeParcel leaves the ledger and the catalog room on the disk. Without them no load could be
 // decided, and so no parcel could ever be deleted.
-func (s *Store) storeParcel(k key, data []byte) error {
+func (s *Store) storeParcel(ctx context.Context, k key, data []byte) error {
+	release, err := hold(ctx, s.storing)
+	if err != nil {
+		return err
+	}
+	defer release()
 	disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
 	switch {
 	case !k.matches(data):

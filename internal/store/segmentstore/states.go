@@ -1,8 +1,10 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/segment"
+	"ration/internal/store/scanning"
 )
 
 const (
@@ -26,6 +29,8 @@ const (
 	mostEarlierStates = 3
 	// The state of a trial is kept while the other buckets may still be at theirs.
 	trialLife = 10 * time.Minute
+	// A keeper that has fallen behind looks this often whether a checkpoint has made its work useless.
+	staleCheckInterval = time.Second
 )
 
 // states has what this node has derived from checkpoints. All of it can be derived again.
@@ -52,6 +57,7 @@ type lineKey struct {
 
 // A line has the states of one bucket that follow from one checkpoint.
 type line struct {
+	lineKey
 	// turn is held by whoever applies a load, building by whoever builds a segment, and merging by whoever merges a state. So no work is done twice.
 	turn, building, merging chan struct{}
 	trying                  chan struct{} // is held by the trial of a large load
@@ -85,8 +91,9 @@ func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *lin
 	if x.lines[k] == nil {
 		x.lines[k] = &line{
 			turn: make(chan struct{}, 1), building: make(chan struct{}, 1), merging: make(chan struct{}, 1), trying: make(chan struct{}, 1),
-			states: map[uint64]*recent[*bucket.State]{},
-			built:  map[*bucket.Part]*recent[*segment.Segment]{},
+			lineKey: k,
+			states:  map[uint64]*recent[*bucket.State]{},
+			built:   map[*bucket.Part]*recent[*segment.Segment]{},
 		}
 	}
 	return x.lines[k]
@@ -197,12 +204,30 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 	defer s.states.mutex.Unlock()
 	l.states[load.Version] = &recent[*bucket.State]{after, time.Now()}
 	if IsLarge(load) { // such states share little memory
-		earlier := those(slices.Sorted(maps.Keys(l.states)), func(version uint64) bool { return version < load.Version })
-		for _, version := range earlier[:max(0, len(earlier)-mostEarlierStates)] {
-			delete(l.states, version)
-		}
+		s.states.dropEarlier(l, load.Version)
 	}
 	return after, nil
+}
+
+// dropEarlier leaves mostEarlierStates of a bucket's states before one, in its line and the older lines together. It needs the mutex.
+func (x *states) dropEarlier(l *line, version uint64) {
+	room := mostEarlierStates
+	dropBefore := func(l *line, end uint64) {
+		for _, earlier := range slices.Backward(slices.Sorted(maps.Keys(l.states))) {
+			if earlier < end {
+				if room--; room < 0 {
+					delete(l.states, earlier)
+				}
+			}
+		}
+	}
+	dropBefore(l, version)
+	older := those(slices.Collect(maps.Values(x.lines)), func(other *line) bool { return other.bucketKey == l.bucketKey && other.checkpoint < l.checkpoint })
+	slices.SortFunc(older, func(a, b *line) int { return cmp.Compare(b.checkpoint, a.checkpoint) })
+	for _, other := range older {
+		dropBefore(other, math.MaxUint64)
+		other.tried = nil
+	}
 }
 
 // mergedStateAt is stateAt with every segment in a file. Whoever asks next gets the same, so no state is merged twice.
@@ -294,12 +319,21 @@ func (s *Store) applyLoads() (pause time.Duration) {
 		p, head := s.placementOf(view, dataset), headOf(dataset)
 		for _, b := range bucketsOf(dataset) {
 			if head.isDerived() && p.isKeeper(s.self, b) {
-				buckets.Go(func() { _, _ = s.stateAt(s.ctx, dataset, b, head) }) // the checkpoint that fails for it is logged
+				buckets.Go(func() {
+					ctx, end := scanning.WhileAdvancing(s.ctx, staleCheckInterval, func(context.Context) bool { return s.isNewest(dataset.ID, head.base) })
+					defer end()
+					_, _ = s.stateAt(ctx, dataset, b, head) // the checkpoint that fails for it is logged
+				})
 			}
 		}
 	}
 	buckets.Wait()
 	return s.limits.round
+}
+
+// isNewest reports whether this node knows of no later checkpoint.
+func (s *Store) isNewest(dataset uint32, base *catalog.Checkpoint) bool {
+	return newestOf(s.view().DatasetByID(dataset)).Number == base.Number
 }
 
 // pruneStates forgets what is no longer worth its memory, and returns the files that the remaining states read.

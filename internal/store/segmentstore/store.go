@@ -122,6 +122,7 @@ type Store struct {
 	leftovers  leftovers
 	peers      scanning.Peers
 	progress   scanning.Progress
+	storing    chan struct{} // has an item for each parcel that is being written
 	// scansUnderWay counts each of this node's scans until its delay is over.
 	scansUnderWay atomic.Int64
 
@@ -149,6 +150,7 @@ func open(config Config, limits limits) (*Store, error) {
 		states:      states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
 		totals:      totalsCache{limitBytes: config.Memory.Limit() / totalsParts, mostBuilders: max(1, cores/builderParts), isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
 		doubts:      doubts{buckets: map[bucketKey]doubt{}},
+		storing:     make(chan struct{}, parallelStores),
 		maintenance: newAlarm(), applying: newAlarm(), searching: newAlarm(), checkpointing: newAlarm(),
 	}
 	var err error

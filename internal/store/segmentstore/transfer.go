@@ -147,7 +147,7 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	var named []key
 	switch verb := request.Verb; {
 	case verb == segmentstorepb.FileRequest_STORE && len(keys) == 1:
-		err = s.storeParcel(keys[0], request.Data)
+		err = s.storeParcel(ctx, keys[0], request.Data)
 	case verb == segmentstorepb.FileRequest_FETCH && len(keys) == 1:
 		reply.Data, err = s.shelf.read(keys[0])
 	case verb == segmentstorepb.FileRequest_SEEK:

@@ -17,6 +17,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
 
@@ -134,8 +135,13 @@ func (s *Store) tryBucket(ctx context.Context, keepers []transport.NodeID, reque
 			return nil, ctx.Err()
 		}
 	}
-	// Any node can fetch what a trial needs, so this one tries if no keeper can.
-	return s.askInTurn(ctx, []transport.NodeID{s.self}, request)
+	// Any node can fetch what a trial needs, so this one tries if no keeper can. But calls that fail at this node's end fail
+	// for all buckets, and no node has the memory to try a large load in each. So such a load stays with keepers that are up.
+	lastResort := []transport.NodeID{s.self}
+	if up := those(keepers, s.config.Network.Up); isLarge && len(up) > 0 {
+		lastResort = up
+	}
+	return s.askInTurn(ctx, lastResort, request)
 }
 
 // serveTry puts a refusal into its reply, since the caller takes any error for an outage and asks again.
@@ -178,6 +184,11 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 			return trial, err
 		}
 		defer release()
+		var end func()
+		ctx, end = scanning.WhileAdvancing(ctx, staleCheckInterval, func(context.Context) bool {
+			return s.isNewest(dataset.ID, at.base) || !s.isCommitted(dataset.ID, load, at.version)
+		})
+		defer end()
 	}
 	base, before, err := s.stateWithout(ctx, dataset, b, at, lost)
 	if err != nil {
@@ -217,12 +228,20 @@ func (s *Store) awaitTurnToTry(ctx context.Context, l *line, dataset uint32, loa
 	if release, err = hold(ctx, l.trying); err != nil {
 		return nil, err
 	}
+	if s.isCommitted(dataset, load, after) {
+		release()
+		return nil, errors.New("the load is committed already")
+	}
+	return release, nil
+}
+
+// isCommitted reports whether this node knows a load as committed after a version.
+func (s *Store) isCommitted(dataset uint32, load catalog.Load, after uint64) bool {
 	loads := s.view().DatasetByID(dataset).Loads
 	for i := len(loads) - 1; i >= 0 && loads[i].Version > after; i-- {
 		if loads[i].ID == load.ID && loads[i].Seed == load.Seed { // a withdrawal has no seed
-			release()
-			return nil, errors.New("the load is committed already")
+			return true
 		}
 	}
-	return release, nil
+	return false
 }

@@ -1,10 +1,14 @@
 package segmentstore
 
 import (
+	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"ration/internal/bucket"
+	"ration/internal/catalog"
 )
 
 func TestASlowKeeperSkipsTheTrialsOfLoadsThatAreCommitted(t *testing.T) {
@@ -25,6 +29,55 @@ func TestASlowKeeperSkipsTheTrialsOfLoadsThatAreCommitted(t *testing.T) {
 		c.settle()
 		c.scanEverywhere(c.view(), allDays)
 	})
+}
+
+func TestASlowKeeperGivesUpWorkThatACheckpointHasPassed(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		slow := c.node(3).store
+		l := slow.states.line(1, firstBucket, c.dataset().Storage.Newest)
+		for range cap(slow.states.longWork) {
+			defer must(hold(slow.ctx, slow.states.longWork))()
+		}
+		c.must(c.load(1, allDays, bucket.Replace))
+		c.eventually("the load was merged, and the slow keeper gave it up", func() bool {
+			return !headOf(slow.view().DatasetByID(1)).isDerived() && !headOf(c.dataset()).isDerived() && len(l.turn)+len(l.trying) == 0
+		})
+		c.settle()
+		c.scanEverywhere(c.view(), allDays)
+	})
+}
+
+func TestALargeLoadIsNotTriedOnAnOutsiderWhileKeepersAreUp(t *testing.T) {
+	simulate(t, 2, 1, func(c *cluster) {
+		c.fill()
+		c.lagging.Store(uint32(c.placement().keepers(firstBucket)[0]))
+		c.attachVault() // is any change that the keeper lacks, so that its trials fail
+		n := c.node(c.outsider(firstBucket))
+		c.must(n.Await(n.ctx, c.view().Version))
+		load := must(c.put(n.id, allDays, bucket.Replace))
+		if _, err := n.store.Try(n.ctx, c.dataset(), load); !errors.Is(err, ErrUnavailable) {
+			c.t.Errorf("the trial ended with %v", err)
+		}
+		c.lagging.Store(0)
+		c.must(c.finish(n.id, load))
+		c.scanEverywhere(c.view(), allDays)
+	})
+}
+
+func TestABucketKeepsFewStatesOverAllOfItsCheckpoints(t *testing.T) {
+	x, kept := &states{lines: map[lineKey]*line{}}, []uint64(nil)
+	for version := range uint64(22) {
+		l := x.line(1, firstBucket, &catalog.Checkpoint{Number: version / 5})
+		l.states[version] = new(recent[*bucket.State])
+		x.dropEarlier(l, version)
+	}
+	for _, l := range x.lines {
+		kept = slices.AppendSeq(kept, maps.Keys(l.states))
+	}
+	if slices.Sort(kept); !slices.Equal(kept, []uint64{18, 19, 20, 21}) {
+		t.Errorf("the states of the versions %v are kept", kept)
+	}
 }
 
 // Erasures, retirements and reclaims have no seed.
