@@ -24,8 +24,10 @@ const (
 	garbageBytes = 16 << 20
 
 	limitInterval = 2 * time.Second
-	// An eighth of memory is left to the kernel and the program's code. The heap has a quarter at least.
+	// An eighth of memory is left to the kernel, its cache of files and the program's code. The heap has a quarter at least.
 	headroomParts, leastHeapParts = 8, 4
+	// Those need no less on a small machine, which leaves them this much, or a quarter if that is less.
+	leastHeadroomBytes, smallHeadroomParts = 768 << 20, 4
 )
 
 // sizeOf returns what the node has to share among its callers.
@@ -73,8 +75,9 @@ func blockMemory(config Config, size admission.Config) int64 {
 // Admission bounds only what is in use. An operator's GOMEMLIMIT can lower the limit.
 func (n *node) limitHeap(ctx context.Context, memoryBytes int64) {
 	given := debug.SetMemoryLimit(-1)
+	headroom := max(memoryBytes/headroomParts, min(memoryBytes/smallHeadroomParts, leastHeadroomBytes))
 	for {
-		left := memoryBytes - memoryBytes/headroomParts - n.store.MemoryBytes()
+		left := memoryBytes - headroom - n.store.MemoryBytes()
 		debug.SetMemoryLimit(min(given, max(left, memoryBytes/leastHeapParts)))
 		select {
 		case <-ctx.Done():

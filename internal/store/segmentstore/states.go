@@ -21,6 +21,8 @@ import (
 const (
 	// A state with more rows in memory writes them out at once. That changes when files are written, and never what they hold.
 	mostUnmergedRows = 1 << 20
+	// After a large load, a node's buckets together keep one such row for this many bytes of its memory for columns.
+	bytesPerUnmergedRow = 1024
 	// A scan builds at most so many segments of a bucket's table in memory, which is as many as a routine load can change.
 	mostBuiltSegments = routineDays/day.RunDays + 2
 	// A derived state or a built segment is forgotten when nothing has used it for this long.
@@ -192,7 +194,7 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 		if after == nil {
 			after, err = before.Apply(applied, files)
 		}
-		if err == nil && after.UnmergedRows() > mostUnmergedRows {
+		if err == nil && after.UnmergedRows() > s.roomForRows(files.dataset, load) {
 			after, err = after.Unburden(files)
 		}
 		return err
@@ -207,6 +209,16 @@ func (s *Store) apply(files *bucketFiles, l *line, before *bucket.State, load ca
 		s.states.dropEarlier(l, load.Version)
 	}
 	return after, nil
+}
+
+// roomForRows returns how many unmerged rows a bucket's state may have in memory after a load.
+func (s *Store) roomForRows(dataset *catalog.Dataset, load catalog.Load) int {
+	if !IsLarge(load) {
+		return mostUnmergedRows
+	}
+	p := s.placementOf(s.view(), dataset)
+	kept := those(bucketsOf(dataset), func(b bucketID) bool { return p.isKeeper(s.self, b) })
+	return min(mostUnmergedRows, int(s.config.Memory.Limit()/bytesPerUnmergedRow)/max(1, len(kept)))
 }
 
 // dropEarlier leaves mostEarlierStates of a bucket's states before one, in its line and the older lines together. It needs the mutex.
