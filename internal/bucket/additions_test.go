@@ -71,3 +71,16 @@ func TestALateRowInALargeDayGivesTheSameBytesHoweverItIsMerged(t *testing.T) {
 		t.Errorf("%d rows are in memory, or the bytes differ", spliced.UnmergedRows())
 	}
 }
+
+func TestAReplacedRecordOfKeptDaysIsLeftToItsFile(t *testing.T) {
+	table, files := newDataset(100, 14).Tables[0], newFiles()
+	merged := must(must(Empty(allHashes).Apply(loadOf(table, Replace, files, visitsOf(0, hashOf(1))), files)).Merge(files))
+	next := loadOf(table, Replace, files, visitsOf(1, hashOf(2)))
+	first := must(merged.Apply(next, files))
+	if merged.kept[0].days.Load() != nil {
+		t.Error("the replaced record is still in memory")
+	}
+	if !bytes.Equal(manifestOf(first, files), manifestOf(must(merged.Apply(next, files)), files)) {
+		t.Error("the load gave other bytes the second time")
+	}
+}
