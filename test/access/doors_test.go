@@ -66,6 +66,10 @@ var wildcard = regexp.MustCompile(`\{\w+\}`)
 
 // send makes a request such as "GET /v1/me" of node 1. A PUT or a POST gets the body.
 func (c *clinic) send(token, route string, body any) (status int, shown string) {
+	return untilSure(c.t, func() (int, string) { return c.sendOnce(token, route, body) })
+}
+
+func (c *clinic) sendOnce(token, route string, body any) (status int, shown string) {
 	method, path, _ := strings.Cut(route, " ")
 	var sent bytes.Buffer
 	if body != nil && strings.HasPrefix(method, "P") {

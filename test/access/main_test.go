@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,6 +99,21 @@ func (c *clinic) expect(token, sql, want string) {
 
 // psql runs a statement through PostgreSQL's protocol. It returns the SQLSTATE, and all that the client was shown.
 func (c *clinic) psql(user, token, sql string) (state, shown string) {
+	return untilSure(c.t, func() (string, string) { return c.psqlOnce(user, token, sql) })
+}
+
+// untilSure repeats a request while the node says that its catalog may be stale, as it does after a stall.
+func untilSure[Status any](t testing.TB, ask func() (Status, string)) (status Status, shown string) {
+	clustertest.Await(t, func() error {
+		if status, shown = ask(); strings.Contains(shown, "cannot reach the catalog to be sure") {
+			return errors.New(shown)
+		}
+		return nil
+	})
+	return status, shown
+}
+
+func (c *clinic) psqlOnce(user, token, sql string) (state, shown string) {
 	config, err := pgconn.ParseConfig(c.Node(1).Postgres)
 	must(c.t, err)
 	config.User, config.Password, config.RuntimeParams["ration.rho"] = user, token, "0.001"
