@@ -94,8 +94,10 @@ class Cluster:
             f"url: http://127.0.0.1:{self.http_port(node)}\n"
             f"postgres_listen: 127.0.0.1:{self.postgres_port(node)}\npeers:\n{peers}"
         )
-        file = self.config(node) / "vault.yaml"
-        file.write_text(file.read_text().replace(f":{self.vault_port}", f":{self.links.ports[node, VAULT]}"))
+        if (file := self.config(node) / "vault.yaml").exists():
+            file.write_text(
+                file.read_text().replace(f":{self.vault_port}", f":{self.links.ports[node, VAULT]}")
+            )
 
     def _spawn(self, name: Any, command: list[Any], **environment: str) -> None:
         log = self.folder / (f"node{name + 1}.log" if isinstance(name, int) else f"{name}.log")
