@@ -9,7 +9,7 @@ while the time that they take adds up plainly. So a node with a queue spins far 
 
 A *convoy* is up to 36 scans that run one after another on one core, and then share one delay. No result leaves before that delay has ended.
 
-- A scan may join one if its jitter is over 64 µs, and it has too little work to borrow a second core. So nothing changes under a huge cap.
+- A scan may join one if its jitter is over 64 µs, and its work is estimated at no more than four times its own delay. So nothing changes under a huge cap.
 - Scans are sorted into *classes* by their jitter, which differs by at most eight times within a class. A convoy is of one class, so a short job never waits for a long job's delay.
 - A class's convoy leaves at once if fewer convoys are under way than there are cores, or if none of that class is. Otherwise its scans wait until that is so. An idle node thus runs each scan alone, as before.
 - Users take the seats in turn, so that a flood from one of them keeps nobody else waiting for a later convoy.
@@ -20,8 +20,8 @@ Let scan *j* have the jitter *s*ⱼ, and let a patient move its time by *r*ⱼ·
 
 1. **Who rides together is public.** It follows from the scans' jitters, users and arrivals, and from the ends of earlier convoys, which are already released. It is settled before any of them reads a row, and nobody joins later.
 2. **Only the convoy's end shows.** The core is busy from the first scan's start to the delay's end, under one turn, with one rhythm of pauses that runs on across the scans. Every scan returns at that end,
-   keeps its reserved memory until then, and reports the whole convoy's time as its own.
-3. **No account follows a single scan's time.** The turn queues for cores as one of its users, who is chosen beforehand, with the sum of the scans' public estimates. Each user's share is charged with their scan's estimate before it boards, and with no measured time.
+   keeps its reserved memory until then, and reports as its time a part of the whole convoy's, in proportion to its public estimate.
+3. **No account follows a single scan's time.** The turn queues for cores as one of its users, who is chosen beforehand, with the sum of the scans' public estimates. Each user's share is charged only at the end, with that part.
 4. **The price holds.** The convoy's jitter is *S* = √Σ*s*ⱼ². The patient moves its end by *r* = Σ*r*ⱼ*s*ⱼ/*S* jitters, and *r*² ≤ Σ*r*ⱼ² by Cauchy and Schwarz. So a loss of *r*²/2 is within what the scans paid, however an analyst arranges them.
 5. **The distribution must be steeper.** Call *w* = Σ*s*ⱼ/*S* the convoy's *crowding*. It is at most 6. Now only (α + 3)·*r* ≤ *w*/20 is known, so a delay of 12 draws would be too short too often. It is the sum of *m* draws of mean *S*/*c*:
 

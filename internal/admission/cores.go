@@ -73,6 +73,9 @@ type Turn struct {
 	granted chan struct{}
 	// unbroken is the estimate of work that cannot pause. Above longWork, the user's share has paid for it already.
 	unbroken time.Duration
+	// A convoy's turn is shared. It spends from no share as it goes, and only adds up what is owed.
+	isShared bool
+	owed     time.Duration
 }
 
 func (t *Turn) due() time.Time          { return t.arrived.Add(overtakingFactor * t.left) }
@@ -174,6 +177,10 @@ func (t *Turn) End() {
 
 // count spends the slice that has ended from the user's share, and returns how long they must rest.
 func (t *Turn) count(now time.Time) time.Duration {
+	if t.isShared {
+		t.owed += t.used(now)
+		return 0
+	}
 	if t.unbroken > longWork {
 		return 0
 	}

@@ -20,8 +20,8 @@ const (
 
 	// leastJitter is too short to be worth shortening.
 	leastJitter = 2 * time.Microsecond
-	// briefJitter wastes so little that a job may buy it under any cap.
-	briefJitter = 64 * time.Microsecond
+	// BriefJitter wastes so little that a job may buy it under any cap.
+	BriefJitter = 64 * time.Microsecond
 	// A job may buy up to longJitter to make its price negligible, and up to longestJitter to make it small.
 	longJitter, longestJitter = 25 * time.Millisecond, 100 * time.Millisecond
 	// mostJitter is the most that a job is given where the proof needs more than it would buy.
@@ -69,8 +69,8 @@ func (p TimePrice) chargeFor(loss float64) Rho { return roundUp(loss / (1 - p.re
 // BriefPrice returns a price that never pays for a jitter above 64 µs. Release 0.3.0 had no other.
 func (e Exposure) BriefPrice() TimePrice {
 	// most is rounded exactly as that release did. If the same offer bought a hair less noise, its stored answer would not be reused.
-	const span = Rho(briefJitter/leastJitter) * Rho(briefJitter/leastJitter)
-	least := e.costAt(briefJitter)
+	const span = Rho(BriefJitter/leastJitter) * Rho(BriefJitter/leastJitter)
+	least := e.costAt(BriefJitter)
 	return TimePrice{exposure: e, parts: timeParts, least: least, most: span * min(least, MaxRho/span), shortest: leastJitter}
 }
 

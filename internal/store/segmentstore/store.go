@@ -125,6 +125,7 @@ type Store struct {
 	storing    chan struct{} // has an item for each parcel that is being written
 	// scansUnderWay counts each of this node's scans until its delay is over.
 	scansUnderWay atomic.Int64
+	convoys       *scanning.Convoys
 
 	damagedInVault sync.Map // has the key of each file that this node could not read there
 
@@ -157,6 +158,7 @@ func open(config Config, limits limits) (*Store, error) {
 	if s.shelf, err = openShelf(config, limits.stalled, s.maintenance); err != nil {
 		return nil, fmt.Errorf("opening the store of segments: %w", err)
 	}
+	s.convoys = scanning.NewConvoys(config.Admission.Cores, &s.progress)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.steering.Store(new(steering))
 	s.report.Store(new(Status))

@@ -1,0 +1,64 @@
+package scanning
+
+import (
+	"context"
+	"math/bits"
+	"time"
+
+	"ration/internal/admission"
+	"ration/internal/privacy"
+)
+
+const (
+	// A delay of up to privacy.BriefJitter is not worth sharing, nor one whose scan has over mostDelaysOfWork times as much work.
+	mostDelaysOfWork = 4
+	// The jitters of one class differ by up to 2³ times.
+	classBits = 3
+)
+
+// Convoys lets scans that wait for a core run one after another, and then share one delay. That
+// is far shorter than their own delays would be together. journal/convoys.md has the argument.
+type Convoys = admission.Convoys[passenger]
+
+// passenger is a Spread in a convoy.
+type passenger struct {
+	work, jitter time.Duration
+	do           func(proceed func() bool)
+}
+
+// NewConvoys returns a node's convoys.
+func NewConvoys(cores *admission.Cores, progress *Progress) *Convoys {
+	return admission.NewConvoys(cores, privacy.MostSharingScans, func(turn *admission.Turn, passengers []passenger) {
+		var work time.Duration
+		var jitters []time.Duration
+		for _, p := range passengers {
+			work, jitters = work+p.work, append(jitters, p.jitter)
+		}
+		expected := work + privacy.MeanDelay(jitters...)
+		if turn.Yield(expected) != nil {
+			return
+		}
+		pace := startPace(progress, expected, turn.Yield)
+		for _, p := range passengers {
+			p.do(pace.proceed)
+		}
+		pace.finish(privacy.Delay(jitters...))
+	})
+}
+
+func (s *Spread[Total]) suitsConvoy(work, delay time.Duration) bool {
+	return s.Convoys != nil && s.Jitter > privacy.BriefJitter && work <= mostDelaysOfWork*delay
+}
+
+// ride is Run in a convoy.
+func (s *Spread[Total]) ride(ctx context.Context, work, delay time.Duration) (_ []Total, err error) {
+	var total Total
+	do := func(proceed func() bool) {
+		total = s.takePieces(func() bool { return proceed() && ctx.Err() == nil })
+	}
+	class := (bits.Len64(uint64(s.Jitter/privacy.BriefJitter)) - 1) / classBits
+	if s.Worked, err = s.Convoys.Ride(ctx, class, work+delay, passenger{work, s.Jitter, do}); err != nil {
+		return nil, err
+	}
+	return []Total{total}, nil
+}

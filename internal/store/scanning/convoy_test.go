@@ -1,0 +1,74 @@
+package scanning
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"ration/internal/admission"
+	"ration/internal/privacy"
+)
+
+func TestScansInConvoysGetTheirWholeTotalsUnlessTheyAreCancelled(t *testing.T) {
+	const pieces = 10
+	cores, progress := admission.NewCores(2), new(Progress)
+	convoys := NewConvoys(cores, progress)
+	var scans sync.WaitGroup
+	for scan := range 4 * privacy.MostSharingScans {
+		scans.Go(func() {
+			ctx, cancel := context.WithCancel(admission.For(t.Context(), uint32(scan%5)))
+			defer cancel()
+			isCancelled := scan%3 == 0
+			work := Spread[*int]{
+				Cores: cores, Progress: progress, Convoys: convoys, Pieces: pieces, Jitter: 2 * privacy.BriefJitter, MostTotals: 1,
+				NewTotal: func() *int { return new(int) }, Rest: func(*int) {},
+				Do: func(total *int, piece int, _ func() bool) {
+					if *total += scan; isCancelled && piece > 0 {
+						t.Error("a cancelled scan went on")
+					} else if isCancelled {
+						cancel()
+					}
+				},
+			}
+			totals, err := work.Run(ctx)
+			if errors.Is(err, context.Canceled) != isCancelled || !isCancelled && *totals[0] != pieces*scan {
+				t.Errorf("scan %d has a wrong total, or ended with %v", scan, err)
+			}
+		})
+	}
+	if scans.Wait(); cores.Usage().Used != 0 {
+		t.Errorf("the cores are left with %+v", cores.Usage())
+	}
+}
+
+func TestAConvoyEndsWithADelayThatGivesWay(t *testing.T) {
+	cores, progress, rested := admission.NewCores(1), new(Progress), make(chan struct{}, 2)
+	convoys, ended := NewConvoys(cores, progress), make(chan error, 2)
+	ctx, cancel := context.WithCancel(admission.For(t.Context(), 1))
+	defer cancel()
+	scan := func() {
+		work := Spread[int]{
+			Cores: cores, Progress: progress, Convoys: convoys, Jitter: time.Hour, MostTotals: 1,
+			NewTotal: func() int { return 0 }, Rest: func(int) { rested <- struct{}{} },
+		}
+		_, err := work.Run(ctx)
+		ended <- err
+	}
+	go scan()
+	<-rested
+	go scan()
+	for range 100 {
+		if err := cores.Compute(admission.For(t.Context(), 2), admission.Slice, func() {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if usage := cores.Usage(); usage.Used != 1 || len(ended)+len(rested) > 0 {
+		t.Errorf("during the delay %d scans ended and %d more read their rows, and the cores have %+v", len(ended), len(rested), usage)
+	}
+	cancel()
+	if !errors.Is(<-ended, context.Canceled) || !errors.Is(<-ended, context.Canceled) || cores.Usage().Used != 0 {
+		t.Errorf("the scans were not cancelled, or left %+v", cores.Usage())
+	}
+}
