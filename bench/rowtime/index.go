@@ -6,12 +6,14 @@ import (
 
 	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/segment"
 )
 
-// reportIndex times a row that is alone in a long span of an index's bins. It gives the table enough codes to have an index.
+// reportIndex times a row that is alone in a long span of an index's bins. It gives the table enough codes to have an index, and a cap under which that is read.
 func reportIndex() (leaks bool) {
 	const codes, spanCodes = 4095, 500
+	visits.Cap = privacy.Cap{Rho: privacy.MaxRho}
 	diagnosis := visits.Index("diagnosis")
 	visits.Columns[diagnosis].Values = nil
 	for code := range codes {

@@ -2,7 +2,10 @@ package column
 
 import (
 	"slices"
+	"time"
 
+	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 )
 
@@ -11,20 +14,22 @@ import (
 type narrowing struct {
 	column int
 	spans  []Span // of stored numbers; ascending and disjoint
-	bins   int    // that they cover
+	// binShift is the column's under the scan's revision, and shift is what reading those bins adds to a patient-day's.
+	binShift int
+	shift    time.Duration
 }
 
 // A row of a remnant takes several times as long as a row that is scanned, and each span takes two reads of memory.
 const leastNarrowing, mostNarrowingSpans = 8, 128
 
-// Each bin that one patient-day can reach lengthens a job's delay. So the index is not read for many kinds of a day's lab tests, for example.
-const mostReachedBins = 4
+// savedEachDay is about what an index saves a node: a nanosecond for each of its 10,000 rows of a day.
+const savedEachDay = 10 * time.Microsecond
 
 // narrowing returns nil for a scan that decodes no patient. Such a scan is about as fast as a remnant, and no filter changes its work.
 // A scan with no measures stands for a Selection.
 func (s *Scan) narrowing(table *schema.Schema) *narrowing {
 	if len(s.Measures) == 0 {
-		return narrowingOf(table, s.Where)
+		return narrowingOf(table, s.Days, s.Where)
 	}
 	if !slices.ContainsFunc(s.Measures, func(m Measure) bool { return m.Kind == Distinct }) {
 		return nil
@@ -33,11 +38,11 @@ func (s *Scan) narrowing(table *schema.Schema) *narrowing {
 	for _, m := range s.Measures {
 		counted.Children = append(counted.Children, m.Where)
 	}
-	return narrowingOf(table, &Filter{Op: OpAnd, Children: []*Filter{s.Where, counted}})
+	return narrowingOf(table, s.Days, &Filter{Op: OpAnd, Children: []*Filter{s.Where, counted}})
 }
 
-// narrowingOf returns nil unless an index is worth reading for the rows that pass a filter.
-func narrowingOf(table *schema.Schema, f *Filter) *narrowing {
+// narrowingOf returns nil unless an index is worth reading for the rows that pass a filter. It must also save more than the delay that it adds.
+func narrowingOf(table *schema.Schema, days day.Range, f *Filter) *narrowing {
 	shape := ShapeOf(table)
 	n := &narrowing{column: shape.indexedColumn()}
 	if n.column == noColumn {
@@ -53,10 +58,16 @@ func narrowingOf(table *schema.Schema, f *Filter) *narrowing {
 			n.spans, count = appendSpan(n.spans, Span{bin << finder.shift, (bin+1)<<finder.shift - 1}), count+1
 		}
 	}
-	if len(n.spans) > mostNarrowingSpans || leastNarrowing*count > finder.null>>finder.shift || min(table.Unit.RowsPerDay, int(count)) > mostReachedBins {
+	if len(n.spans) > mostNarrowingSpans || leastNarrowing*count > finder.null>>finder.shift {
 		return nil
 	}
-	n.bins = int(count)
+	rows := table.Unit.RowsPerDay
+	n.binShift = finder.shift
+	n.shift = time.Duration(rows)*remnantShift + time.Duration(min(rows, len(n.spans)))*remnantSpanShift + time.Duration(min(rows, int(count)))*remnantBinShift
+	added := privacy.Exposure{Shift: n.shift, Days: table.Unit.MergedDays(days.Len())}
+	if added.UsualDelay(table.DayCap()) > time.Duration(days.Len())*savedEachDay {
+		return nil
+	}
 	return n
 }
 

@@ -43,8 +43,7 @@ func (r *reads) periodShift(s *Scan) time.Duration {
 	}
 	patientDay := patientDayShift
 	if n := s.narrowing(r.schema); n != nil {
-		row, patientDay = row+remnantShift, patientDay+time.Duration(min(r.schema.Unit.RowsPerDay, len(n.spans)))*remnantSpanShift
-		patientDay += time.Duration(min(r.schema.Unit.RowsPerDay, n.bins)) * remnantBinShift
+		patientDay += n.shift
 	}
 	groups, warm := s.Groups(), r.keepsWarm(s, true)
 	for i := range s.Measures {

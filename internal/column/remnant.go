@@ -44,9 +44,10 @@ func (c *Checked) remnantBytes(rows int64) int64 {
 }
 
 // addStored adds a period, by way of its index if it can. A bin mixes the period's days, so all of them must have paid.
+// An earlier revision may have had narrower bins, of which a patient-day could reach more than it pays for.
 func (w *worker) addStored(p *Period, sections Sections, proceed func() bool) error {
 	if w.narrowing == nil || p.Index == nil || p.Index.column != w.narrowing.column || !p.Index.holds(w.stored) ||
-		p.Days.Intersect(w.scan.Days) != p.Days {
+		p.Days.Intersect(w.scan.Days) != p.Days || p.Index.shift < w.narrowing.binShift {
 		return w.addPeriod(p, sections, proceed)
 	}
 	data, err := sections.Index()

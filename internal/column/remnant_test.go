@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 // indexedPlanes counts the reads of its index.
@@ -57,5 +59,36 @@ func TestAnIndexIsReadOnlyForFewCodesAndIfAllItsDaysPaid(t *testing.T) {
 		if counted := int(partial.Cells(0)[0].Low); reads != c.reads || counted != c.counted {
 			t.Errorf("%s: read the index %d times, and counted %d", name, reads, counted)
 		}
+	}
+}
+
+func TestAnIndexIsPaidForAndReadOnlyIfItSavesMoreThanItsDelay(t *testing.T) {
+	usual, huge := must(privacy.EpsilonCap(10, 1e-7)), privacy.Cap{Rho: privacy.MaxRho}
+	few, many := schema.Unit{RowsPerDay: 1, DaysPerYear: 24, Burst: 3}, schema.Unit{RowsPerDay: 16, DaysPerYear: 100, Burst: 14}
+	for _, c := range []struct {
+		limit  privacy.Cap
+		unit   schema.Unit
+		isRead bool
+	}{{usual, few, true}, {usual, many, false}, {huge, many, true}} {
+		table := tableOf(-74_000)
+		table.Cap, table.Unit, table.OnSegments = c.limit, c.unit, true
+		scan := &Scan{Days: day.Range{Last: 1095}, Where: In(0, Span{0, 999}), Measures: []Measure{{Kind: Distinct}}}
+		wide := &Scan{Days: scan.Days, Where: In(0, Span{0, 70_000}), Measures: scan.Measures}
+		isRead, isPaid := must(Check(table, scan)).narrowing != nil, scan.Shift(table) > wide.Shift(table)
+		if isRead != c.isRead || isPaid != c.isRead {
+			t.Errorf("%+v: the index is read (%t) and paid for (%t)", c, isRead, isPaid)
+		}
+	}
+}
+
+func TestAnIndexWithNarrowerBinsThanWerePaidForIsNotRead(t *testing.T) {
+	shape := ShapeOf(tableOf(-60_000, 1<<31-1))
+	period := &Period{Shape: shape, Orders: shape.Orders(), Days: day.Range{First: 1, Last: 3}, DayStarts: []uint32{0, 1, 2, 3}, Patients: 1 << 17}
+	period.Index = IndexOf(period)
+	checked, reads := must(Check(tableOf(-74_000, 1<<31-1), &Scan{Days: period.Days, Where: In(0, Span{0, 30}), Measures: []Measure{{Kind: Distinct}}})), 0
+	pass := NewScanner(checked).Start(checked.NewPartial(), period.Patients, func() bool { return true })
+	must(0, pass.Add(period, indexedPlanes{samePlanes{period, []uint32{6, 7, 8}}, &reads}))
+	if reads > 0 {
+		t.Error("two bins were read at the price of one")
 	}
 }

@@ -59,7 +59,7 @@ func NewSelection(table *schema.Schema, days day.Range, choices ...Choice) (*Sel
 	if err != nil {
 		return nil, err
 	}
-	checked.readsPatients, checked.narrowing = true, narrowingOf(table, either)
+	checked.readsPatients, checked.narrowing = true, narrowingOf(table, days, either)
 	s.scanner = NewScanner(checked)
 	s.scanner.compile = s.compile
 	return s, nil

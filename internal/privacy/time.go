@@ -45,6 +45,25 @@ func (e Exposure) costAt(jitter time.Duration) Rho {
 	return roundUp(float64(max(1, e.Days)) * ratio * ratio / 2)
 }
 
+// jitterAt returns the jitter under which each day loses so much.
+func (e Exposure) jitterAt(loss float64) time.Duration {
+	shifts := math.Sqrt(float64(max(1, e.Days)) / (2 * loss))
+	return time.Duration(math.Ceil(shifts * float64(e.Shift)))
+}
+
+// UsualDelay returns the mean delay at a small price. It serves to weigh ways to run a scan, whatever the job offers. With no cap, time is free.
+func (e Exposure) UsualDelay(dayCap Rho) time.Duration {
+	if dayCap == 0 {
+		return 0
+	}
+	return MeanDelay(e.jitterAt(max(1, dayCap/smallParts).Float64()))
+}
+
+// JitterOfPart returns the jitter for a pass over part of a job's range. A patient can have so many days there, of those in the job's Exposure.
+func JitterOfPart(jitter time.Duration, days, of int) time.Duration {
+	return min(jitter, time.Duration(math.Ceil(float64(jitter)*math.Sqrt(float64(max(1, days))/float64(max(1, of))))))
+}
+
 // TimePrice divides a job's charge between its noise and its time. Under the zero value, time is free.
 type TimePrice struct {
 	exposure Exposure
@@ -103,8 +122,7 @@ func (p TimePrice) added(forNoise Rho) Rho {
 
 // Jitter returns the jitter that a cost's Part pays for.
 func (p TimePrice) Jitter(cost Rho) time.Duration {
-	shifts := math.Sqrt(float64(max(1, p.exposure.Days)) / (2 * p.usable(p.Part(cost))))
-	return max(p.shortest, time.Duration(math.Ceil(shifts*float64(p.exposure.Shift))))
+	return max(p.shortest, p.exposure.jitterAt(p.usable(p.Part(cost))))
 }
 
 // TooLittle refuses an offer that would leave nothing for the noise.

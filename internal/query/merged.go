@@ -14,12 +14,9 @@ import (
 // Only a key that reads the date alone keeps days apart, and a plan has at most one.
 // Any other key lets a patient's rows choose the same group on every day.
 func mergedDays(unit schema.Unit, days day.Range, keys []column.Key) int {
-	if !unit.ProtectsPatient() {
-		return 0
-	}
 	i := slices.IndexFunc(keys, func(key column.Key) bool { return key.Column == column.DayColumn && key.Cases == nil })
-	if i < 0 {
-		return unit.MostDays(days.Len())
+	if i < 0 || !unit.ProtectsPatient() {
+		return unit.MergedDays(days.Len())
 	}
 	key := keys[i]
 	if key.Bands == nil {

@@ -62,6 +62,15 @@ func (u Unit) MostDays(days int) int {
 	return min(days, u.Burst+(days-1)*(u.DaysPerYear-u.Burst)/(YearDays-1))
 }
 
+// MergedDays returns how many of a patient's days a price takes to add up, among so many in a row.
+// It is 0 if the cap is for a patient-day.
+func (u Unit) MergedDays(days int) int {
+	if !u.ProtectsPatient() {
+		return 0
+	}
+	return u.MostDays(days)
+}
+
 // DefaultBurst is the Burst of a schema file that gives none. On heavy tails an eighth of the
 // year's days keeps the most rows, and more makes the first months look busier than the rest
 // (journal/days-per-year.md). It falls to 1 at 365 days a year, where nothing is dropped.

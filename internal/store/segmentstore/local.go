@@ -243,7 +243,7 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 	s, shared := l.store, l.store.config.Admission
 	work := scanning.Spread[*worker]{
 		Cores: shared.Cores, Progress: &s.progress, Convoys: s.convoys, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
-		Jitter: l.scan.Jitter, MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
+		Jitter: l.rowsJitter(l.question), MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
 		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Do: l.do, Rest: (*worker).finish,
 	}
 	if l.followsPatients() {

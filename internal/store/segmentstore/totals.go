@@ -86,6 +86,28 @@ func (d *division) keeps(of day.Day) bool {
 
 func (d *division) builds(of day.Day) bool { return d.building != nil && d.building.days.Contains(of) }
 
+// rowsJitter returns the jitter for the days that no total has. No row moves the time of the others.
+func (d *division) rowsJitter(q *question) time.Duration {
+	if len(d.kept) == 0 {
+		return q.scan.Jitter
+	}
+	unit, days, unbroken := q.schema.Unit, 0, 0
+	for run := range q.days.Runs() {
+		if d.keeps(run.Days().First) {
+			days, unbroken = days+unit.MergedDays(unbroken), 0
+		} else {
+			unbroken += run.Days().Intersect(q.days).Len()
+		}
+	}
+	return privacy.JitterOfPart(q.scan.Jitter, days+unit.MergedDays(unbroken), unit.MergedDays(q.days.Len()))
+}
+
+// buildJitter returns the jitter for building the total of some days.
+func (d *division) buildJitter(q *question, days day.Range) time.Duration {
+	unit := q.schema.Unit
+	return privacy.JitterOfPart(d.plan.BuildJitter(), unit.MergedDays(days.Len()), unit.MergedDays(q.days.Len()))
+}
+
 // divide plans a scan of some buckets, which have about dayRows between them. The caller must pass the result to end.
 func (c *totalsCache) divide(g *gather, dataset *catalog.Dataset, buckets []bucketID, dayRows int64) (d division) {
 	if g.followsPatients() || g.isLastResort || g.schema != dataset.Schema || g.days.Len() < day.RunDays {
@@ -123,19 +145,19 @@ func (c *totalsCache) divide(g *gather, dataset *catalog.Dataset, buckets []buck
 	}
 	if wanted != nil && (c.kinds[d.key] != nil || len(c.kinds) < mostKinds) {
 		c.kinds[d.key] = k
-		c.rentOrBuy(&d, k, wanted, g.days)
+		c.rentOrBuy(&d, k, wanted, g.question)
 	}
 	return d
 }
 
 // rentOrBuy counts the time that a scan loses on the days that it reads, and has it build a total once its kind has lost enough.
-func (c *totalsCache) rentOrBuy(d *division, k *totalKind, wanted *total, scanned day.Range) {
-	for run := range scanned.Runs() {
+func (c *totalsCache) rentOrBuy(d *division, k *totalKind, wanted *total, q *question) {
+	for run := range q.days.Runs() {
 		if days := run.Days(); !d.keeps(days.First) && (d.plan.Suits(days) || d.plan.Suits(stretchOf(days.First, stretchDays[0]))) {
 			k.lost += d.plan.ScanTime(days.Len())
 		}
 	}
-	delay := privacy.MeanDelay(d.plan.BuildJitter())
+	delay := privacy.MeanDelay(d.buildJitter(q, wanted.days))
 	cost := d.plan.BuildTime(wanted.days.Len()) + delay
 	if k.lost < cost && !c.isEager || delay > longestBuildDelay || c.builders == c.mostBuilders {
 		return

@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/column"
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 func eagerTotals(c *cluster) { c.limits.eagerTotals = true }
@@ -107,4 +111,33 @@ func TestATotalServesNoOtherSchemaWithItsRevisionsNumber(t *testing.T) {
 			}
 		}
 	}, eagerTotals)
+}
+
+func TestTheDaysThatNoTotalHasGetAJitterThatCoversAnyPatient(t *testing.T) {
+	const jitter = time.Second
+	unit := schema.Unit{DaysPerYear: 24, Burst: 3}
+	rapid.Check(t, func(t *rapid.T) {
+		days := day.Range{First: day.Day(rapid.IntRange(0, 30).Draw(t, "first")), Last: day.Day(rapid.IntRange(30, 1100).Draw(t, "last"))}
+		var d division
+		for run := range days.Runs() {
+			if run.Days().Intersect(days) == run.Days() && rapid.IntRange(0, 4).Draw(t, "lack") < 4 {
+				d.kept = append(d.kept, &total{days: run.Days()})
+			}
+		}
+		var history []day.Day // of a patient who comes on every day that is read, as far as the limit allows
+		for on := days.First; on <= days.Last; on++ {
+			fits := !d.keeps(on)
+			for i, earlier := range history {
+				fits = fits && len(history)-i < unit.MostDays(int(on-earlier)+1)
+			}
+			if fits {
+				history = append(history, on)
+			}
+		}
+		part := d.rowsJitter(&question{scan: &column.Scan{Jitter: jitter}, schema: &schema.Dataset{Unit: unit}, days: days}).Seconds()
+		readRuns := days.Len()/day.RunDays + 2 - len(d.kept)
+		if covered := int(part*part*float64(unit.MostDays(days.Len())) + 1e-9); covered < len(history) || covered > readRuns*unit.MostDays(day.RunDays+7) {
+			t.Fatalf("the jitter covers %d days, and a patient has %d", covered, len(history))
+		}
+	})
 }

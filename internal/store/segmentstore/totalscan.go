@@ -22,7 +22,7 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 	words := unsafe.Slice((*uint64)(unsafe.Pointer(&room[0])), d.plan.Words)
 	work := scanning.Spread[*worker]{
 		Cores: s.config.Admission.Cores, Progress: &s.progress, Pieces: 1, MostTotals: 1, KeepsCore: s.config.Admission.Cores.Count() > 1,
-		Typical: d.plan.BuildTime(d.building.days.Len()), Jitter: d.plan.BuildJitter(),
+		Typical: d.plan.BuildTime(d.building.days.Len()), Jitter: d.buildJitter(l.question, d.building.days),
 		NewTotal: func() *worker { return new(worker) }, Rest: func(*worker) {},
 		Do: func(w *worker, _ int, proceed func() bool) {
 			w.pass = &segment.Pass{Pass: d.plan.StartBuilding(d.building.days, words, proceed)}
