@@ -36,8 +36,7 @@ Let scan *j* have the jitter *s*ⱼ, and let a patient move its time by *r*ⱼ·
    Step 2 takes Taylor's remainder as an integral, *F*(*u*) ≤ 1 + *u*²∫(1 − *t*)·*F*″(*tu*) d*t*, in place of the largest *F*″. Step 4 keeps the factor exp(α*tu*(1 − (*m* − 1)/*y*)) also where it is below 1.
    With α|*u*| ≤ *c*·*w*/20, the weighted means of both integrals are at most (63/64)/*c*². That leaves each scan's noisy count of rows its 1/64. A test computes this for every column, and another integrates the loss directly.
 6. **δ does not grow.** All of a patient's delays are too short with a chance below 2ρ(α + 3)²·(*c*/3)ᵐ·(*w*/20)ᵐ⁻²/*m*!, for the worst column. That is the first one, so the documented bound stands.
-7. **Cancelling shows nothing more.** A scan that is cancelled at a time τ skips the rest of its rows, and still returns only at the convoy's end. If the scans before it took *P* and it would take *t*, the next one starts at max(*P*, min(*P* + *t*, τ)).
-   A patient moves that no further than they move *P* and *t* together. The jitter stays as it was. Once all scans are cancelled the convoy stops, at the lesser of τ and its end. A scan that fails is a fault, as before.
+7. **Cancelling shows nothing more.** A scan that has a seat reads all its rows, even if it is cancelled, and returns only at the convoy's end. The convoy stops only once all of its scans are cancelled, as one scan alone would.
 
 ## Less delay for days that come from totals
 
@@ -47,3 +46,14 @@ If a patient can have only *n*′ kept days among those whose rows a pass really
 - A patient with *j* ≤ *n*′ days there loses (*j*·*d*/*s*′)²/2 ≤ *j*·*n*′·(*d*/*s*′)²/2 = *j*·*p*. Building a total and scanning the rest read different days, so each day still pays once.
 - They move the pass by *r* ≤ *n*′·*d*/*s*′ = √(*n*·*n*′)·*d*/*s*, which is within the planner's bound.
 - *n*′ is the sum of *M* over the unbroken stretches of days that are read, or *n* if that is less. Which totals exist is public.
+
+## A second reading
+
+Points 1, 4, 5 and 6 held, and so did the last section.
+
+- **Point 7 failed.** A cancelled scan at first skipped its remaining rows. I had argued that the next scan's start then moves no further than the patient moves the earlier ones. But a scan looks for a cancel only between steps.
+  So a well-timed one turns a few nanoseconds, which have no delay yet, into a whole step, and 35 scans can each do that. A seated scan now ignores its cancel.
+- **A panic** in one scan is raised again on that scan's own goroutine, after the convoy's end.
+- **A hung disk** holds up a convoy for as long as it held up a core before. Failed checks count for the whole disk, so the later scans give up at once.
+- **Nothing is published on the way.** A total is built outside any convoy. Columns enter the cache, and buffers return to their pools, before the delay, as they do in a scan that runs alone.
+- **The rule for the index** is not monotone in the days, so a node must weigh the same range as the planner. Nothing changes a scan's days after it is priced, and both compile a program's passes with the same code.

@@ -50,14 +50,21 @@ func (s *Spread[Total]) suitsConvoy(work, delay time.Duration) bool {
 	return s.Convoys != nil && s.Jitter > privacy.BriefJitter && work <= mostDelaysOfWork*delay
 }
 
-// ride is Run in a convoy.
+// ride is Run in a convoy. Once the scan has a seat it ignores its context, or an analyst could
+// use a well-timed cancel to test whether the scans before it have ended.
 func (s *Spread[Total]) ride(ctx context.Context, work, delay time.Duration) (_ []Total, err error) {
 	var total Total
+	var bug any
 	do := func(proceed func() bool) {
-		total = s.takePieces(func() bool { return proceed() && ctx.Err() == nil })
+		defer func() { bug = recover() }() // for the scan's own goroutine
+		total = s.takePieces(proceed)
 	}
 	class := (bits.Len64(uint64(s.Jitter/privacy.BriefJitter)) - 1) / classBits
-	if s.Worked, err = s.Convoys.Ride(ctx, class, work+delay, passenger{work, s.Jitter, do}); err != nil {
+	s.Worked, err = s.Convoys.Ride(ctx, class, work+delay, passenger{work, s.Jitter, do})
+	if bug != nil {
+		panic(bug)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return []Total{total}, nil

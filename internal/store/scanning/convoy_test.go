@@ -11,7 +11,7 @@ import (
 	"ration/internal/privacy"
 )
 
-func TestScansInConvoysGetTheirWholeTotalsUnlessTheyAreCancelled(t *testing.T) {
+func TestScansInConvoysGetTheirWholeTotalsBesideOthersThatAreCancelledOrPanic(t *testing.T) {
 	const pieces = 10
 	cores, progress := admission.NewCores(2), new(Progress)
 	convoys := NewConvoys(cores, progress)
@@ -20,15 +20,20 @@ func TestScansInConvoysGetTheirWholeTotalsUnlessTheyAreCancelled(t *testing.T) {
 		scans.Go(func() {
 			ctx, cancel := context.WithCancel(admission.For(t.Context(), uint32(scan%5)))
 			defer cancel()
-			isCancelled := scan%3 == 0
+			isCancelled, hasBug := scan%3 == 0, scan%9 == 1
+			defer func() {
+				if bug := recover(); (bug != nil) != hasBug {
+					t.Errorf("scan %d panicked with %v", scan, bug)
+				}
+			}()
 			work := Spread[*int]{
 				Cores: cores, Progress: progress, Convoys: convoys, Pieces: pieces, Jitter: 2 * privacy.BriefJitter, MostTotals: 1,
 				NewTotal: func() *int { return new(int) }, Rest: func(*int) {},
-				Do: func(total *int, piece int, _ func() bool) {
-					if *total += scan; isCancelled && piece > 0 {
-						t.Error("a cancelled scan went on")
-					} else if isCancelled {
+				Do: func(total *int, _ int, _ func() bool) {
+					if *total += scan; isCancelled {
 						cancel()
+					} else if hasBug {
+						panic("a bug")
 					}
 				},
 			}
@@ -68,7 +73,7 @@ func TestAConvoyEndsWithADelayThatGivesWay(t *testing.T) {
 		t.Errorf("during the delay %d scans ended and %d more read their rows, and the cores have %+v", len(ended), len(rested), usage)
 	}
 	cancel()
-	if !errors.Is(<-ended, context.Canceled) || !errors.Is(<-ended, context.Canceled) || cores.Usage().Used != 0 {
+	if first, second := <-ended, <-ended; !errors.Is(first, context.Canceled) || !errors.Is(second, context.Canceled) || cores.Usage().Used != 0 {
 		t.Errorf("the scans were not cancelled, or left %+v", cores.Usage())
 	}
 }
