@@ -69,7 +69,7 @@ func (worker) Alarm(_ uint32, id string) {
 }
 
 func (p *process) workOn(release *client.Release) client.Work {
-	p.model.noteSeed(release)
+	p.model.noteSeed(release, p.site)
 	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		t := p.running
 		p.springOnCharge(p.node)

@@ -27,8 +27,9 @@ const (
 // catalogLog stands in for the catalog's Raft group: a change commits at once, and
 // each node learns of it in its own time. The views are the production ones.
 type catalogLog struct {
-	views []*catalog.View // views[i] has version i+1
-	users []*analyst
+	views          []*catalog.View // views[i] has version i+1
+	users          []*analyst
+	shippedCatalog *shippedCatalog // makes the views, in a run that restores the catalog
 	// twins counts the loads that some nodes have seen in place of the true ones.
 	twins int
 	days  int32 // how many can ever be loaded, numbered from 0
@@ -132,7 +133,11 @@ func (w *world) commit(entry *catalogpb.Entry) (version uint64) {
 	if w.vault != nil || w.sliced {
 		entry.Release = uint32(catalog.Release040)
 	}
-	view, err := previous.Apply(entry)
+	apply := previous.Apply
+	if w.shippedCatalog != nil {
+		apply = w.shippedCatalog.apply
+	}
+	view, err := apply(entry)
 	if err != nil {
 		failf("the catalog refuses %v: %v", entry, err)
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,11 +17,13 @@ import (
 type disaster struct {
 	released map[string]bool // by nonce
 	nonces   map[*job]string
+	// boundSettings has, by nonce, the settings that were confirmed when a charge was first applied. Its seed may leave much later.
+	boundSettings map[string]uint64
 	// outages says that the vault may be out of reach, so that a job may be forgotten and paid for again.
 	outages bool
 }
 
-func (w *world) disaster() {
+func (w *world) disaster(strike func(*disaster)) {
 	w.commandChance = 0
 	w.setAllowance(w.drawAllowance())
 	w.setLimit(pick(w, w.users...), blockCap/4)
@@ -28,7 +31,8 @@ func (w *world) disaster() {
 	w.run(3 * time.Second)
 	w.demandProgress()
 
-	d := &disaster{released: map[string]bool{}, nonces: map[*job]string{}, outages: w.latest().Vault == nil || w.chance(0.7)}
+	d := &disaster{released: map[string]bool{}, nonces: map[*job]string{}, boundSettings: map[string]uint64{}}
+	d.outages = w.latest().Vault == nil || w.chance(0.7)
 	for _, j := range w.jobs {
 		if nonce := string(j.final.GetRelease().GetNonce()); nonce != "" {
 			d.released[nonce], d.nonces[j] = true, nonce
@@ -37,7 +41,7 @@ func (w *world) disaster() {
 	w.model.fork, w.model.disaster = newFork(), d
 	w.meanCost = pick[int64](w, w.meanCost, blockCap/100, blockCap/300)
 	for range 1 + w.random.IntN(2) {
-		w.strikeAndRestore(d)
+		strike(d)
 		w.demandCoveringSpend()
 	}
 	for _, j := range w.jobs {
@@ -69,12 +73,7 @@ func (w *world) strikeAndRestore(d *disaster) {
 		victims = append(victims, w.node(w.placement[groupOf(shards[0])][i]))
 	}
 	if d.outages {
-		w.weather = weather{loss: pick(w, 0, 0.05), longDelay: pick(w, 0, 0.03)}
-		w.undoAfter(15*time.Second, func() { w.weather = weather{} })
-		w.forAWhile(&w.vault.flaky)
-		w.vault.outages++
-		w.run(w.between(0, 5*time.Second))
-		w.vault.outages--
+		w.cutVaultOff()
 	}
 	switch kind := w.random.IntN(4); {
 	case kind == 0:
@@ -96,6 +95,16 @@ func (w *world) strikeAndRestore(d *disaster) {
 		w.keepIgnorant(victims, d.outages)
 	}
 	w.restoreShards(shards, victims)
+}
+
+// cutVaultOff lets the cluster work for a while without its vault.
+func (w *world) cutVaultOff() {
+	w.weather = weather{loss: pick(w, 0, 0.05), longDelay: pick(w, 0, 0.03)}
+	w.undoAfter(15*time.Second, func() { w.weather = weather{} })
+	w.forAWhile(&w.vault.flaky)
+	w.vault.outages++
+	w.run(w.between(0, 5*time.Second))
+	w.vault.outages--
 }
 
 func (w *world) restoreShards(shards []int, avoided []*node) {
@@ -142,17 +151,13 @@ func (w *world) restoreShard(shard int, avoided []*node) bool {
 		return true
 	}
 	group := groupOf(shard)
-	read := func() shipping.Reading { return must(shipping.Read(w.vault, shipping.Group(group))) }
-	for range pick(w, 1, 1, 1, 2) { // an order that nobody takes up is given again
-		must(shipping.Order(w.vault, read(), w.drawID))
-	}
-	record := must(shipping.Claim(w.vault, read(), w.drawID()))
+	record := w.orderAndClaim(group)
 	w.note("recovery: shard restored", p.node)
 	state, next := kv.Memory{}, shipping.Epoch(record.Epoch)
 	open := func(store kv.Store) shipping.Machine { return p.client.Machine(group, store).(shipping.Machine) }
 	must(shipping.Replay(w.vault, record, state, open, func() {}))
 	p.foundEpoch(group.In(next), state, record.Head.Index, record.Head.Term)
-	for deadline := w.now + 10*time.Second; read().Stage != shipping.Stage_STAGE_RUNNING; w.run(checkInterval) {
+	for deadline := w.now + 10*time.Second; w.readRecord(group).Stage != shipping.Stage_STAGE_RUNNING; w.run(checkInterval) {
 		if w.now > deadline {
 			if p.process == p {
 				failf("node %d does not start the restored shard %d", p.id, shard)
@@ -162,6 +167,17 @@ func (w *world) restoreShard(shard int, avoided []*node) bool {
 	}
 	w.recordRestore(group, next)
 	return true
+}
+
+func (w *world) readRecord(group core.GroupID) shipping.Reading {
+	return must(shipping.Read(w.vault, shipping.Group(group)))
+}
+
+func (w *world) orderAndClaim(group core.GroupID) shipping.Reading {
+	for range pick(w, 1, 1, 1, 2) { // an order that nobody takes up is given again
+		must(shipping.Order(w.vault, w.readRecord(group), w.drawID))
+	}
+	return must(shipping.Claim(w.vault, w.readRecord(group), w.drawID()))
 }
 
 // restartShard is a restore with no vault.
@@ -196,7 +212,7 @@ func must[T any](value T, err error) T {
 }
 
 // noteSeed is promise 1 across restores. It sees each seed that reaches a node.
-func (m *model) noteSeed(release *client.Release) {
+func (m *model) noteSeed(release *client.Release, at *site) {
 	d, nonce := m.disaster, string(release.Nonce)
 	if d == nil || d.released[nonce] {
 		return
@@ -210,7 +226,10 @@ func (m *model) noteSeed(release *client.Release) {
 	}
 	d.released[nonce], d.nonces[j] = true, nonce
 	m.count("job: answered in a disaster")
-	m.addAnswer(j, release.Data.Version)
+	if at.lost {
+		m.count("job: answered by machines that were taken for lost")
+	}
+	m.addAnswer(j, release.Data.Version, cmp.Or(d.boundSettings[nonce], m.boundSettings))
 	for i, b := range m.blocksOf(j.claim) {
 		if b.answered.spend() > blockCap {
 			failf("%v takes the released answers of day %d to %d, past its cap", j, int(j.claim.First)+i, b.answered.spend())

@@ -84,7 +84,12 @@ func (m *model) led(node core.NodeID, shard int, term uint64) {
 func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []byte, before, after uint64) {
 	log := m.logs[shard]
 	if m.disaster != nil {
-		m.logf("node %d applies entry %d of term %d of shard %d: %v", node, index, term, shard, pb.DecodeEntry(data).Decoded())
+		commands := pb.DecodeEntry(data).Decoded()
+		m.logf("node %d applies entry %d of term %d of shard %d: %v", node, index, term, shard, commands)
+		for _, command := range commands {
+			nonce := string(command.GetDecide().GetNonce())
+			m.disaster.boundSettings[nonce] = cmp.Or(m.disaster.boundSettings[nonce], m.boundSettings)
+		}
 		return
 	}
 	if m.fork != nil && index > log.lastIndex {

@@ -73,6 +73,9 @@ func (m *model) drop(days day.Range, version uint64) {
 			m.count("data: replaced block dropped")
 		}
 	}
+	if m.losesSite && m.disaster != nil {
+		return // loads go on while the model follows no log, so it asks for every answer again at the end
+	}
 	for _, j := range m.jobs {
 		if release := j.final.GetRelease(); release != nil && !j.stored && !j.abandoned && !j.forgotten && m.dropped(j.claim, release.DataVersion) {
 			failf("version %d of the data is dropped while %v needs it", release.DataVersion, j)

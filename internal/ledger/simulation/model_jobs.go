@@ -176,12 +176,12 @@ func (m *model) noteCharge(j *job, record *pb.Record) {
 	if m.dropped(j.claim, record.Release.DataVersion) {
 		failf("%v pins version %d, which has been dropped", j, record.Release.DataVersion)
 	}
-	m.addAnswer(j, record.Release.DataVersion)
+	m.addAnswer(j, record.Release.DataVersion, m.boundSettings)
 }
 
 // addAnswer counts an answer against the rows that it pins, whichever rows its shards held it for.
-func (m *model) addAnswer(j *job, pinned uint64) {
-	_, limit := m.limitsSince(m.boundSettings, j.claim.Analyst)
+func (m *model) addAnswer(j *job, pinned, boundSettings uint64) {
+	_, limit := m.limitsSince(boundSettings, j.claim.Analyst)
 	if j.isPurchase() {
 		limit = m.sharedLimit()
 		m.count("job: shared table bought")

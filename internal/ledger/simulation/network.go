@@ -58,7 +58,7 @@ func (p *process) carry(to core.NodeID, arrive func(receiver *process)) {
 			delay = link.clearAt - p.now
 		}
 		p.after(delay, func() {
-			if receiver := p.world.node(to).process; receiver != nil {
+			if receiver := p.machineAt(to).process; receiver != nil {
 				receiver.step(func() { arrive(receiver) })
 			}
 		})
@@ -108,7 +108,7 @@ func (*process) Slow(core.NodeID) bool { return false }
 
 // watchPeers is the transport's liveness check, once a tick.
 func (p *process) watchPeers() {
-	for i, peer := range p.nodes {
+	for i, peer := range p.site.machines {
 		if peer.process != nil && peer.pauses == 0 && p.link(p.id, peer.id).cuts+p.link(peer.id, p.id).cuts == 0 {
 			if !p.Up(peer.id) {
 				p.replicas.NodeUp(peer.id)

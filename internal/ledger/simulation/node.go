@@ -15,6 +15,7 @@ import (
 // A node is a machine, which outlives its processes.
 type node struct {
 	*world
+	site    *site
 	id      core.NodeID
 	disk    *disk
 	mark    *file
@@ -110,7 +111,7 @@ func (p *process) openDisk() (err error) {
 	}
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
-		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return true }, Placement: p.presentPlacement(),
+		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return !p.site.restored }, Placement: p.presentPlacement(),
 		Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2), ConfirmWait: confirmWait,
 	})
 	return err
@@ -170,6 +171,14 @@ func (p *process) restartAfterFailure() {
 	if errors.Is(p.failure, core.ErrSecondFounding) {
 		failf("the cluster was founded twice: %v", p.failure)
 	}
+	if errors.Is(p.failure, core.ErrReplaced) {
+		if !p.site.lost {
+			failf("node %d gives way to the machines that it has replaced", p.id)
+		}
+		p.count("recovery: replaced machine stopped")
+		p.switchOff()
+		return
+	}
 	if errors.Is(p.failure, raftlog.ErrUntrusted) {
 		if !p.harmed {
 			failf("node %d gave up a disk that lost nothing: %v", p.id, p.failure)
@@ -195,7 +204,7 @@ func (n *node) kill(powerCut bool) {
 		n.memory = nil
 		return
 	}
-	for _, peer := range n.nodes {
+	for _, peer := range n.site.machines {
 		if p := peer.process; p != nil && n.link(n.id, peer.id).cuts == 0 {
 			p.later(n.between(0, 2*time.Millisecond), func() { p.peerDown(n.id) })
 		}

@@ -187,6 +187,11 @@ var plantedVaultBugs = map[string][]patch{
 	}},
 }
 
+// plantedSiteBugs show only in runs that lose a site.
+var plantedSiteBugs = map[string][]patch{
+	"a restored lineage gives way to the old one": {{"cluster/replica/core/restored.go", "return uint64(shipping.MaxRestores+1", "return 1<<63 | uint64(shipping.MaxRestores+1"}},
+}
+
 // plantedSliceBugs show only in runs with slices.
 var plantedSliceBugs = map[string][]patch{
 	"a shard holds for rows that it has folded": {{"ledger/state/holds.go", "s.isOutdated(hold.Claim)", "false"}},
@@ -237,6 +242,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	bugs := maps.Clone(plantedBugs)
 	maps.Copy(bugs, plantedVaultBugs)
 	maps.Copy(bugs, plantedSliceBugs)
+	maps.Copy(bugs, plantedSiteBugs)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
@@ -250,11 +256,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			switch {
 			case plantedVaultBugs[name] != nil:
 				run = "-run=^TestVaultSeeds$"
+			case plantedSiteBugs[name] != nil:
+				run = "-run=^TestLostSiteSeeds$"
 			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

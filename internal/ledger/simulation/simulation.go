@@ -3,7 +3,7 @@
 // from a seed. The network, the files, Pebble, the catalog's group and the scans are stand-ins.
 //
 // A run has a storm of faults. It may then have maintenance, an outage in which one shard
-// has no majority, and a rollback that loses charges. RunWithVault has restores. A model checks safety at every committed
+// has no majority, and a rollback that loses charges. RunWithVault and RunWithLostSite have restores. A model checks safety at every committed
 // entry and every reply. After each phase the cluster must keep its promises of progress.
 package simulation
 
@@ -100,6 +100,7 @@ type world struct {
 
 	shape
 	nodes     []*node // nodes[i] has the ID i+1
+	strays    []*node // the machines of a lost site, while analysts can reach them again
 	placement core.Placement
 	catalogLog
 	network
@@ -118,9 +119,10 @@ type shape struct {
 	relays           relay.Thresholds
 	// reckless runs destroy disks even if that ends a majority for good. They
 	// are checked for safety alone.
-	reckless bool
-	sliced   bool            // see RunWithSlices
-	sharing  *budget.Sharing // see RunWithSharedTables
+	reckless  bool
+	sliced    bool            // see RunWithSlices
+	losesSite bool            // see RunWithLostSite
+	sharing   *budget.Sharing // see RunWithSharedTables
 }
 
 // groupOf is a shard's first group, under which the world keeps its placement.
@@ -132,10 +134,11 @@ func (w *world) found() {
 	w.shards, w.replicas = pick(w, 1, 2, 3, 3, 4), pick(w, 3, 3, 3, 5)
 	w.segmentBytes, w.reckless = pick[int64](w, 1<<10, 4<<10, 16<<10), w.chance(0.1)
 	w.firstNodes = w.replicas + pick(w, 0, 1, 2, 3)
+	first := &site{}
 	for i := range w.firstNodes + pick(w, 0, 0, 1, 2) {
-		w.nodes = append(w.nodes, &node{world: w, id: core.NodeID(i + 1), disk: newDisk(), mark: &file{atomic: true}})
-		w.nodes[i].spare = i >= w.firstNodes
+		w.addMachine(first).spare = i >= w.firstNodes
 	}
+	w.nodes = first.machines
 	w.spared = pick(w, w.nodes[:w.firstNodes]...)
 	w.placement = core.Placement{}
 	for shard := range w.shards {

@@ -22,6 +22,7 @@ var (
 	vaultSeedCount  = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
 	slicedSeedCount = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
 	sharedSeedCount = flag.Uint64("shared-seeds", 30, "how many seeds to run with shared tables")
+	siteSeedCount   = flag.Uint64("site-seeds", 12, "how many seeds to run with a lost site")
 	failures        = flag.Int("failures", 1, "how many seeds may fail before the run stops")
 	traced          = flag.Bool("trace", false, "print what happens; for one seed")
 )
@@ -59,6 +60,8 @@ func TestSlicedSeeds(t *testing.T) { runSeeds(t, RunWithSlices, *slicedSeedCount
 
 func TestSharedSeeds(t *testing.T) { runSeeds(t, RunWithSharedTables, *sharedSeedCount) }
 
+func TestLostSiteSeeds(t *testing.T) { runSeeds(t, RunWithLostSite, *siteSeedCount) }
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	sum := &total{Report: Report{Counts: map[string]int{}}}
@@ -94,10 +97,13 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(11) {
 		run := Run
 		if seed >= 8 {
 			run = RunWithVault
+		}
+		if seed == 10 {
+			run = RunWithLostSite
 		}
 		var first, second strings.Builder
 		a, b := run(seed, &first), run(seed, &second)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ration/internal/budget"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/ledger"
@@ -84,6 +85,10 @@ func (w *world) setLimit(user *analyst, limit int64) {
 		settings.Limits = map[uint32]int64{}
 	}
 	settings.Limits[user.id] = limit
+	w.configure(settings)
+}
+
+func (w *world) configure(settings *budget.Settings) {
 	change := &catalogpb.Configure{
 		Dataset: datasetName, Settings: pb.EncodeOrdered(settings), BaseVersion: w.dataset().SettingsVersion,
 	}
@@ -131,8 +136,12 @@ func (t *task) dropSuperseded() {
 	if len(ranges) > 1 && t.chance(0.3) {
 		ranges = []day.Range{{First: ranges[0].First, Last: ranges[len(ranges)-1].Last}}
 	}
+	oldestPin := t.client.OldestPin
+	if t.losesSite {
+		oldestPin = t.client.ShippedPin
+	}
 	for _, days := range ranges {
-		pin, err := t.client.OldestPin(context.Background(), view.DatasetByID(datasetID), days)
+		pin, err := oldestPin(context.Background(), view.DatasetByID(datasetID), days)
 		if err == nil {
 			t.model.drop(days, min(pin, view.Version))
 		}

@@ -14,15 +14,23 @@ import (
 // have a long outage of the vault, and ends with a disaster. One run in ten never attaches its vault.
 func RunWithVault(seed uint64, trace io.Writer) Report { return play(seed, trace, (*world).withVault) }
 
-func (w *world) withVault() {
+func (w *world) drawVault() *vault {
 	small := shipping.Sizes{Tail: 1 << 10, File: 4 << 10, Log: 8 << 10, Memory: 16 << 10}
-	w.vault = &vault{files: map[string]vaultFile{}, sizes: pick(w, small, shipping.Sizes{})}
+	return &vault{files: map[string]vaultFile{}, sizes: pick(w, small, shipping.Sizes{})}
+}
+
+func (w *world) drawAttachment() *catalogpb.Entry {
+	return &catalogpb.Entry{Change: &catalogpb.Entry_AttachVault{AttachVault: catalog.Attachment("file:///vault", "vault", w.drawAllowance())}}
+}
+
+func (w *world) withVault() {
+	w.vault = w.drawVault()
 	w.found()
 	w.reckless = false // the disaster does that, and repairs it
 	attaches := w.chance(0.9)
 	if attaches {
-		attach := &catalogpb.Entry_AttachVault{AttachVault: catalog.Attachment("file:///vault", "vault", w.drawAllowance())}
-		w.after(pick(w, 0, w.between(0, 5*time.Second)), func() { w.commit(&catalogpb.Entry{Change: attach}) })
+		attachment := w.drawAttachment()
+		w.after(pick(w, 0, w.between(0, 5*time.Second)), func() { w.commit(attachment) })
 	}
 	w.storm(slices.Concat(faults, slices.Repeat(vaultFaults, 3)))
 	w.demandProgress()
@@ -30,7 +38,7 @@ func (w *world) withVault() {
 		w.longVaultOutage()
 	}
 	w.audit()
-	w.disaster()
+	w.disaster(w.strikeAndRestore)
 }
 
 var vaultFaults = []fault{

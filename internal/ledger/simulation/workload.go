@@ -81,6 +81,8 @@ type errand struct {
 	shard int // the only one that it may depend on, or everyShard
 	// once means that the person never comes back.
 	once, ended bool
+	// byAnalyst means that the person may also find the strays.
+	byAnalyst bool
 }
 
 const everyShard = -1
@@ -205,6 +207,7 @@ func (w *world) askAs(id *jobID, e *errand, handle func(*request) (*client.Job, 
 	tokens := id.analyst.tokens
 	sent := tokens[max(0, len(tokens)-pick(w, 1, 1, 1, 2))]
 	wait := pick(w, 0, 0, 2*time.Second, 6*time.Second)
+	e.byAnalyst = true
 	w.ask(e, func(t *task) error {
 		err := t.serve(sent, id, wait, handle)
 		switch {
@@ -231,7 +234,11 @@ func (w *world) ask(e *errand, try func(*task) error) {
 		if e.ended {
 			return
 		}
-		if p := pick(w, w.nodes...).process; p != nil {
+		doors := w.nodes
+		if e.byAnalyst {
+			doors = slices.Concat(doors, w.strays)
+		}
+		if p := pick(w, doors...).process; p != nil {
 			p.spawn(func(t *task) {
 				if err := try(t); err != nil {
 					w.logf("the %s fails on node %d: %v", e.name, t.id, err)
