@@ -18,6 +18,8 @@ type EraseOptions struct {
 	TrustIDs  bool
 	Multiline bool
 	Quotes    Quotes
+	// Restore says that the file has all patients who were ever erased: see client.EraseRequest.
+	Restore bool
 }
 
 // Erase removes for good the patients whom a CSV or Parquet file lists under the unit's column, and keeps them out of later loads.
@@ -37,7 +39,7 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 		return none, err
 	}
 	patients, form, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
-	request := client.EraseRequest{Patients: patients, Load: ticket.ID}
+	request := client.EraseRequest{Patients: patients, Load: ticket.ID, Restore: options.Restore}
 	if err == nil && form.Form != reading.IDForm.Form {
 		request.IDForm, err = json.Marshal(form)
 	}

@@ -28,6 +28,7 @@ func newEraseCommand() *cobra.Command {
 	patients := flags.String("patients", "", "a CSV or Parquet `file` whose header has the column of patient IDs")
 	onlyStatus := flags.Bool("status", false, "erase nobody, and say whether the last copy of all erased and retired rows is gone")
 	wait := flags.Bool("wait", false, "wait until the last copy is gone")
+	flags.BoolVar(&options.Restore, "restore", false, "the file has all patients who were ever erased, and replaces a lost list; this gives up lost files for good")
 	flags.StringVar(&options.Encoding, "encoding", "", "the file's encoding, if it is not UTF-8")
 	flags.StringVar(&options.IDForm, "id-form", "", "the form of the IDs, as for a load")
 	flags.BoolVar(&options.TrustIDs, "trust-ids", false, "take IDs that look rounded as they are")
@@ -43,9 +44,6 @@ func newEraseCommand() *cobra.Command {
 			status, err = load.Erase(ctx, cluster, args[0], *patients, options)
 		}
 		for err == nil && *wait && !status.Complete {
-			if status.Repeat {
-				return errors.New("lost files were given up since the last erasure, so waiting cannot help: erase all of its patients, and earlier ones, again")
-			}
 			time.Sleep(time.Second / 2)
 			status, err = cluster.Erasure(ctx, args[0])
 		}
@@ -113,8 +111,5 @@ func printErasure(w io.Writer, dataset string, status client.Erasure) {
 	}
 	if status.Vault {
 		fmt.Fprintln(w, "Not complete: the vault is silent, or still has old files.")
-	}
-	if status.Repeat {
-		fmt.Fprintln(w, "Lost files were given up since the last erasure, so loads may have brought erased patients back. Erase them all again.")
 	}
 }

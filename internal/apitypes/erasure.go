@@ -14,6 +14,7 @@ type EraseRequest struct {
 	Patients []uint64        `json:"patients" doc:"The keyed hashes of their IDs, as the ration command and the Go client make them."`
 	Load     string          `json:"load" doc:"The ID of a load that was begun to get the key and the form for those hashes."`
 	IDForm   json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this list changes it."`
+	Restore  bool            `json:"restore,omitempty" doc:"These are all patients who were ever erased. If the cluster has lost its list of them, it takes loads again. Any lost files are given up for good."`
 }
 
 // Erasure says how far a dataset's last erasure or retirement has come, and so all earlier ones. It doesn't show whether any row was removed.
@@ -23,7 +24,6 @@ type Erasure struct {
 	Merging  bool     `json:"merging,omitempty" doc:"The old files are still needed: new ones are being written, or a job that was charged earlier has no answer yet."`
 	Nodes    []uint32 `json:"nodes,omitempty" doc:"After merging, the nodes that are silent or still have old files."`
 	Vault    bool     `json:"vault,omitempty" doc:"After merging, the vault is silent or still has old files."`
-	Repeat   bool     `json:"repeat,omitempty" doc:"Lost files were given up since, so later loads may have brought erased patients back. Erase them all again."`
 }
 
 // ReclaimRequest names the days to reclaim. Both fields are required.

@@ -12,6 +12,8 @@ import (
 type erasedPatients struct {
 	patients []uint64 // in order
 	file     stored
+	// isPartial says that some of them were lost. The bucket then takes no rows, until an erasure restores the list.
+	isPartial bool
 }
 
 // erasedFormat is a list of hashes.
@@ -49,7 +51,7 @@ func (e erasedPatients) read(files Files) (erasedPatients, error) {
 func (e erasedPatients) with(patients []uint64, hashes Range) erasedPatients {
 	all := slices.DeleteFunc(slices.Concat(e.patients, patients), func(patient uint64) bool { return !hashes.Contains(patient) })
 	slices.Sort(all)
-	return erasedPatients{patients: slices.Compact(all)}
+	return erasedPatients{patients: slices.Compact(all), isPartial: e.isPartial}
 }
 
 // erasureFormat is that of an erasure's parcel: saltBytes at random, and a list of hashes.
@@ -85,7 +87,11 @@ func (s *State) withdraw(load Load, files Files) (*State, error) {
 			return nil, err
 		}
 	}
-	return s.Erase(load.Revisions, patients, files)
+	next, err := s.Erase(load.Revisions, patients, files)
+	if err == nil && load.Restore == RestoreAll {
+		next.erased.isPartial = false
+	}
+	return next, err
 }
 
 // Erase returns the merged State without any row of some patients, and keeps them out of later loads.

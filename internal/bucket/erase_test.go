@@ -44,5 +44,12 @@ func TestABucketThatLosesItsErasedPatientsTakesNoAppend(t *testing.T) {
 		if _, _, err := s.Try(visits, files); !errors.Is(err, ErrLostDays) || !slices.Equal(s.LostDays(), loaded) {
 			t.Errorf("%s is lost, and an append gets %v", s.LostDays(), err)
 		}
+		reload, another := loadOf(dataset.Tables[0], ReplaceAll, files, visitsOf(1, 7, 8)), erasureOf(files, 9, dataset)
+		for _, another.Restore = range []Restore{"", RestoreAll} {
+			s = restarted(must(s.Apply(another, files)), files)
+			if _, _, err := s.Try(reload, files); errors.Is(err, ErrLostDays) != (another.Restore == "") {
+				t.Errorf("after an erasure that restores %q, a reload gets %v", another.Restore, err)
+			}
+		}
 	}
 }

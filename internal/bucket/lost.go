@@ -50,7 +50,7 @@ func (s *State) setUnrecorded(run day.Run, days dayMask) {
 
 // Lose returns a State that needs no lost file, and has marked as lost the days that those files held. It reads none of them.
 //
-// loaded is the days that the loads up to this State covered. If the manifest itself is lost, call Lose on Empty.
+// loaded is the days that the loads up to this State covered.
 // later is the loads after this State that can't be applied. Their days are lost in their own tables, and their parcels are not read.
 // Erasures and retirements among them still take effect.
 func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, isLost func(Name) bool, files Files) (*State, error) {
@@ -118,7 +118,15 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 	if err != nil {
 		return nil, err
 	}
+	next.erased.isPartial = next.erased.isPartial || lacksErased
 	return next, nil
+}
+
+// Unknown returns the State on which to call Lose if a bucket's manifest is lost.
+func Unknown(hashes Range, mayHaveErased bool) *State {
+	s := Empty(hashes)
+	s.erased.isPartial = mayHaveErased
+	return s
 }
 
 // recordStoredRows replaces a run's record with what its rows still show of it.
@@ -154,6 +162,10 @@ func (a *applier) settleLostDays() error {
 	load := a.load
 	if load.Kind == Adopt {
 		return nil
+	}
+	if a.state.erased.isPartial {
+		return fmt.Errorf(`%w, and so is the list of erased patients; mount any disk that is late, or else have a steward `+
+			`run "ration erase --restore" with a file of all patients who were ever erased, and then load again`, ErrLostDays)
 	}
 	replaces := load.Kind == ReplaceAll || load.Kind == Replace && load.Source == 0
 	if _, err := a.state.Segments(load.Table.Position, load.Days); err != nil && !replaces {

@@ -9,7 +9,7 @@ import (
 	"ration/internal/day"
 )
 
-// ManifestFormat holds the bucket's range, its first day, its last seed and the file of its erased patients.
+// ManifestFormat holds the bucket's range, its first day, its last seed, the file of its erased patients and whether that is partial.
 // Five lists follow, each after its length: the areas of numbers, the runs of kept days, the unrecorded days,
 // each table's first codes of NULL, and the segments. A file is its name and its size.
 const ManifestFormat = 1
@@ -19,6 +19,11 @@ func (s *State) Encode() ([]byte, error) {
 	merged := len(s.erased.patients) == 0 || s.erased.file.exists()
 	data := appendUint64s(appendUint32s(nil, ManifestFormat), s.hashes.First, s.hashes.Last)
 	data = s.erased.file.appendTo(append(appendUint32s(data, uint32(s.begins)), s.seed[:]...))
+	var isPartial uint32
+	if s.erased.isPartial {
+		isPartial = 1
+	}
+	data = appendUint32s(data, isPartial)
 
 	data = appendUint32s(data, uint32(len(s.numbers.areas)))
 	for _, area := range s.numbers.areas {
@@ -60,7 +65,7 @@ func Decode(manifest []byte) (*State, error) {
 	s := Empty(Range{d.uint64(), d.uint64()})
 	s.begins = day.Day(d.uint32())
 	copy(s.seed[:], d.bytes(len(s.seed)))
-	s.erased.file = d.stored()
+	s.erased = erasedPatients{file: d.stored(), isPartial: d.uint32() != 0}
 	for range d.count {
 		s.numbers.areas = append(s.numbers.areas,
 			area{first: s.Numbers(), end: d.uint32(), patients: int(d.uint32()), fullAt: int(int32(d.uint32())), file: d.stored()})

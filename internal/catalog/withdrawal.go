@@ -49,9 +49,6 @@ func (d *Dataset) CheckNotRetired(days day.Range) error {
 // HasErasedSince reports whether patients were erased after a version.
 func (d *Dataset) HasErasedSince(version uint64) bool { return d.erased > version }
 
-// MayHaveLostErasures reports whether lost files were given up since the last erasure. A list of erased patients may have been among them.
-func (d *Dataset) MayHaveLostErasures() bool { return d.erased != 0 && d.Storage.gaveUp > d.erased }
-
 // RevisionsUpTo returns each schema that the dataset has had by a version, the newest first.
 func (d *Dataset) RevisionsUpTo(version uint64) (revisions []*schema.Dataset) {
 	if d.Revision <= version {

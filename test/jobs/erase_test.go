@@ -220,10 +220,10 @@ func TestPatientsCanBeErasedWhileNoDayIsLoaded(t *testing.T) {
 	c.passesAudit(first, c.expect(countByCode, next, "[[A 0] [B 0] [<nil> 2]]"))
 }
 
-// loseFiles deletes the only copy of each merged file whose size is in a range.
-func (c *clinic) loseFiles(leastBytes, mostBytes int64) {
+// loseFiles deletes the only copy of each file whose name matches and whose size is in a range.
+func (c *clinic) loseFiles(pattern string, leastBytes, mostBytes int64) {
 	c.Stop(1)
-	for _, path := range c.RowFiles(1, "*.segment") {
+	for _, path := range c.RowFiles(1, pattern) {
 		if info, err := os.Stat(path); err == nil && info.Size() >= leastBytes && info.Size() <= mostBytes {
 			clustertest.Must(c.t, os.Remove(path))
 		}
@@ -240,22 +240,31 @@ func (c *clinic) loseFiles(leastBytes, mostBytes int64) {
 func TestErasingBesideLostFiles(t *testing.T) {
 	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
 	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
-	c.loseFiles(4096, 1<<30)
+	c.loseFiles("*.segment", 4096, 1<<30)
 	for _, patient := range []string{"P01", "P77"} { // of whom only the first has rows
 		c.fails("nobody was erased", "erase", "clinic", "--patients", c.file("id\n"+patient+"\n"))
 	}
 	c.Run(c.load(dailyVisits(quarter), quarter)...)
 	c.expect(countByCode, quarter, "[[A 90] [B 0] [<nil> 90]]")
-	c.fails("waiting cannot help", "erase", "clinic", "--status", "--wait")
-	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
+	c.Run("erase", "clinic", "--status", "--wait")
 }
 
-func TestKnownErasedPatientsReturnIfTheirListIsLost(t *testing.T) {
-	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
-	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
+func TestNothingLoadsUntilALostListOfErasedPatientsIsRestored(t *testing.T) {
+	t.Parallel()
 	const listBytes = 16
-	c.loseFiles(listBytes, listBytes)
-	c.Run(c.load(dailyVisits(quarter), quarter, "--allow-fewer")...)
-	c.expect(countByCode, quarter, "[[A 90] [B 90] [<nil> 90]]") // once this fails, take the bug out of docs/known-issues.md
-	t.Skip("KNOWN BUG: a load has brought an erased patient back")
+	for pattern, sizes := range map[string][2]int64{"*.segment": {listBytes, listBytes}, "*.manifest": {0, 1 << 30}} {
+		t.Run(pattern, func(t *testing.T) {
+			c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
+			erase := []string{"erase", "clinic", "--patients", c.file("id\nP02\n")}
+			c.Run(append(erase, "--wait")...)
+			c.loseFiles(pattern, sizes[0], sizes[1])
+			reload := c.load(dailyVisits(quarter), quarter, "--allow-fewer")
+			c.fails("ration erase --restore", reload...)
+			c.fails("nobody was erased", erase...)
+			c.Run(append(erase, "--restore")...)
+			c.Run(reload...)
+			c.expect(countByCode, quarter, "[[A 90] [B 0] [<nil> 90]]")
+			c.Run("erase", "clinic", "--status", "--wait")
+		})
+	}
 }

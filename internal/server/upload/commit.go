@@ -104,7 +104,7 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 		if err := tried.check(); err != nil {
 			return reply, cmp.Or(s.noteStop(ctx, c.user), err)
 		}
-		if slices.ContainsFunc(tried.byBucket, func(found segmentstore.Trial) bool { return found.GivesUpFiles }) {
+		if givesUpFiles(tried.byBucket) {
 			if place.holdDuring(func() { err = s.store.GiveUpLostFiles(ctx, c.Dataset, c.load) }); err != nil {
 				return reply, err
 			}
@@ -121,6 +121,10 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 			return reply, err
 		}
 	}
+}
+
+func givesUpFiles(trials []segmentstore.Trial) bool {
+	return slices.ContainsFunc(trials, func(found segmentstore.Trial) bool { return found.GivesUpFiles })
 }
 
 func isOvertaken(err error) bool {

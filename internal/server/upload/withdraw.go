@@ -24,6 +24,7 @@ type withdrawal struct {
 	// An erasure has patients. It may settle the form of their IDs, as the load whose ticket hashed them would.
 	patients []uint64
 	hashedBy *candidate
+	restore  bucket.Restore
 	// days returns the days to cover, if the withdrawal directly follows a dataset's loads.
 	days func(*catalog.Dataset) day.Range
 	// check, if it is set, must pass for the view whose loads the withdrawal directly follows.
@@ -40,7 +41,11 @@ func (s *Service) Erase(ctx context.Context, steward *catalog.User, dataset *cat
 		return err
 	}
 	hashedBy := &candidate{ticket: t, user: steward, request: apitypes.CommitRequest{IDForm: request.IDForm}}
-	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, patients: request.Patients, hashedBy: hashedBy, days: (*catalog.Dataset).OpenDays})
+	w := withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Erase, patients: request.Patients, hashedBy: hashedBy, days: (*catalog.Dataset).OpenDays}
+	if request.Restore {
+		w.restore = bucket.RestoreAll
+	}
+	return s.withdraw(ctx, w)
 }
 
 // Retire removes the rows of all days up to one. It returns once no job can be charged on those days.
@@ -114,14 +119,18 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	}
 	var id [8]byte
 	rand.Read(id[:])
-	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind}}
+	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind, Restore: w.restore}}
 	if w.kind == bucket.Erase {
 		if load.Parcels, err = s.putErasure(ctx, dataset, load, w.patients); err == nil {
 			err = s.store.Confirm(ctx, dataset, load)
 		}
 	}
+	var trials []segmentstore.Trial
 	if err == nil {
-		_, err = s.store.Try(ctx, dataset, load)
+		trials, err = s.store.Try(ctx, dataset, load)
+	}
+	if err == nil && givesUpFiles(trials) {
+		err = cmp.Or[error](s.store.GiveUpLostFiles(ctx, dataset.ID, load), &catalog.Error{Code: catalog.CodeOvertaken})
 	}
 	if err == nil {
 		trial := catalog.Trial{Version: view.Version, History: dataset.History(view.Version), Counted: view.Version, IDForm: form}

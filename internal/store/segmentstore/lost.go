@@ -88,19 +88,23 @@ func (s *Store) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
 	return files
 }
 
-func (s *Store) replacesLostDay(dataset *catalog.Dataset, load catalog.Load) bool {
+// replacesLostFiles reports whether a load brings a lost day again, or the erased patients.
+func (s *Store) replacesLostFiles(dataset *catalog.Dataset, load catalog.Load) bool {
+	if load.Kind == bucket.Erase {
+		return load.Restore == bucket.RestoreAll
+	}
 	return load.Kind == bucket.ReplaceAll && slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {
 		return overlap(span.Days(), load.Days) && s.needsLostFile(dataset, span.Days().Intersect(load.Days))
 	})
 }
 
-// GiveUpLostFiles makes a checkpoint without the dataset's lost files, if a load is to replace a day that needs one.
+// GiveUpLostFiles makes a checkpoint without the dataset's lost files, if a load is to replace what one of them held.
 // That can't be undone, so it is only for a load whose trial has passed every guard.
 func (s *Store) GiveUpLostFiles(ctx context.Context, id uint32, load catalog.Load) error {
 	view := s.view()
 	dataset := view.DatasetByID(id)
 	how := sealing{version: headOf(dataset).version, lost: s.lostFiles(dataset)}
-	if len(how.lost) == 0 || !s.replacesLostDay(dataset, load) {
+	if len(how.lost) == 0 || !s.replacesLostFiles(dataset, load) {
 		return nil
 	}
 	next, err := s.seal(ctx, view, dataset, how)
@@ -134,7 +138,11 @@ func (s *Store) stateWithout(ctx context.Context, dataset *catalog.Dataset, b bu
 func (s *Store) withoutLost(files *bucketFiles, at point, lost map[key]bool) (*bucket.State, error) {
 	dataset, revision := files.dataset, files.dataset.SchemaAsOf(at.version)
 	state, version, loads := files.base.state, at.base.Version, at.loads(dataset)
-	for ; len(loads) > 0 && !lost[manifestFileOf(dataset.ID, at.base, files.bucket).key]; loads = loads[1:] {
+	lacksManifest := lost[manifestFileOf(dataset.ID, at.base, files.bucket).key]
+	if lacksManifest {
+		state = bucket.Unknown(files.bucket.hashes(), dataset.HasErasedSince(0))
+	}
+	for ; len(loads) > 0 && !lacksManifest; loads = loads[1:] {
 		next, err := s.stateAt(files.ctx, dataset, files.bucket, point{at.base, loads[0].Version})
 		if err == nil {
 			next, err = next.Merge(files)

@@ -59,7 +59,7 @@ func (l *leftovers) forget(k leftoverKey) {
 func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 	view := s.view()
 	dataset := view.DatasetByID(id)
-	status := apitypes.Erasure{Version: dataset.Withdrawn, Complete: dataset.Withdrawn == 0, Repeat: dataset.MayHaveLostErasures()}
+	status := apitypes.Erasure{Version: dataset.Withdrawn, Complete: dataset.Withdrawn == 0}
 	if status.Merging = !status.Complete && dataset.Storage.Oldest.Version < dataset.Withdrawn; status.Merging || status.Complete {
 		return status
 	}
@@ -78,7 +78,7 @@ func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 		}
 		status.Vault = err != nil || s.hasLeftovers(dataset, place, names, liveFile.vaultName)
 	}
-	status.Complete = status.Nodes == nil && !status.Vault && !status.Repeat
+	status.Complete = status.Nodes == nil && !status.Vault
 	return status
 }
 

@@ -55,10 +55,11 @@ func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.
 		p := s.placementOf(view, now)
 		trials = make([]Trial, len(bucketsOf(now)))
 		lost := s.lostFiles(now)
-		if len(lost) > 0 && load.Kind == bucket.Erase { // a refusal only where a file is needed would show who had rows in it
-			return fmt.Errorf(`%w, so nobody was erased; mount any disk that is late, or else load again the days that "ration status" names, and repeat this`, bucket.ErrLostDays)
+		givesUp := len(lost) > 0 && s.replacesLostFiles(now, load)
+		if len(lost) > 0 && !givesUp && load.Kind == bucket.Erase { // a refusal only where a file is needed would show who had rows in it
+			return fmt.Errorf(`%w, so nobody was erased; mount any disk that is late, or else load again the days that "ration status" names, `+
+				`and repeat this; if that load asks for it, give --restore`, bucket.ErrLostDays)
 		}
-		givesUp := len(lost) > 0 && s.replacesLostDay(now, load)
 		calls, ctx := errgroup.WithContext(ctx)
 		for i, b := range bucketsOf(now) {
 			calls.Go(func() (err error) {
