@@ -17,6 +17,8 @@ type feed struct {
 	// days has a FeedDay for each day that the feed has loaded. There are very many, so a page is their
 	// encodings in order, each after its length. A day that is not loaded has the length 0.
 	days pages[[]byte]
+	// mayHaveRows follows from the kinds of the loads alone, so it is public. A load that names no source empties every other feed.
+	mayHaveRows bool
 }
 
 type feedName struct {
@@ -126,7 +128,8 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 		} else if index != own {
 			days = days.Intersect(f.days.extent())
 		}
-		d.feeds[index] = &feed{f.feedName, f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
+		mayHaveRows := index == own && (f.mayHaveRows || load.Kind != bucket.Delete)
+		d.feeds[index] = &feed{feedName: f.feedName, mayHaveRows: mayHaveRows, days: f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
 			encodings := splitFeedPage(old)
 			for of := within.First; of <= within.Last; of++ {
 				if encoding := &encodings[placeInPage(of)]; index == own {

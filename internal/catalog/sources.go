@@ -186,6 +186,22 @@ func (d *Dataset) sourceGaps(days day.Range, expected *expectations) (gaps []Gap
 	return slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.Days == 0 })
 }
 
+// SourceWithoutYear finds a source that has spans in a table, and has not loaded the year that starts on a day.
+// Its spans may reach into that year, which has no copy of them. The name is empty for rows that were loaded with no source.
+func (d *Dataset) SourceWithoutYear(table int, newYear day.Day) (name string, found bool) {
+	if _, _, lasts := d.Schema.Tables[table].Ends(); !lasts {
+		return "", false
+	}
+	for _, loaded := range d.eachDay(day.Range{First: newYear, Last: newYear}) {
+		for index, f := range d.feeds {
+			if f.table == table && f.mayHaveRows && !loaded.arrived.has(index) {
+				return append([]string{""}, d.Sources...)[f.source], true
+			}
+		}
+	}
+	return "", false
+}
+
 // lateDays is for how long a day that a source never loaded makes that source late.
 const lateDays = 31
 

@@ -61,3 +61,24 @@ func TestQuestionsAboutSpansInAnalystsSpellings(t *testing.T) {
 	}
 	p.refuses("the spans of enrolment", "query", "--rho", "1", count+"first_day <= '2026-01-01'")
 }
+
+func TestARangeCannotStartInAYearThatLacksASourcesSpans(t *testing.T) {
+	t.Parallel()
+	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
+	p.Run("dataset", "create", p.file(membersSchema))
+	p.Run("source", "expect", "plan", "west", "--table", "enrolment") // which has no spans to lack
+	load := func(patient, last string, flags ...string) {
+		p.load("enrolment", "patient_id,first_day,last_day\n"+patient+",2025-03-01,\n", append(flags, "--from", "2025-01-01", "--to", last)...)
+	}
+	const count = "SELECT COUNT(*) FROM enrolment"
+	newYear := []string{"--from", "2026-01-01", "--to", "2026-01-01"}
+	load("1", "2025-12-31", "--source", "north")
+	load("2", "2026-12-31", "--source", "south")
+	p.expect(count, `[[2]]`)
+	p.refuses("north has not loaded that year", append([]string{"query", "--rho", "1", count}, newYear...)...)
+	load("1", "2026-12-31", "--source", "north")
+	p.expect(count, `[[2]]`, newYear...)
+
+	load("3", "2027-01-01", "--allow-fewer")
+	p.expect(count, `[[1]]`, "--from", "2027-01-01", "--to", "2027-01-01")
+}

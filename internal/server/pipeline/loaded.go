@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -39,7 +40,7 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 		}
 	}
 	if unloaded == nil {
-		return nil
+		return checkSpans(dataset, reads)
 	}
 	name, place := dataset.Schema.Tables[table].Name, ""
 	if *unloaded == day.Undated {
@@ -53,4 +54,16 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 		loaded = fmt.Sprintf("The first loaded day is %s and the last is %s.", runs[0].First, runs[len(runs)-1].Last)
 	}
 	return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded, "No data is loaded for %s%s. %s Ask for loaded days only.", unloaded, place, loaded)
+}
+
+// checkSpans refuses a read whose first year lacks some source's spans. Later years don't matter, since a span counts in the first year that it shares with the range.
+func checkSpans(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.Error {
+	for _, read := range reads {
+		if source, found := dataset.SourceWithoutYear(read.Table, read.Days.First); found {
+			return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
+				"The answer would lack spans of %s that are open on %s, since %s has not loaded that year. Start in a year that every source has loaded, or ask a steward to load this one.",
+				dataset.Schema.Tables[read.Table].Name, read.Days.First, cmp.Or(source, "the unnamed source"))
+		}
+	}
+	return nil
 }
