@@ -153,3 +153,16 @@ func (b *Book) RaiseCeilings(encoded []byte) {
 		}
 	}
 }
+
+// AwaitsCeiling reports whether one of some days has yet to get its first ceiling. In an outage, no job could run on it.
+func (b *Book) AwaitsCeiling(days day.Range) bool {
+	if b.allowance == nil {
+		return false
+	}
+	for r, i := range b.loadedDays(days) {
+		if r.ceilings[i] == 0 && b.partOfCap(b.wantedCeiling(r, i)) > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -44,13 +44,14 @@ func (c *Client) AwaitUnlock(ctx context.Context, days day.Range, version uint64
 	return c.await(ctx, "The unlock", ledger.ShardsOf(days, c.Shards()), version)
 }
 
-// AwaitLoad waits for the load of days that has this version.
+// AwaitLoad waits for the load of days that has this version. With a vault, those days then have ceilings too.
 func (c *Client) AwaitLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, version uint64) error {
 	shards := ledger.ShardsOf(days, c.Shards())
 	if replaced, _ := dataset.AsOf(version - 1).Version(days); replaced > 0 {
 		shards = c.homesOf(dataset, days)
 	}
-	return errNotInForce("The load", c.lacking(ctx, shards, version), "don't load the rows again")
+	read := &pb.Read{CatalogVersion: version, CeilingsOf: dataset.ID, First: int32(days.First), Last: int32(days.Last)}
+	return errNotInForce("The load", c.lacking(ctx, shards, read), "don't load the rows again")
 }
 
 // homesOf lists the shards that can be home to a job on any of days.
@@ -62,16 +63,16 @@ func (c *Client) homesOf(dataset *catalog.Dataset, days day.Range) []int {
 }
 
 func (c *Client) await(ctx context.Context, change string, shards []int, version uint64) error {
-	return errNotInForce(change, c.lacking(ctx, shards, version), repeatAdvice)
+	return errNotInForce(change, c.lacking(ctx, shards, &pb.Read{CatalogVersion: version}), repeatAdvice)
 }
 
 // awaitLiving waits for every shard but the frozen ones, which can charge nothing under any state.
 func (c *Client) awaitLiving(ctx context.Context, change string, version uint64) error {
-	return errNotInForce(change, c.withoutFrozen(ctx, c.lacking(ctx, c.everyShard(), version)), repeatAdvice)
+	return errNotInForce(change, c.withoutFrozen(ctx, c.lacking(ctx, c.everyShard(), &pb.Read{CatalogVersion: version})), repeatAdvice)
 }
 
-func (c *Client) lacking(ctx context.Context, shards []int, version uint64) (lacking []int) {
-	replies, _ := c.askEach(ctx, shards, required, readRequest(&pb.Read{CatalogVersion: version}))
+func (c *Client) lacking(ctx context.Context, shards []int, read *pb.Read) (lacking []int) {
+	replies, _ := c.askEach(ctx, shards, required, readRequest(read))
 	for i, reply := range replies {
 		if reply == nil {
 			lacking = append(lacking, shards[i])
@@ -88,7 +89,7 @@ func errNotInForce(change string, lacking []int, advice string) error {
 	}
 	return &apitypes.Error{Status: http.StatusServiceUnavailable, Code: apitypes.CodeNotInForce, Message: fmt.Sprintf(
 		"%s is recorded, but is not yet in force on ledger shards %v, which may still charge jobs as before. "+
-			`It takes effect there once they can reach the catalog: see "ration status", and %s.`,
+			`It takes effect there once they can reach the catalog and any vault: see "ration status", and %s.`,
 		change, lacking, advice)}
 }
 

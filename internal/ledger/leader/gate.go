@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )
@@ -57,6 +58,12 @@ func (l *leader) openGate() {
 // isCovered reports whether a restore would count an applied claim, even if the vault never gets its entry.
 func (l *leader) isCovered(claim *pb.Claim) bool {
 	return l.Attached() && l.Dataset(claim.Dataset).Book().UnderCeilings(claim.Days())
+}
+
+// awaitsCeiling reports whether a read asks for ceilings that are not logged yet.
+func (l *leader) awaitsCeiling(read *pb.Read) bool {
+	dataset := l.Dataset(read.CeilingsOf)
+	return dataset != nil && dataset.Book().AwaitsCeiling(ledger.Days(read.First, read.Last))
 }
 
 // hasAllowance reports whether anything that binds may leave before it is shipped.

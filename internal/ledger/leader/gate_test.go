@@ -256,3 +256,21 @@ func TestARestoreWritesOffASlicedHoldAtItsWholeCost(t *testing.T) {
 		t.Errorf("the day has %+v, want 130 spent with 30 written off", block)
 	}
 }
+
+func TestALoadIsConfirmedOnlyOnceItsNewDaysHaveCeilings(t *testing.T) {
+	const newDay = 1000
+	c := newVaultedCluster(t, 1, tenth())
+	for _, test := range []struct {
+		isDown bool
+		want   pb.Status
+	}{{true, pb.Status_STATUS_BEHIND}, {false, pb.Status_STATUS_OK}, {true, pb.Status_STATUS_OK}} {
+		c.members[0].vault.down = test.isDown
+		c.reload(newDay, newDay)
+		c.run(time.Second)
+		read := &pb.Read{CeilingsOf: 1, First: newDay, Last: newDay}
+		if reply := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: read}}); reply.Status != test.want {
+			t.Fatalf("with %+v, the reply is %v", test, reply)
+		}
+	}
+	c.wantSeed(c.submit(newJob("a", newDay, newDay, 60)), true)
+}

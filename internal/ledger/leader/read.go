@@ -41,7 +41,7 @@ type settlingRead struct {
 }
 
 func (l *leader) read(from caller, read *pb.Read) {
-	if l.IsBehind(read.Dataset, read.CatalogVersion) || read.Shipped && !l.Attached() {
+	if l.IsBehind(read.Dataset, read.CatalogVersion) || read.Shipped && !l.Attached() || l.awaitsCeiling(read) {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
 		return
 	}
