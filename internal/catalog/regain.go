@@ -22,11 +22,8 @@ import (
 // A rowsState stands for all that a dataset's files follow from. It includes no version, so two histories can share one.
 type rowsState [sha256.Size]byte
 
-func (d *Dataset) rowsState() rowsState { return d.rowsStateWith(len(d.Sources)) }
-
-// rowsStateWith leaves out any sources after the first few. If no load has come since, no file has their numbers.
-func (d *Dataset) rowsStateWith(sources int) rowsState {
-	text := fmt.Append(slices.Clip(d.schemaJSON), d.HashKey, d.History(math.MaxUint64), d.Sources[:min(sources, len(d.Sources))], len(d.earlier))
+func (d *Dataset) rowsState() rowsState {
+	text := fmt.Append(slices.Clip(d.schemaJSON), d.HashKey, d.History(math.MaxUint64), d.Sources, len(d.earlier))
 	if d.OnSegments() {
 		text = fmt.Append(text, d.Storage.Newest.Number, d.Storage.Newest.digest)
 	}
@@ -42,9 +39,9 @@ type lostPath struct {
 	isBegun bool
 }
 
-// stepFrom returns the lost change that followed a dataset's state, or nil. Sources whose numbers the lost history never gave out don't matter.
+// stepFrom returns the lost change that followed a dataset's state, or nil.
 func (l *lostPath) stepFrom(dataset *Dataset) *catalogpb.Entry {
-	return l.steps[dataset.rowsStateWith(len(l.end.Sources))]
+	return l.steps[dataset.rowsState()]
 }
 
 // RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.

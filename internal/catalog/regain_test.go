@@ -88,25 +88,3 @@ func TestALostPathIsFollowedOnlyFromItsOwnStatesAndNeverThroughAReclaim(t *testi
 		}
 	}
 }
-
-func TestASourceThatIsExpectedAfterARollbackStopsARegainingOnlyIfItsNumberWasTaken(t *testing.T) {
-	expect := func(l *line, source string) {
-		l.commit(&catalogpb.Entry{Change: &catalogpb.Entry_ExpectSources{ExpectSources: &catalogpb.ExpectSources{Dataset: "visits", Sources: []string{source}}}})
-	}
-	for _, isTaken := range []bool{false, true} {
-		lost, kept := newLine(t), newLine(t)
-		common := kept.view.Version
-		if isTaken {
-			expect(lost, "south")
-		}
-		lost.load(2, bucket.Append)
-		expect(kept, "north")
-		path := lostPaths(new(View), lost.entries, common)[0]
-		for step := path.stepFrom(kept.dataset()); step != nil; step = path.stepFrom(kept.dataset()) {
-			kept.commit(repetition(step, kept.dataset(), kept.view.Version))
-		}
-		if isRegained := len(kept.dataset().Loads) == 2; isRegained == isTaken {
-			t.Errorf("with the number taken (%v), the dataset has %d loads", isTaken, len(kept.dataset().Loads))
-		}
-	}
-}

@@ -52,6 +52,9 @@ func (c *Catalog) submitBarrier() error {
 	known := c.log().last()
 	barrier := &catalogpb.Barrier{Version: known.Version, Id: known.Id}
 	_, err := c.submit(c.ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: barrier}}, decideTimeout)
+	if hasCode(err, CodeStale) { // the leader takes back only what its own copy has, and may never poll this node
+		c.announce(c.ctx, known.Version, c.View().Placement[Group])
+	}
 	return err
 }
 

@@ -241,3 +241,19 @@ func TestADamagedMarkIsOverruledByTheMajority(t *testing.T) {
 	awaitCode(t, damaged, token, "")
 	awaitCode(t, restart(t, cluster, 2, func(string) error { return nil }), token, "") // cut off, so the mark was mended
 }
+
+// An aloof node polls nobody.
+type aloof struct{ catalog.Network }
+
+func (aloof) Up(transport.NodeID) bool { return false }
+
+func TestTheGroupTakesBackChangesFromANodeThatItsLeaderDoesNotPoll(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	token := addUser(t, cluster.Catalog(2), "ada")
+	must(t, cluster.Catalog(2).Close())
+	cluster.Link = func(network catalog.Network) catalog.Network { return aloof{network} }
+	cluster.RollBack()
+	cluster.Link = nil
+	must(t, cluster.Open(2).Confirm(t.Context()))
+	awaitCode(t, cluster.Catalog(1), token, "")
+}

@@ -249,6 +249,15 @@ func TestErasingBesideLostFiles(t *testing.T) {
 	c.Run("erase", "clinic", "--status", "--wait")
 }
 
+func TestWithNoVaultADatasetWhoseRowsAreOutOfReachGainsNoColumnOrSource(t *testing.T) {
+	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
+	c.AwaitMerged(1)
+	c.loseFiles("*.segment", 4096, 1<<30)
+	const refusal = "all of the dataset's rows"
+	c.fails(refusal, "source", "expect", "clinic", "north", "--retry-for", "1s")
+	c.fails(refusal, "dataset", "update", c.file(schemaOf("immediate", "code: {type: category, values: [A, B, C], nullable: true}")), "--retry-for", "1s")
+}
+
 func TestNothingLoadsUntilALostListOfErasedPatientsIsRestored(t *testing.T) {
 	t.Parallel()
 	const listBytes = 16

@@ -5,8 +5,10 @@ package catalogtest
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -134,11 +136,25 @@ func (c *Cluster) Upgrade(node transport.NodeID, release catalog.Release) {
 	c.releases[node] = release
 	opened := c.Open(node)
 	if node == 1 {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.machine = opened.Machine(c.store)
-		c.machine.Lead(1)
+		c.lead(opened)
 	}
+}
+
+// RollBack makes the group, and node 1 that leads it, forget every change.
+func (c *Cluster) RollBack() {
+	c.t.Helper()
+	if err := errors.Join(c.catalogs[1].Close(), os.RemoveAll(c.Dir(1)), os.Remove(c.Dir(1)+".mark")); err != nil {
+		c.t.Fatal(err)
+	}
+	c.store = kv.Memory{}
+	c.lead(c.Open(1))
+}
+
+func (c *Cluster) lead(leader *catalog.Catalog) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.machine = leader.Machine(c.store)
+	c.machine.Lead(1)
 }
 
 // Stopped returns why a node's catalog has asked it to stop, or nil.

@@ -7,6 +7,7 @@ import (
 	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/schema"
+	"ration/internal/server/upload"
 )
 
 func (s *Server) addDatasetRoutes() {
@@ -75,6 +76,9 @@ func (s *Server) updateDataset(c *call, packed schema.Packed) (apitypes.SchemaUp
 	}
 	if name := c.request.PathValue("name"); name != file.Name {
 		return apitypes.SchemaUpdate{}, badRequest(catalog.CodeBadSchema, "the schema is that of %s, and not of %q", file.Name, name)
+	}
+	if err := upload.CheckChange(c.context(), s.Segments, s.Catalog.View().Dataset(file.Name)); err != nil {
+		return apitypes.SchemaUpdate{}, err
 	}
 	before, dataset, err := s.Catalog.UpdateDataset(catalog.Setting(c.context(), "the schema of "+file.Name), c.user.Name, file)
 	if err != nil {

@@ -73,6 +73,11 @@ func (s *Server) expectSources(c *call, in apitypes.ExpectedSources) (list apity
 	case hours < 0 || hours > mostLateAfterHours:
 		return list, badRequest("bad_hours", "a source can be late after 0 to %d hours", mostLateAfterHours)
 	}
+	if slices.ContainsFunc(in.Names, func(name string) bool { return int(dataset.SourceNumber(name)) > len(dataset.Sources) }) {
+		if err := upload.CheckChange(c.context(), s.Segments, dataset); err != nil {
+			return list, err
+		}
+	}
 	ctx := catalog.Setting(c.context(), "the expected sources of "+dataset.Schema.Name)
 	if err := s.Catalog.ExpectSources(ctx, c.user.Name, dataset.Schema.Name, table.Position, in.Names, days, time.Duration(hours)*time.Hour); err != nil {
 		return list, err

@@ -33,6 +33,8 @@ type Store interface {
 	Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) ([]segmentstore.Trial, error)
 	// GiveUpLostFiles lets the load replace days of which every copy is lost.
 	GiveUpLostFiles(ctx context.Context, dataset uint32, load catalog.Load) error
+	// ConfirmFiles fails with segmentstore.ErrUnavailable if there is no vault, and some of a dataset's rows are out of reach.
+	ConfirmFiles(ctx context.Context, dataset uint32) error
 	// Purge says where the rows that were withdrawn from a dataset may still be.
 	Purge(ctx context.Context, dataset uint32) apitypes.Erasure
 	// Discard deletes the parcels of a load that the catalog has refused.
@@ -94,6 +96,14 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 		}
 	}
 	return reply, nil
+}
+
+// CheckChange refuses to update a dataset's schema or give it a source while some of its rows are out of reach. See journal/regaining-loads.md.
+func CheckChange(ctx context.Context, store Store, dataset *catalog.Dataset) error {
+	if dataset == nil || len(dataset.Loads) == 0 {
+		return nil
+	}
+	return explain(store.ConfirmFiles(ctx, dataset.ID))
 }
 
 // seesCounts is false for a source's own user. What the limits drop depends on other sources' rows.

@@ -43,6 +43,18 @@ func (s *Store) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) boo
 	})
 }
 
+// ConfirmFiles must pass before a change that later files would follow from, and that reads none. After an unnoticed
+// rollback the rows may be only in a lost history's files, and such a change would keep the catalog from regaining them.
+func (s *Store) ConfirmFiles(ctx context.Context, id uint32) error {
+	return persist(ctx, func() error {
+		view := s.view()
+		if dataset := view.DatasetByID(id); view.Vault != nil || dataset.KeepsBlocks() || s.FindsAllFiles(ctx, dataset) {
+			return nil
+		}
+		return fmt.Errorf("%w to find all of the dataset's rows, so nothing was changed", ErrUnavailable)
+	})
+}
+
 // lostDays returns the loaded days on which a new job could never be answered.
 func (s *Store) lostDays() (lost []LostDays) {
 	for _, dataset := range datasetsOf(s.view()) {

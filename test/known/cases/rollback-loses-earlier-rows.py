@@ -1,9 +1,9 @@
-"""An unnoticed rollback of the catalog loses earlier rows if the dataset is changed before it is noticed.
+"""An unnoticed rollback of the catalog loses earlier rows if it loses a reclaim.
 
-Seven nodes have three replicas. One of the catalog's is down, and a second is copied. One more day is loaded,
-and the nodes delete the files that its checkpoint replaced. The copy is restored and meets the node that was
-down, and a source is expected. The catalog now names the deleted files, and can't repeat the lost load, since
-the two histories gave that source's number to different senders. The control adds a user instead.
+Seven nodes have three replicas. One of the catalog's is down, and a second is copied. One more day is loaded
+and reclaimed, and the nodes delete the files that this replaced. The copy is restored and meets the node that
+was down, and a user is added. The catalog now names the deleted files, and can't repeat the lost changes,
+since a job may have read the reclaimed day meanwhile. The control reclaims nothing.
 """
 
 # known: racy
@@ -16,9 +16,9 @@ cluster = Cluster(nodes=7)
 cluster.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}})
 
 
-def load(first: str, last: str, patients: range, nodes: list[int], *flags: str) -> None:
+def load(first: str, last: str, patients: range, nodes: list[int]) -> None:
     rows = "patient_id,visit_date,age\n" + "".join(f"{n},{first},30\n" for n in patients)
-    cluster.cli("load", "visits", write("visits.csv", rows), "--from", first, "--to", last, *flags)
+    cluster.cli("load", "visits", write("visits.csv", rows), "--from", first, "--to", last)
     assert until(lambda: not any(list(folder(cluster, node).glob("blocks/*.parcel")) for node in nodes))
 
 
@@ -30,17 +30,16 @@ cluster.kill(away)
 cluster.kill(restored)
 copy_machine(cluster, restored)
 cluster.start(restored)
-load("2025-07-01", "2025-07-01", range(200, 400), others, "--source", "south")
+load("2025-07-01", "2025-07-01", range(200, 400), others)
+if not CONTROL:
+    cluster.cli("dataset", "reclaim", "visits", "--from", "2025-07-01", "--to", "2025-07-01")
 
 for node in [restored, *others]:
     cluster.kill(node)
 restore_machine(cluster, restored)
 cluster.start(restored)
 cluster.start(away)
-if CONTROL:
-    cluster.user("eve")
-else:
-    cluster.cli("source", "expect", "visits", "north", "--from", "2025-07-01", check=False)
+cluster.user("eve")
 for node in others:
     cluster.start(node)
 
