@@ -40,6 +40,9 @@ func (f *Forks) add(version uint64, fork *catalogpb.Fork) {
 	f.SharedUsers, f.ClosedDatasets = union(f.SharedUsers, fork.SharedUsers), union(f.ClosedDatasets, fork.ClosedDatasets)
 }
 
+// IsShared reports whether the ledger may have a lost user's jobs and spend under a user's number.
+func (f *Forks) IsShared(user uint32) bool { return slices.Contains(f.SharedUsers, user) }
+
 func union(a, b []uint32) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

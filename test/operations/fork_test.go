@@ -110,6 +110,9 @@ func TestAUserWithALostUsersNumberIsNotShownTheirJobs(t *testing.T) {
 			t.Errorf("another's job gave %v", err)
 		}
 	}
+	if usage, err := cluster.Admin.Usage(t.Context(), "visits", days); err != nil || len(usage.Analysts) != 1 || usage.Analysts[0].Name != "eve or a lost user" {
+		t.Errorf("the usage is %+v, %v", usage, err)
+	}
 }
 
 func TestALostReplacementOfTokensDoesNotUndoALaterRevocation(t *testing.T) {

@@ -65,7 +65,7 @@ func (c *Client) recoverDataset(
 		recovery := &pb.Recover{Dataset: dataset.ID, Compared: length}
 		for _, charge := range charges {
 			recovered := kept.Lost(charge)
-			if slices.Contains(c.host.View().Forks.SharedUsers, charge.Analyst) {
+			if c.host.View().Forks.IsShared(charge.Analyst) {
 				recovered.Record = nil // the job may be that of the user who was lost
 			}
 			recovery.Charges = append(recovery.Charges, recovered)

@@ -52,7 +52,7 @@ func (s *Service) Usage(ctx context.Context, dataset *catalog.Dataset, days day.
 	spends, err := s.Client.Usage(ctx, dataset, days, analysts)
 	for _, user := range users {
 		if spend, found := spends[user.ID]; found {
-			usage.Analysts = append(usage.Analysts, apitypes.AnalystUsage{Name: user.Name, Largest: spend.Largest, Total: spend.Total, Blocks: spend.Days})
+			usage.Analysts = append(usage.Analysts, apitypes.AnalystUsage{Name: s.nameOf(user.ID), Largest: spend.Largest, Total: spend.Total, Blocks: spend.Days})
 		}
 	}
 	slices.SortStableFunc(usage.Analysts, func(a, b apitypes.AnalystUsage) int { return cmp.Compare(b.Total, a.Total) })
@@ -77,8 +77,13 @@ func (s *Service) Holds(ctx context.Context) (apitypes.Holds, error) {
 }
 
 func (s *Service) nameOf(analyst uint32) string {
-	if user := s.catalog.View().User(analyst); user != nil {
+	view := s.catalog.View()
+	switch user := view.User(analyst); {
+	case user == nil:
+		return "(new user)"
+	case view.Forks.IsShared(analyst):
+		return user.Name + " or a lost user"
+	default:
 		return user.Name
 	}
-	return "(new user)"
 }

@@ -31,16 +31,15 @@ if not CONTROL:
     restore_machine(cluster, restored)
 cluster.start(restored)
 cluster.start(away)
-cluster.user("eve")
+eve = cluster.user("eve")
 for node in shard:
     cluster.start(node)
 
 
-def usage() -> Any:
-    code, reply = cluster.http("GET", f"/v1/datasets/visits/usage?from={DAY}&to={DAY}", node=away)
-    return code == 200 and [analyst["name"] for analyst in reply["analysts"]]
+def balance() -> Any:
+    code, reply = cluster.http("GET", f"/v1/datasets/visits/budget?from={DAY}&to={DAY}", eve, node=away)
+    return code == 200 and reply["blocks"][0]
 
 
-spenders = until(usage)
-assert spenders
-verdict(spenders == ["bob"], f"only bob has sent a job, and the day's usage names {spenders}")
+spent = until(balance)["mine"]
+verdict(not float(spent), f"eve has sent no job, and {spent} counts against her limit")
