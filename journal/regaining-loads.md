@@ -47,6 +47,11 @@ An earlier rule compared states without the sources that only one side had added
 After a lost reclaim, or a load on a holder that had yet to fetch its files, earlier rows can still be lost.
 `ration status` then names their days, and the newer files stay until a steward loads those days again.
 
+With both changes refused, the catalog decides nothing, and can take its lost entries back as they were. On seven nodes it didn't, for as long as that was watched: its leader polled only a peer that lacked them too.
+A node whose barrier is refused now announces its copy to the group's members.
+
+No fix was found for the reclaim, and none is proved impossible. Repeating it needs proof that no job read its days in the other history, and if one did, the newer files would pass the limit on days.
+
 Until the regaining, usually for a second or two, the status can call those days lost. The nodes can't yet tell that from a true loss.
 
 ## A second reading
