@@ -21,6 +21,8 @@ ROW_CHANGES = {"load", "append", "load_patients", "erase", "retire"}
 # A Gaussian count is this many half-widths from the truth less than once in ten billion times.
 SLACK = 3.4
 NEWEST_SECONDS = 3
+# An answer is stored once two nodes have it, so a node that reaches neither may rightly log this.
+OUT_OF_REACH = r'no reachable node has a copy of a stored answer.*"nodes_down":\[\d+,\d'
 
 Events = list[dict[str, Any]]
 Changes = list[tuple[int, dict[str, Any]]]  # each under a version at which it applied
@@ -180,6 +182,7 @@ class Checker:
             alarm = re.search(
                 "frozen|decides nothing|restore|(?<!not )rolled back|lost|ERROR", str(status["problems"])
             )
+            alarm = alarm and not re.search(OUT_OF_REACH, status["problems"][0])
             if alarm and not any(f["began"] < status["time"] and status["sent"] < f["time"] for f in losses):
                 self.broken("false_alarm", status)
         rows = defaultdict(list)
