@@ -157,6 +157,7 @@ before the work on 0.4.0.
 
 ## Tests and measurements
 
+- [A review of the limits, warnings and options](limits-review.md)
 - [The baseline, and measuring against it and the peers](baseline.md)
 - [Two hundred machines](200-machines.md)
 - [The simulator: how much is real, and whether it has teeth](simulation.md)

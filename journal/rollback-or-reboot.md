@@ -77,3 +77,21 @@ A snapshot that includes the machine's memory brings the mark back too. The node
 and is restored on the first to just the state in which it left. This is a choice, and not forced by the proof: every restart, and every broken connection, would have to wait as a boot does.
 
 **Checked** by a second reader, who found the proof and the counting of voters sound, and added the two gaps at the head of this section.
+
+## With the machine's memory
+
+That choice is forced after all, if a group is to fail over in less time than a restore takes.
+
+**Claim.** Let B and C answer a job within a time *F* of A falling silent. Then a snapshot of B with its memory can spend the cap twice, if A is silent for *F*.
+
+**Proof.** At t₀ the cap is unspent, and b is all of B's state, memory and clock included. The run goes on in two ways.
+
+1. *A pause.* At t₀, A dies and B's machine is paused. It resumes at t₁. A client then sends job 2 to B and C, which answer by t₁ + *F*.
+2. *A rollback.* From t₀ to t₁, all that is sent to or from C is lost. A and B answer job 1. Then A dies, and at t₁ B resumes from b. The client sends job 2.
+
+From t₁ on, B has the state b in both runs, and C has heard nothing since t₀ in both. So they answer job 2 in the second run too. ∎
+
+To be safe they would have to wait for A after every pause of B that is long enough for a restore. So this proves only that safety here and quick failover after a pause exclude each other. Ration takes the failover.
+
+**No report is possible either,** if A never returns. If it does return, its disk has job 1 as a last entry that it may not have saved as committed. That disk is the same in a third run, in which the entry never reached B and nobody was answered.
+So a report in the second run would also follow ordinary crashes. That part holds only while a reply waits for one round of syncs: [a second round](bugs/rollback-loss-unreported.md) would tell the two apart, at a cost to every job.

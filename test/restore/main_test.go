@@ -53,7 +53,7 @@ func start(t *testing.T, options clustertest.Options) (*clustertest.Cluster, *wi
 	visits.Cap, visits.Unlock = privacy.Cap{Rho: privacy.One}, schema.Immediate
 	cluster.LoadVisits(visits, visitsOn(loaded))
 	if options.Vault != "" {
-		cluster.AwaitHealthy() // a new day's first ceiling may be on its way, and a slow vault counts as an outage
+		cluster.AwaitHealthy() // a slow vault counts as an outage
 	}
 	return cluster, &witness{t: t, answers: map[string]answer{}}
 }
