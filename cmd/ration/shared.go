@@ -81,7 +81,7 @@ func printSharedTables(w io.Writer, list client.SharedTables) {
 	if rows == nil {
 		fmt.Fprintln(w, "No shared table is declared, and demand has chosen none.")
 	} else {
-		printTable(w, []string{"Shared table", "Source", "Rho a day", "Days", "Spent in all", "Jobs answered"}, rows)
+		printTable(w, []string{"Shared table", "Origin", "Rho a day", "Days", "Spent in all", "Jobs answered"}, rows)
 	}
 	fmt.Fprintf(w, "Shared tables may spend %d%% of each day's cap.\n", list.Percent)
 	if len(list.Forbidden) > 0 {

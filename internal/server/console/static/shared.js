@@ -18,7 +18,7 @@ export async function sharedCards(path, mayChange, signal) {
     const drop = (name) => button("Drop", () => change({ drop: [name] }).catch(showFailure(problem)), { ariaLabel: `Drop ${name}` });
     const row = (t) => [el("code", t.name), t.source, rough(t.rho), number(t.days), rough(t.spent), t.jobs > 0 ? number(t.jobs) : "–", mayChange && t.source === "declared" && drop(t.name)];
     refill(list,
-      table([["Shared table", "wide"], "Source", ["A day (ρ)", "number"], ["Days", "number"], ["Spent in all (ρ)", "number"], ["Jobs answered", "number"], ""],
+      table([["Shared table", "wide"], "Origin", ["A day (ρ)", "number"], ["Days", "number"], ["Spent in all (ρ)", "number"], ["Jobs answered", "number"], ""],
         sharing.shared_tables.map(row), "No shared table is declared, and demand has chosen none."),
       el("p.muted.small", `Shared tables may spend ${sharing.percent}% of each day's cap.`,
         sharing.forbidden.length > 0 && ` Demand may choose none with ${sharing.forbidden.join(", ")}.`));
