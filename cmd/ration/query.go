@@ -42,7 +42,7 @@ func (f *jobFlags) addTo(command *cobra.Command) {
 	command.Flags().IntVar(&f.rows, "max-rows-per-day", 0, "count at most so many matching `rows` of a patient's day, for a lower price")
 	command.Flags().IntVar(&f.days, "max-days", 0, "count a patient's matching rows on at most so many `days`, the earliest")
 	command.Flags().IntVar(&f.groups, "max-groups", 0, "count a patient in at most so many `groups`, the first that they reach")
-	command.Flags().BoolVar(&f.reuse, "reuse", true, "accept an earlier release of the same question, free")
+	command.Flags().BoolVar(&f.reuse, "reuse", true, "accept an earlier answer to the same question, free")
 	command.Flags().SortFlags = false
 }
 

@@ -87,7 +87,7 @@ The policies are ` + strings.Join(budget.Policies, ", ") + `.`,
 	flags.StringVar(&settings.Policy, "policy", settings.Policy, "the scheduling policy")
 	flags.Uint32Var(&settings.Parameter, "parameter", 0, "N for dpf-n (default: the jobs per block), or days for dpf-t and dpack (default 365)")
 	flags.Uint32Var(&settings.HorizonDays, "horizon", settings.HorizonDays, "the age in `days` up to which budget is paced")
-	flags.BoolVar(&reuse, "reuse", false, "answer a repeated query from its earlier release")
+	flags.BoolVar(&reuse, "reuse", false, "answer a repeated query from its earlier answer")
 	flags.Uint32Var(&settings.Sharing.Percent, "shared-percent", budget.MaxSharedPercent, "with --reuse, the most of each day's cap that shared tables may spend")
 	flags.Uint16Var(&replacedDays, "replace", 0, "have each night's load replace so many earlier `days`, which folds them")
 	flags.Uint16Var(&lateDays, "append", 0, "have each night's load add late rows to so many earlier `days`, which ends their shared tables")

@@ -70,8 +70,8 @@ type JobRequest struct {
 	MaxDays       int         `json:"max_days,omitempty" doc:"Count a patient's matching rows on at most so many days, the earliest. Default: all."`
 	MaxGroups     int         `json:"max_groups,omitempty" doc:"Count a patient in at most so many groups, the first that they reach. Default: all."`
 	Patience      *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
-	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier release of the same question, free. Default: true."`
-	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless an earlier release answers it, free."`
+	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier answer to the same question, free. Default: true."`
+	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
 }
 
 // Days returns the range that r asks about.
@@ -85,7 +85,7 @@ func (r JobRequest) PatienceOrDefault() time.Duration {
 	return time.Duration(*r.Patience * float64(time.Second))
 }
 
-// MayReuse reports whether an earlier release may answer r.
+// MayReuse reports whether an earlier answer may do for r.
 func (r JobRequest) MayReuse() bool { return r.Reuse == nil || *r.Reuse }
 
 // Interval holds the low and high ends of a 95% interval. An end that is
@@ -112,7 +112,7 @@ type Job struct {
 	Unit      string          `json:"unit,omitempty" doc:"What the noise protects."`
 	Notes     []string        `json:"notes,omitempty"`
 	Charged   privacy.Rho     `json:"charged" required:"false" doc:"ρ charged to each block; 0 if reused."`
-	Reused    bool            `json:"reused,omitempty" doc:"The answer is an earlier release of the same question, or comes from shared tables."`
+	Reused    bool            `json:"reused,omitempty" doc:"The answer is an earlier one to the same question, or comes from shared tables."`
 	Receipt   json.RawMessage `json:"receipt,omitempty" doc:"Signed record of the charge, for audits."`
 	Reason    *Reason         `json:"reason,omitempty"`
 	Offer     *Offer          `json:"offer,omitempty"`
@@ -169,7 +169,7 @@ type Quote struct {
 	Hint             string        `json:"hint,omitempty" doc:"How to get more for the same cost."`
 	Errors           []ColumnError `json:"errors"`
 	Notes            []string      `json:"notes,omitempty"`
-	Reused           bool          `json:"reused,omitempty" doc:"An earlier release would answer it, so it would be free. Cost is then the price of a new one."`
+	Reused           bool          `json:"reused,omitempty" doc:"An earlier answer would do, so it would be free. Cost is then the price of a new one."`
 	FromSharedTables bool          `json:"from_shared_tables,omitempty" doc:"It would be free because shared tables answer it. Errors are then theirs."`
 	NotFree          string        `json:"not_free,omitempty" doc:"Why the dataset's shared tables do not answer it."`
 	RunsNow          bool          `json:"runs_now"`

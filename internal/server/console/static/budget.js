@@ -178,7 +178,7 @@ function usageCard({ analysts }, cap, days) {
     analyst.name, meter(analyst.total / total), percent(analyst.total / total), percent(analyst.largest / cap), number(analyst.blocks),
   ]);
   return card(`Who spent ${range(days)}`,
-    table(["Analyst", ["Of all spend", "wide"], ["", "number"], ["Most of one cap", "number"], ["Days", "number"]], rows, "Nobody has spent anything on these days."),
+    table(["Analyst", "Of all spend", ["", "number"], ["Most of one cap", "number"], ["Days", "number"]], rows, "Nobody has spent anything on these days."),
     analysts.length > mostRows && el("p.muted.small", `The top ${mostRows} of ${count(analysts.length, "analyst")}.`));
 }
 

@@ -27,7 +27,7 @@ export async function queryPage({ argument, signal }) {
   const { datasets } = await listDatasets(signal).catch((error) => (error.reason?.code === "no_majority" ? { datasets: [] } : Promise.reject(error)));
   const draft = recall().draft ?? firstDraft(datasets.find((dataset) => dataset.loaded.length > 0));
   const inputs = {
-    sql: el("textarea", { id: "sql", rows: 4, spellcheck: false, ariaLabel: "SQL" }),
+    sql: el("textarea", { id: "sql", rows: 8, spellcheck: false, ariaLabel: "SQL" }),
     from: el("input", { id: "from", type: "date" }),
     to: el("input", { id: "to", type: "date" }),
     kind: choice("kind", costKinds),

@@ -27,7 +27,7 @@ export async function sharedCards(path, mayChange, signal) {
   const read = () => get(`${path}/shared-tables`, signal, 60).then(show, showFailure(problem));
 
   function declareCard() {
-    const name = el("input", { name: "shared", required: true, placeholder: "count by facility, age(18,65)" });
+    const name = el("input", { name: "shared", required: true, size: 26, placeholder: "count by facility, age(18,65)" });
     const cost = el("input.short", { name: "rho", type: "number", required: true, min: 0, step: "any" });
     const days = el("input.short", { name: "days", type: "number", min: 1, placeholder: "all" });
     async function declare() {
