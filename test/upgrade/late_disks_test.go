@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"archive/zip"
 	"bytes"
 	"fmt"
 	"os"
@@ -13,11 +12,8 @@ import (
 
 // startRelease starts a release's three nodes, after hiding the folders of answers that match the patterns. mount brings those back.
 func startRelease(t *testing.T, release string, late ...string) (c *clustertest.Cluster, mount func()) {
-	archive, err := zip.OpenReader("testdata/" + release + "-with-public-test-keys.zip")
-	clustertest.Must(t, err)
-	defer archive.Close()
 	dir := t.TempDir()
-	clustertest.Must(t, os.CopyFS(dir, archive))
+	unpack(t, archiveOf(visitsArchives, release), dir)
 	var hidden []string
 	for _, pattern := range late {
 		paths, _ := filepath.Glob(filepath.Join(dir, pattern))

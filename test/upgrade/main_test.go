@@ -3,6 +3,7 @@ package upgrade
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,8 +17,14 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 const (
 	recordFile  = "record.json"
 	answersFile = "answers.jsonl"
-	exportFile  = "export.jsonl" // of visits
+	exportFile  = "export.jsonl" // of visits, or of the clinic
 )
+
+const visitsArchives = "testdata"
+
+func archiveOf(folder, release string) string {
+	return filepath.Join(folder, release+"-with-public-test-keys.zip")
+}
 
 // days lie on two shards.
 var days = client.Range{First: client.Date(2026, 10, 20), Last: client.Date(2026, 10, 23)}

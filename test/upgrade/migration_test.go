@@ -17,10 +17,20 @@ import (
 
 // startArchive starts today's binary on a copy of an archive's cluster. Its tokens and certificates never expire.
 func startArchive(t *testing.T, path string) *clustertest.Cluster {
+	folder := t.TempDir()
+	unpack(t, path, folder)
+	return startCopy(t, folder)
+}
+
+func unpack(t *testing.T, path, folder string) {
 	archive, err := zip.OpenReader(path)
 	clustertest.Must(t, err)
 	defer archive.Close()
-	return clustertest.Start(t, clustertest.Options{CopyOf: archive, Configure: func(config *node.Config) {
+	clustertest.Must(t, os.CopyFS(folder, archive))
+}
+
+func startCopy(t *testing.T, folder string) *clustertest.Cluster {
+	return clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(folder), Configure: func(config *node.Config) {
 		config.Disks = node.LastingDisks // so that no folder is taken for a new one
 	}})
 }
@@ -47,7 +57,7 @@ func awaitNoFiles(t *testing.T, folder, suffix string) {
 }
 
 func TestAMigrationSurvivesTheDeathOfAllNodesAtEachStep(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, path string) {
+	forEachRelease(t, visitsArchives, func(t *testing.T, path string) {
 		cluster := startArchive(t, path)
 		for _, firstSign := range []string{".parcel", ".segment", ".manifest"} {
 			deadline := time.Now().Add(clustertest.Patience)

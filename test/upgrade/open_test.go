@@ -17,13 +17,13 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-func TestEveryReleasesFolderOpens(t *testing.T) { forEachRelease(t, checkArchive) }
+func TestEveryReleasesFolderOpens(t *testing.T) { forEachRelease(t, visitsArchives, checkArchive) }
 
-func forEachRelease(t *testing.T, check func(t *testing.T, path string)) {
+func forEachRelease(t *testing.T, folder string, check func(t *testing.T, path string)) {
 	t.Parallel()
-	paths, _ := filepath.Glob("testdata/*.zip")
+	paths, _ := filepath.Glob(archiveOf(folder, "*"))
 	if len(paths) == 0 {
-		t.Fatal("testdata has no archive")
+		t.Fatal(folder, "has no archive")
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) { check(t, path) })
@@ -32,18 +32,25 @@ func forEachRelease(t *testing.T, check func(t *testing.T, path string)) {
 
 func checkArchive(t *testing.T, path string) { checkCluster(t, startArchive(t, path)) }
 
-// checkCluster compares a cluster that has just started with the record in its folder.
-func checkCluster(t *testing.T, cluster *clustertest.Cluster) {
+func readRecord(t *testing.T, cluster *clustertest.Cluster) (old record) {
 	text, err := os.ReadFile(filepath.Join(cluster.Dir, recordFile))
 	clustertest.Must(t, err)
-	var old record
 	clustertest.Must(t, json.Unmarshal(text, &old))
+	return old
+}
 
+func awaitOwnData(t *testing.T, cluster *clustertest.Cluster) {
 	cluster.AwaitHealthy()
 	// The other two nodes could hide one that fails to read its disk.
 	if aside, _ := filepath.Glob(filepath.Join(cluster.Dir, "data/*/replica/set-aside")); len(aside) > 0 {
 		t.Errorf("nodes gave up their data: %q", aside)
 	}
+}
+
+// checkCluster compares a cluster that has just started with the record in its folder.
+func checkCluster(t *testing.T, cluster *clustertest.Cluster) {
+	old := readRecord(t, cluster)
+	awaitOwnData(t, cluster)
 	analyst := cluster.Admin.WithToken(old.AnalystToken)
 	checkCatalog(t, cluster.Admin, old)
 	checkJobs(t, analyst, old)
@@ -57,12 +64,16 @@ func checkCluster(t *testing.T, cluster *clustertest.Cluster) {
 		t.Error("the auditor is not shown the old release's free job")
 	}
 
-	in := func(name string) string { return filepath.Join(cluster.Dir, name) }
-	for dataset, flags := range map[string][]string{"visits": {"--earlier", in(exportFile)}, "scarce": nil} {
-		cluster.Run("audit", "export", dataset, "--out", in(dataset))
-		cluster.Run(append([]string{"audit", "verify", in(dataset), "--answers", in(answersFile)}, flags...)...)
-	}
+	checkAudit(cluster, "visits", "--earlier", filepath.Join(cluster.Dir, exportFile))
+	checkAudit(cluster, "scarce")
 	awaitNoFiles(t, cluster.Dir, ".parcel")
+}
+
+// checkAudit verifies a new export against the old release's answers.
+func checkAudit(cluster *clustertest.Cluster, dataset string, flags ...string) {
+	export := filepath.Join(cluster.Dir, dataset)
+	cluster.Run("audit", "export", dataset, "--out", export)
+	cluster.Run(append([]string{"audit", "verify", export, "--answers", filepath.Join(cluster.Dir, answersFile)}, flags...)...)
 }
 
 func checkCatalog(t *testing.T, admin *client.Client, old record) {

@@ -21,18 +21,13 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-var release = flag.String("release", "", "keep the archive that TestWrite makes in testdata, as this `version`'s")
+var release = flag.String("release", "", "keep the archives that the TestWrite tests make in testdata, as this `version`'s")
 
 const nodes = 3
 
 // TestWrite opens what today's code writes, so that the writer stays in working order.
 func TestWrite(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "today.zip")
-	if *release != "" {
-		path = filepath.Join("testdata", *release+"-with-public-test-keys.zip")
-	}
-	writeArchive(t, writeCluster(t), path)
-	checkArchive(t, path)
+	checkArchive(t, writeArchive(t, writeCluster(t), visitsArchives))
 }
 
 type writer struct {
@@ -90,16 +85,21 @@ func writeCluster(t *testing.T) string {
 		}
 		return nil
 	})
-	cluster.Run("audit", "export", "visits", "--out", filepath.Join(cluster.Dir, exportFile))
+	w.finish(cluster, "visits")
+	mendDisks()
+	return cluster.Dir
+}
+
+// finish kills the nodes, and leaves the record, the answers and a dataset's export in the cluster's folder.
+func (w *writer) finish(cluster *clustertest.Cluster, dataset string) {
+	cluster.Run("audit", "export", dataset, "--out", filepath.Join(cluster.Dir, exportFile))
 	for id := 1; id <= nodes; id++ {
 		cluster.Kill(id)
 	}
-	mendDisks()
-	clustertest.Must(t, errors.Join(
+	clustertest.Must(w.t, errors.Join(
 		os.RemoveAll(filepath.Join(cluster.Dir, "logs")),
-		os.WriteFile(filepath.Join(cluster.Dir, recordFile), encode(t, w.record), 0o600),
+		os.WriteFile(filepath.Join(cluster.Dir, recordFile), encode(w.t, w.record), 0o600),
 		os.WriteFile(filepath.Join(cluster.Dir, answersFile), w.answers, 0o600)))
-	return cluster.Dir
 }
 
 // failAnswerWrites makes every later job stay unfinished. A node that starts begins a
@@ -185,9 +185,15 @@ func (w *writer) end(id string, request client.JobRequest, status int) (job clie
 	return job
 }
 
-func writeArchive(t *testing.T, dir, path string) {
+// writeArchive packs dir, and returns the archive's path. That is in folder only if -release is given.
+func writeArchive(t *testing.T, dir, folder string) string {
+	if *release == "" {
+		folder = t.TempDir()
+	}
+	path := archiveOf(folder, *release)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	clustertest.Must(t, err)
 	archive := zip.NewWriter(file)
 	clustertest.Must(t, errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close(), file.Close()))
+	return path
 }
