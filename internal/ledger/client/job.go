@@ -109,11 +109,11 @@ func ownerOf(user *catalog.User) uint32 {
 }
 
 // isAnothers reports whether a job under a user's number may have been sent by a user whom the catalog has lost.
-func (c *Client) isAnothers(job *Job, user *catalog.User) bool {
-	if job == nil || job.owner == ownerOf(user) || user.IsStandIn() {
+func (j *Job) isAnothers(user *catalog.User, view *catalog.View) bool {
+	if j == nil || j.owner == ownerOf(user) || user.IsStandIn() {
 		return false
 	}
-	return job.owner != 0 || c.host.View().Forks.IsShared(user.ID) // jobs from before release 0.3.0 name no owner
+	return j.owner != 0 || view.Forks.IsShared(user.ID) // jobs from before release 0.3.0 name no owner
 }
 
 // Obstacle is empty for a job that has not been tried since it last could have run.

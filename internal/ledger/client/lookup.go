@@ -35,7 +35,7 @@ func (c *Client) lookUp(ctx context.Context, user *catalog.User, shard int, id s
 // ErrUnknownJob means that every shard has said that it has no such job.
 func (c *Client) Find(ctx context.Context, user *catalog.User, id string) (*Job, error) {
 	job, err := c.findAmong(ctx, user, id, c.claimsOf(ctx, user, id))
-	if c.isAnothers(job, user) {
+	if job.isAnothers(user, c.host.View()) {
 		return nil, ErrUnknownJob
 	}
 	return job, err
@@ -102,7 +102,7 @@ func (c *Client) Cancel(ctx context.Context, user *catalog.User, id string) (*Jo
 	cancel := cancelRequest(user, id)
 	job, err := c.findAmong(ctx, user, id, c.claimsOf(ctx, user, id))
 	switch {
-	case c.isAnothers(job, user):
+	case job.isAnothers(user, c.host.View()):
 		return nil, ErrUnknownJob
 	case errors.Is(err, ErrUnknownJob):
 		return c.askEveryHome(ctx, cancel)
@@ -143,7 +143,7 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 			return nil, 0, err
 		}
 		// An ID may be claimed for a job that never reached its home's log.
-		if job := jobIn(reply, nil); job != nil && !job.Unsent && !c.isAnothers(job, user) || unavailable {
+		if job := jobIn(reply, nil); job != nil && !job.Unsent && !job.isAnothers(user, c.host.View()) || unavailable {
 			jobs = append(jobs, Listed{index.Listings[i].Id, job, failure})
 		}
 	}

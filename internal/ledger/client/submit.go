@@ -63,7 +63,7 @@ func (c *Client) own(ctx context.Context, user *catalog.User, request *Request, 
 			return nil, ErrConflict
 		}
 	}
-	if !job.Unsent && !bytes.Equal(job.Text, request.Text) || c.isAnothers(job, user) {
+	if !job.Unsent && !bytes.Equal(job.Text, request.Text) || job.isAnothers(user, c.host.View()) {
 		return nil, ErrConflict
 	}
 	return job, nil
