@@ -71,6 +71,8 @@ Those loads would bring the erased patients back too. At first only the erasure'
 
 The catalog could have refused loads after any files were given up, with no mark. But the loss of one segment would then cost the steward a list that the cluster still has.
 
+**Checked** by a second reader.
+
 ## Retiring days
 
 A retirement is the same kind of entry, over all days up to one, with no parcels. Each bucket drops those days' segments and keeps their record of kept days.

@@ -29,6 +29,8 @@ The README and the pages for operators, stewards, auditors and the API were sear
 Let another analyst spend a day's whole cap on facility 1 in one history, and on facility 2 in another. A job about facility 1 must be refused in the first, or it passes the cap. In the second it fits, so it must run.
 Its outcome therefore tells the histories apart, under any rule that lets two slices share a budget. By default, reuse shows what others have asked in any case.
 
+**Checked** by a second reader.
+
 ## Limits that are no bugs
 
 | Limit | Why |

@@ -43,6 +43,7 @@ Nothing is regained then. A load reads each bucket's list of patients, so the si
 A schema update or a new expected source needs no file, and either could leave the rows in files that no state of the catalog fits. So **with no vault, both are refused unless every file of the dataset's rows is found.**
 Those files are then live in the history that has the change, and there is nothing to regain. The price is that neither works while all holders of some rows are down.
 An earlier rule compared states without the sources that only one side had added. It covered neither an update nor a new source on each side, and is gone.
+A second reader has checked the new rule.
 
 After a lost reclaim, or a load on a holder that had yet to fetch its files, earlier rows can still be lost.
 `ration status` then names their days, and the newer files stay until a steward loads those days again.

@@ -95,3 +95,5 @@ To be safe they would have to wait for A after every pause of B that is long eno
 
 **No report is possible either,** if A never returns. If it does return, its disk has job 1 as a last entry that it may not have saved as committed. That disk is the same in a third run, in which the entry never reached B and nobody was answered.
 So a report in the second run would also follow ordinary crashes. That part holds only while a reply waits for one round of syncs: [a second round](bugs/rollback-loss-unreported.md) would tell the two apart, at a cost to every job.
+
+**Checked** by a second reader.

@@ -75,9 +75,13 @@ func TestARangeCannotStartInAYearThatLacksASourcesSpans(t *testing.T) {
 	load("1", "2025-12-31", "--source", "north")
 	load("2", "2026-12-31", "--source", "south")
 	p.expect(count, `[[2]]`)
-	p.refuses("north has not loaded that year", append([]string{"query", "--rho", "1", count}, newYear...)...)
-	load("1", "2026-12-31", "--source", "north")
+	p.refuses("ration load plan FILE --table enrolment --from 2025-01-01 --to 2026-12-31 --source north", append([]string{"query", "--rho", "1", count}, newYear...)...)
+	load("1", "2026-12-31", "--source", "north") // its old file, as if it had left
 	p.expect(count, `[[2]]`, newYear...)
+
+	p.load("enrolment", "patient_id,first_day,last_day\n4,2026-01-01,\n", append(bothYears, "--source", "joiner")...)
+	p.expect(count, `[[2]]`, "--from", "2025-01-01", "--to", "2025-12-31")
+	p.expect(count, `[[3]]`, newYear...)
 
 	load("3", "2027-01-01", "--allow-fewer")
 	p.expect(count, `[[1]]`, "--from", "2027-01-01", "--to", "2027-01-01")

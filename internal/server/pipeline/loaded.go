@@ -59,11 +59,18 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 // checkSpans refuses a read whose first year lacks some source's spans. Later years don't matter, since a span counts in the first year that it shares with the range.
 func checkSpans(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.Error {
 	for _, read := range reads {
-		if source, found := dataset.SourceWithoutYear(read.Table, read.Days.First); found {
-			return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
-				"The answer would lack spans of %s that are open on %s, since %s has not loaded that year. Start in a year that every source has loaded, or ask a steward to load this one.",
-				dataset.Schema.Tables[read.Table].Name, read.Days.First, cmp.Or(source, "the unnamed source"))
+		source, found := dataset.SourceWithoutYear(read.Table, read.Days.First)
+		if !found {
+			continue
 		}
+		table, runs := dataset.Schema.Tables[read.Table].Name, dataset.TableDays(read.Table, dataset.UnretiredDays())
+		command := fmt.Sprintf("ration load %s FILE --table %s --from %s --to %s", dataset.Schema.Name, table, (runs[0].First - 1).NewYear(1), runs[len(runs)-1].Last)
+		if source != "" {
+			command += " --source " + source
+		}
+		return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
+			"The answer could lack spans of %s that are open on %s, since %s has not loaded that year. Start in another year, or ask a steward to load that source's latest file again: %s",
+			table, read.Days.First, cmp.Or(source, "the unnamed source"), command)
 	}
 	return nil
 }
