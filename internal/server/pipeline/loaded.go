@@ -60,7 +60,7 @@ func checkLoaded(dataset *catalog.Dataset, plan *query.Plan, unloaded *day.Day) 
 func checkSpans(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.Error {
 	for _, read := range reads {
 		source, found := dataset.SourceWithoutYear(read.Table, read.Days.First)
-		if !found {
+		if !found || read.Days.Len() == 0 {
 			continue
 		}
 		table, runs := dataset.Schema.Tables[read.Table].Name, dataset.TableDays(read.Table, dataset.UnretiredDays())
