@@ -122,7 +122,7 @@ var memberRows = []string{
 func randomMemberQuery(seed uint64) string {
 	q := questioner{random: rand.New(rand.NewPCG(seed, 8)), moreRows: memberRows}
 	for {
-		if sql := q.phrase("question", 1+q.random.IntN(3)); slices.ContainsFunc(must(Parse(sql)).tree.Tables, func(s *syntax.Source) bool {
+		if sql := q.phrase("question", 1+q.random.IntN(3)); slices.ContainsFunc(must(Parse(sql)).tree.Tables, func(s *syntax.FromItem) bool {
 			return s.Table == "patients" || s.Table == "enrolment"
 		}) {
 			return sql

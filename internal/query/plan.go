@@ -106,7 +106,7 @@ type planner struct {
 	omitsGroups bool // that WHERE rules out
 
 	tree   *syntax.Select
-	source source
+	source rowOrigin
 	merged int // see mergedDays
 
 	bindSteps int // left

@@ -8,8 +8,8 @@ import (
 	"ration/internal/slicing"
 )
 
-// source is where the rows of a plan's scan come from: a stored table, or a program that derives them. The two are priced differently.
-type source interface {
+// rowOrigin is where the rows of a plan's scan come from: a stored table, or a program that derives them. The two are priced differently.
+type rowOrigin interface {
 	// complete finishes a plan that has its scan and its statistics.
 	complete()
 	// exposure returns how far a patient can move the plan's running time.

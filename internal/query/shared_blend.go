@@ -22,8 +22,8 @@ type Purchase struct {
 	Variance float64 // of each count's noise
 }
 
-// Source names a purchase that an answer reads.
-type Source struct {
+// PurchasePlace names a purchase that an answer reads.
+type PurchasePlace struct {
 	Day   int // counted from the question's first
 	Index int // among that day's purchases
 }
@@ -31,7 +31,7 @@ type Source struct {
 // Blend is a way to answer a question from purchases. Its weights follow from the sizes of their noises, and from no cell.
 type Blend struct {
 	// Sources are in order of day.
-	Sources []Source
+	Sources []PurchasePlace
 	// Time estimates the work of Release.
 	Time time.Duration
 
@@ -59,7 +59,7 @@ func (q *Question) Blend(held [][]Purchase) *Blend {
 }
 
 func (b *Blend) addSource(day, index, addends int) {
-	b.Sources, b.Time = append(b.Sources, Source{day, index}), b.Time+addendTime*time.Duration(addends)
+	b.Sources, b.Time = append(b.Sources, PurchasePlace{day, index}), b.Time+addendTime*time.Duration(addends)
 }
 
 // Suffices reports whether every statistic is at least as accurate as the job would have paid for.

@@ -276,7 +276,7 @@ func TestAQuestionPassesOverTheSharedTablesOfAnotherTable(t *testing.T) {
 	for own, table := range []string{"labs", "visits"} {
 		for _, sql := range []string{"SELECT COUNT(*) FROM t", "SELECT code, COUNT(*) FROM t GROUP BY code", "SELECT SUM(code) FROM t"} {
 			plan := must(Prepare(must(Parse(strings.Replace(sql, "FROM t", "FROM "+table, 1))), health, day.Range{}, privacy.Ask{Rho: "1"}))
-			if got := plan.Question(health).Blend([][]Purchase{held}).Sources; !slices.Equal(got, []Source{{Index: own}}) {
+			if got := plan.Question(health).Blend([][]Purchase{held}).Sources; !slices.Equal(got, []PurchasePlace{{Index: own}}) {
 				t.Errorf("%s on %s reads %v", sql, table, got)
 			}
 		}

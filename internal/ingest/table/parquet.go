@@ -31,7 +31,7 @@ func (p *part) openParquet() (err error) {
 	if p.positions, err = p.locate(p.header); err != nil {
 		return err
 	}
-	sources := make([]source, len(p.positions))
+	sources := make([]wantedColumn, len(p.positions))
 	for i, position := range p.positions {
 		if position == inPath {
 			continue
@@ -70,30 +70,30 @@ func (p *part) openParquet() (err error) {
 	return nil
 }
 
-// A source is a wanted column of a Parquet file.
-type source struct {
+// A wantedColumn is a wanted column of a Parquet file.
+type wantedColumn struct {
 	column *parquet.Column
 	spell  speller
 }
 
-func newSource(file *parquet.File, column *parquet.Column, clock Clock) (source, error) {
+func newSource(file *parquet.File, column *parquet.Column, clock Clock) (wantedColumn, error) {
 	if column.Leaf() && column.Type().Kind() == parquet.Int96 && clock == "" {
 		var err error
 		if clock, err = clockOf(file, column.Name()); err != nil {
-			return source{}, err
+			return wantedColumn{}, err
 		}
 	}
 	isDuration, zone := arrowType(file, column.Name())
 	if isDuration || isNotedAsDuration(file, column.Name()) {
-		return source{}, fmt.Errorf("column %s holds durations, whose unit a schema can't give; "+
+		return wantedColumn{}, fmt.Errorf("column %s holds durations, whose unit a schema can't give; "+
 			"export it as a number of minutes, hours or days", column.Name())
 	}
 	spell := spellerFor(column, clock, zoneOf(file, column.Name(), zone))
 	if spell == nil {
-		return source{}, fmt.Errorf("column %s holds lists, structures, intervals or times of day; "+
+		return wantedColumn{}, fmt.Errorf("column %s holds lists, structures, intervals or times of day; "+
 			"export it as text, numbers, booleans or dates", column.Name())
 	}
-	return source{column, spell}, nil
+	return wantedColumn{column, spell}, nil
 }
 
 // A columnReader reads one column of a row group as text.
@@ -103,7 +103,7 @@ type columnReader interface {
 	close()
 }
 
-func (s source) open(file *parquet.File, group int) columnReader {
+func (s wantedColumn) open(file *parquet.File, group int) columnReader {
 	chunk := &file.Metadata().RowGroups[group].Columns[s.column.Index()].MetaData
 	if isLoose(chunk, file.Metadata().CreatedBy) {
 		return newLooseCursor(file, chunk, s.column.Optional(), s.spell)

@@ -17,30 +17,30 @@ const (
 	wellness
 )
 
-// A table is a distribution laid out so that a draw is one look-up.
-type table [1 << tableBits]uint16
+// A wheel is a distribution laid out so that a draw is one look-up.
+type wheel [1 << wheelBits]uint16
 
-const tableBits = 13
+const wheelBits = 13
 
 // dice are random bits, enough for four draws.
 type dice uint64
 
 func (d *dice) roll() int {
-	value := int(*d & (1<<tableBits - 1))
-	*d >>= tableBits
+	value := int(*d & (1<<wheelBits - 1))
+	*d >>= wheelBits
 	return value
 }
 
-func (d *dice) draw(t *table) uint32 { return uint32(t[d.roll()]) }
+func (d *dice) draw(t *wheel) uint32 { return uint32(t[d.roll()]) }
 
-func (d *dice) chance(percent uint32) bool { return uint32(d.roll())*100 < percent<<tableBits }
+func (d *dice) chance(percent uint32) bool { return uint32(d.roll())*100 < percent<<wheelBits }
 
-func weighted(weights ...float64) *table {
+func weighted(weights ...float64) *wheel {
 	total := 0.0
 	for _, weight := range weights {
 		total += weight
 	}
-	t, sum, next := new(table), 0.0, 0
+	t, sum, next := new(wheel), 0.0, 0
 	for value, weight := range weights {
 		for sum += weight; next < int(math.Round(sum/total*float64(len(t)))); next++ {
 			t[next] = uint16(value)
@@ -49,7 +49,7 @@ func weighted(weights ...float64) *table {
 	return t
 }
 
-func shaped(count int, weight func(value float64) float64) *table {
+func shaped(count int, weight func(value float64) float64) *wheel {
 	weights := make([]float64, count)
 	for value := range weights {
 		weights[value] = weight(float64(value))
@@ -57,7 +57,7 @@ func shaped(count int, weight func(value float64) float64) *table {
 	return weighted(weights...)
 }
 
-func zipf(count int, exponent float64) *table {
+func zipf(count int, exponent float64) *wheel {
 	return shaped(count, func(rank float64) float64 { return math.Pow(rank+2, -exponent) })
 }
 
@@ -75,14 +75,14 @@ var (
 	withinLetter   = zipf(codesPerLetter, 1.2)
 
 	// These are indexed by age group: children, adults, and 65 or older.
-	payers     = [3]*table{weighted(0.3, 42, 48, 4, 3, 2.7), weighted(5, 19, 59, 10, 3, 4), weighted(84, 4, 8, 1, 2, 1)}
-	visitTypes = [2][3]*table{
+	payers     = [3]*wheel{weighted(0.3, 42, 48, 4, 3, 2.7), weighted(5, 19, 59, 10, 3, 4), weighted(84, 4, 8, 1, 2, 1)}
+	visitTypes = [2][3]*wheel{
 		{weighted(11, 2, 40, 15, 8, 24), weighted(11, 4, 47, 11, 15, 12), weighted(11, 11, 52, 5, 10, 11)},
 		{weighted(32, 5, 13, 40, 7, 3), weighted(33, 9, 15, 30, 11, 2), weighted(33, 22, 19, 16, 8, 2)}, // at weekends
 	}
 
 	// spread holds the quantiles of a log-normal factor with median 1, in 256ths.
-	spread = func() (t table) {
+	spread = func() (t wheel) {
 		for i := range t {
 			normal := math.Sqrt2 * math.Erfinv((2*float64(i)+1)/float64(len(t))-1)
 			t[i] = uint16(256 * math.Exp(0.7*normal))

@@ -19,7 +19,7 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 	if passing, found := c.listed(n, variable.texts); found {
 		return value{among(variable.number, passing), whole}, true
 	}
-	t := table{lowering: c.lowering, node: n, variable: variable.encoding, point: make([]expr.Value, n.Reads+1), ranges: make([]expr.Range, n.Reads+1)}
+	t := tabulation{lowering: c.lowering, node: n, variable: variable.encoding, point: make([]expr.Value, n.Reads+1), ranges: make([]expr.Range, n.Reads+1)}
 	for _, cast := range c.casts {
 		if n.Find(func(part *expr.Node) bool { return part == cast.From }) != nil {
 			t.ownCasts = append(t.ownCasts, cast)
@@ -91,8 +91,8 @@ func (l *lowering) listed(n *expr.Node, texts *dictionary) (passing []cohort.Spa
 	return bounding.Listing(passing).Spans, true
 }
 
-// table collects the runs of a variable's integers over which an expression has one result.
-type table struct {
+// tabulation collects the runs of a variable's integers over which an expression has one result.
+type tabulation struct {
 	*lowering
 	node        *expr.Node
 	variable    encoding
@@ -106,7 +106,7 @@ type table struct {
 }
 
 // cover halves a run of numbers until the expression's bounds show that it is constant there.
-func (t *table) cover(first, last int64) bool {
+func (t *tabulation) cover(first, last int64) bool {
 	const shortRun = 8
 	n := t.node
 	if last-first < shortRun || t.variable.texts != nil {
@@ -129,7 +129,7 @@ func (t *table) cover(first, last int64) bool {
 	return t.cover(first, middle) && t.cover(middle+1, last)
 }
 
-func (t *table) add(first, last int64, result expr.Value) {
+func (t *tabulation) add(first, last int64, result expr.Value) {
 	t.evaluations++
 	if t.spend(t.node.Size); t.node.Rounds {
 		t.ranges[t.node.Reads] = expr.Between(t.variable.decode(first), t.variable.decode(last))

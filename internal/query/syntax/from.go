@@ -3,10 +3,10 @@ package syntax
 import "slices"
 
 // from reads the list after FROM.
-func (p *parser) from() *Source {
+func (p *parser) from() *FromItem {
 	source := p.joins()
 	for p.peek().is(",") {
-		source = &Source{Offset: p.take().offset, Join: "inner", Left: source, Right: p.joins()}
+		source = &FromItem{Offset: p.take().offset, Join: "inner", Left: source, Right: p.joins()}
 	}
 	return source
 }
@@ -14,10 +14,10 @@ func (p *parser) from() *Source {
 var joinWords = []string{"join", "inner", "left", "right", "full", "cross", "natural"}
 
 // joins reads a source, and all that are joined to it.
-func (p *parser) joins() *Source {
+func (p *parser) joins() *FromItem {
 	source := p.source()
 	for slices.ContainsFunc(joinWords, p.peek().is) {
-		source = &Source{Offset: p.peek().offset, Join: "inner", Left: source}
+		source = &FromItem{Offset: p.peek().offset, Join: "inner", Left: source}
 		cross := p.accept("cross")
 		source.Natural = !cross && p.accept("natural")
 		if t := p.peek(); !cross && !p.accept("inner") && (p.accept("left") || p.accept("right") || p.accept("full")) {
@@ -38,8 +38,8 @@ func (p *parser) joins() *Source {
 	return source
 }
 
-func (p *parser) source() *Source {
-	source := &Source{Lateral: p.accept("lateral"), Offset: p.peek().offset}
+func (p *parser) source() *FromItem {
+	source := &FromItem{Lateral: p.accept("lateral"), Offset: p.peek().offset}
 	switch {
 	case p.atSubquery():
 		source.Query = p.subquery()
@@ -62,14 +62,14 @@ func (p *parser) source() *Source {
 	return source
 }
 
-func (p *parser) alias(source *Source) {
+func (p *parser) alias(source *FromItem) {
 	if p.accept("as") || p.peek().isName() {
 		source.Alias, source.Columns = p.name("an alias for the table"), p.names()
 	}
 }
 
 // table reads the name of a table, a lookup or a WITH query.
-func (p *parser) table(source *Source) {
+func (p *parser) table(source *FromItem) {
 	if source.Alias = p.name("the name of a table"); p.accept(".") {
 		source.Dataset, p.needs040 = source.Alias, true
 		source.Alias = p.name("the name of a table")

@@ -119,8 +119,8 @@ func (p *parser) array() []*Expr {
 func (p *parser) atUnnest() bool { return p.peek().is("unnest") && p.second().is("(") }
 
 // unnest reads unnest(ARRAY[...]) and its alias, as VALUES.
-func (p *parser) unnest() *Source {
-	source := &Source{Offset: p.take().offset, Alias: "unnest", Query: &Select{Limit: NoLimit}}
+func (p *parser) unnest() *FromItem {
+	source := &FromItem{Offset: p.take().offset, Alias: "unnest", Query: &Select{Limit: NoLimit}}
 	p.expect("(")
 	for _, element := range p.array() {
 		source.Query.Values = append(source.Query.Values, []*Expr{element})

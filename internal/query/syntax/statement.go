@@ -43,7 +43,7 @@ type parser struct {
 	windows []*Window // of this SELECT, that name another
 
 	// See the fields of Select.
-	tables         []*Source
+	tables         []*FromItem
 	counted        []*Expr
 	flat, needs040 bool
 }

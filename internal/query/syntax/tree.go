@@ -22,7 +22,7 @@ type Select struct {
 	// and the case of keywords and names. A subquery in an expression has one too.
 	Digest [32]byte
 	// Tables are the stored tables and lookups that the statement names, in order.
-	Tables []*Source
+	Tables []*FromItem
 	// Flat says that the statement is one SELECT from one table, with no subquery, window, star, DISTINCT, grouping set or list in parentheses.
 	Flat bool
 	// Needs040 says that release 0.3.0 could not parse it.
@@ -37,7 +37,7 @@ type Select struct {
 	Distinct   bool
 	DistinctOn []*Expr
 	Items      []Item
-	From       *Source // nil if there is none
+	From       *FromItem // nil if there is none
 	Where      *Expr
 	GroupBy    []*Expr
 	Sets       [][]int // of indexes in GroupBy; nil without ROLLUP, CUBE or GROUPING SETS
@@ -62,8 +62,8 @@ type Common struct {
 	Query   *Select
 }
 
-// Source is what stands after FROM. It has a Table, a Common, a Query, a Call or a Join.
-type Source struct {
+// FromItem is what stands after FROM. It has a Table, a Common, a Query, a Call or a Join.
+type FromItem struct {
 	Offset  int
 	Alias   string   // or else its own name, if it has one
 	Columns []string // new names for its first columns
@@ -75,7 +75,7 @@ type Source struct {
 	Call           *Expr
 
 	Join        string // "inner", "left", "right" or "full"; a comma or CROSS JOIN is "inner" with no condition
-	Left, Right *Source
+	Left, Right *FromItem
 	On          *Expr
 	Using       []string
 	Natural     bool

@@ -138,7 +138,7 @@ func (b *binder) selection(s *syntax.Select, outer *scope) (result *Result) {
 	default:
 		return b.plainSelect(s, outer)
 	}
-	k := &block{binder: b, scope: &scope{outer: outer, columns: result.Items}, Result: *result}
+	k := &selectBinder{binder: b, scope: &scope{outer: outer, columns: result.Items}, Result: *result}
 	k.bindOrder(s)
 	for _, term := range k.order {
 		refuseAggregates(term.Expr, "this ORDER BY")

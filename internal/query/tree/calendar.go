@@ -10,8 +10,8 @@ import (
 // A query such as FROM months LEFT JOIN visits ... GROUP BY month has a row for a month if no patient has a visit in it, and that row belongs to no patient.
 // Where the aggregates ignore such rows, the same answer comes from aggregating the inner join, and joining the months to its noisy result.
 
-// publicSide returns the left input of the block's FROM, with its conditions, if the block is such a query. Otherwise it returns nil.
-func (k *block) publicSide(calls []*Expr) (*Relation, []*Expr) {
+// publicSide returns the left input of the SELECT's FROM, with its conditions, if the SELECT is such a query. Otherwise it returns nil.
+func (k *selectBinder) publicSide(calls []*Expr) (*Relation, []*Expr) {
 	join, conditions := unfiltered(k.Input)
 	if join.Op != Join || join.Kind != Left || len(k.keys) == 0 || len(k.subqueries)+len(k.choices) > 0 || len(calls) == 0 {
 		return nil, nil
@@ -27,8 +27,8 @@ func (k *block) publicSide(calls []*Expr) (*Relation, []*Expr) {
 	return left, conditions
 }
 
-// withPublicGroups completes the groups of the inner join. again is the same block, bound once more.
-func (k *block) withPublicGroups(groups *Result, again *block, calls []*Expr) *Result {
+// withPublicGroups completes the groups of the inner join. again is the same SELECT, bound once more.
+func (k *selectBinder) withPublicGroups(groups *Result, again *selectBinder, calls []*Expr) *Result {
 	public, conditions := again.publicSide(again.aggregateCalls())
 	all, join := k.newGroup(k.filter(public, conditions...), again.keys, nil), k.relation(Join, public.Offset)
 	rows, _ := k.compute(all)

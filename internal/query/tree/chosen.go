@@ -10,7 +10,7 @@ import (
 // But it can be tested afterwards, on a noisy result that has the code as one more key. The trend of the top codes is answered so.
 
 // deferChoices takes from WHERE each IN or EXISTS that tests patients' rows against a noisy result, and returns the other conditions.
-func (k *block) deferChoices(where []*Expr) []*Expr {
+func (k *selectBinder) deferChoices(where []*Expr) []*Expr {
 	return slices.DeleteFunc(where, func(e *Expr) bool {
 		i := slices.IndexFunc(k.subqueries, func(join *Relation) bool { return slices.Contains(join.Columns, ColumnOf(e)) })
 		if i < 0 || !k.subqueries[i].has(Noisy) || !k.Input.has(Table) {
@@ -24,8 +24,8 @@ func (k *block) deferChoices(where []*Expr) []*Expr {
 	})
 }
 
-// chosenGroups is newGroup for the rows that pass the block's choices, if it has any.
-func (k *block) chosenGroups(keys, calls []*Expr) *Result {
+// chosenGroups is newGroup for the rows that pass the SELECT's choices, if it has any.
+func (k *selectBinder) chosenGroups(keys, calls []*Expr) *Result {
 	finer := slices.Clone(keys)
 	for _, choice := range k.choices {
 		equal, _ := k.equalities(choice.Conditions, k.Input)

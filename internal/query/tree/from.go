@@ -9,7 +9,7 @@ import (
 
 // source binds what stands after FROM. The outer of the scope that it returns is outer. Only what is
 // LATERAL may read beside, which has the sources before this one too.
-func (b *binder) source(s *syntax.Source, outer, beside *scope) (*Relation, *scope) {
+func (b *binder) source(s *syntax.FromItem, outer, beside *scope) (*Relation, *scope) {
 	var result *Result
 	switch {
 	case s == nil:
@@ -57,7 +57,7 @@ func (r *Relation) all() *Result {
 }
 
 // stored binds the name of a table or a lookup.
-func (b *binder) stored(s *syntax.Source) *Result {
+func (b *binder) stored(s *syntax.FromItem) *Result {
 	if s.Dataset == "" || s.Dataset == b.dataset.Name {
 		if table := b.dataset.Table(s.Table); table != nil {
 			r := b.relation(Table, s.Offset)
@@ -83,7 +83,7 @@ func (b *binder) stored(s *syntax.Source) *Result {
 
 var joinKinds = map[string]JoinKind{"inner": Inner, "left": Left, "right": Left, "full": Full}
 
-func (b *binder) joinSources(s *syntax.Source, outer, beside *scope) (*Relation, *scope) {
+func (b *binder) joinSources(s *syntax.FromItem, outer, beside *scope) (*Relation, *scope) {
 	left, leftNames := b.source(s.Left, outer, beside)
 	if s.Join == "right" || s.Join == "full" {
 		left = b.pad(left, leftNames)
@@ -107,7 +107,7 @@ func (b *binder) joinSources(s *syntax.Source, outer, beside *scope) (*Relation,
 	names := &scope{outer: outer, tables: slices.Concat(leftNames.tables, rightNames.tables)}
 	join.Kind = joinKinds[s.Join]
 	names.columns, join.Conditions = b.merge(s, leftNames.columns, rightNames.columns)
-	on := &block{binder: b, scope: names}
+	on := &selectBinder{binder: b, scope: names}
 	join.Conditions = slices.Concat(join.Conditions, within, on.conditions(s.On, "ON"))
 	if s.Join == "right" {
 		left, right = right, left
@@ -131,7 +131,7 @@ func (b *binder) joinSources(s *syntax.Source, outer, beside *scope) (*Relation,
 }
 
 // merge returns the columns of a join, with those of USING first and only once, and the conditions that USING stands for.
-func (b *binder) merge(s *syntax.Source, left, right []syntax.Item) (columns []syntax.Item, conditions []*Expr) {
+func (b *binder) merge(s *syntax.FromItem, left, right []syntax.Item) (columns []syntax.Item, conditions []*Expr) {
 	using := s.Using
 	for _, column := range left {
 		if s.Natural && b.named(right, column.Name, s.Offset) != nil {

@@ -7,8 +7,8 @@ import (
 	"ration/internal/query/syntax"
 )
 
-// aggregateCalls returns the block's distinct calls of aggregates.
-func (k *block) aggregateCalls() (calls []*Expr) {
+// aggregateCalls returns the SELECT's distinct calls of aggregates.
+func (k *selectBinder) aggregateCalls() (calls []*Expr) {
 	k.rewrite(func(e *Expr) *Expr {
 		if !IsAggregate(e) {
 			return nil
@@ -29,7 +29,7 @@ func (k *block) aggregateCalls() (calls []*Expr) {
 }
 
 // group applies GROUP BY. Grouping sets become a Union, each of whose inputs reads FROM anew.
-func (k *block) group(s *syntax.Select, outer *scope, calls []*Expr) {
+func (k *selectBinder) group(s *syntax.Select, outer *scope, calls []*Expr) {
 	sets := s.Sets
 	if sets == nil {
 		sets = make([][]int, 1)
@@ -74,8 +74,8 @@ func (b *binder) reading(rows *Relation, expressions, values []*Expr, refusal st
 	}
 }
 
-// groupBy groups the block's rows by some of its keys. The items of its result are all of the keys, and then the calls.
-func (k *block) groupBy(set []int, calls []*Expr) *Result {
+// groupBy groups the SELECT's rows by some of its keys. The items of its result are all of the keys, and then the calls.
+func (k *selectBinder) groupBy(set []int, calls []*Expr) *Result {
 	k.attachThoseRead(slices.Concat(k.keys, calls))
 	var keys []*Expr
 	for i, key := range k.keys {
@@ -100,7 +100,7 @@ func (k *block) groupBy(set []int, calls []*Expr) *Result {
 }
 
 // grouping returns the value of GROUPING(...), which has a bit for each argument that is not among the keys at hand.
-func (k *block) grouping(call *Expr, keys []*Expr) *Expr {
+func (k *selectBinder) grouping(call *Expr, keys []*Expr) *Expr {
 	bits := 0
 	for _, arg := range call.Args {
 		if k.indexOf(k.keys, arg) < 0 || len(call.Args) > 31 {

@@ -85,7 +85,7 @@ func (b *binder) oneRow(offset int) *Relation {
 
 // constants resolves expressions that may read no column.
 func (b *binder) constants(written []*Expr, names *scope, refusal string) (list []*Expr) {
-	k := &block{binder: b, scope: &scope{outer: names}}
+	k := &selectBinder{binder: b, scope: &scope{outer: names}}
 	for _, e := range written {
 		e = k.resolve(e, anyValue).Rewrite(func(part *Expr) *Expr {
 			if c := ColumnOf(part); c != nil && c.Of.Op == Public && c.Of.isOneRow() && c.paddings == 0 {

@@ -13,11 +13,11 @@ import (
 // a join to the series of all months that the schema allows there, on the month's being between the row's two ends.
 
 // rowSeries binds such a series, and returns the conditions of that join. It returns no relation for any other source.
-func (b *binder) rowSeries(s *syntax.Source, outer, beside *scope) (_ *Relation, _ *scope, conditions []*Expr) {
+func (b *binder) rowSeries(s *syntax.FromItem, outer, beside *scope) (_ *Relation, _ *scope, conditions []*Expr) {
 	if s.Call == nil || s.Call.Text != "generate_series" || len(s.Call.Args) != 3 || !startsOnItsStep(s.Call.Args[0], s.Call.Args[2]) {
 		return nil, nil, nil
 	}
-	k := &block{binder: b, scope: beside}
+	k := &selectBinder{binder: b, scope: beside}
 	first, last := k.resolve(s.Call.Args[0], anyValue), k.resolve(s.Call.Args[1], anyValue)
 	if last.Kind == syntax.String {
 		last = &Expr{Kind: syntax.Cast, Offset: last.Offset, Text: "date", Args: []*Expr{last}}

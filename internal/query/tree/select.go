@@ -7,9 +7,9 @@ import (
 	"ration/internal/query/syntax"
 )
 
-// block is one SELECT while it is bound. Its expressions first read the rows of FROM. Each later
+// selectBinder is one SELECT while it is bound. Its expressions first read the rows of FROM. Each later
 // step puts an operator on top of Input, and makes them read that operator's columns instead.
-type block struct {
+type selectBinder struct {
 	*binder
 	Result
 	scope *scope
@@ -45,8 +45,8 @@ func (b *binder) plainSelect(s *syntax.Select, outer *scope) *Result {
 }
 
 // newBlock binds FROM and WHERE, and resolves the names in the other clauses.
-func (b *binder) newBlock(s *syntax.Select, outer *scope) *block {
-	k := &block{binder: b}
+func (b *binder) newBlock(s *syntax.Select, outer *scope) *selectBinder {
+	k := &selectBinder{binder: b}
 	k.Input, k.scope = b.source(s.From, outer, outer)
 	if s.Sets != nil { // a set makes one name NULL, and not another that happens to have the same expression
 		k.Input = b.materialize(k.Input, k.scope, func(*Expr) bool { return false })
@@ -104,7 +104,7 @@ func (b *binder) newBlock(s *syntax.Select, outer *scope) *block {
 }
 
 // itemNamed returns the index of the item that a term names by its position or alias, or -1.
-func (k *block) itemNamed(e *Expr) int {
+func (k *selectBinder) itemNamed(e *Expr) int {
 	k.spend(e.Offset, (len(k.Items)+len(k.scope.columns))/8)
 	if e.Kind != syntax.Number {
 		return slices.IndexFunc(k.Items, func(item syntax.Item) bool { return e.Kind == syntax.Column && e.Table == "" && item.Name == e.Text })
@@ -122,7 +122,7 @@ func ItemAt(number *Expr, items int) int {
 }
 
 // term resolves a term of ORDER BY or DISTINCT ON.
-func (k *block) term(e *Expr) *Expr {
+func (k *selectBinder) term(e *Expr) *Expr {
 	switch i := k.itemNamed(e); {
 	case i < 0:
 		return k.resolve(e, anyValue)
@@ -133,7 +133,7 @@ func (k *block) term(e *Expr) *Expr {
 	}
 }
 
-func (k *block) bindOrder(s *syntax.Select) {
+func (k *selectBinder) bindOrder(s *syntax.Select) {
 	for _, term := range s.OrderBy {
 		term.Expr = k.term(term.Expr)
 		k.order = append(k.order, term)
@@ -141,7 +141,7 @@ func (k *block) bindOrder(s *syntax.Select) {
 }
 
 // conditions resolves a clause that filters rows, which may be nil.
-func (k *block) conditions(e *Expr, clause string) []*Expr {
+func (k *selectBinder) conditions(e *Expr, clause string) []*Expr {
 	if e == nil {
 		return nil
 	}
@@ -151,7 +151,7 @@ func (k *block) conditions(e *Expr, clause string) []*Expr {
 }
 
 // rewrite changes each expression that is evaluated after GROUP BY.
-func (k *block) rewrite(replace func(*Expr) *Expr) {
+func (k *selectBinder) rewrite(replace func(*Expr) *Expr) {
 	for i := range k.Items {
 		k.Items[i].Expr = k.Items[i].Expr.Rewrite(replace)
 	}
@@ -166,7 +166,7 @@ func (k *block) rewrite(replace func(*Expr) *Expr) {
 }
 
 // addWindowsOfGroups applies the windows that stand inside aggregates: see syntax.Window.
-func (k *block) addWindowsOfGroups() {
+func (k *selectBinder) addWindowsOfGroups() {
 	k.rewrite(func(e *Expr) *Expr {
 		if !isWindow(e) || !e.Over.OfGroup {
 			return nil
@@ -182,7 +182,7 @@ func (k *block) addWindowsOfGroups() {
 	})
 }
 
-func (k *block) addWindows() {
+func (k *selectBinder) addWindows() {
 	var calls []*Expr
 	k.rewrite(func(e *Expr) *Expr {
 		if !isWindow(e) {
@@ -203,7 +203,7 @@ func (k *block) addWindows() {
 }
 
 // distinct applies SELECT DISTINCT.
-func (k *block) distinct() {
+func (k *selectBinder) distinct() {
 	selected := k.expressions()
 	group := k.newGroup(k.Input, selected, nil)
 	k.rewrite(k.reading(k.Input, selected, group.expressions(), "with SELECT DISTINCT, only selected columns can stand in ORDER BY: select this one too"))
@@ -211,7 +211,7 @@ func (k *block) distinct() {
 }
 
 // keepFirst applies DISTINCT ON.
-func (k *block) keepFirst() {
+func (k *selectBinder) keepFirst() {
 	var within []syntax.Order
 	unsorted := slices.Clone(k.distinctOn)
 	for _, term := range k.order {

@@ -28,7 +28,7 @@ func (b *binder) combination(c *syntax.Combination, outer *scope) *Result {
 		}
 		left.Input = b.join(join, left.Input, right.Input)
 	}
-	k := &block{binder: b, Result: *left}
+	k := &selectBinder{binder: b, Result: *left}
 	if !c.All {
 		k.distinct()
 	}

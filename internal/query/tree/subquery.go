@@ -19,7 +19,7 @@ const (
 type boundSubquery struct{ written, value *Expr }
 
 // resolve returns a parsed expression with its columns resolved, and with the column of a join in place of each subquery.
-func (k *block) resolve(e *Expr, wanted interest) *Expr {
+func (k *selectBinder) resolve(e *Expr, wanted interest) *Expr {
 	k.addTerms(e.Offset, 1)
 	switch {
 	case e.Kind == syntax.Column:
@@ -69,7 +69,7 @@ func compareRows(comparison string, left, right []*Expr) *Expr {
 }
 
 // nested returns the value of a subquery whose operand is resolved.
-func (k *block) nested(e *Expr, wanted interest) *Expr {
+func (k *selectBinder) nested(e *Expr, wanted interest) *Expr {
 	for _, known := range k.inKeys {
 		if known.written.Query.Digest == e.Query.Digest && Same(known.written, e) {
 			return known.value
@@ -93,14 +93,14 @@ func (k *block) nested(e *Expr, wanted interest) *Expr {
 	return value
 }
 
-func (k *block) addSubquery(kind JoinKind, offset int, rows *Relation) *Relation {
+func (k *selectBinder) addSubquery(kind JoinKind, offset int, rows *Relation) *Relation {
 	join := k.relation(Join, offset, rows)
 	join.Kind, k.subqueries = kind, append(k.subqueries, join)
 	return join
 }
 
 // mark returns whether any row of a subquery passes some conditions.
-func (k *block) mark(e *Expr, rows *Relation, conditions ...*Expr) *Expr {
+func (k *selectBinder) mark(e *Expr, rows *Relation, conditions ...*Expr) *Expr {
 	for conditions == nil && (rows.Op == Top && rows.Limit > 0 && rows.Skip == 0 || rows.Op == Group && rows.Keys > 0) {
 		rows = rows.Inputs[0] // these have a row whenever their input does
 	}
@@ -110,7 +110,7 @@ func (k *block) mark(e *Expr, rows *Relation, conditions ...*Expr) *Expr {
 }
 
 // any binds IN or ANY, which is true if a comparison is true, or else NULL if one is NULL, or else false.
-func (k *block) any(e *Expr, wanted interest) *Expr {
+func (k *selectBinder) any(e *Expr, wanted interest) *Expr {
 	operands, rows := fieldsOf(e.Args[0]), k.selection(e.Query, k.scope)
 	test := compareRows(e.Text, operands, rows.expressions())
 	switch {
@@ -140,7 +140,7 @@ func (b *binder) notFalse(test *Expr) *Expr {
 }
 
 // scalar binds a subquery that stands for its only value.
-func (k *block) scalar(e *Expr) *Expr {
+func (k *selectBinder) scalar(e *Expr) *Expr {
 	rows := k.selection(e.Query, k.scope)
 	if len(rows.Items) != 1 {
 		syntax.Refuse(syntax.WrongType, e.Offset, "a subquery that stands for a value must select one column: remove the others")
@@ -168,7 +168,7 @@ func (b *binder) attach(subquery, left *Relation) *Relation {
 	return b.join(subquery, left, subquery.Inputs[0])
 }
 
-func (k *block) attachSubqueries() {
+func (k *selectBinder) attachSubqueries() {
 	for _, subquery := range k.subqueries {
 		for _, condition := range subquery.Conditions {
 			refuseAggregates(condition, "a comparison with a subquery's rows")
@@ -179,7 +179,7 @@ func (k *block) attachSubqueries() {
 }
 
 // attachThoseRead attaches only the subqueries that some expressions need. The operand of one can be another, which was bound before it.
-func (k *block) attachThoseRead(expressions []*Expr) {
+func (k *selectBinder) attachThoseRead(expressions []*Expr) {
 	var read, others []*Relation
 	for _, subquery := range slices.Backward(k.subqueries) {
 		if slices.ContainsFunc(expressions, func(e *Expr) bool { return k.reads(e, subquery) }) ||

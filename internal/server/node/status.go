@@ -237,9 +237,9 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 	case r.AwaitsMerge:
 		found.add(blocks, "node %d is waiting for a large load to be merged, or for buckets to be cut", node.ID)
 	case r.Node.BlocksMissing > 0:
-		found.add(blocks, "node %d is fetching %d blocks", node.ID, r.Node.BlocksMissing)
+		found.add(blocks, "node %d is fetching %d files of rows", node.ID, r.Node.BlocksMissing)
 	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):
-		found.add(blocks, "node %d has yet to check its blocks since the last load or change of nodes", node.ID)
+		found.add(blocks, "node %d has yet to check its rows since the last load or change of nodes", node.ID)
 	case r.Node.Slow:
 		found.add(replicas, "node %d is slow: it is losing much of its time to pauses or to its disk", node.ID)
 	case r.Scrubbing:

@@ -30,11 +30,11 @@ func TestSummarize(t *testing.T) {
 			r[0].Replicas[0].Leading, r[1].Replicas[0].Leading, r[1].Replicas[0].Leader = false, true, 2
 			r[0].Replicas[0].Members = append(r[0].Replicas[0].Members, replica.Member{Node: 3})
 		},
-		"node 2 is behind on the catalog": func(r []report) { r[1].OutOfTouch = true },
-		"node 2 is down":                  func(r []report) { r[1].Node.Up = false },
-		"node 1 cannot store rows: full":  func(r []report) { r[0].RowsFault = "full" },
-		"node 1 is fetching 4 blocks":     func(r []report) { r[0].Node.BlocksMissing = 4 },
-		"node 1 has yet to check its blocks since the last load or change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
+		"node 2 is behind on the catalog":    func(r []report) { r[1].OutOfTouch = true },
+		"node 2 is down":                     func(r []report) { r[1].Node.Up = false },
+		"node 1 cannot store rows: full":     func(r []report) { r[0].RowsFault = "full" },
+		"node 1 is fetching 4 files of rows": func(r []report) { r[0].Node.BlocksMissing = 4 },
+		"node 1 has yet to check its rows since the last load or change of nodes": func(r []report) { r[0].BlocksVersion = 6 },
 	} {
 		reports := make([]report, 3)
 		for i := range 2 {
