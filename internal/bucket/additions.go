@@ -18,8 +18,8 @@ type addition struct {
 	file stored
 }
 
-// additionFormat lists days. Each has its number, its keys, its number of columns, and then its patients, sources and columns.
-// Only the node that wrote such a file reads it.
+// additionFormat lists days. Each has its number, its keys, its number of columns, and then its patients, sources and columns, each as
+// a length and what appendPacked makes of it, and packedSlack. Only the node that wrote such a file reads it.
 const additionFormat = 1
 
 // owners has at least the patients and the sources of a run's rows. It is immutable.
@@ -108,8 +108,9 @@ func (e *editor) add(of day.Day, more openDay) {
 	rows, last := more.joined(), &e.part.additions[len(e.part.additions)-1]
 	last.data = appendUint32s(appendList(appendUint32s(last.data, uint32(of)), rows.Keys), uint32(len(rows.Values)))
 	for _, list := range append([][]uint32{rows.Patients, rows.Sources}, rows.Values...) {
-		last.data = appendUint32s(appendUint32s(last.data, uint32(len(list))), list...)
+		last.data = appendPacked(appendUint32s(last.data, uint32(len(list))), list)
 	}
+	last.data = append(last.data, make([]byte, packedSlack)...)
 	e.part.rows, e.part.unspilledRows = e.part.rows+more.len(), e.part.unspilledRows+more.len()
 	e.touched, e.part.withRows, e.part.added = true, e.part.withRows|maskOfDay(of), e.part.added|maskOfDay(of)
 }
@@ -132,10 +133,11 @@ func (e *editor) readAdditions() (err error) {
 		}
 		for len(d.rest) > 0 {
 			of, keys, columns := day.Day(d.uint32()), d.list(), d.uint32()
-			rows := segment.Rows{Keys: keys, Patients: d.shortList(), Sources: d.shortList()}
+			rows := segment.Rows{Keys: keys, Patients: d.packedList(), Sources: d.packedList()}
 			for ; columns > 0 && !d.failed; columns-- {
-				rows.Values = append(rows.Values, d.shortList())
+				rows.Values = append(rows.Values, d.packedList())
 			}
+			d.bytes(packedSlack)
 			days[of] = append(days[of], chunk{Rows: &rows, left: len(rows.Patients)})
 		}
 		if err := d.finish(); err != nil {

@@ -76,16 +76,6 @@ func (d *decoder) list() []uint64 {
 	return values
 }
 
-// shortList reads the length of a list of uint32s, and then the list.
-func (d *decoder) shortList() []uint32 {
-	taken := d.bytes(4 * int(d.uint32()))
-	values := make([]uint32, len(taken)/4)
-	for i := range values {
-		values[i] = binary.LittleEndian.Uint32(taken[4*i:])
-	}
-	return values
-}
-
 // require notes a failure unless a condition holds, and reports whether all is well so far.
 func (d *decoder) require(condition bool) bool {
 	if !condition {

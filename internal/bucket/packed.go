@@ -48,6 +48,9 @@ func (d *decoder) packed(count int) []uint32 {
 	return codes
 }
 
+// packedList reads a length, and then so many codes.
+func (d *decoder) packedList() []uint32 { return d.packed(int(d.uint32())) }
+
 //go:noinline
 func unpack(codes []uint32, from []byte, width uint) {
 	mask, bit := uint32(uint64(1)<<width-1), uint(0)
