@@ -129,6 +129,10 @@ func TestWriteClinic(t *testing.T) {
 	checkClinicArchive(t, writeArchive(t, c.Dir, clinicArchives))
 }
 
+func TestEveryReleasesClinicOpensAndIsRestored(t *testing.T) {
+	forEachRelease(t, clinicArchives, checkClinicArchive)
+}
+
 func checkClinicArchive(t *testing.T, path string) {
 	t.Run("disks", func(t *testing.T) {
 		c, _ := startClinic(t, path)
