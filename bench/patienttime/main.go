@@ -32,6 +32,8 @@ const (
 	numbers, otherRows = 1 << 12, 50
 	// The buckets are built again in each of so many rounds, since their addresses move their times too.
 	rounds = 8
+	// A round's first run may have to make the worker's memory, with or without the patient. So most runs must be later ones.
+	leastPairs = 5
 )
 
 var (
@@ -179,7 +181,7 @@ func report(name, sql string, days day.Range) (leaks bool) {
 	for range rounds {
 		buckets := [2]cohort.Segments{bucketOf(days, false), bucketOf(days, true)}
 		debug.FreeOSMemory() // as an idle node does, so that new memory has no pages
-		for began := time.Now(); time.Since(began) < *patience/rounds; {
+		for pair, began := 0, time.Now(); pair < leastPairs || time.Since(began) < *patience/rounds; pair++ {
 			var took [2]float64
 			for _, which := range rand.Perm(2) {
 				partial := checked.Result().NewPartial()
