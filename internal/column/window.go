@@ -71,7 +71,7 @@ func (w *window) runRows(rows, runs []uint32) []uint32 {
 // addPeriod adds the days of a period that the scan asks for. It fetches all its sections before it reads a row.
 func (w *worker) addPeriod(p *Period, sections PlaneSections, proceed func() bool) error {
 	runStarts, err := w.fetch(sections)
-	defer func() { w.window = window{} }()
+	defer w.leaveWindow()
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (w *worker) addPeriod(p *Period, sections PlaneSections, proceed func() boo
 
 // fetch puts the planes that the program reads in the window.
 func (w *worker) fetch(sections PlaneSections) (runStarts []uint32, err error) {
-	w.window = window{columns: make([]Planes, len(w.reads))}
+	w.window = window{columns: resized(w.columns, len(w.reads))}
 	for _, plane := range w.stored {
 		switch {
 		case w.column(plane.column).Data != nil:
@@ -112,6 +112,12 @@ func (w *worker) fetch(sections PlaneSections) (runStarts []uint32, err error) {
 		return nil, nil
 	}
 	return sections.RunStarts(w.order)
+}
+
+// leaveWindow lets go of the period's sections, and keeps the list for the next.
+func (w *worker) leaveWindow() {
+	clear(w.columns)
+	w.window = window{columns: w.columns}
 }
 
 // moveCells points the tallies at a day's cells.

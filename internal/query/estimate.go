@@ -128,6 +128,18 @@ func (e *estimator) totalValue(group int) expr.Value {
 	return quotient(e.units(group), float64(e.scale))
 }
 
+// ranksAfter reports whether a group's totalValue sorts after another's.
+func (e *estimator) ranksAfter(group, other int, descending bool) bool {
+	if descending {
+		group, other = other, group
+	}
+	a, b := e.units(group).Float64(), e.units(other).Float64()
+	if math.Abs(a)+math.Abs(b) < 0x1p50 { // so both are exact, and no division by the scale makes them equal
+		return a > b
+	}
+	return expr.Compare(e.totalValue(group), e.totalValue(other)) > 0
+}
+
 func (e *estimator) total(group int, halfWidth float64) estimate {
 	units, scale, value := e.units(group), float64(e.scale), e.totalValue(group)
 	if halfWidth >= 0x1p61 {

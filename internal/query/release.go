@@ -158,7 +158,7 @@ func (r *result) selectGroups() []int32 {
 	// rank after the first one cut are passed over.
 	firstCut, leading := ranked{group: -1}, r.leadingTotal()
 	for group := range r.groups {
-		if firstCut.group >= 0 && leading != nil && expr.CompareInOrder(leading.totalValue(group), sortKeys[firstCut.firstKey], r.order[0].descending, false) > 0 {
+		if firstCut.group >= 0 && leading != nil && leading.ranksAfter(group, int(firstCut.group), r.order[0].descending) {
 			continue
 		}
 		if r.having != nil || r.order != nil {
