@@ -82,6 +82,15 @@ A dead catalog is not restarted. Its copies may lack a confirmed load or revocat
 
 [The performance page](../docs/performance.md#a-vault) has the figures. A swap carries all that was applied during the one before, so under load a job waits for one and a half round trips at each shard in sequence.
 
+## A leader that has applied nothing
+
+The gate compares the index of the last applied entry with the vault's head. A machine learned that index only by applying an entry, and the entry that starts a term never reaches it.
+So a replica that opened at a checkpoint, with no later entry, led with an index of 0, and a head of 0. It took every charge that it inherited for shipped.
+In an outage it then let out seeds that neither the vault nor a ceiling covered, and a restore could sell that budget again.
+
+[The simulation of a lost site](simulation.md#a-lost-site) found this at its 771st seed. The leader's own tests had hidden it, because their restart applies an empty entry.
+The shipper stores the index with each checkpoint, so it now tells the machine when it opens. That only makes a new leader wait for what any other would.
+
 ## Wrong guesses
 
 - Any node could claim an order at first. An old cluster that still reached the vault then took the order that was meant for the new machines. That passed no cap, but restored the wrong side.
