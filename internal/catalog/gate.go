@@ -65,6 +65,9 @@ func (m *machine) release() {
 
 func (m *machine) Attached() bool { return m.view.Vault != nil }
 
+// Resume has nothing to do, as the store says which versions are shipped.
+func (*machine) Resume(uint64) {}
+
 // Ceilings names the last version that a record lets the nodes have.
 func (m *machine) Ceilings([]byte) []byte { return binary.AppendUvarint(nil, m.view.Version) }
 

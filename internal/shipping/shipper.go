@@ -89,6 +89,9 @@ type Shipper struct {
 func New(config Config) *Shipper {
 	config.Sizes = cmp.Or(config.Sizes, defaultSizes)
 	s := &Shipper{Config: config, history: openHistory(config.Store, config.Sizes.Memory)}
+	if s.history.Applied != nil {
+		s.Machine.Resume(s.history.Applied.Index)
+	}
 	s.Follow()
 	return s
 }

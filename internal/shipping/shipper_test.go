@@ -90,6 +90,7 @@ type diary struct {
 	store    kv.Store
 	detached bool
 	shipped  uint64
+	resumed  uint64
 	outage   bool
 }
 
@@ -100,6 +101,7 @@ func (d *diary) Checkpoint()                        {}
 func (d *diary) Attached() bool                     { return !d.detached }
 func (d *diary) Ceilings([]byte) []byte             { return []byte("ceilings") }
 func (d *diary) Shipped(index uint64, _ []byte)     { d.shipped, d.outage = index, false }
+func (d *diary) Resume(index uint64)                { d.resumed = index }
 func (d *diary) Outage()                            { d.outage = true }
 func (d *diary) Restore(epoch Epoch, ceilings []byte) {
 	d.store.Set(fmt.Append([]byte{'r'}, epoch), ceilings)
@@ -477,5 +479,14 @@ func TestALeaderThatWasDeposedReportsNoFence(t *testing.T) {
 	}
 	if !deposed.shipper.Paused() || !deposed.status.Checking {
 		t.Errorf("it must still decide nothing, and has the status %+v", deposed.status)
+	}
+}
+
+func TestAMachineLearnsWhereItsCheckpointEnds(t *testing.T) {
+	m := newWorld(t, 1).lead(kv.Memory{}, 1)
+	m.log()
+	m.settle().log()
+	if reopened := m.copy(); reopened.resumed != m.index {
+		t.Errorf("it resumes at entry %d, and the unshipped one is %d", reopened.resumed, m.index)
 	}
 }

@@ -144,6 +144,27 @@ func TestAChargeBeyondTheCeilingKeepsItsSeedThroughAnOutage(t *testing.T) {
 	c.wantSeed(c.lookup(large), true)
 }
 
+func TestALeaderThatHasAppliedNothingKeepsAnUnshippedSeed(t *testing.T) {
+	c := newVaultedCluster(t, 1, tenth())
+	m, large := c.members[0], newJob("large", 0, 0, 500)
+	m.vault.slow = true
+	c.begin(large)
+	c.run(time.Second)
+	m.vault.slow, m.vault.down = false, true
+	m.machine.Checkpoint()
+	m.machine = NewMachine(m.index, len(m.members), m.store, m)
+	m.machine.Resume(m.applied)
+	m.term++
+	m.machine.Lead(m.term)
+	c.run(20 * time.Second)
+	c.wantSeed(c.lookup(large), false)
+	leasedInOutage := len(c.reminded)
+	m.vault.down = false
+	if c.run(time.Minute); leasedInOutage > 0 || len(c.reminded) == 0 {
+		t.Errorf("%d nodes were leased the job in the outage, and %d by a minute after it", leasedInOutage, len(c.reminded))
+	}
+}
+
 func TestAHoldBeyondTheCeilingIsNoYesInAnOutage(t *testing.T) {
 	c := newVaultedCluster(t, 2, tenth())
 	vault := &c.members[0].vault
