@@ -109,3 +109,13 @@ Over these runs the median node used 68 s of its core, the busiest 133, and one 
 Each run followed the last at once, so the later ones also met its backlog. A client gave up after 30 s.
 **Under a real cap this cluster serves about a tenth of its target.** I had calculated 35 cohort jobs a second, before the prices of time were raised. Every one of a job's 40 groups spins through the whole delay, so the delay's cost grows with the cluster.
 I took no profile of these runs. It is the largest gap that is left.
+
+## The release's run
+
+### The questions
+
+One group on one machine has since led to [convoys](convoys.md), [offers of long scans](scan-routing.md#few-jobs-each-of-them-long) and less memory in loads. Whether 40 groups gain as much needs the same 200 machines.
+
+1. Do 5 billion rows load in 200 parts, under the default limit on memory, with no machine lost?
+2. What rates and p99s do the two mixes now reach there, under a real cap and under a huge one?
+3. On 60 million visits, what are the p99 at 2,000 jobs/s and the slowest job in a zone's power cut, after the last fixes?
