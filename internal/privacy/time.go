@@ -13,8 +13,8 @@ const (
 	// A job spends one part in timeParts of the budget that it takes on its time.
 	timeParts = 100
 	// A price of one part in negligibleParts of a day's cap is not worth a longer jitter:
-	// half a million such jobs take 1% of the cap.
-	negligibleParts = 50_000_000
+	// 300,000 such jobs take 2% of the cap.
+	negligibleParts = 15_000_000
 	// At one part in smallParts, 5,000 jobs on narrow slices take 2% of the cap for their time.
 	smallParts = 250_000
 
@@ -23,7 +23,7 @@ const (
 	// BriefJitter wastes so little that a job may buy it under any cap.
 	BriefJitter = 64 * time.Microsecond
 	// A job may buy up to longJitter to make its price negligible, and up to longestJitter to make it small.
-	longJitter, longestJitter = 25 * time.Millisecond, 100 * time.Millisecond
+	longJitter, longestJitter = 12 * time.Millisecond, 100 * time.Millisecond
 	// mostJitter is the most that a job is given where the proof needs more than it would buy.
 	mostJitter = time.Second
 

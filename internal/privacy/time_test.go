@@ -57,7 +57,7 @@ func TestNarrowJobsThatFillEveryValueSpendLittleOnTime(t *testing.T) {
 	limit := mustCap(t, 10, 1e-7)
 	dayCap := limit.Rho / 24
 	for _, values := range []Rho{1, 12, 200, 74_000} {
-		jobs := 500_000 / values * values
+		jobs := 300_000 / values * values
 		price := Exposure{200 * time.Nanosecond, 24}.Price(limit, dayCap, 1/float64(values))
 		if spent := jobs * price.Part(dayCap*values/jobs); spent > dayCap/50 {
 			t.Errorf("%d jobs on %d values spend %v of %v on time", jobs, values, spent, dayCap)
