@@ -17,7 +17,7 @@ const (
 	planesPerNanosecond = 32
 	// strayShift is a write to a table in the core's cache, by a row that breaks the pattern of the other rows' slots.
 	// The processor has guessed which writes follow which, and must start again.
-	strayShift = 60 * time.Nanosecond
+	strayShift = 100 * time.Nanosecond
 	// loneShift is a read of memory that no other overlaps, with the reads of the page tables that find it.
 	// One row can make such a read, if the others fail the filter or share a few slots.
 	loneShift = 500 * time.Nanosecond
@@ -30,7 +30,7 @@ const (
 	// remnantSpanShift is for the two branches that end a span of a remnant's bins.
 	remnantSpanShift = 10 * time.Nanosecond
 	// remnantBinShift is for a record among those of another day, which strays both when it is counted and when it is sorted.
-	remnantBinShift = 2 * strayShift
+	remnantBinShift = 120 * time.Nanosecond
 )
 
 // periodShift is Shift for a scan of periods. With no keys or measures, it covers a Selection's filter.
