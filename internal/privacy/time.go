@@ -45,8 +45,8 @@ func (e Exposure) costAt(jitter time.Duration) Rho {
 	return roundUp(float64(max(1, e.Days)) * ratio * ratio / 2)
 }
 
-// jitterAt returns the jitter under which each day loses so much.
-func (e Exposure) jitterAt(loss float64) time.Duration {
+// JitterAt returns the jitter under which each day loses so much.
+func (e Exposure) JitterAt(loss float64) time.Duration {
 	shifts := math.Sqrt(float64(max(1, e.Days)) / (2 * loss))
 	return time.Duration(math.Ceil(shifts * float64(e.Shift)))
 }
@@ -56,7 +56,7 @@ func (e Exposure) UsualDelay(dayCap Rho) time.Duration {
 	if dayCap == 0 {
 		return 0
 	}
-	return MeanDelay(e.jitterAt(max(1, dayCap/smallParts).Float64()))
+	return MeanDelay(e.JitterAt(max(1, dayCap/smallParts).Float64()))
 }
 
 // JitterOfPart returns the jitter for a pass over part of a job's range. A patient can have so many days there, of those in the job's Exposure.
@@ -122,7 +122,7 @@ func (p TimePrice) added(forNoise Rho) Rho {
 
 // Jitter returns the jitter that a cost's Part pays for.
 func (p TimePrice) Jitter(cost Rho) time.Duration {
-	return max(p.shortest, p.exposure.jitterAt(p.usable(p.Part(cost))))
+	return max(p.shortest, p.exposure.JitterAt(p.usable(p.Part(cost))))
 }
 
 // TooLittle refuses an offer that would leave nothing for the noise.

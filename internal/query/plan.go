@@ -260,7 +260,7 @@ func prepareUnder(sampler uint32, statement *Statement, dataset *schema.Dataset,
 	if charge.Sampler == 1 { // such a job paid nothing for time, and gets the jitter of the cheapest
 		charge.Cost = 0
 	}
-	p.Noises, p.Scan.Jitter = charge.Noises, p.timePrice().Jitter(charge.Cost)
+	p.Noises, p.Scan.Jitter = charge.Noises, p.chargedJitter(charge)
 	return p.Plan, nil
 }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"time"
 
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
@@ -43,6 +44,15 @@ func (p *planner) timePrice030() privacy.TimePrice {
 	onBlocks.OnSegments = false
 	exposure.Shift = p.Scan.Shift(&onBlocks)
 	return exposure.BriefPrice()
+}
+
+// chargedJitter returns the jitter that a charge paid for. One of release 0.3.0 paid for the shift of day blocks, and that of segments can be larger.
+func (p *planner) chargedJitter(charge Charge) time.Duration {
+	jitter := p.timePrice().Jitter(charge.Cost)
+	if charge.Sampler > SamplerBeside030 || p.Program != nil {
+		return jitter
+	}
+	return max(jitter, p.source.exposure().JitterAt(p.timePrice030().Part(charge.Cost).Float64()))
 }
 
 // price sets the plan's cost, and the noise and the jitter that the cost pays for.

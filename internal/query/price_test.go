@@ -61,6 +61,16 @@ func TestWhoeverFinishesAJobGivesItTheJitterThatItPaidFor(t *testing.T) {
 	}
 }
 
+func TestAJobThatPaidForDayBlocksLosesNoMoreOnSegments(t *testing.T) {
+	visits, statement := synth.Schema(), must(Parse("SELECT COUNT(*) FROM visits"))
+	priced := must(PrepareBeside030(statement, schema.Of(visits), threeYears, privacy.Ask{Rho: "1e-6"}))
+	visits.OnSegments = true
+	scan := must(PrepareCharged(statement, schema.Of(visits), Charge{Sampler: priced.Sampler(), Days: priced.Days, Noises: priced.Noises, Cost: priced.Cost})).Scan
+	if r := float64(scan.Shift(visits)) / float64(scan.Jitter); r*r/2 > priced.TimeCost.Float64() {
+		t.Errorf("it paid %v for time, and loses %g", priced.TimeCost, r*r/2)
+	}
+}
+
 func TestARepeatedRequestTakesItsEarlierAnswerButNoWorseNewOne(t *testing.T) {
 	visits, statement := usualVisits(), must(Parse(patientCount))
 	takes := func(job, source *Plan) bool { return answers(source, job) }
