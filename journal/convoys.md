@@ -5,6 +5,29 @@
 Under a real cap a node spends most of its time in delays, and [200 machines](200-machines.md) served a tenth of their target. Delays are noise, and independent noises add up as squares,
 while the time that they take adds up plainly. So a node with a queue spins far longer than its jobs have paid for.
 
+These are mean milliseconds of one core for a job under (10, 10⁻⁷). Cohort jobs offer ρ = 10⁻⁶, and their scans are of 60 million rows on a busy machine. The *floor* is the least delay that the proof allows.
+"After" is a scan that runs alone, with all the changes of price on this page.
+
+| Shape | Scan | Shift, ns | Floor | Delay | After | Most of the shift was |
+|---|---|---|---|---|---|---|
+| `trend` | 0.6 | 34 | 2 | 52 | 27 | The day's 20 ns |
+| `rate` | 1.4 | 56 | 3 | 70 | 36 | |
+| `chapters` | 2.8 | 150 | 9 | 48 | 42 | Two stray rows |
+| `top-codes` | 4.4 | 1,024 | 62 | 132 | 112 | Two reads of a cold table |
+| `median` | 3.2 | 1,028 | 62 | 133 | 179 | Sixteen stray rows |
+| `patients`; `patients-by` | 3.6; 6.8 | 316; 456 | 87; 126 | 118; 143 | 48; 63 | The index: 262 ns |
+| `include-exclude`; `criteria` | 8; 11 | 1,273; 1,497 | 349; 414 | 377; 447 | 120; 128 | The index: two thirds |
+| `then`; `new-use` | 13; 10 | 1,370; 1,155 | 357; 300 | 390; 328 | 202; 155 | The index, and shelving rows |
+| `readmission` | 25 | 647 | 130 | 152 | 152 | Shelving |
+| `last-value` | 2.0 | 1,264 | 105 | 182 | 140 | Shelving and sorting 16 rows |
+| `bands-of-use`; `adherence` | 5.1; 2.8 | 636; 952 | 51; 76 | 100; 134 | 89; 129 | Fetching code and tables once |
+| The cohort mix | | 774 | 157 | 198 | 100 | |
+| The standard mix on its visits, at 2 × 10⁻⁷ | | 93 | 1.8 | 49 | 32 | 34 for two counts, and about 150 for two scatters |
+| The same with 24 days a year and one row a day, at 10⁻⁶ | About 1 | 57 | 0.3 | 7.3 | 7.7 | 27, and about 85 |
+| Varied queries there | | 338 | 1.5 | 26 | 19 | |
+
+So there were two problems. Cohort jobs stood at the floor, and half of their shift was [the index](index-by-code.md#weighing-the-index-against-its-delay). Plain jobs were far above it, because cheap jobs on narrow slices buy a long jitter.
+
 ## The design
 
 A *convoy* is up to 36 scans that run one after another on one core, and then share one delay. No result leaves before that delay has ended.
@@ -57,3 +80,46 @@ Points 1, 4, 5 and 6 held, and so did the last section.
 - **A hung disk** holds up a convoy for as long as it held up a core before. Failed checks count for the whole disk, so the later scans give up at once.
 - **Nothing is published on the way.** A total is built outside any convoy. Columns enter the cache, and buffers return to their pools, before the delay, as they do in a scan that runs alone.
 - **The rule for the index** is not monotone in the days, so a node must weigh the same range as the planner. Nothing changes a scan's days after it is priced, and both compile a program's passes with the same code.
+
+## How long a jitter is worth buying
+
+A job on a narrow slice bought up to 25 ms of jitter, to bring its price down to a 50-millionth of a day's cap. I priced the paid jobs of 13 runs of `ration sim --reuse` again under other limits.
+They cover six workloads, for 14 days at 30,000 jobs a day or 56 at 1,500, and two had 100 days a year. The last two columns are for the standard mix on the health dataset, at ρ = 2 × 10⁻⁷.
+
+| Jitter; price, as a part of the cap | Time's part of a cap in the worst run | Mean delay, ms | Time's part of those charges |
+|---|---|---|---|
+| 25 ms; a 50-millionth | 0.8% | 58 | 0.5% |
+| **12 ms; a 15-millionth** (kept) | 0.84% | 32 | 1.8% |
+| The same, and slices may spend twice as much | 1.5% | 31 | 1.8% |
+| 8 ms | 0.84% | 24 | 3.1% |
+| 4 ms | 1.2% | 15 | 7.4% |
+| 2 ms | 2.8% | 11 | 14% |
+
+The simulator alone would allow 4 ms, and I first chose that. But its jobs are far dearer than those that a cap can serve at 1,000 a second, and these would then lose 7% of their budget.
+Even the kept rule has a cost: 2% of a cap now pays for 300,000 narrow jobs of a year on one day, and not 500,000.
+
+## The prices on an idle machine
+
+`bench/rowtime -only 'lone|an index'` and `BenchmarkWorstPatient` ran three times on an idle Zen 3. These are medians, in nanoseconds for a patient-day.
+
+| The worst row known | It took | It paid |
+|---|---|---|
+| In a warm table of counts; of a median; of sums | **92 to 100; 88 to 93;** 53 to 60 | 82, and now 122 |
+| In a cold table; in a total | 221 to 299; 223 to 333 | 525; 597 |
+| Of patients in 1; 61; 120,000 groups | Up to 5; 134; 348 | 47; 187; 1,064 |
+| In an index | Up to 97. Means were noisier, and up to 221 ± 120. | 183 |
+| 52 cohort programs | At most 83% of the price | |
+
+So [a stray row](failing-rows.md#a-second-reading) is slower on Zen 3 than on Zen 5, where it had been measured. It now pays 100 ns and not 60.
+
+Checking the new limits against stored jobs showed one more fault. A job that release 0.3.0 had priced could be finished on segments, whose shift can be larger, with only 64 µs of jitter.
+An unfiltered count at ρ = 10⁻⁶ then lost 9 × 10⁻⁸ where it had paid 3. It now gets the jitter that its own price buys.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Letting a scan join a convoy that is under way | Whether it still could tells that the delay has not ended, and the rest of that delay is then no longer the noise that was priced. |
+| One delay for all cores | A patient may move only the slowest core, so each must still spin for that core's whole jitter. |
+| Pricing a cohort's work for each patient once, and not on every day | It is at most a quarter of a long query's shift, and nothing in the dearest shapes. |
+| Loops that no stray row can upset | That is the largest gain left: a scatter's shift would fall by up to four fifths, and the index would pay again. I did not try it. |

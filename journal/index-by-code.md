@@ -143,3 +143,7 @@ With 100 days a year the index is over half of a cohort query's shift. For five 
 - The delay is that of the index's part of the shift, for a patient's most days in that range, at the price of a 250,000th of a day's cap. Long cohort queries pay about that. Under a huge cap it is next to nothing.
 
 Both follow from the schema, the filter and the range of days, so point 2 above still holds. The planner and the scanning node call one function with those three, under the revision that the charge pins. So they cannot disagree, and the scan needs no flag.
+
+By itself this took the cohort mix under a real cap from 12 to 14 jobs a second to 19 to 21. [The other figures](convoys.md) are with the convoys'. With 100 days a year the index is now stored and never read, which wastes about a third of the disk.
+
+**Reading the old rule** showed one gap. The price counts bins of the scan's revision. A segment from before the code list passed a power of two has narrower ones, so a patient-day could reach two for the price of one. Such a segment is now scanned.
