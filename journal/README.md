@@ -93,6 +93,7 @@ before the work on 0.4.0.
 - [Applying loads inside a bucket](applying-loads.md)
 - [A first history of five billion rows](first-history.md)
 - [What a load costs on segments](speed-of-loads.md)
+- [A node's memory while a history is loaded](memory-in-loads.md)
 - [When a load may take stored rows away](replacing-rows.md)
 - [One row for each key of a source](one-row-for-a-key.md)
 - [Giving back days that no job has read](reclaiming-days.md)

@@ -50,3 +50,20 @@ The caller offers it to up to four holders in turn, and if all decline it sends 
 3. A scan counts as under way from before its first row until after its delay. So the count follows from when scans arrive and when they end. A job pays for the end of each core's work as if everybody saw it, since another request can tell when a core falls idle.
    The choice of a holder is thus computed from paid times. No measured speed and no progress within a scan enters it.
 4. Every holder returns the same exact result, so the answer doesn't depend on the choice.
+
+The argument held on a second reading, also for scans that share a delay.
+
+### What each rule gains
+
+I ran 200 real stores of one core in virtual time, in 40 groups of 5, with round trips of 2 to 5 ms. Each job came to a random node. A scan held its core for a modelled time, which was log-normal with a mean of 30 ms, times a
+factor for its node of 2/3 to 4/3. Each figure is one run of 30 s, and every scan counted as long.
+
+| p50; p99 in ms | As before | Second choices differ | And offers | Calls a job with offers, against 39 |
+|---|---|---|---|---|
+| 50 jobs/s | 42; 619 | 42; 631 | 37; 337 | 56 |
+| 100 | 103; 2,930 | 101; 2,880 | 56; 563 | 97 |
+| 50, with one holder of each group spared | 73; 1,833 | 51; 862 | 42; 350 | 64 |
+| 100, likewise | 2,692; 24,755 | 303; 6,171 | 82; 1,138 | 131 |
+
+The last two rows begin much as the machines did, which had 115; 1,389 and 834; 54,748. The model charges a call no processor time, so it flatters offers: at 220 µs each, 92 more calls would add 2% to a job.
+It says nothing of the standard mix, most of whose scans are short. Those gain only from the second choices.
