@@ -119,6 +119,23 @@ The answer is right for the data at its charge, so the rule was wrong. The same 
 Two rules are new. Every paid answer must now reflect all that was confirmed before the sending of any job that precedes it in its home's log, which also binds jobs that waited.
 And a job that keeps its charge through a restore must keep its bytes, even if it was answered in the outage.
 
+## What chance could break in the short round
+
+The short round draws a new seed on each run, so each rule and each planted fault was read for a way to fail by chance.
+
+| What | How often, by estimate | Now |
+|---|---|---|
+| The first of the last four queries was cancelled, as 1.5% of all jobs are. A planted change of its bytes then went unnoticed. | One round in 70 | Those queries are never cancelled. |
+| No sliced charge outlived the restore, or no analyst had been shut out, so a fault had nowhere to be planted. | Only on a very slow machine | Neither plant depends on the traffic. |
+| A scheduler's step or a purchase came between a quote and the job that asks for all of it. A quote reserves nothing. | Under one round in 1,000, and never seen | One such job in a round may be turned away. It is then quoted again, and must run. The first try has 2 s of patience, where it had 300. |
+| After a restore, a node had not finished comparing the answers, which is only a warning. The test went on, and a later status would have counted as a false alarm. | Never seen | The test waits until that warning has gone. |
+| A node that was cut off from all of an answer's keepers logged an error, which counted as a false alarm. | Once, in a long round with no vault | That line is allowed if it names two or more nodes as down. |
+| Noise of 2 in a count whose interval is a single number breaks `wrong_value`. | One round in 70,000, from the scales in the receipts of 77 rounds. That leaves out means and shared tables. | Unchanged, since allowing it would hide two lost rows. |
+| `intervals_too_narrow` | Its bound is over 13 standard deviations away. | Unchanged |
+
+Two races remain, and neither was seen. A request of an analyst who is shut out could wait in a stalled node until the rule is lifted, and then be charged.
+And an outage leaves the status once one write lands, so a job that was answered just before could still be unshipped when the next outage begins.
+
 ## A second reading of changed tests
 
 | Change | Verdict |
@@ -131,3 +148,4 @@ And a job that keeps its charge through a restore must keep its bytes, even if i
 | The known case of a rollback loads as a source (2ee4c5f7) | The earlier case is mended, and has a test in `catalog/regain_test.go`. |
 | That case excuses a loss that is regained (c783c138) | Weakened, since the report of a regaining was enough. The loss must now also have left the status. |
 | The restore tests wait for health before their first job (0c189e50) | Their checks are unchanged. They no longer meet an outage before a new day has a ceiling, in which a job [may wait](ceilings.md#what-is-given-up). Health shows only that no outage is under way, and not that a ceiling is logged, so the race is narrower and not closed. |
+| A job that waits again is dated from the outage's end (a55d16bf) | Wrong before, since a job that was sent before a change need not see it. The new rule is as strict elsewhere. |
