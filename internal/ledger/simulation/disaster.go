@@ -226,10 +226,13 @@ func (m *model) noteSeed(release *client.Release, at *site) {
 	}
 	d.released[nonce], d.nonces[j] = true, nonce
 	m.count("job: answered in a disaster")
+	m.logf("the seed of %v reaches a node (of a lost site: %v)", j, at.lost)
+	settings := cmp.Or(d.boundSettings[nonce], m.boundSettings)
 	if at.lost {
+		settings = min(settings, at.lastSettings)
 		m.count("job: answered by machines that were taken for lost")
 	}
-	m.addAnswer(j, release.Data.Version, cmp.Or(d.boundSettings[nonce], m.boundSettings))
+	m.addAnswer(j, release.Data.Version, settings)
 	for i, b := range m.blocksOf(j.claim) {
 		if b.answered.spend() > blockCap {
 			failf("%v takes the released answers of day %d to %d, past its cap", j, int(j.claim.First)+i, b.answered.spend())
