@@ -89,7 +89,7 @@ So a replica that opened at a checkpoint, with no later entry, led with an index
 In an outage it then let out seeds that neither the vault nor a ceiling covered, and a restore could sell that budget again.
 
 [The simulation of a lost site](simulation.md#a-lost-site) found this at its 771st seed. The leader's own tests had hidden it, because their restart applies an empty entry.
-The shipper stores the index with each checkpoint, so it now tells the machine when it opens. That only makes a new leader wait for what any other would.
+The shipper stores the index with each checkpoint, so it now tells the machine when it opens. That only makes a new leader wait for what any other would. A second reader found that this holds.
 
 ## Wrong guesses
 

@@ -90,6 +90,22 @@ home is not. It has a scripted test in the ledger.
 A planted bug once used 90 GB. A replica and its leader refused and resent an append for ever, and a network that repeats four messages
 in ten made that grow without bound. A run now fails at 50,000 pending events; 1,000 sound seeds all stayed under 5,000.
 
+## A lost site
+
+Restores were simulated only shard by shard, on the same machines. A run of its own now loses every machine, so that the older runs keep their seeds.
+New machines have the old ones' node IDs, so each machine belongs to a *site*, and messages stay within it until the two are mixed up at the end.
+
+The catalog's group is still a stand-in. But its one replica is the production machine under the production shipper, so the restored catalog is what the vault's files give.
+It always reaches the vault, so its gate in an outage is not tested here.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 771, 2674 | A second charge; answers past a day's cap | **A real fault:** [a leader that has applied nothing](shipping.md#a-leader-that-has-applied-nothing) |
+| 24, 78, 100 | A paid job never finished | The stand-in dropped rows by `OldestPin`, where a node with a vault asks for `ShippedPin`. Planted in production, that is caught at seed 131, which is too late to run in CI. |
+| 84 | Rows dropped while a job needed them | The model follows no log in a disaster, and had missed that the job was stored. In this run it asks for every answer again instead. |
+| 264 | An analyst past a confirmed limit | The model dated a charge by the release of its seed. |
+| 2537 | The same | The limit was confirmed after the restore, and the old site cannot hear of it. The manual says so. |
+
 ## What it cannot see
 
 Goroutines and locks, since one thing runs at a time; the race detector runs over the in-process cluster tests for those. Pebble, gRPC,
