@@ -141,6 +141,7 @@ before the work on 0.4.0.
 - [One view of which nodes are silent or slow](silent-and-slow.md)
 - [Judging a node by the work that it finishes](judging-nodes.md)
 - [What a job costs the node that takes it](job-cost.md)
+- [Last trims of a job's cost, and a price that was too low](last-trims.md)
 - [What HTTP costs a job, and how a client gets past a silent node](http.md)
 - [Many new connections at once](new-connections.md)
 - [Many jobs in one request](batches.md)
