@@ -17,8 +17,8 @@ const (
 	calendarTime = 25
 	// searchTime is one halving in a binary search.
 	searchTime = 4
-	// digitTime is one byte of a radix sort.
-	digitTime = 3
+	// digitTime is one byte of a radix sort. In each of its two loops, a row may wait for the counter that the last one changed.
+	digitTime = 6
 )
 
 // What a patient can add once, by being the only one whose rows get past the filters. Other patients have then left
