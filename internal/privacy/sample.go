@@ -67,32 +67,12 @@ func newStaircase(noise Noise) staircase {
 	return s
 }
 
-// A trial's draw is 0 unless accepted is 1.
-type trial struct {
-	draw     Int128
-	accepted uint64
-}
-
-// add makes several trials before it uses any, so that none waits to learn its cell from the one before.
-// It never makes more than there are cells left, so it reads no more of the source than it needs.
 func (s staircase) add(cells []Int128, source *Source, margin float64) {
-	var room [32]trial
-	for i := 0; i < len(cells); {
-		trials := room[:min(len(room), len(cells)-i)]
-		s.try(trials, source, margin)
-		for _, t := range trials {
-			cells[i] = cells[i].Add(t.draw)
-			i += int(t.accepted)
-		}
-	}
-}
-
-func (s *staircase) try(trials []trial, source *Source, margin float64) {
 	// Lemire's method: the top word of random·steps is uniform once products
 	// whose low word is below 2^64 mod steps are rejected.
 	biased := -s.steps % s.steps
 	shift, stride := s.shift&63, math.Ldexp(1, int(s.shift))
-	for i := 0; i < len(trials); {
+	for i := 0; i < len(cells); {
 		word := source.word()
 		negative, uniform := word>>stepBits&1, word>>(64-uniformBits)
 		step := uint64(bits.TrailingZeros64(word | 1<<stepBits))
@@ -119,8 +99,8 @@ func (s *staircase) try(trials []trial, source *Source, margin float64) {
 				accept = 1
 			}
 		}
-		trials[i] = trial{Int128{x.High & -int64(accept), x.Low & -accept}, accept}
-		i++
+		cells[i] = cells[i].Add(Int128{x.High & -int64(accept), x.Low & -accept})
+		i += int(accept)
 	}
 }
 
@@ -129,7 +109,7 @@ func (s *staircase) try(trials []trial, source *Source, margin float64) {
 // Thirteen roundings at most enter y·log₂e, which is below 128 unless the
 // result is below 2^−63. That moves the power t by less than 2^−42. The series
 // for 2^f, with |f| ≤ ½, is cut where it has 2^−47 left, and rounds by less.
-func (s *staircase) threshold(size float64, step uint64) float64 {
+func (s staircase) threshold(size float64, step uint64) float64 {
 	t := max(-64, float64(int64(step))-size*(s.linear+s.quadratic*size))
 	// Adding 1.5·2^52 rounds t to a whole number, left in the low bits.
 	const rounder = 0x1.8p52
