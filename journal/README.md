@@ -162,6 +162,7 @@ before the work on 0.4.0.
 - [A review of the limits, warnings and options](limits-review.md)
 - [The baseline, and measuring against it and the peers](baseline.md)
 - [Two hundred machines](200-machines.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [The simulator: how much is real, and whether it has teeth](simulation.md)
 - [Fault testing on real processes](fault-testing.md)
 - [A record of clients' requests, checked against the promises](record-check.md)

@@ -25,7 +25,7 @@ The step of a page in a section's length stays unpriced, [as it was](segment-for
 | Reading ahead | 0.14; 0.17 | 0.51; 0.43 | 281 | 0.72; 0.65 |
 | And the system's own reading ahead turned off (kept) | 0.14; 0.16 | 0.46; 0.44 | 180 | 0.84; 0.82 |
 
-The system probably took the fetched pages for a sequential read, and went on into the next column. [The run with a billion rows](../docs/performance.md#a-billion-rows) had the second design.
+The system probably took the fetched pages for a sequential read, and went on into the next column. [The run with a billion rows](earlier-figures.md) had the second design.
 It reached a third to two thirds of the disk's speed. In a profile of its cohort jobs, the collector took 26% of a node's time, since every section that doesn't stay in memory is a fresh allocation. Reusing those buffers is the next thing to try.
 
 **Loading** that billion slowed from 70 s for two parts to 130 s, because a checkpoint followed nearly every load and rewrote its table. A node's heap was 2.1 GB at 1.3 million patients, and 1.2 GB of it was their kept days.

@@ -1,0 +1,80 @@
+# Figures of earlier builds
+
+The manual has only figures that were taken for this release. These were not taken again, mostly because a run is long.
+Each heading names the commit that first recorded them, and they are of that build or one shortly before it.
+
+## A billion rows (`eb5b74ec`)
+
+    GOMAXPROCS=4 bench/billion
+
+The script loads ten years of 4 million patients in 20 parts, on two nodes of 4 GiB with one replica and no memory for columns. This is one run on a Zen 5 machine that other work overloaded.
+It predates the segments' index by code, which adds about half to these files.
+
+| Measure | Result |
+|---|---|
+| Making and loading the rows, two parts at a time | 17 minutes, and 4 µs of the nodes' cores for each row |
+| Peak memory of a loader; of a node | 0.3 GB; 3.7 GB. While it loads, a node needs about 1 KB for each of its patients. |
+| What each node holds, of two; of four | 5.8 GB; 3.0 GB |
+| 31 answers of the cohort mix, against exact values | None was wrong. |
+
+| Ten years from a cold disk, in three runs | Reads | Seconds | The disk alone would take |
+|---|---|---|---|
+| A filtered count of visits | 0.4 GB | 0.59; 0.32; 0.37 | 0.2 |
+| The mean of one lab test | 4.2 to 5.2 GB | 3.7; 5.3; 3.1 | 2.1 |
+| A cohort of two tables | 4.5 GB | 7.8; 8.0; 7.2 | 2.5 |
+
+The aim is the disk's speed: **missed**. [The journal](scans-at-scale.md) says why.
+
+## A long history (`9843dd02`)
+
+**11 million stored jobs** (`ROWS=6000000 EXACT=0 MIX=mix:300:10 FILL_RATE=9000 bench/history`, on 12 cores of a machine that other work kept busy).
+They take 9.6 GB of disk and 1.5 GB of memory on each node. At the end the cluster still stored all 9,000 jobs a second that were offered, and then answered 300 a second of the mix at a p99 of 7 ms.
+After all three nodes are killed, it is healthy 4 s after they start, and the p99 is 18 ms while they check their files. A cold disk has not been measured.
+
+## Nightly loads (`c5474554`)
+
+    ROWS=2000000 bench/aged
+
+Jobs on an old week cost the nodes 1,306 to 1,341 µs each after 1,100 nightly appends, and 1,294 to 1,397 µs on the same rows loaded at once.
+Those are four runs each at 4,000 jobs a second, on 8 cores of that machine with the data in memory. The aim was under 10% more.
+
+## The answer store (`4b1447a2` and `c5474554`)
+
+These figures are from a virtual machine at a load average of about 30, with all nodes in one process. Processor time is
+that of all nodes together, and includes hashing and compressing.
+
+| Nodes, replicas | Answers a second | Bytes | Processor time for each | Median wait |
+|---|---|---|---|---|
+| 3, 3 | 4,000 | 300; 5,000 | 84 µs; 205 µs | 164 ms; 159 ms |
+| 3, 3 | 30,000 | 300; 5,000 | 43 µs; 150 µs | 198 ms; 202 ms |
+| 40, 5 | 4,000 | 300; 5,000 | 160 µs; 359 µs | 151 ms; 148 ms |
+
+With 11 million answers on three nodes, a store opens in 0.12 s and has compared itself with its peers a second later.
+The three have 54 MB of heap, as they do with 400,000. An old answer is read in 0.1 ms from the page cache, and an empty
+disk is refilled in 135 s.
+
+    go test ./internal/store/answerstore -run '^$' -bench Put -cpu 8 -benchtime 30000x
+    go test ./internal/store/answerstore -run '^$' -bench History -benchtime 1x -answers 11000000 -timeout 20m
+
+## Forms of query (`62035e91`)
+
+These figures are of an earlier release, on day blocks. [Segments](../docs/storage.md#speed) count distinct patients far faster.
+They are from one core of the machine in [performance](../docs/performance.md), which has no AVX-512, over three years and 60 million
+visits; best of three. Other benchmarks ran on other cores. Planning also compiles the scan, which adds up to about 0.1 ms to the first column.
+
+    go test ./internal/query -run '^$' -bench . -cpu 1 -count 3
+
+| Query | Parse and plan | Noise and JSON | With the scan |
+|---|---|---|---|
+| Count, two conditions | 5 µs | 1 µs | 14 ms |
+| Count, five conditions with 160 listed values | 47 µs | 1 µs | 71 ms |
+| Count by diagnosis (520 rows) | 4 µs | 90 µs | 10 ms |
+| Mean cost by two categories | 11 µs | 22 µs | 43 ms |
+| Count and sum by diagnosis and region (6,240 rows) | 11 µs | 2.2 ms | 149 ms |
+| Count by CDC week | 143 µs | 35 µs | 5 ms |
+| Count by `CASE` age band | 16 µs | 2 µs | 13 ms |
+| Count by `FLOOR(cost / 1000)` | 678 µs | 11 µs | 72 ms |
+| Rounded ratio with `FILTER`, by facility | 11 µs | 323 µs | 83 ms |
+| Median cost | 5 µs | 17 µs | 93 ms |
+| Median cost by diagnosis | 6 µs | 3.8 ms | 155 ms |
+| Distinct patients by region | 4 µs | 29 µs | 1.4 s |
