@@ -81,6 +81,44 @@ Points 1, 4, 5 and 6 held, and so did the last section.
 - **Nothing is published on the way.** A total is built outside any convoy. Columns enter the cache, and buffers return to their pools, before the delay, as they do in a scan that runs alone.
 - **The rule for the index** is not monotone in the days, so a node must weigh the same range as the planner. Nothing changes a scan's days after it is priced, and both compile a program's passes with the same code.
 
+## What each change gains
+
+The cohort mix ran on 60 million rows under (10, 10⁻⁷), on one node with four cores of an idle Zen 3 machine. Seven builds ran side by side, three times. They had a limit of 8 ms of jitter, and the old price of a stray row.
+The client checked charges by the new prices, so that check failed for the four builds with older ones, and passed for the rest.
+
+| Build | 16 clients: jobs/s | p99, s | 64 clients: jobs/s | p99, s |
+|---|---|---|---|---|
+| None of the changes | 13; 14; 12 | 6.7 to 11.6 | 12; 11; 11 | 22 to 24 |
+| Only the shorter jitter | 12; 14; 13 | 6.7 to 11.4 | 12; 11; 12 | 21 to 23 |
+| Only weighing the index | 19; 21; 20 | 5.1 to 7.4 | 19; 18; 18 | 18 to 19 |
+| Only convoys | 18; 20; 18 | 2.4 to 3.0 | 28; 25; 26 | 5.8 to 7.3 |
+| All but convoys | 23; 26; 24 | 6.0 to 7.8 | 23; 21; 22 | 18 |
+| All | 33; 37; 33 | 1.1 to 1.2 | 48; 51; 48 | 2.1 to 2.2 |
+| All, under a huge cap | 197; 226; 211 | 0.5 to 0.7 | 183; 216; 202 | 4.9 to 6.7 |
+
+With the final prices (2c39cc59) it was 36, 35 and 35, at a p99 just under 1 s. The next table has three nodes on 16 cores and 160 clients, in turn with the commit before this work.
+Other changes of the same hour are in it too, and other benchmarks ran beside the newer build. The shorter delay for days in totals was not measured by itself.
+
+| Jobs/s under a real cap | 28aea9f5 | p50; p99, ms | 2c39cc59 | p50; p99, ms |
+|---|---|---|---|---|
+| The standard mix, just after the load | 1,149; 1,078; 1,020 | 20; 1,500 | 1,513; 1,654; 1,728 | 83; 230 |
+| Next | 1,216; 1,236; 1,220 | 19; 1,300 | 1,932; 2,064; 1,970 | 73; 210 |
+| Varied queries | 300; 307; 273 | 57; 3,100 | 818; 808; 875 | 113; 580 |
+
+**Convoys cost the median job.** On a full node a light user's scan used to pass the heavy users' queues. It now waits for a convoy, and for that convoy's longer delay.
+
+At 5 billion rows a node has 126 million and one core, and serves a fifth of the jobs. So the aims are 10 cohort jobs and 200 plain ones a second. One such node was tried just after a restart, where it also planned, charged and answered every job.
+
+| Offered a second | Answered a second, by run | p99, s |
+|---|---|---|
+| 10 cohort jobs | 10; 10; 5 | 3.0; 3.2; 15 |
+| 50 plain jobs | 49; 48; 43 | 1.2; 1.1; 3.0 |
+| 100 | 65; 58; 55 | 7.1; 8.9; 8.0 |
+
+**Both aims are still missed.** I had calculated over 100 plain jobs a second, and took no profile. Two guesses: each class gets an equal part of the core however few scans it has, and a cold node builds totals, each with a delay that it shares with nobody.
+
+Three nodes with one core each for scans then took 48 clients under a real cap, while the leader was killed or paused. None of 33,000 answers was wrong, and 95% of their intervals held the exact value.
+
 ## How long a jitter is worth buying
 
 A job on a narrow slice bought up to 25 ms of jitter, to bring its price down to a 50-millionth of a day's cap. I priced the paid jobs of 13 runs of `ration sim --reuse` again under other limits.
@@ -97,6 +135,7 @@ They cover six workloads, for 14 days at 30,000 jobs a day or 56 at 1,500, and t
 
 The simulator alone would allow 4 ms, and I first chose that. But its jobs are far dearer than those that a cap can serve at 1,000 a second, and these would then lose 7% of their budget.
 Even the kept rule has a cost: 2% of a cap now pays for 300,000 narrow jobs of a year on one day, and not 500,000.
+With the final prices the simulator gave 1.12% on `one-offs` and 0.94% on `feasibility`, over 42 days, and 0.80% on `exploring` over 14.
 
 ## The prices on an idle machine
 
