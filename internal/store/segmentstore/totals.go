@@ -29,7 +29,7 @@ const (
 	totalsParts = 8
 	wordBytes   = 8
 	// Building keeps its core, so it may have only one of builderParts of them, and no job does it with a longer delay than this.
-	builderParts, longestBuildDelay = 4, 250 * time.Millisecond
+	builderParts, longestBuildDelay = 2, 250 * time.Millisecond
 )
 
 // totalsCache keeps exact totals of stretches of days, so that a scan adds up a few cells of each in place of its rows.
