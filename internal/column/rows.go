@@ -163,11 +163,7 @@ func (r Rows) check(s *schema.Schema) error {
 		return err
 	}
 	for c, codes := range r.Codes {
-		var largest uint32
-		for _, code := range codes {
-			largest = max(largest, code)
-		}
-		if largest > s.Columns[c].Null() {
+		if Largest(codes) > s.Columns[c].Null() {
 			return fmt.Errorf("column %s holds a code outside its declared values", s.Columns[c].Name)
 		}
 	}
@@ -175,6 +171,18 @@ func (r Rows) check(s *schema.Schema) error {
 		return fmt.Errorf("a patient has more than the %d rows a day that the schema allows", s.Unit.RowsPerDay)
 	}
 	return nil
+}
+
+// Largest is slices.Max, but returns 0 for no numbers. It keeps four maxima, so that no step waits for the one before.
+func Largest(numbers []uint32) uint32 {
+	var a, b, c, d uint32
+	for ; len(numbers) >= 4; numbers = numbers[4:] {
+		a, b, c, d = max(a, numbers[0]), max(b, numbers[1]), max(c, numbers[2]), max(d, numbers[3])
+	}
+	for _, number := range numbers {
+		a = max(a, number)
+	}
+	return max(a, b, c, d)
 }
 
 // mostRows returns how often the most frequent patient occurs.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"ration/internal/column"
 	"ration/internal/schema"
@@ -45,7 +44,7 @@ func CheckUploaded(table *schema.Schema, uploaded column.Rows) (rows column.Rows
 	}
 	rows = column.Rows{Patients: uploaded.Patients, Codes: uploaded.Codes[:len(table.Columns)]}
 	for c, codes := range rows.Codes {
-		if len(codes) > 0 && slices.Max(codes) > table.Columns[c].Null() {
+		if len(codes) > 0 && column.Largest(codes) > table.Columns[c].Null() {
 			return rows, nil, fmt.Errorf("%s has a code outside its declared values", table.Columns[c].Name)
 		}
 	}

@@ -127,7 +127,7 @@ func (b *builder) widen(p piece) error {
 			b.widths[label] = max(b.widths[label], planes.Used(p.from.rowsOf(p.days)))
 		}
 		if p.rows != nil && len(p.rows.patients) > 0 {
-			b.widths[label] = max(b.widths[label], bits.Len32(slices.Max(p.rows.labels[label])))
+			b.widths[label] = max(b.widths[label], bits.Len32(column.Largest(p.rows.labels[label])))
 		}
 	}
 	return nil

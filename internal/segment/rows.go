@@ -87,7 +87,7 @@ func (r Rows) stored(table *schema.Schema, patients uint32) (*storedRows, error)
 	if misfits(r.Sources) || slices.ContainsFunc(r.Values, misfits) || len(r.Keys) != 0 && len(r.Keys) != count {
 		return nil, errors.New("the lists of a day's rows differ in length")
 	}
-	if count > 0 && slices.Max(r.Patients) >= patients {
+	if count > 0 && column.Largest(r.Patients) >= patients {
 		return nil, errors.New("a patient's number is past the bucket's limit")
 	}
 	// It shares the lists that need no change.
@@ -108,7 +108,7 @@ func (r Rows) stored(table *schema.Schema, patients uint32) (*storedRows, error)
 	for c, shape := range column.ShapeOf(table) {
 		numbers := zeros
 		if c < len(r.Values) && len(r.Values[c]) > 0 {
-			if numbers = r.Values[c]; slices.Max(numbers) > shape.Size {
+			if numbers = r.Values[c]; column.Largest(numbers) > shape.Size {
 				return nil, fmt.Errorf("column %s holds a code outside its declared values", table.Columns[c].Name)
 			}
 		}
