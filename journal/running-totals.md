@@ -49,6 +49,7 @@ The same 2 million visits were loaded at once, and by 1,100 nightly appends. Ove
 
 - **I let the builder take turns like any scan,** though the first design had already found that it starves. In a burst of dashboards on fresh nodes, jobs of up to 90 days had a p99 of 8.5 s. Building now keeps its core, on at most a quarter of the cores.
   Timed in turn, that took the p99 from 2.7, 8.9 and 2.4 s to 1.6, 5.0 and 2.2 s, so the aim of 1 s is still missed there. Narrow jobs probably wait for places in the window that wide ones hold.
+  Half of the cores may now build. In three pairs of runs on a quiet machine, that took the p99 from 8.8, 5.7 and 6.8 s to 6.7, 5.0 and 4.4 s. I don't know why both sets are worse than the earlier one.
 - **Small data buys totals that it has no use for.** Estimates may not follow the rows, and the first size class reaches 128 million. So those 2 million visits got 270 MB of totals on a node, which is several times the rows' own size.
 
 ## Not built

@@ -26,7 +26,20 @@ The step of a page in a section's length stays unpriced, [as it was](segment-for
 | And the system's own reading ahead turned off (kept) | 0.14; 0.16 | 0.46; 0.44 | 180 | 0.84; 0.82 |
 
 The system probably took the fetched pages for a sequential read, and went on into the next column. [The run with a billion rows](earlier-figures.md) had the second design.
-It reached a third to two thirds of the disk's speed. In a profile of its cohort jobs, the collector took 26% of a node's time, since every section that doesn't stay in memory is a fresh allocation. Reusing those buffers is the next thing to try.
+It reached a third to two thirds of the disk's speed. In a profile of its cohort jobs, the collector took 26% of a node's time, since every section that doesn't stay in memory is a fresh allocation.
+
+**Three more tries.** One node with two threads and no memory for columns scanned 51 million rows from a cold disk, at a load of about 100. Each figure is the median of three, in ms, and there were two rounds.
+
+| | A filtered count | The mean of a test | A cohort |
+|---|---|---|---|
+| As it is | 234; 168 | 827; 1,369 | 1,350; 1,316 |
+| Buffers are used again | 167; 162 | 1,186; 980 | 1,002; 1,130 |
+| Reading 24 segments further ahead | 193; 181 | 891; 1,440 | 1,183; 1,512 |
+| The scan reads by itself, with no guard against a hung disk | 206; 233 | 1,237; 985 | 1,141; 1,179 |
+| All three | 135; 134 | 782; 1,028 | 1,334; 1,265 |
+
+None was kept. Reusing buffers gains a fifth at best, and a buffer that was released too early would give a wrong answer. Half of the time is in system calls, since each section of 30 KB and up is opened twice and copied from the system's cache.
+The cohort also read 532 MB, because an index has one checksum and so is read whole. Reading only its bins would need another format, and a price for their lengths.
 
 **Loading** that billion slowed from 70 s for two parts to 130 s, because a checkpoint followed nearly every load and rewrote its table. A node's heap was 2.1 GB at 1.3 million patients, and 1.2 GB of it was their kept days.
 

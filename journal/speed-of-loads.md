@@ -81,6 +81,18 @@ That build read the file in 1.2 s, waited 3.5 s for the disk, and applied the lo
 On the busy machine, 11 million visits took 45, 42 and 42 s of processor time in all before this pass, 34, 34 and 32 s after it, and 23, 20 and 20 s in release 0.3.0.
 Those loads lasted 11.6, 8.1 and 8.6 s before, 8.9, 8.0 and 9.2 s after, and 10.8, 5.9 and 7.8 s in 0.3.0. So **a large load is still slower than there.**
 
+### A third look
+
+One keeper took 48 s of processor time for the 60 million visits, at a load of about 150, and allocated 23 GB. Admitting took a quarter, storing a quarter, and reading and cutting uploads a seventh each. No function of Ration's own had over 5%.
+
+| Two runs each, in turn, at a load of 100 | The node's user time, s | Its system time |
+|---|---|---|
+| As it was | 34.6; 35.6 | 14.1; 14.7 |
+| Four running maxima in the checks of codes (kept) | 32.3; 34.3 | 13.2; 11.8 |
+| `GOGC=400`, to collect less often | 35.4; 33.6 | 19.4; 20.0 |
+
+So the gap stays. On one machine it is the second and third keeper's work, and only [applying a load on fewer keepers](#set-aside) would remove much of that.
+
 ### Parts of a history
 
 A part names a few thousand of a bucket's patients in each of 130 runs, so nearly every look-up missed the cache. `go test ./internal/bucket -run - -bench InParts -benchtime 1x -cpu 1 -runs 40` admitted its 120 parts in 9.7 s of processor time.
