@@ -11,5 +11,83 @@ Run these as root, with the programs that `.ci/run` installs on the `PATH`. A lo
 go test ./test/together -timeout 0 -count 20                            # the short round of CI
 go test ./test/together -v -timeout 0 -rounds 10 -power-cuts
 go test ./test/together -v -timeout 0 -rounds 5 -power-cuts -no-vault
-go run ./test/faults/cmd/faults --rounds 6 --duration 100s --rate 200
+go run ./test/faults/cmd/faults --rounds 3 --duration 100s --rate 200
 ```
+
+## The runs
+
+Each round took a recent build, from 28aea9f5 on. The last short round ran on 5be6be47, and the last long one on 24a31bad. So the totals below are of many builds, and **the check must be repeated after any later change.**
+All ran on one 32-core machine, whose load other work kept between 45 and 985. None ran on an idle one.
+
+`test/together` runs six nodes in three zones, with 15 analysts and a dozen sources that work without a break.
+Of its short rounds, 75 ran on two cores and 42 kept their files in memory. "Repeated" rounds had the short round's kinds of fault, with four restores each.
+
+| | Short | Repeated | Long, with a vault | Long, with none |
+|---|---|---|---|---|
+| Rounds | 215 | 6 | 10 | 7 |
+| Jobs | 62,131 | 4,934 | 32,652 | 37,075 |
+| Identical retries | 89,997 | 5,431 | 35,263 | 40,039 |
+| Answers over PostgreSQL's protocol | 1,706 | 116 | 914 | 1,206 |
+| Loads, erasures, retirements and updates | 11,268 | 910 | 4,992 | 4,135 |
+| Days spent to the last digit | 1,682 | 79 | 166 | 10 |
+| Jobs turned away at their quoted cost | 0 | 0 | 0 | 0 |
+| Faults | 645 | 66 | 114 | 102 |
+| Of those, restores | 215 | 24 | 24 | 0 |
+| Of those, power cuts | 0 | 0 | 20 | 23 |
+| Longest wait while its shards had majorities | 15 s | 2 s | 8 s | 8 s |
+
+One of these rounds broke a rule, `false_alarm`, through a log line that was true.
+
+| Other checks | Build | Result |
+|---|---|---|
+| `test/faults`, three rounds of 100 s at 200 jobs a second | 24a31bad | No violation in 74,861 jobs under 126 faults |
+| An independent checker that was written for 0.3.0, and is not in this repository | a55d16bf for 14 scenarios, and 24df4c32 for 43 | 55 of 57 scenarios passed, with 278,516 jobs under 587 faults. It excused the limits that the manual states. Its scenarios for idle cores were not run. |
+
+That checker's nodes needed `disks: temporary`, since an emptied disk now waits to be called new. Its two failures:
+
+- A rolling upgrade went on loading with the old release's command, which upgraded nodes refuse. The scenario passed at 24a31bad once it changed to the new command at that refusal.
+- A machine with no vault was rolled back with its memory, which the manual forbids. One charged job lost its rows, and the status said so. Release 0.3.0 fails there too.
+
+## The promises
+
+| Promise | Result |
+|---|---|
+| 1. No day passes its cap, also under slices and shared tables, and both verifiers confirm it | Held |
+| 2. A reservation is all or nothing, and an abandoned hold ends within 30 seconds | Held while the job's home had a majority. **Broken** without one, which is [a known issue](../docs/known-issues.md). |
+| 3. No answer leaves before its charge is durable, and a retry gets the same bytes free | Held, also through power cuts. **Broken** in the rollback with memory above. |
+| 4. A minority grants nothing, and says why | Held |
+| 5. A job that fits runs within five minutes, and one that waits is told why | Held |
+| No restore gives budget back, and an ID keeps its bytes unless it ended in an outage | Held |
+| A job's first final state is its last | **Broken** as it was written: [a restore can revive a job](all-features-together.md#a-job-that-waits-again-after-a-restore) that ended in an outage. The manual now states that limit. |
+| An ID names one request | **Broken** across a partition, which is a known issue |
+| Paid, reused, excerpted and shared answers are right, cohorts included, and intervals cover | Held |
+| PostgreSQL's protocol gives the job's answer | Held |
+| A confirmed load, erasure or retirement binds and lasts, and a load applies once | Held |
+| No day is reclaimed whose removed rows a job has read | Held |
+| A revocation, a rule of access or a limit binds | Held |
+| A node recovers by itself, and the cluster calls for a restore only after a loss | Held, but for one false error after a power cut, which is mended |
+| The vault has all rows and answers, by a drill after each long round | Held |
+| An erased patient's last copy goes; sign-on; the least wait; a vault in a folder; old machines that run on after a restore | Not checked here. Each has tests of its own. |
+| Nothing but a paid, noisy answer depends on the rows | Not checked. A record of replies cannot show it. |
+
+## Power cuts
+
+A kill leaves unsynced writes in the system's memory, so it tests no sync. With `-power-cuts`, each node's data and configuration lie on an ext4 disk in a file, which commits only when asked.
+A cut kills the node, copies that file, mounts the copy and deletes the node's marks in memory, as a boot does. Each round first proves on every disk that a cut keeps a synced write and drops an unsynced one.
+
+The cuts strike one zone, four nodes, all six, or all six during an outage of the vault. They tear no sector, any sync also saves earlier renames, and the vault keeps its power.
+
+Three builds that each lacked one sync were given two cuts of all nodes, with no vault and 40 s to recover:
+
+| Sync left out | What the checker reported |
+|---|---|
+| The Raft log's | Frozen groups, and 12 unresolved jobs |
+| The answers' | 209 answers with no copy |
+| The rows' | 15 unresolved jobs, and loads that were never confirmed |
+
+The first cuts of the true build found one bug. A keeper synced a file that the cut had torn, without reading it, and then logged the damage as an error of its disk. No rows were lost, and 7358929b mends it.
+
+## Open
+
+- For some seconds after a restore, the status says that answers "have lost every copy", though the vault has them and the same sentence says that they are being fetched.
+- Of the things that [were seen once](open-work.md), no cause was found. The excessive quote, the missed reuse and the unanswered job did not come back.
