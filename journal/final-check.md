@@ -16,25 +16,25 @@ go run ./test/faults/cmd/faults --rounds 3 --duration 100s --rate 200
 
 ## The runs
 
-Each round took a recent build, from 28aea9f5 on. The last short round ran on 5be6be47, and the last long one on 24a31bad. So the totals below are of many builds, and **the check must be repeated after any later change.**
+Each round took a recent build, from 28aea9f5 on. The last short round ran on f136b0f2, and the last long one on f136b0f2. So the totals below are of many builds, and **the check must be repeated after any later change.**
 All ran on one 32-core machine, whose load other work kept between 45 and 985. None ran on an idle one.
 
 `test/together` runs six nodes in three zones, with 15 analysts and a dozen sources that work without a break.
-Of its short rounds, 75 ran on two cores and 42 kept their files in memory. "Repeated" rounds had the short round's kinds of fault, with four restores each.
+Of its short rounds, 84 ran on two cores and 57 kept their files in memory. "Repeated" rounds had the short round's kinds of fault, with four restores each.
 
 | | Short | Repeated | Long, with a vault | Long, with none |
 |---|---|---|---|---|
-| Rounds | 215 | 6 | 10 | 7 |
-| Jobs | 62,131 | 4,934 | 32,652 | 37,075 |
-| Identical retries | 89,997 | 5,431 | 35,263 | 40,039 |
-| Answers over PostgreSQL's protocol | 1,706 | 116 | 914 | 1,206 |
-| Loads, erasures, retirements and updates | 11,268 | 910 | 4,992 | 4,135 |
-| Days spent to the last digit | 1,682 | 79 | 166 | 10 |
+| Rounds | 251 | 6 | 12 | 10 |
+| Jobs | 75,798 | 4,934 | 40,818 | 57,668 |
+| Identical retries | 108,918 | 5,431 | 44,059 | 63,831 |
+| Answers over PostgreSQL's protocol | 2,095 | 116 | 1,163 | 1,861 |
+| Loads, erasures, retirements and updates | 13,372 | 910 | 6,086 | 6,125 |
+| Days spent to the last digit | 1,959 | 79 | 207 | 12 |
 | Jobs turned away at their quoted cost | 0 | 0 | 0 | 0 |
-| Faults | 645 | 66 | 114 | 102 |
-| Of those, restores | 215 | 24 | 24 | 0 |
-| Of those, power cuts | 0 | 0 | 20 | 23 |
-| Longest wait while its shards had majorities | 15 s | 2 s | 8 s | 8 s |
+| Faults | 753 | 66 | 141 | 146 |
+| Of those, restores | 251 | 24 | 28 | 0 |
+| Of those, power cuts | 0 | 0 | 28 | 28 |
+| Longest wait while its shards had majorities | 15 s | 2 s | 8 s | 15 s |
 
 One of these rounds broke a rule, `false_alarm`, through a log line that was true.
 
