@@ -119,6 +119,14 @@ At 5 billion rows a node has 126 million and one core, and serves a fifth of the
 
 Three nodes with one core each for scans then took 48 clients under a real cap, while the leader was killed or paused. None of 33,000 answers was wrong, and 95% of their intervals held the exact value.
 
+## A third reading
+
+**Point 2 had a gap.** A scan begins with steps that cannot pause: it makes its result, compiles its program and builds its tables. Alone, it does that before any row. In a convoy it did so just after the rows of the scan before it.
+A request that waits for the core feels such a step, and an analyst can make one last milliseconds. So it could show when those rows ended, with no delay added.
+
+- Every scan of a convoy now makes its result, compiles and builds its lookup tables before any of them reads a row. That work follows from the queries and the segments' layouts, and each scan has reserved its memory already.
+- A scan's working table is still cleared just before its own rows, since the price takes a small one to be in the cache. So a scan of over 2¹⁸ cells, for which that is a long step, joins no convoy.
+
 ## How long a jitter is worth buying
 
 A job on a narrow slice bought up to 25 ms of jitter, to bring its price down to a 50-millionth of a day's cap. I priced the paid jobs of 13 runs of `ration sim --reuse` again under other limits.
