@@ -67,10 +67,8 @@ func (c *Checked) Add(partial *column.Partial, bucket Bucket, proceed func() boo
 func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds int, proceed func() bool) error {
 	w := newWorker(c.roomBits(), proceed)
 	defer w.retire()
-	for _, prepare := range c.preparations {
-		if prepare(); !w.pause() {
-			return column.ErrStopped
-		}
+	if !c.Prepare(w.pause) {
+		return column.ErrStopped
 	}
 	w.Checked, w.narrowed = c, rounds > 1
 	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), uint8(truth(rounds == 1)))
@@ -93,6 +91,16 @@ func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds
 		return column.ErrStopped
 	}
 	return nil
+}
+
+// Prepare builds the program's tables, unless proceed stops it. They are built once, and from no row.
+func (c *Checked) Prepare(proceed func() bool) bool {
+	for _, prepare := range c.preparations {
+		if prepare(); !proceed() {
+			return false
+		}
+	}
+	return true
 }
 
 func wholeShelves(patients int) int {

@@ -72,6 +72,9 @@ func (s *Scanner) suit(own compiled, p *Period) (compiled, error) {
 	return s.last, nil
 }
 
+// Prepare compiles the scan for a period ahead of a pass, which reports any error. It reads no row.
+func (s *Scanner) Prepare(period *Period) { _, _ = s.suit(compiled{}, period) }
+
 // Pass adds periods of one bucket to a partial result. It is not safe for concurrent use.
 // After any error, the partial result is useless.
 type Pass struct {

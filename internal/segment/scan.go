@@ -13,6 +13,9 @@ type Scanner struct{ *column.Scanner }
 // for a segment that another revision of the table laid out differently.
 func NewScanner(checked *column.Checked) *Scanner { return &Scanner{column.NewScanner(checked)} }
 
+// Prepare compiles the scan for a segment: see [column.Scanner.Prepare].
+func (s *Scanner) Prepare(first *Segment) { s.Scanner.Prepare(&first.period) }
+
 // Pass adds segments of one bucket to a partial result: see [column.Scanner.Start].
 type Pass struct{ *column.Pass }
 

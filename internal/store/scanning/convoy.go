@@ -23,27 +23,32 @@ type Convoys = admission.Convoys[passenger]
 // passenger is a Spread in a convoy.
 type passenger struct {
 	work, jitter time.Duration
-	do           func(proceed func() bool)
+	prepare, do  func(proceed func() bool)
 }
 
 // NewConvoys returns a node's convoys.
 func NewConvoys(cores *admission.Cores, progress *Progress) *Convoys {
-	return admission.NewConvoys(cores, privacy.MostSharingScans, func(turn *admission.Turn, passengers []passenger) {
-		var work time.Duration
-		var jitters []time.Duration
-		for _, p := range passengers {
-			work, jitters = work+p.work, append(jitters, p.jitter)
-		}
-		expected := work + privacy.MeanDelay(jitters...)
-		if turn.Yield(expected) != nil {
-			return
-		}
-		pace := startPace(progress, expected, turn.Yield)
-		for _, p := range passengers {
-			p.do(pace.proceed)
-		}
-		pace.finish(privacy.Delay(jitters...))
-	})
+	return admission.NewConvoys(cores, privacy.MostSharingScans, func(turn *admission.Turn, passengers []passenger) { drive(progress, turn, passengers) })
+}
+
+func drive(progress *Progress, turn *admission.Turn, passengers []passenger) {
+	var work time.Duration
+	var jitters []time.Duration
+	for _, p := range passengers {
+		work, jitters = work+p.work, append(jitters, p.jitter)
+	}
+	expected := work + privacy.MeanDelay(jitters...)
+	if turn.Yield(expected) != nil {
+		return
+	}
+	pace := startPace(progress, expected, turn.Yield)
+	for _, p := range passengers {
+		p.prepare(pace.proceed)
+	}
+	for _, p := range passengers {
+		p.do(pace.proceed)
+	}
+	pace.finish(privacy.Delay(jitters...))
 }
 
 func (s *Spread[Total]) suitsConvoy(work, delay time.Duration) bool {
@@ -55,12 +60,8 @@ func (s *Spread[Total]) suitsConvoy(work, delay time.Duration) bool {
 func (s *Spread[Total]) ride(ctx context.Context, work, delay time.Duration) (_ []Total, err error) {
 	var total Total
 	var bug any
-	do := func(proceed func() bool) {
-		defer func() { bug = recover() }() // for the scan's own goroutine
-		total = s.takePieces(proceed)
-	}
 	class := (bits.Len64(uint64(s.Jitter/privacy.BriefJitter)) - 1) / classBits
-	s.Worked, err = s.Convoys.Ride(ctx, class, work+delay, passenger{work, s.Jitter, do})
+	s.Worked, err = s.Convoys.Ride(ctx, class, work+delay, s.passenger(work, &total, &bug))
 	if bug != nil {
 		panic(bug)
 	}
@@ -68,4 +69,21 @@ func (s *Spread[Total]) ride(ctx context.Context, work, delay time.Duration) (_ 
 		return nil, err
 	}
 	return []Total{total}, nil
+}
+
+// passenger returns the scan as a convoy runs it. That sets total, or else bug to the value of a panic.
+func (s *Spread[Total]) passenger(work time.Duration, total *Total, bug *any) passenger {
+	prepare := func(proceed func() bool) {
+		defer func() { *bug = recover() }() // for the scan's own goroutine
+		if *total = s.NewTotal(); proceed() && s.Prepare != nil {
+			s.Prepare(proceed)
+		}
+	}
+	do := func(proceed func() bool) {
+		if *bug == nil {
+			defer func() { *bug = recover() }()
+			s.takePieces(*total, proceed)
+		}
+	}
+	return passenger{work, s.Jitter, prepare, do}
 }

@@ -3,6 +3,7 @@ package scanning
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -45,6 +46,26 @@ func TestScansInConvoysGetTheirWholeTotalsBesideOthersThatAreCancelledOrPanic(t 
 	}
 	if scans.Wait(); cores.Usage().Used != 0 {
 		t.Errorf("the cores are left with %+v", cores.Usage())
+	}
+}
+
+func TestEveryScanOfAConvoyIsReadyBeforeAnyReadsARow(t *testing.T) {
+	cores, progress := admission.NewCores(1), new(Progress)
+	var steps []string
+	var passengers []passenger
+	for range 2 {
+		note := func(step string) int { steps = append(steps, step); return 0 }
+		work := Spread[int]{
+			Pieces: 1, NewTotal: func() int { return note("total") }, Prepare: func(func() bool) { note("prepare") },
+			Do: func(int, int, func() bool) { note("rows") }, Rest: func(int) {},
+		}
+		passengers = append(passengers, work.passenger(0, new(int), new(any)))
+	}
+	turn := cores.Turn(t.Context())
+	defer turn.End()
+	drive(progress, turn, passengers)
+	if !slices.Equal(steps, []string{"total", "prepare", "total", "prepare", "rows", "rows"}) {
+		t.Errorf("the steps were %v", steps)
 	}
 }
 

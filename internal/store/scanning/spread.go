@@ -33,6 +33,9 @@ type Spread[Total any] struct {
 	KeepsCore bool
 	NewTotal  func() Total // is called for each core
 	Rest      func(Total)  // is called when a core stops adding to its total
+	// Prepare, if set, is called in a convoy before any of its scans reads a row. It does the long
+	// steps that the first Do would begin with, since those would show when the scan before had ended.
+	Prepare func(proceed func() bool)
 	// Do does one piece. A long one should call proceed now and then, and may stop if that fails.
 	Do func(total Total, piece int, proceed func() bool)
 
@@ -83,13 +86,13 @@ func (s *Spread[Total]) runCore(ctx context.Context, turn *admission.Turn, expec
 		pause = func(time.Duration) error { return ctx.Err() }
 	}
 	pace := startPace(s.Progress, expected, pause)
-	total = s.takePieces(pace.proceed)
+	total = s.NewTotal()
+	s.takePieces(total, pace.proceed)
 	return total, pace.finish(privacy.Delay(s.Jitter))
 }
 
-// takePieces adds pieces to a new total until none is left.
-func (s *Spread[Total]) takePieces(proceed func() bool) Total {
-	total := s.NewTotal()
+// takePieces adds pieces to a total until none is left.
+func (s *Spread[Total]) takePieces(total Total, proceed func() bool) {
 	for proceed() {
 		piece := int(s.next.Add(1)) - 1
 		if piece >= s.Pieces {
@@ -98,5 +101,4 @@ func (s *Spread[Total]) takePieces(proceed func() bool) Total {
 		s.Do(total, piece, proceed)
 	}
 	s.Rest(total)
-	return total
 }

@@ -23,6 +23,8 @@ const (
 	helpersBytes = 16 << 20
 	// partialCopies is how many results a scan is expected to have at once beside those: its total, and other nodes'.
 	partialCopies = 3
+	// A scan cannot pause while it clears its table. With more cells, that would show where it starts in a convoy.
+	mostConvoyCells = 1 << 18
 )
 
 // ScanBytes estimates the memory of a scan's results. The store itself reserves what a scan needs for each patient or row.
@@ -242,9 +244,12 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 	}
 	s, shared := l.store, l.store.config.Admission
 	work := scanning.Spread[*worker]{
-		Cores: shared.Cores, Progress: &s.progress, Convoys: s.convoys, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
+		Cores: shared.Cores, Progress: &s.progress, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
 		Jitter: l.rowsJitter(l.question), MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
 		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Do: l.do, Rest: (*worker).finish,
+	}
+	if l.cost.Cells <= mostConvoyCells {
+		work.Convoys, work.Prepare = s.convoys, l.prepare
 	}
 	if l.followsPatients() {
 		each := l.fitMemory(shared.MostScanBytes())
@@ -276,6 +281,14 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 		return nil, 0, err
 	}
 	return workers[0].partial, work.Worked, nil
+}
+
+func (l *localScan) prepare(proceed func() bool) {
+	if l.program != nil {
+		l.cohort.Prepare(proceed)
+	} else if len(l.pieces) > 0 && l.pieces[0].tables != nil {
+		l.scanner.Prepare(l.pieces[0].tables[l.table][0])
+	}
 }
 
 func (l *localScan) do(w *worker, index int, proceed func() bool) {
