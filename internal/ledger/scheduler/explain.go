@@ -50,7 +50,7 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 	}
 	if verdict.Steps == 0 {
 		return CodeBudgetHeld, fmt.Sprintf("Jobs under way hold the budget of %s: this job asks for rho %s a day, and %s has %s free. It runs within seconds if they fail.",
-			days, claim.Cost, tightest, free), time.Second
+			days, claim.Cost, tightest, free), 0
 	}
 	start, wait := describeStart(verdict, patience, settings)
 	if verdict.Ahead > 1 { // one may be the job itself

@@ -7,7 +7,28 @@ import (
 
 	"ration/internal/budget"
 	"ration/internal/day"
+	"ration/internal/ledger/client"
 )
+
+func TestAListNamesNoLeastWait(t *testing.T) {
+	f, request := newFixture(t, 2, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 100}), count()
+	request.Rho = "999"
+	outcome, err := f.submit(0, "large", request)
+	f.must(err)
+	page, err := f.nodes[1].List(t.Context(), f.user, &day.Range{First: request.From, Last: request.To}, "", 1)
+	f.must(err)
+	if told, listed := outcome.Reason, page.Jobs[0].Reason; told.WaitSeconds == 0 || listed.WaitSeconds != 0 || listed.Code != told.Code {
+		t.Errorf("the job was told %+v, and is listed with %+v", told, listed)
+	}
+}
+
+func TestAJobThatMayRunAtOnceHasNoLeastWait(t *testing.T) {
+	for _, verdict := range []*budget.Verdict{nil, {Obstacle: budget.Obstacle_OBSTACLE_SHORT}} {
+		if reason := explain(client.Obstacle{Verdict: verdict}, budget.Claim{}, 0, nil); reason.WaitSeconds != 0 {
+			t.Errorf("got %+v", reason)
+		}
+	}
+}
 
 func TestTheJobsThatWaitForSomeDaysAreListedAlone(t *testing.T) {
 	f, days := newFixture(t, 2, &budget.Settings{}), day.Range{First: 20, Last: 40}

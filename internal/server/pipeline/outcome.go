@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/budget"
@@ -134,6 +136,11 @@ func (s *Service) summary(stored *client.Job) apitypes.JobSummary {
 	if dataset := s.Catalog.View().DatasetByID(stored.Dataset); dataset != nil {
 		settings = dataset.Settings
 	}
+	if verdict := proto.CloneOf(stored.Obstacle.Verdict); stored.State == client.Waiting && verdict != nil {
+		// A list checks no job again, so its least wait and its queue could be days old.
+		verdict.Steps, verdict.Ahead = min(verdict.Steps, 1), 0
+		stored.Obstacle.Verdict = verdict
+	}
 	return apitypes.JobSummary{
 		ID: stored.ID, SQL: sqlOf(stored), From: stored.Claim.Days.First, To: stored.Claim.Days.Last, State: states[stored.State],
 		Charged: stored.Cost(), Reason: reasonFor(stored, settings), Submitted: time.UnixMilli(stored.SubmittedMillis).UTC(),
@@ -181,7 +188,7 @@ func explain(obstacle client.Obstacle, claim budget.Claim, patience time.Duratio
 	case obstacle.NoData && verdict == nil:
 		return &apitypes.Reason{Code: "data_unavailable", Message: "No copy of some of the job's days can be reached. It runs once one can, if it fits."}
 	case verdict == nil:
-		return &apitypes.Reason{Code: "awaiting_pass", Message: "The job seems to fit, and waits for the scheduler's next pass.", WaitSeconds: 2}
+		return &apitypes.Reason{Code: "awaiting_pass", Message: "The job seems to fit, and waits for the scheduler's next pass."}
 	}
 	code, message, wait := scheduler.Explain(verdict, claim, patience, settings)
 	return &apitypes.Reason{Code: code, Message: message, WaitSeconds: wait.Seconds()}
