@@ -11,7 +11,8 @@ import (
 func TestKnownALargeTableIsEmptiedWithoutAPause(t *testing.T) {
 	const groups = 1000
 	table, pauses := column.TableOf(-groups, -groups), 0
-	keys := []column.Key{{Column: 0, Groups: groups}, {Column: 1, Groups: groups}}
+	each := []column.Band{{Last: groups - 1, Width: 1}}
+	keys := []column.Key{{Column: 0, Groups: groups, Bands: each}, {Column: 1, Groups: groups, Bands: each}}
 	checked := must(column.Check(table, &column.Scan{Keys: keys, Measures: []column.Measure{{Kind: column.Count}}}))
 	pass := segment.NewScanner(checked).Start(checked.NewPartial(), 1000, func() bool { pauses++; return true })
 	err := pass.Add(oneDay(table, 1000, 1000))
