@@ -119,7 +119,7 @@ func (l *loader) try(ctx context.Context, ticket apitypes.LoadTicket, request ap
 	case trial.Stop == nil:
 		return report, nil
 	case trial.Stop.Code == apitypes.CodeTooMuchLoss:
-		return report, newExcessLoss(ticket.Schema, trial.Excess, report.Groups)
+		return report, newExcessLoss(ticket.Schema, trial.Excess, report.Groups, l.options.Restore == RestoreSome)
 	case trial.Stop.Code == apitypes.CodeUnsureRepeats && trial.StoredKey != 0:
 		trial.Stop.Message += ". A row whose key is stored already is on " + l.rows.WhereKey(trial.StoredKey)
 	}

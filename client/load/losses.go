@@ -12,11 +12,13 @@ import (
 // It holds counts from the rows.
 type ExcessLoss struct {
 	trim.Excess
-	ColumnName string  // of a sum that lost too much
-	Groups     []Group // of this file, that lose most
+	ColumnName   string  // of a sum that lost too much
+	Groups       []Group // of this file, that lose most
+	restoresSome bool
 }
 
 func (e *ExcessLoss) Error() string {
+	const acceptLoss = "To accept the loss, give --max-loss %d%%, which answers will then quote"
 	var text strings.Builder
 	switch e.Kind {
 	case trim.DroppedRows:
@@ -33,11 +35,15 @@ func (e *ExcessLoss) Error() string {
 	for _, group := range e.Groups {
 		fmt.Fprintf(&text, "  %s = %q: %d of %d rows (%.1f%%)\n", group.Column, group.Value, group.Dropped+group.Clamped, group.Rows, group.Percent())
 	}
+	if e.Kind == trim.DroppedRows && e.restoresSome {
+		fmt.Fprintf(&text, "With --restore some, each lost day counts against every patient, for good. First mount any disk that may still have those days. "+
+			"Don't load them into another dataset, which would give their patients a second cap. "+acceptLoss, e.enough())
+		return text.String()
+	}
 	if e.Kind == trim.DroppedRows {
 		text.WriteString("Check that no two people share an ID, as they do where two senders each number their own patients.\n")
 	}
-	fmt.Fprintf(&text, `To keep the data, use a new dataset with wider limits, which "ration dataset draft" proposes. `+
-		"To accept the loss, give --max-loss %d%%, which answers will then quote", e.enough())
+	fmt.Fprintf(&text, `To keep the data, use a new dataset with wider limits, which "ration dataset draft" proposes. `+acceptLoss, e.enough())
 	return text.String()
 }
 
@@ -51,8 +57,8 @@ func (e *ExcessLoss) enough() trim.Bound {
 	return trim.Everything
 }
 
-func newExcessLoss(table *schema.Schema, found *trim.Excess, groups []Group) *ExcessLoss {
-	excess := &ExcessLoss{Excess: *found, Groups: groups}
+func newExcessLoss(table *schema.Schema, found *trim.Excess, groups []Group, restoresSome bool) *ExcessLoss {
+	excess := &ExcessLoss{Excess: *found, Groups: groups, restoresSome: restoresSome}
 	if excess.Kind == trim.ClampedSum {
 		excess.ColumnName = table.Columns[table.NumericColumns()[excess.Column]].Name
 	}

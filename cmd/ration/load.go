@@ -15,6 +15,7 @@ import (
 	"ration/client"
 	"ration/client/load"
 	"ration/internal/day"
+	"ration/internal/ingest"
 	"ration/internal/trim"
 )
 
@@ -243,6 +244,11 @@ func printTrials(w io.Writer, report *load.Report) {
 	if len(report.Trials) == 0 || inRange == 0 {
 		return
 	}
+	const stored = "In this dataset, stored rows count towards the limits too, from every table and source."
+	if report.Dropped > 0 && !slices.ContainsFunc(report.Trials, func(trial ingest.Trial) bool { return trial.Dropped > 0 }) {
+		fmt.Fprintln(w, "\nNo usual limit would drop a row of this file alone.", stored)
+		return
+	}
 	header, rows := []string{"DAYS_PER_YEAR"}, [][]string{}
 	for i, trial := range report.Trials {
 		if i == 0 || trial.DaysPerYear != report.Trials[i-1].DaysPerYear {
@@ -251,10 +257,15 @@ func printTrials(w io.Writer, report *load.Report) {
 		if len(rows) == 1 {
 			header = append(header, fmt.Sprintf("ROWS_PER_DAY %d", trial.RowsPerDay))
 		}
-		rows[len(rows)-1] = append(rows[len(rows)-1], fmt.Sprintf("%.2f%%", 100*float64(trial.Dropped)/float64(inRange)))
+		cell := fmt.Sprintf("%.2f%%", 100*float64(trial.Dropped)/float64(inRange))
+		if trial.Dropped > 0 && cell == "0.00%" {
+			cell = "<0.01%"
+		}
+		rows[len(rows)-1] = append(rows[len(rows)-1], cell)
 	}
 	fmt.Fprintln(w, "\nThe fraction of these rows that other limits would drop, in a new dataset. A file of a year or more shows it best.")
 	printTable(w, header, rows)
+	fmt.Fprintln(w, stored)
 }
 
 func listExamples(finding load.Finding) string {

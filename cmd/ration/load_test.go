@@ -32,3 +32,14 @@ GROUP BY leaves out the rows that are NULL in its column, unless the schema has 
 		t.Errorf("got:\n%s", text.String())
 	}
 }
+
+func TestADryRunsOtherLimitsHideNoDroppedRow(t *testing.T) {
+	for dropped, want := range map[int64]string{0: "stored rows count towards the limits too", 1: "<0.01%", 500: "0.50%"} {
+		report := &load.Report{}
+		report.Report = ingest.Report{Rows: 100000, Dropped: 500, Trials: []ingest.Trial{{RowsPerDay: 1, DaysPerYear: 24, Dropped: dropped}}}
+		var text strings.Builder
+		if printTrials(&text, report); !strings.Contains(text.String(), want) || strings.Contains(text.String(), "0.00%") {
+			t.Errorf("with %d dropped, got:%s", dropped, text.String())
+		}
+	}
+}

@@ -105,7 +105,7 @@ func readHeader(path string, named encoding.Encoding, headerLine int64) ([]strin
 
 // Each list goes from the surest sign to the weakest.
 var (
-	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
+	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `^e?mpi(_?id)?$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
 	dayPatterns  = patterns(`^(visit|encounter|service|admit|admission)_?(start_)?(date|dt|day)$`, `^(start|date|day|clm_from_dt)$`, `(start|from|admit|visit).*(date|dt|time)`, `(date|_dt)$`, `(^|_)(dat(e|um|a)|fecha)|datum$`)
 	// identifying matches what should not be grouped by, or can't be declared.
 	identifying = regexp.MustCompile(`(^|_)(id|ssn|mrn|name|first|last|address|phone|email|description|notes?|stop|end|dt)$|date|time$`)

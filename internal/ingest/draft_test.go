@@ -34,6 +34,7 @@ func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
 		"PAT_ENC_CSN_ID,PAT_ID,CONTACT_DATE":       "unit: {column: patient_id, " + asks,
 		"Patient Name,patient_age,MRN,visit_date":  "unit: {column: patient_id, " + asks,
 		"patient_uuid,amount_paid_by_patient,date": "unit: {column: patient_id, " + asks,
+		"EMPI,PATIENT_CLASS,ADMIT_DATE":            "unit: {column: empi,",
 		"patient_uuid,copay,date":                  "unit: {column: patient_uuid,",
 		"staff_member_id,pat_id,visit_date":        "unit: {column: patient_id, " + asks,
 		"patient_id,BIRTH_DATE,CONTACT_DATE":       "day: {column: visit_date, " + asks,

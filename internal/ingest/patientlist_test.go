@@ -24,3 +24,13 @@ func TestAnOldDatasetNeedsItsFormBeforeAnErasure(t *testing.T) {
 		}
 	}
 }
+
+func TestAListOfPatientsMayHaveTheHeaderOfTheLoadedFiles(t *testing.T) {
+	s := testSchema(t, "")
+	s.Unit.Source = "EMPI"
+	for _, header := range []string{"id", "EMPI"} {
+		if hashes, _, err := ReadPatientList(t.Context(), write(t, header+"\n17\n204\n"), s, testKey, Options{}); err != nil || len(hashes) != 2 {
+			t.Errorf("under %s, got %d patients, %v", header, len(hashes), err)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			if finding.subject >= len(l.fields) || l.fields[finding.subject].column == nil {
 				return ""
 			}
-			return ", use a new dataset whose schema has " + settings
+			return ", give the column " + settings + ` with "ration dataset update"`
 		}
 		switch finding.Problem {
 		case NoDay:
@@ -38,14 +38,14 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 		case Unreadable:
 			what, advice = "an unreadable "+finding.Column, "correct the file"+orSchema("missing, map or other")
 			if l.fields[finding.subject].column == nil {
-				what, advice = what+", or a date that looks like a code for no value", advice+", use a new dataset whose schema lists that date in missing"
+				what, advice = what+", or a date that looks like a code for no value", advice+`, list that date in missing with "ration dataset update"`
 			}
 		case MissingCode:
 			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"
 			advice = "leave such fields empty in the file" + orSchema("missing")
 		case Undeclared:
 			what = "a " + finding.Column + " that the schema doesn't declare"
-			advice = `put a declared value in its place in the file, add a new code to the schema with "ration dataset update"`
+			advice = `put a declared value in its place in the file, add a new code, or a map for another spelling, to the schema with "ration dataset update"`
 		default:
 		}
 		if what != "" && (finding.Problem == Undeclared || isMuch(finding.Count, among)) {

@@ -36,6 +36,8 @@ func TestAFileThatWouldBeMisreadStopsTheLoad(t *testing.T) {
 		`with "> 89", have an unreadable x`:          header + good + repeated("%d,2026-12-03,> 89,H33"),
 		`with "-9", have a x that is out of bounds`:  header + good + repeated("%d,2026-12-03,-9,H33"),
 		`with "999", have a x that is out of bounds`: header + good + repeated("%d,2026-12-03,999,H33"),
+		`or other with "ration dataset update"`:      header + good + repeated("%d,2026-12-03,high,H33"),
+		"or a map for another spelling":              header + good + "1,2026-12-02,5,H.33\n",
 		"x has no value in any of the 10 rows":       header + repeated("%d,2026-12-03,,H33"),
 		"10 of 20 rows, such as line 12, have no re": header + good + repeated("%d,,5,H33"),
 	} {

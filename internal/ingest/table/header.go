@@ -37,6 +37,11 @@ func (p *part) findHeader(head []byte) (header, error) {
 		p.top = topRows(rows)
 		return header{}, nil
 	}
+	if standIn, found := p.options.StandIns[wanted[0]]; found && len(wanted) == 1 { // no other name would show the header
+		if !slices.ContainsFunc(rows, func(row header) bool { return row.matches(wanted) > 0 }) {
+			wanted = []string{standIn}
+		}
+	}
 	inAnyDialect := slices.Clone(rows)
 	if at := slices.IndexFunc(rows, func(row header) bool { return row.matches(wanted) >= min(2, len(wanted)) }); at >= 0 {
 		found := rows[at].dialect

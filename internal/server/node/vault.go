@@ -73,6 +73,10 @@ func OpenVault(dir string) (*vault.Vault, error) {
 		return nil, err
 	}
 	opened := newVaultLink(dir, identity).current()
+	if opened.err == vault.ErrNone {
+		return nil, fmt.Errorf(`%w, or %s does not name it. If one was attached after "ration init", copy that file here from this node's folder under config/ in the cluster's folder, `+
+			`or put the vault's URL in it as "url: URL"`, opened.err, filepath.Join(dir, VaultFile))
+	}
 	return opened.vault, opened.err
 }
 

@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -127,6 +128,22 @@ func TestADayThatIsLostDuringItsReloadNeedsARestore(t *testing.T) {
 	c.loseEveryDisk()
 	c.check(l.upload(c.stores[0]))
 	if err := l.commit(c.stores[0]); !apitypes.HasCode(err, apitypes.CodeDayLost) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARestoreThatDropsTooMuchDoesNotAdviseASecondCap(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 2, burst: 2")
+	var rows []string
+	for patient := range 300 {
+		rows = append(rows, fmt.Sprintf("p%c%c,2020-12-01,1", 'a'+patient/26, 'a'+patient%26))
+	}
+	c.loaded(c.load(t.Context(), 3, false, rows...))
+	c.loseEveryDisk()
+	c.options.Restore = load.RestoreSome
+	_, err := c.load(t.Context(), 3, false, rows...)
+	if said := fmt.Sprint(err); !strings.Contains(said, "counts against every patient") || strings.Contains(said, "use a new dataset") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ration/internal/vault"
+)
+
+func TestARestoreThatFindsNoVaultNamesTheVaultFile(t *testing.T) {
+	dir := t.TempDir()
+	identity, err := json.Marshal(Identity{Format: IdentityFormat, ReceiptKey: make([]byte, ed25519.PrivateKeySize)})
+	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, IdentityFile), identity, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenRestoreSource(dir); !errors.Is(err, vault.ErrNone) || !strings.Contains(err.Error(), filepath.Join(dir, VaultFile)) {
+		t.Errorf("got %v", err)
+	}
+}
