@@ -176,3 +176,4 @@ before the work on 0.4.0.
 - [A second reading of the proofs for cohorts and slices](trial-of-privacy.md)
 - [Trying to break five arguments](breaking-the-arguments.md)
 - [A trial of cohort SQL](trial-of-cohort-sql.md)
+- [A trial of the manual](trial-of-the-manual.md)
