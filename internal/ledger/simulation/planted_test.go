@@ -122,9 +122,6 @@ var plantedBugs = map[string][]patch{
 	}, {
 		"ledger/leader/home.go", "case l.Stored(key) != nil:", "case l.Stored(key) != nil && !l.Record(key).Unsent():",
 	}},
-	"a cancellation that was cut short is forgotten": {{
-		"ledger/client/lookup.go", "cmp.Or(err, errPartlyCancelled)", "cmp.Or(err, error(ErrUnknownJob))",
-	}},
 	"a round's yes is sent before it is logged": {{
 		"ledger/leader/vote.go", "if !logged {", "if true || logged {",
 	}},
@@ -182,6 +179,13 @@ var plantedVaultBugs = map[string][]patch{
 	},
 	"the default ceiling ignores what is unlocked": {{"budget/ceilings.go", "max(balance, r.unlocked[i])", "balance"}},
 	"a write-off counts against no limit":          {{"budget/writeoff.go", "r.writtenOff[i]+lost\n\t\t\tr.againstLimits[i] += lost", "0"}},
+}
+
+// plantedAimedBugs take thousands of seeds to show in any other run.
+var plantedAimedBugs = map[string][]patch{
+	"a cancellation that was cut short is forgotten": {{
+		"ledger/client/lookup.go", "cmp.Or(err, errPartlyCancelled)", "cmp.Or(err, error(ErrUnknownJob))",
+	}},
 	"a restored home aborts an old attempt": {{
 		"ledger/leader/attempt.go", "outcome = pb.Outcome_OUTCOME_COMMITTED", "outcome = pb.Outcome_OUTCOME_ABORTED",
 	}},
@@ -243,6 +247,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	maps.Copy(bugs, plantedVaultBugs)
 	maps.Copy(bugs, plantedSliceBugs)
 	maps.Copy(bugs, plantedSiteBugs)
+	maps.Copy(bugs, plantedAimedBugs)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
@@ -256,13 +261,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			switch {
 			case plantedVaultBugs[name] != nil:
 				run = "-run=^TestVaultSeeds$"
+			case plantedAimedBugs[name] != nil:
+				run = "-run=^TestAimedSeeds$"
 			case plantedSiteBugs[name] != nil:
 				run = "-run=^TestLostSiteSeeds$"
 			case plantedSliceBugs[name] != nil:
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

@@ -23,6 +23,7 @@ var (
 	slicedSeedCount = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
 	sharedSeedCount = flag.Uint64("shared-seeds", 30, "how many seeds to run with shared tables")
 	siteSeedCount   = flag.Uint64("site-seeds", 12, "how many seeds to run with a lost site")
+	aimedSeedCount  = flag.Uint64("aimed-seeds", 12, "how many seeds to run that aim at rare moments")
 	failures        = flag.Int("failures", 1, "how many seeds may fail before the run stops")
 	traced          = flag.Bool("trace", false, "print what happens; for one seed")
 )
@@ -61,6 +62,8 @@ func TestSlicedSeeds(t *testing.T) { runSeeds(t, RunWithSlices, *slicedSeedCount
 func TestSharedSeeds(t *testing.T) { runSeeds(t, RunWithSharedTables, *sharedSeedCount) }
 
 func TestLostSiteSeeds(t *testing.T) { runSeeds(t, RunWithLostSite, *siteSeedCount) }
+
+func TestAimedSeeds(t *testing.T) { runSeeds(t, RunAimed, *aimedSeedCount) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
