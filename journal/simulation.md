@@ -104,7 +104,10 @@ It always reaches the vault, so its gate in an outage is not tested here.
 | 24, 78, 100 | A paid job never finished | The stand-in dropped rows by `OldestPin`, where a node with a vault asks for `ShippedPin`. Planted in production, that is caught at seed 131, which is too late to run in CI. |
 | 84 | Rows dropped while a job needed them | The model follows no log in a disaster, and had missed that the job was stored. In this run it asks for every answer again instead. |
 | 264 | An analyst past a confirmed limit | The model dated a charge by the release of its seed. |
-| 2537 | The same | The limit was confirmed after the restore, and the old site cannot hear of it. The manual says so. |
+| 196, 2183, 2537 | The same | The limit was confirmed after the restore, and the old site cannot hear of it. The manual says so. |
+
+Two planted bugs had drifted out of CI's reach, since any change to the ledger's bytes gives every seed a new run. A forgotten partial cancellation survived 27 minutes of a core, and a restored home's abort 11.
+A run that aims at both catches them at seeds 182 and 2, within seconds. The unsynced high-water mark still took 2,217 seeds.
 
 ## What it cannot see
 
