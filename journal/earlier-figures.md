@@ -1,7 +1,7 @@
 # Figures of earlier builds
 
 The manual has only figures that were taken for this release. These were not taken again, mostly because a run is long.
-Each heading names the commit that first recorded them, and they are of that build or one shortly before it.
+Each heading names the commit or the release that first recorded them, and they are of that build or one shortly before it.
 
 ## A billion rows (`eb5b74ec`)
 
@@ -24,6 +24,42 @@ It predates the segments' index by code, which adds about half to these files.
 | A cohort of two tables | 4.5 GB | 7.8; 8.0; 7.2 | 2.5 |
 
 The aim is the disk's speed: **missed**. [The journal](scans-at-scale.md) says why.
+
+## Drawing noise (release 0.1.0)
+
+| Measured | Result |
+|---|---|
+| One cell, at scales from 70 to 3.5 × 10⁸ | 32 to 48 ns |
+| One cell, at the worst scale (far below 1) | 95 to 117 ns |
+| Draws beyond two scales against draws within half a scale, 10 million draws, 6 runs | Means within 0.6 ns; Welch's t from −0.8 to 1.5 |
+
+From `go test ./internal/privacy -run none -bench .` on one core of a busy 32-core AMD EPYC virtual machine.
+
+## The fault test (release 0.3.0)
+
+Measured with a development build that stored day blocks, on a 32-core AMD EPYC virtual machine that was overloaded by other work. By default, rounds take turns among clusters of
+3, 5 and 7 nodes.
+
+| | Many small clusters | More shards | One that uses relays |
+|---|---|---|---|
+| Options of `go run ./test/faults/cmd/faults` | `--rounds 8 --parallel 4 --duration 100s --rate 200` | `--shape 9,12,3 --rounds 2 --parallel 2 --duration 80s --rate 200` | `--shape 25,5,5 --duration 70s --rate 1000` |
+| **Violations** | **0** | **0** | **0** |
+| Jobs | 199,922 | 41,385 | 86,179 |
+| Faults | 317 | 92 | 31 |
+| Revocations, limits, loads | 690, 168, 597 | 134, 36, 131 | 63, 41, 52 |
+| Requests with a revoked token | 9,101 | 2,289 | 3,815 |
+| Answers first read after their rows were replaced | 1,372 | 655 | 250 |
+| Charges audited | 132,282 | 28,187 | 47,901 |
+| Identical retries | 188,883 | 44,183 | 104,535 |
+| Holds seen in doubt | 219 | 83 | 0 |
+| Longest life of an abandoned hold | 16.0 s | 5.2 s | 1.4 s |
+| Longest since every shard last had a majority | 1.5 s | 1.7 s | 1.4 s |
+
+A hold's life is followed for the struck three-year jobs, where the figure is an upper bound, and for holds listed as in doubt.
+
+On 200 one-core virtual machines with 40 shards of 5 and a development build, `faults outside --rate 1500 --duration 110s` found **no violation in 167,315 jobs**.
+The faults were two partitions, one of them one-way, and power cuts on the newest shard's leader, on three of its five members, and on all 200 machines at once. A power cut
+dropped every write that had not been synced. The longest hold in doubt lasted 34 s, while shards had no majority.
 
 ## A long history (`9843dd02`)
 
