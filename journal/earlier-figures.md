@@ -61,6 +61,10 @@ On 200 one-core virtual machines with 40 shards of 5 and a development build, `f
 The faults were two partitions, one of them one-way, and power cuts on the newest shard's leader, on three of its five members, and on all 200 machines at once. A power cut
 dropped every write that had not been synced. The longest hold in doubt lasted 34 s, while shards had no majority.
 
+## Free work (`02a7c2ac`, release 0.2.0)
+
+The slowest refusal known took 18 ms, and the slowest dry run 39 ms (`BenchmarkFreeWork`). In release 0.3.0, checking arithmetic past 18 digits took up to about half a second on a busy machine.
+
 ## A long history (`9843dd02`)
 
 **11 million stored jobs** (`ROWS=6000000 EXACT=0 MIX=mix:300:10 FILL_RATE=9000 bench/history`, on 12 cores of a machine that other work kept busy).
