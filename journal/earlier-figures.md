@@ -65,6 +65,46 @@ dropped every write that had not been synced. The longest hold in doubt lasted 3
 
 The slowest refusal known took 18 ms, and the slowest dry run 39 ms (`BenchmarkFreeWork`). In release 0.3.0, checking arithmetic past 18 digits took up to about half a second on a busy machine.
 
+## Two hundred processes (release 0.3.0)
+
+These figures are of a build that stored day blocks, as 0.3.0 does. They are the range of three runs of 200 processes
+with 40 shards of 5 replicas, on one otherwise idle machine of 32 AMD EPYC cores:
+
+| | Median | p99 |
+|---|---|---|
+| From starting the processes to serving | 29 to 48 s | |
+| A new node's resident memory | 83 to 85 MB | 111 to 120 MB (the largest) |
+| Adding a user, over 10,000 in a row | 6.8 to 7.4 ms | 41 to 43 ms |
+| Loading one small day, over 1,100 in a row | 202 to 206 ms | 285 to 292 ms |
+| A count over those three years, over 100 in a row | 32 to 33 ms | 102 to 108 ms |
+| The holds of such a job end after its coordinator is killed | 0.21 to 0.24 s | |
+| A node with an emptied folder then serves again after | 0.5 s | |
+
+    go test ./test/operations -run '^$' -bench TwoHundredNodes -benchtime 1x -timeout 20m
+
+## The verifiers (release 0.2.0)
+
+The machine was a 32-core AMD EPYC, shared with other work at a load average of 110 to 260, so the times are long.
+Memory is the peak of all of a verifier's processes together.
+
+| History | Also given | `ration audit verify` | `verify.py` |
+|---|---|---|---|
+| 11 million jobs on 1 shard, 2.8 GB | | 20 s, 138 MB | 364 s, 73 MB |
+| | An earlier export and 6 million answers | 103 s, 273 MB | Not measured |
+| 11 million jobs on 40 shards, a third of them on several, 4.3 GB | | 44 s, 181 MB | 598 s, 91 MB |
+| | An earlier export and 1.5 million answers | 109 s, 256 MB | 1,447 s, 438 MB |
+| 2.3 million jobs of `ration bench` on 40 shards, 1.4 GB | | 11 s, 173 MB | 282 s, 93 MB |
+| | Its answers: all for Go, and a quarter for Python | 63 s, 309 MB | 485 s, 437 MB |
+
+`verify.py` checks answers in at most 9 processes, and each small one takes 0.6 ms of a core. `bench/audit` invents the
+histories of 11 million jobs and times both verifiers, with 6 million answers. Set `SHARDS=40` for the second.
+
+Exporting 1 million jobs from 40 shards takes 8 s, and 40 MB on the node.
+
+## The loader's memory (release 0.3.0)
+
+`ration load` reached about 2.5 GB for large days.
+
 ## A long history (`9843dd02`)
 
 **11 million stored jobs** (`ROWS=6000000 EXACT=0 MIX=mix:300:10 FILL_RATE=9000 bench/history`, on 12 cores of a machine that other work kept busy).
