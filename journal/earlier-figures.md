@@ -105,6 +105,26 @@ Exporting 1 million jobs from 40 shards takes 8 s, and 40 MB on the node.
 
 `ration load` reached about 2.5 GB for large days.
 
+## The simulation (before release 0.4.0)
+
+Seeds 1 to 10,000 took 6 minutes on ten cores of a busy AMD EPYC, with `-run TestSeeds -seeds 10000`, on a build from
+before release 0.4.0.
+
+| | |
+|---|---|
+| Violations | 0 |
+| Virtual time | 83 hours |
+| Faults | 225,000 |
+| Jobs that ended | 467,000, of which 282,000 had a new answer |
+| Confirmed revocations, limits and loads | 19,718, 38,279 and 59,585 |
+| Answers computed again from their seed | 15,640 |
+| IDs sent again for other days | 76,784, of which 218 got through while the index was away |
+| Unnoticed rollbacks | 1,365 |
+| Disks set aside and rebuilt | 7,522 |
+| Longest life of a hold once the 30-second promise applied | 4.5 s |
+| Longest life of a hold, counting the time under faults and in doubt | 30.7 s |
+| Longest wait of a job that fitted, once the 5-minute promise applied | 4.5 s |
+
 ## A long history (`9843dd02`)
 
 **11 million stored jobs** (`ROWS=6000000 EXACT=0 MIX=mix:300:10 FILL_RATE=9000 bench/history`, on 12 cores of a machine that other work kept busy).
