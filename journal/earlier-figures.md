@@ -178,3 +178,42 @@ visits; best of three. Other benchmarks ran on other cores. Planning also compil
 | Median cost | 5 µs | 17 µs | 93 ms |
 | Median cost by diagnosis | 6 µs | 3.8 ms | 155 ms |
 | Distinct patients by region | 4 µs | 29 µs | 1.4 s |
+
+## Scans with AVX-512 (`c5474554`)
+
+These figures are from an AMD EPYC virtual machine (Zen 5, with AVX-512) that other work shared. Repeats differ by up to
+a half. [Performance](../docs/performance.md) has whole jobs.
+
+**Three years on one core:** 60 million synthetic visits in 5 buckets, in processor time, the best of 5 runs. A scan can
+be no faster than its bytes, which one core reads at up to 25 GB/s, or than one write to a table for each row and pass
+that scatters, at about 0.3 ns. `benchmark_test.go` has each shape's SQL.
+
+| Shape | Bytes a row | Passes that scatter | Limit, ms | Segments, ms | Day blocks, ms |
+|---|---|---|---|---|---|
+| `mix-count` | 1.3 | 0 | 3 | 4 | 5 |
+| `mix-region` | 1.4 | 0 | 3 | 4 | 5 |
+| `mix-average` | 5.0 | 0 | 12 | 26 | 22 |
+| `mix-diagnosis` | 0.2 | 0 | 0.5 | 3 | 1.5 |
+| `five-terms` | 7.3 | 0 | 18 | 22 | 22 |
+| `sum` | 2.9 | 0 | 7 | 11 | 14 |
+| `variance` | 2.9 | 0 | 7 | 44 | 42 |
+| `count-facility` | 1.0 | 1 | 18 | 20 | 21 |
+| `average-facility` | 3.9 | 1 | 18 | 31 | 35 |
+| `median-cost-payer` | 3.3 | 1 | 18 | 32 | 33 |
+| `distinct` | 2.5 | 1 | 18 | 60 | 850 |
+
+    go test ./internal/column -run '^$' -bench Segments/years -cpu 1 -benchtime 5x
+
+`GODEBUG=cpu.avx512bw=off` chooses AVX2. `-bench ThreeYears -duckdb` times DuckDB on the same rows. Ten cores together
+read about 14 GB/s each, which bounds long filters. If a bucket has only 1,000 rows a day, runs are short, and a query
+that groups by day or by a sorting column takes up to 2 ns a row.
+
+## Single figures
+
+| Commit | Figure |
+|---|---|
+| `9843dd02` | In three runs of `ROWS=12000000 bench/crowded unlock`, 150,141 waiting jobs were charged within 40 s. Another analyst's p99 was 50 to 62 ms against a quiet 8 to 10, which misses the aim of three times. |
+| `034094c2` | After `bench/vault restore` with 1,041,736 stored jobs, every day was answered in 22 s, and the cluster was healthy in 58 s. |
+| `65b81e37` | A file of 60 million rows in no order, with UUIDs, foreign timestamps and 10 million patients to join, was read and sorted in 9.0 s on a busy Zen 5 machine (`BenchmarkRead/export`). |
+
+The first two were started again for this release, as was `bench/aged`. Each was stopped after 100 to 140 s, with no result.

@@ -67,3 +67,14 @@ higher price can only lengthen a delay or refuse a query, so no proof changes.
 round then had time for one pair of runs, whose first makes the worker's memory, in up to 8 ms. If six of eight rounds
 draw the same order, that looks like a sure difference. A round now has at least five pairs, and those cases took 55%
 to 95% of their prices.
+
+## The commits that were measured
+
+| Commit | The manual's figures |
+|---|---|
+| `1332a102`, just before a rebase | Zones and slow nodes; most users who misbehave; two runs of lone jobs |
+| `90a97e2b`, likewise | Fresh bursts, with the change of `496ce0be`; slow leaders with a wait; a distant vault; most crowds; the catalog |
+| `2c39cc59` | The standard mix and varied queries under a real cap |
+| `6dfeec1c` | The other peaks, the ledger and shared tables |
+| `f136b0f2` | The cohort mix, loading and warm bursts |
+| `81b9c282` | All others |
