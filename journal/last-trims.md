@@ -78,3 +78,8 @@ to 95% of their prices.
 | `6dfeec1c` | The other peaks, the ledger and shared tables |
 | `f136b0f2` | The cohort mix, loading and warm bursts |
 | `81b9c282` | All others |
+
+Some runs gave no figure. This release's client made no report of varied queries on 0.3.0, so that release's own client
+sent them later. One run of `bench/failover` ended at its peak, probably because its trace ran out, and that trace is now
+longer. A first sitting of `bench/timing` was stopped after 58 of 70 steps, and `bench/rowtime` after 185 lines. Neither had
+found a leak. With `protect: day`, `bench/idle` found 18.6 bytes a row on disk.
