@@ -119,3 +119,64 @@ One group on one machine has since led to [convoys](convoys.md), [offers of long
 1. Do 5 billion rows load in 200 parts, under the default limit on memory, with no machine lost?
 2. What rates and p99s do the two mixes now reach there, under a real cap and under a huge one?
 3. On 60 million visits, what are the p99 at 2,000 jobs/s and the slowest job in a zone's power cut, after the last fixes?
+
+### These machines
+
+They were other machines than before, and worse. One loop took from 219 to 1,255 ms on them, with a median of 364. The host kept the median core waiting for a sixth as long as it worked.
+I ran no earlier build on them. **So where a figure below is worse than one above, I can't say whether the machines or the code are to blame.**
+The large runs are of daaec340, and those on 60 million visits of f3f99fa5. Question 1 was changed to 20 parts, because [200 needed nearly all of these disks](memory-in-loads.md).
+
+### Loads
+
+Both loads of 5 billion rows took 7 minutes 20 s under the default limit on memory, and no part needed a second try. Nodes peaked at 2.2 to 3.1 GB in the first cluster's life, and at up to 3.4 in the second's.
+One machine was lost just after the second load. Later the 32 GiB sender was lost too, and a node with only its part of 60 million visits. So machines here also go for reasons other than memory, which I had suspected first.
+
+The lost node's rows all went to one other node, which then held 4.1 GB.
+
+### Under a real cap
+
+| Jobs a second | Before: p50; p99, ms | With convoys and the weighed index |
+|---|---|---|
+| The cohort mix at 10 | 1,741; 21,817 | 472; 1,826 |
+| At 25 | | 2,055; 11,811 |
+| At 50 | 15% answered | 89% answered, of a run of 12 s |
+| The standard mix at 100 | 1,511; 7,576 | 183; 730, and 245; 1,128 |
+| At 200 | 66% answered | 341; 1,489 |
+| At 300 | | 1,096; 8,778 |
+
+At 200 jobs/s, delays were still 83% of three nodes' profiles. Only a smaller shift would change that much.
+
+### Under a huge cap
+
+| In order | p50; p99, ms |
+|---|---|
+| The standard mix at 1,000, cold | 304; 16,661, and 16 jobs got 429 |
+| The cohort mix at 50, for 60 s | 266; 4,085 |
+| The standard mix at 1,000, for 60 s | 190; 1,035 |
+| The cohort mix at 100, with a wait of 30 s | 57% answered |
+| At 50, while the lost node's rows were copied | 429, and 96% answered |
+| The standard mix at 1,000 | 138; 1,566 |
+| Trace A, of 47 cohort jobs a second | 198; 2,918 |
+| After a restart **without offers**: A; trace B, of 74 a second | 226; 1,804, and 691; 20,032 |
+| After a restart **with offers**: A; B | 185; 993, and 229; 1,928 |
+| The standard mix at 1,000 | 153; 821 |
+| The cohort mix at 100, with a wait of 60 s | 88% answered |
+
+I first suspected the offers of the worse tail, and the pair of restarts cleared them. Why a restart helped trace A so much is not known.
+Of 490 sampled answers under both caps none was wrong, and 95.4% of 33,553 intervals held the exact value.
+
+### 60 million visits again
+
+| The standard mix | p50; p99, ms | The sender's time that its host took away |
+|---|---|---|
+| 2,000 jobs/s | 82; 258, and 90; 273 | Not read |
+| 6,000 | 23,606; 32,348, and 11,964; 14,454 | 58% in the second |
+| 2,000, from a new sender | 99; 746 | 27% |
+| 6,000, from that one | 241; 569 | 9% |
+
+Twelve three-year counts of patients had a median of 361 ms. The first run checked 6.5 million values, and none was wrong.
+
+In the power cut, a node of a second zone was already down. Of 129,276 jobs, 159 got 429, the p99 was 3.9 s, and the slowest took 28.6 s. That is about the length of the outage, so some jobs probably needed both that node and the zone.
+I did not find out which, and it is worse than the earlier cut in every figure. Every charge agreed with the ledger.
+
+On a build before release 0.1, the p50 at 2,000 jobs/s was 55 ms with 40 shards and 39 with one, and the peaks were 5,700 and 4,800.
