@@ -177,6 +177,6 @@ Of 490 sampled answers under both caps none was wrong, and 95.4% of 33,553 inter
 Twelve three-year counts of patients had a median of 361 ms. The first run checked 6.5 million values, and none was wrong.
 
 In the power cut, a node of a second zone was already down. Of 129,276 jobs, 159 got 429, the p99 was 3.9 s, and the slowest took 28.6 s. That is about the length of the outage, so some jobs probably needed both that node and the zone.
-I did not find out which, and it is worse than the earlier cut in every figure. Every charge agreed with the ledger.
+I did not find out which, and it is worse than the earlier cut in every figure. The audit passed with all those answers.
 
 On a build before release 0.1, the p50 at 2,000 jobs/s was 55 ms with 40 shards and 39 with one, and the peaks were 5,700 and 4,800.

@@ -16,7 +16,7 @@ go run ./test/faults/cmd/faults --rounds 3 --duration 100s --rate 200
 
 ## The runs
 
-Each round took a recent build, from 28aea9f5 on. The last short round ran on f136b0f2, and the last long one on f136b0f2. So the totals below are of many builds, and **the check must be repeated after any later change.**
+Each round took a recent build, from 28aea9f5 on. The last short round ran on f136b0f2, and the last long one on f136b0f2. So the totals below are of many builds. The check was [repeated after the last fix](#after-the-last-fix).
 All ran on one 32-core machine, whose load other work kept between 45 and 985. None ran on an idle one.
 
 `test/together` runs six nodes in three zones, with 15 analysts and a dozen sources that work without a break.
@@ -47,6 +47,30 @@ That checker's nodes needed `disks: temporary`, since an emptied disk now waits 
 
 - A rolling upgrade went on loading with the old release's command, which upgraded nodes refuse. The scenario passed at 24a31bad once it changed to the new command at that refusal.
 - A machine with no vault was rolled back with its memory, which the manual forbids. One charged job lost its rows, and the status said so. Release 0.3.0 fails there too.
+
+## After the last fix
+
+These ran on 88edf0c7 or f3f99fa5, which have the release's code. Only documents changed afterwards.
+
+| Check | Result |
+|---|---|
+| Four long rounds with a vault | No rule broken, in 23,919 jobs under 51 faults. Of those, 11 were restores and 8 power cuts. |
+| Three with no vault | No rule broken, in 24,856 jobs under 42 faults, with 5 power cuts |
+| `test/faults`, three rounds | No violation in 75,130 jobs under 135 faults |
+| The independent checker's five scenarios of hung, idle and throttled nodes | All passed. Its other scenarios were not repeated. |
+| The 120 cases of earlier bugs | 115 are right, and [five no longer fit](open-work.md#known-bugs). |
+
+## A second reading of changed tests
+
+| Change | Verdict |
+|---|---|
+| A job that waits again after a restore is dated by its place in the log (a55d16bf) | Wrong before: a job that was sent before a change need not see it. The new rule is stricter for all other jobs. The failed run's record was not kept, so it matches by its symptoms only. |
+| One job in a round may miss its quote (e7b1389a) | Looser, but wrong before, since a quote reserves nothing. A quote that is always too high still fails at the second try. No round has used this. |
+| A node that reaches no keeper may log so (b9fb39f4) | Wrong before: that line is true when two nodes are down. |
+| Two planted bugs move to a run that aims at them (581805ac) | As strict. Each must still be caught, by the same model. |
+| A lost site is judged by the limits that it can have heard of (ba68172b) | Wrong before. The check of the cap is unchanged. |
+
+The tests of access now ask again when a stalled node is unsure of its catalog (76482731). Nobody else has read that change.
 
 ## The promises
 

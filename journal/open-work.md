@@ -16,7 +16,7 @@ This page gives each aim of the release as reached, missed or not measured. [The
 |---|---|
 | The named bugs that lose data, leave a patient unprotected, give a wrong answer or stop the main job | Mended, and tried by somebody new |
 | The older cases stay right | 115 of 120 are right as written. Two cannot set up their rollback, as at 0.3.0. `row-limit-favours-rare-values` needs `--max-loss 90%`, and `small-append-to-large-days-times-out` numeric IDs. `missed-step-starves-job` needs shared tables off, since their reserve makes its large job small enough to run first. That copy has had no second reader. |
-| The scenarios of grey failures | Not run on the final code |
+| The scenarios of grey failures | All five pass on the final code. |
 | The code for disks is halved | 2,532 lines to about 1,210. **Missed** if the new list of answers counts, which adds about 1,240. |
 | The code for IDs is halved | **Missed** after three tries: [975 lines to 642](one-form-of-id.md). |
 | No known loss or wrong answer without a checked proof | **Not reached:** see item 2. The others' proofs have had a second reader. |
@@ -115,7 +115,7 @@ Catalog queries are matched by their shape, so a new client may be refused. JDBC
 | A zone fails at 60% of the peak: none refused, and under 2 s | Reached: 1.5 s when it is killed, paused or silent. A cut of the network was not measured. |
 | A power cut on 200 machines | **Missed:** none refused and 3.0 s earlier; 0.12% and 29 s in the last run, with a further node down |
 | A slow node: within twice the calm p99 after 3 s | **Missed** in four runs of ten with a slow leader |
-| `mix` and `varied` at 10 times DuckDB | Under a huge cap and without AVX-512: 12 to 15 times, and 9.4 to 15. Under a real cap, 3.5 and 5 times. With AVX-512, not measured. |
+| `mix` and `varied` at 10 times DuckDB | Under a huge cap and without AVX-512: 12 to 15 times, and 9.4 to 15. Under a real cap, 3.5 and 5 times. With AVX-512, on a machine that was not idle, 14 times and over 18. |
 | Bursts of dashboards | None fails. The p99 is **missed:** 0.1 to 1.5 s on warm nodes, and 4.4 to 6.7 on fresh ones. |
 | Shared tables in 3 ms, and 10,000 a second | 3.2 ms: **missed**. 17,000: reached. |
 | A p99 of 150 ms on 200 machines | **Missed:** 179 earlier, and 258 to 746 in the last run |
