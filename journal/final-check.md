@@ -50,7 +50,7 @@ That checker's nodes needed `disks: temporary`, since an emptied disk now waits 
 
 ## After the last fix
 
-These ran on 88edf0c7 or f3f99fa5, which have the release's code. Only documents changed afterwards.
+These ran on 88edf0c7 or f3f99fa5, which have the release's code. No product code changed afterwards.
 
 | Check | Result |
 |---|---|
@@ -71,6 +71,9 @@ These ran on 88edf0c7 or f3f99fa5, which have the release's code. Only documents
 | A lost site is judged by the limits that it can have heard of (ba68172b) | Wrong before. The check of the cap is unchanged. |
 
 The tests of access now ask again when a stalled node is unsure of its catalog (76482731). Nobody else has read that change.
+
+`TestSilentNodeIsDownUntilItAnswers` failed once. Bytes that were read just before the silence can be heard after its one frame is sent, and any bytes count as a sign of life. It now lets them arrive first.
+With a delay of 2 ms planted in each read, the old test failed 12 of 1,200 runs, and the new one none.
 
 ## The promises
 

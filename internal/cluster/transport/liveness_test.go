@@ -39,6 +39,7 @@ func TestSilentNodeIsDownUntilItAnswers(t *testing.T) {
 	network := transporttest.New(t, 2)
 	changes := watch(t, network)
 	network.Silence(2, true)
+	time.Sleep(time.Second / 2) // bytes that were read just before would count as an answer to the frame below
 	network.Node(1).Send(2, transport.Route, nil)
 	if receive(t, changes) {
 		t.Fatal("a silent node is up")
