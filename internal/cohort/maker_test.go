@@ -221,7 +221,7 @@ func (m *maker) program() *Program {
 	p.Scan.Measures = append(several(m.IntN(3), func() column.Measure {
 		measure := column.Measure{Kind: column.Kind(m.IntN(int(column.Distinct) + 1)), Column: m.IntN(columns), Where: oneOf(m, nil, m.filter(columns, 2))}
 		if key := m.key(columns); measure.Kind == column.Histogram || measure.Kind == column.Sum && m.IntN(2) == 0 {
-			measure.Buckets = &key
+			measure.Bins = &key
 		}
 		return measure
 	}), column.Measure{Kind: column.SumOfSquares})

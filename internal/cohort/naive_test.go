@@ -380,7 +380,7 @@ func naiveRun(tables []*schema.Schema, program *Program, bucket Memory) [][]big.
 		}
 	}
 	scan, l := program.Scan, program.Limits
-	cells := each(scan.Measures, func(m column.Measure) []big.Int { return make([]big.Int, scan.Groups()*m.BucketCount()) })
+	cells := each(scan.Measures, func(m column.Measure) []big.Int { return make([]big.Int, scan.Groups()*m.BinCount()) })
 	for _, own := range patients {
 		rows := naive{tables, own, v.widths}.derived(program)
 		rows = naiveLimit(rows, l.RowsPerDay, l.Days, func(r scanned) int { return int(r.dayCode) })
@@ -394,8 +394,8 @@ func naiveRun(tables []*schema.Schema, program *Program, bucket Memory) [][]big.
 }
 
 func naiveMeasure(cells []big.Int, m column.Measure, keys []column.Key, rows []scanned) {
-	if m.Buckets != nil {
-		keys = append(slices.Clone(keys), *m.Buckets)
+	if m.Bins != nil {
+		keys = append(slices.Clone(keys), *m.Bins)
 	}
 	seen := map[int]bool{}
 	for _, r := range rows {

@@ -80,7 +80,7 @@ func (c *compiler) output(p *Program) (*output, error) {
 			counted.Measures[i].Kind = column.Count
 		}
 		o.measures = append(o.measures, c.measure(m, sizes, rows.shape))
-		o.bytes += int64(o.groups) * int64(16*m.BucketCount()+4)
+		o.bytes += int64(o.groups) * int64(16*m.BinCount()+4)
 	}
 	c.time(rows.rows, int64(len(o.measures))*2*loopTime+c.accesses(int64(len(o.measures)), o.bytes))
 	var err error
@@ -90,8 +90,8 @@ func (c *compiler) output(p *Program) (*output, error) {
 
 func (c *compiler) measure(m column.Measure, sizes codes, rows shape) measure {
 	compiled, cell, tests := measure{kind: m.Kind}, At(len(sizes)), []*Expr(nil)
-	if m.Buckets != nil {
-		cell = sizes.cell(cell, m.Buckets)
+	if m.Bins != nil {
+		cell = sizes.cell(cell, m.Bins)
 	}
 	if m.Where != nil {
 		tests = append(tests, sizes.filter(m.Where))

@@ -59,8 +59,8 @@ func (v *validator) scan(table *schema.Schema, s *column.Scan) {
 	v.filter(s.Where)
 	keys := slices.Clone(s.Keys)
 	for _, m := range s.Measures {
-		if v.filter(m.Where); v.count(1, 0) && m.Buckets != nil {
-			keys = append(keys, *m.Buckets)
+		if v.filter(m.Where); v.count(1, 0) && m.Bins != nil {
+			keys = append(keys, *m.Bins)
 		}
 	}
 	for _, key := range keys {

@@ -79,18 +79,18 @@ func (c *checker) scan(s *Scan) error {
 		if err := c.measure(m); err != nil {
 			return err
 		}
-		if m.BucketCount() > (MaxCells-cells)/groups {
+		if m.BinCount() > (MaxCells-cells)/groups {
 			return errCells
 		}
-		cells += groups * m.BucketCount()
+		cells += groups * m.BinCount()
 	}
 	return nil
 }
 
-// BucketCount returns the number of cells that the measure has for each group.
-func (m *Measure) BucketCount() int {
-	if m.Buckets != nil {
-		return m.Buckets.Groups
+// BinCount returns the number of cells that the measure has for each group.
+func (m *Measure) BinCount() int {
+	if m.Bins != nil {
+		return m.Bins.Groups
 	}
 	return 1
 }
@@ -99,15 +99,15 @@ func (c *checker) measure(m *Measure) error {
 	if err := c.optionalFilter(m.Where); err != nil {
 		return err
 	}
-	if m.Buckets != nil {
-		if err := c.key(m.Buckets); err != nil {
+	if m.Bins != nil {
+		if err := c.key(m.Bins); err != nil {
 			return err
 		}
 	}
 	switch m.Kind {
 	case Count, Distinct:
-		if m.Buckets != nil {
-			return errors.New("a count has buckets")
+		if m.Bins != nil {
+			return errors.New("a count has bins")
 		}
 		return nil
 	case Sum, SumOfSquares:
@@ -116,8 +116,8 @@ func (c *checker) measure(m *Measure) error {
 		}
 		return c.column(m.Column)
 	case Histogram:
-		if m.Buckets == nil {
-			return errors.New("a histogram has no buckets")
+		if m.Bins == nil {
+			return errors.New("a histogram has no bins")
 		}
 		return nil
 	}

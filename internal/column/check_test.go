@@ -41,7 +41,7 @@ func TestCompileRefusesSenselessScans(t *testing.T) {
 		{"cells", Scan{Keys: []Key{{Groups: MaxCells}, {Groups: 2}}}},
 		{"cells", Scan{Keys: []Key{{Groups: MaxCells}}, Measures: []Measure{{}, {}}}},
 		{"cannot be summed", Scan{Measures: []Measure{{Kind: Sum, Column: DayColumn}}}},
-		{"no buckets", Scan{Measures: []Measure{{Kind: Histogram}}}},
+		{"no bins", Scan{Measures: []Measure{{Kind: Histogram}}}},
 		{"unknown kind", Scan{Measures: []Measure{{Kind: 99}}}},
 	} {
 		if _, err := Compile(tableOf(10, 4_000_000_000), &c.scan); err == nil || !strings.Contains(err.Error(), c.want) {

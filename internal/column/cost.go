@@ -56,7 +56,7 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 	c.rowPicoseconds = common
 	for i := range s.Measures {
 		m := &s.Measures[i]
-		cells, passes := groups*m.BucketCount(), 1
+		cells, passes := groups*m.BinCount(), 1
 		c.Cells += cells
 		c.rowPicoseconds += c.addFilter(m.Where)
 		switch m.Kind {
@@ -74,8 +74,8 @@ func (s *Scan) Cost(table *schema.Schema) Cost {
 			passes = passesPerSum
 		case Count, Histogram:
 		}
-		if m.Buckets != nil {
-			c.rowPicoseconds += c.addKey(m.Buckets)
+		if m.Bins != nil {
+			c.rowPicoseconds += c.addKey(m.Bins)
 		}
 		c.rowPicoseconds += int64(min(cells*passes*groupPicoseconds, mostMeasurePicoseconds))
 	}

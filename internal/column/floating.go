@@ -5,11 +5,11 @@ import (
 	"slices"
 )
 
-// A percentile's buckets widen with the code, as floating-point numbers do. A bucket is then
+// A percentile's bins widen with the code, as floating-point numbers do. A bin is then
 // the code's leading bits under the number of bits that were dropped. Shifting them into place
 // in a few steps takes half the gates that choosing them for each band does.
 
-// floating is a key whose groups are such buckets, less an offset.
+// floating is a key whose groups are such bins, less an offset.
 type floating struct {
 	precision int // the leading bits that are kept
 	offset    uint32
@@ -40,7 +40,7 @@ func floatingOf(k *Key) (floating, bool) {
 
 // floatingGroup gives each row a group that exists, which is the right one where found is set.
 func (c *compiler) floatingGroup(k *Key, f floating, found wire) number {
-	group := c.subtract(c.bucket(c.codes(k.Column), f.precision), f.offset, bits.Len(uint(k.Groups-1)))
+	group := c.subtract(c.bin(c.codes(k.Column), f.precision), f.offset, bits.Len(uint(k.Groups-1)))
 	if f.offset != 0 || f.group(c.null(k.Column)) >= uint32(k.Groups) {
 		for i := range group {
 			group[i] = c.and(group[i], found)
@@ -49,7 +49,7 @@ func (c *compiler) floatingGroup(k *Key, f floating, found wire) number {
 	return group
 }
 
-func (c *circuit) bucket(codes number, precision int) number {
+func (c *circuit) bin(codes number, precision int) number {
 	kept, dropped := codes, make(number, bits.Len(uint(max(0, len(codes)-precision))))
 	for i := range slices.Backward(dropped) {
 		step, longer := 1<<i, kept

@@ -23,7 +23,7 @@ func TestFloatingBands(t *testing.T) {
 				}
 				return []uint32{key.Bands[row/2].First, key.Bands[row/2].Last}[row%2]
 			})
-			checkScan(t, s, Scan{Measures: []Measure{{Kind: Histogram, Buckets: &key}}}, rows, randomRows(s, 2000))
+			checkScan(t, s, Scan{Measures: []Measure{{Kind: Histogram, Bins: &key}}}, rows, randomRows(s, 2000))
 		}
 	}
 }

@@ -95,8 +95,8 @@ func naiveScan(s *schema.Schema, scan *Scan, days []Rows) []map[int]*big.Int {
 	for index, m := range scan.Measures {
 		cells, seen := map[int]*big.Int{}, map[[2]uint64]bool{}
 		keys := scan.Keys
-		if m.Buckets != nil {
-			keys = append(slices.Clone(keys), *m.Buckets)
+		if m.Bins != nil {
+			keys = append(slices.Clone(keys), *m.Bins)
 		}
 		for dayCode, rows := range days {
 			for row, patient := range rows.Patients {
@@ -290,8 +290,8 @@ func (m *maker) scan() *Scan {
 			measure.Where = In(measure.Column, Span{0, m.null(measure.Column) - 1})
 		}
 		if measure.Kind == Histogram || measure.Kind == Sum && m.IntN(3) == 0 {
-			buckets := m.key(mostCells / scan.Groups())
-			measure.Buckets = &buckets
+			bins := m.key(mostCells / scan.Groups())
+			measure.Bins = &bins
 		}
 		scan.Measures = append(scan.Measures, measure)
 	}

@@ -10,7 +10,7 @@ func TestArithmeticOnEveryCode(t *testing.T) {
 	for width := uint32(1); width < 20; width++ {
 		for first := uint32(0); first < 37; first += 5 {
 			band := Band{first, 36, 3, width}
-			scan.Measures = append(scan.Measures, Measure{Kind: Histogram, Buckets: &Key{Groups: int(band.GroupOf(36)) + 1, Bands: []Band{band}}})
+			scan.Measures = append(scan.Measures, Measure{Kind: Histogram, Bins: &Key{Groups: int(band.GroupOf(36)) + 1, Bands: []Band{band}}})
 		}
 	}
 	for bound := int64(-115); bound < 115; bound++ {

@@ -40,7 +40,7 @@ func (c *Checked) NewPartial() *Partial {
 	measures := c.scan.Measures
 	partial := &Partial{checked: c, cells: make([][]Cell, len(measures)), patients: make([]*patientSet, len(measures))}
 	for m := range measures {
-		partial.cells[m] = resident[Cell](c.groups * measures[m].BucketCount())
+		partial.cells[m] = resident[Cell](c.groups * measures[m].BinCount())
 		if measures[m].Kind == Distinct {
 			partial.patients[m] = &patientSet{groups: c.groups, share: c.scan.Share}
 		}

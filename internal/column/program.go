@@ -157,7 +157,7 @@ func (c *compiler) program(tallies []tally) *Program {
 type tally struct {
 	measures [SumOfSquares + 1]int // by kind, or noMeasure; a histogram or distinct patients take Count's place
 	distinct bool
-	buckets  *Key
+	bins     *Key
 	column   int
 	mask     wire
 	days     []digit // these are the same for a whole block, so they only move the cells
@@ -206,7 +206,7 @@ func (c *compiler) tallies(scan *Scan) []tally {
 		} else if share.Index > 0 || share.Set > 1 {
 			continue
 		}
-		next := tally{measures: noMeasures, column: noColumn, buckets: m.Buckets}
+		next := tally{measures: noMeasures, column: noColumn, bins: m.Bins}
 		place, own := Count, c.filter(m.Where)
 		switch m.Kind {
 		case Sum, SumOfSquares:
@@ -231,7 +231,7 @@ func (c *compiler) tallies(scan *Scan) []tally {
 	return tallies
 }
 
-func (t *tally) plain() bool { return !t.distinct && t.buckets == nil }
+func (t *tally) plain() bool { return !t.distinct && t.bins == nil }
 
 // counter picks the cheapest way to add up a tally.
 func (c *compiler) counter(t *tally, keys []Key) counter {
@@ -249,8 +249,8 @@ func (c *compiler) counter(t *tally, keys []Key) counter {
 			unsorted = slices.Insert(unsorted, 0, d)
 		}
 	}
-	if t.buckets != nil {
-		place(t.buckets)
+	if t.bins != nil {
+		place(t.bins)
 	}
 	for i := range slices.Backward(keys) {
 		place(&keys[i])

@@ -17,7 +17,7 @@ const DayColumn = -1
 
 // Limits on a Scan. Compile refuses anything past them.
 const (
-	// MaxCells bounds groups times buckets, summed over the measures.
+	// MaxCells bounds groups times bins, summed over the measures.
 	MaxCells = 1 << 24
 	// MaxCells030 is that bound in release 0.3.0. Only a query with a LIMIT may pass it.
 	MaxCells030 = 1 << 22
@@ -130,18 +130,18 @@ const (
 	Count        Kind = iota // rows
 	Sum                      // codes of Column
 	SumOfSquares             // squared codes of Column
-	Histogram                // rows in each group of Buckets
+	Histogram                // rows in each group of Bins
 	Distinct                 // different patients, over all the days
 )
 
-// Measure is one aggregate. It has a cell for each group, or if it has Buckets,
-// one for each group and bucket, at group*Buckets.Groups + bucket. A Histogram
+// Measure is one aggregate. It has a cell for each group, or if it has Bins,
+// one for each group and bin, at group*Bins.Groups + bin. A Histogram
 // must have them, and sums may.
 type Measure struct {
-	Kind    Kind
-	Where   *Filter // applies on top of Scan.Where; nil passes every row
-	Column  int
-	Buckets *Key
+	Kind   Kind
+	Where  *Filter // applies on top of Scan.Where; nil passes every row
+	Column int
+	Bins   *Key
 }
 
 // Groups returns the number of groups of a scan that Compile accepts.

@@ -36,12 +36,12 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(int64(m.Kind))
 		w.filter(m.Where)
 		w.put(int64(m.Column))
-		if m.Buckets == nil {
+		if m.Bins == nil {
 			w.put(0)
 			continue
 		}
 		w.put(1)
-		w.key(m.Buckets)
+		w.key(m.Bins)
 	}
 	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set), int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
 	return w.data, nil
@@ -171,8 +171,8 @@ func (r *scanReader) key() Key {
 func (r *scanReader) measure() Measure {
 	m := Measure{Kind: Kind(r.signed()), Where: r.filter(), Column: int(r.signed())}
 	if r.signed() != 0 {
-		buckets := r.key()
-		m.Buckets = &buckets
+		bins := r.key()
+		m.Bins = &bins
 	}
 	return m
 }

@@ -115,7 +115,7 @@ func (d domains) mostSlots(s *Scan, m *Measure) int {
 	for i := range s.Keys {
 		add(&s.Keys[i])
 	}
-	add(m.Buckets)
+	add(m.Bins)
 	if fitsSideBySide(slotBits, cells, len(s.Measures)) {
 		return 1 << slotBits
 	}
@@ -143,8 +143,8 @@ func (r *reads) scan(s *Scan) {
 		if m.Kind == Sum || m.Kind == SumOfSquares {
 			r.column(m.Column, 0)
 		}
-		if m.Buckets != nil {
-			r.key(m.Buckets)
+		if m.Bins != nil {
+			r.key(m.Bins)
 		}
 	}
 }

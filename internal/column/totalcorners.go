@@ -100,11 +100,11 @@ func (a *Adder) findPlaces() {
 		if a.measures[i].Where == nil {
 			g.keep(places, m.Where)
 		}
-		if m.Buckets != nil {
+		if m.Bins != nil {
 			for corner := range places {
-				places[corner] = max(noCell, places[corner]*int32(m.Buckets.Groups))
+				places[corner] = max(noCell, places[corner]*int32(m.Bins.Groups))
 			}
-			g.place(places, digit{m.Buckets, 1})
+			g.place(places, digit{m.Bins, 1})
 		}
 		a.places = append(a.places, places)
 	}
@@ -134,7 +134,7 @@ func (a *Adder) Flush() {
 	}
 	sums := a.sums
 	for i, m := range a.measures {
-		cells := a.partial.cells[i][a.group*a.checked.scan.Measures[i].BucketCount():]
+		cells := a.partial.cells[i][a.group*a.checked.scan.Measures[i].BinCount():]
 		for limb := range a.checked.limbs(m) {
 			a.difference(sums[:a.corners])
 			shift := uint(limb * limbBits)

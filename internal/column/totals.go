@@ -90,7 +90,7 @@ func (c *Checked) Totals(dayRows int64) *Totals {
 	t.cutAxes()
 	picoseconds := max(1, t.planes()) * planePicoseconds
 	for _, m := range c.scan.Measures {
-		if m.Kind == SumOfSquares || m.Buckets != nil {
+		if m.Kind == SumOfSquares || m.Bins != nil {
 			picoseconds += scatterPicoseconds
 		}
 	}
@@ -116,8 +116,8 @@ func (c *Checked) visitGrid(filter func(*Filter), key func(*Key)) {
 		}
 	}
 	for _, m := range c.scan.Measures {
-		if m.Buckets != nil {
-			key(m.Buckets)
+		if m.Bins != nil {
+			key(m.Bins)
 		}
 		if !c.isDeclared(m.Where) {
 			filter(m.Where)

@@ -93,9 +93,9 @@ func (p *planner) checkLimits(keys []*expr.Node) {
 	}
 	for _, measure := range p.Scan.Measures {
 		terms.add(measure.Where, 1)
-		if p.Cells += groups; measure.Buckets != nil {
-			p.Cells += groups * (measure.Buckets.Groups - 1)
-			for _, c := range measure.Buckets.Cases {
+		if p.Cells += groups; measure.Bins != nil {
+			p.Cells += groups * (measure.Bins.Groups - 1)
+			for _, c := range measure.Bins.Cases {
 				terms.add(c.When, 1)
 			}
 		}

@@ -62,8 +62,8 @@ func shiftsOf(plan *Plan, exact *column.Partial) (shifts [][]privacy.Int128) {
 	for _, tree := range plan.trees { // at worst, all of a group's rows are under one node of a level
 		for level := range tree.levels {
 			s := &statistics[tree.firstLevel+level]
-			for bucket := range tree.buckets {
-				s.terms = append(s.terms, term{tree.measure, bucket, privacy.Int128Of(1)})
+			for bin := range tree.bins {
+				s.terms = append(s.terms, term{tree.measure, bin, privacy.Int128Of(1)})
 			}
 		}
 	}

@@ -157,8 +157,8 @@ func TestRandomQueriesAgreeWithANaiveEvaluator(t *testing.T) {
 			}
 			for i, want := range append([]float64{float64(len(members[key])), float64(len(patients))}, naiveStatistics(values)...) {
 				value, isNumber := row[len(keys)+i].(float64)
-				bucketed := measured == "cost" && i == 6 && math.Abs(value-want) <= want/32
-				if isNumber == math.IsNaN(want) || isNumber && !(covers(got.Intervals[r][len(keys)+i], want) && (bucketed || near(value, want))) {
+				binned := measured == "cost" && i == 6 && math.Abs(value-want) <= want/32
+				if isNumber == math.IsNaN(want) || isNumber && !(covers(got.Intervals[r][len(keys)+i], want) && (binned || near(value, want))) {
 					t.Fatalf("%s: group %s has %v in column %d, want %v", sql, key, row[len(keys)+i], len(keys)+i+1, want)
 				}
 			}

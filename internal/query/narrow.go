@@ -23,7 +23,7 @@ func (p *planner) narrow(parts []part) (kept []part) {
 				continue
 			}
 		}
-		if part.buckets != nil {
+		if part.bins != nil {
 			part.table = p.reachable(part)
 		}
 		kept = append(kept, part)
@@ -68,16 +68,16 @@ func (p *planner) given(f *column.Filter, facts []*column.Filter) *column.Filter
 	return f
 }
 
-// reachable returns a part's table, with NULL for the buckets that none of its rows can be in.
+// reachable returns a part's table, with NULL for the bins that none of its rows can be in.
 func (p *planner) reachable(part part) []expr.Value {
-	table, codes := make([]expr.Value, len(part.table)), p.allowed(part.rows, part.buckets.Column+1)
-	for _, band := range part.buckets.Bands {
+	table, codes := make([]expr.Value, len(part.table)), p.allowed(part.rows, part.bins.Column+1)
+	for _, band := range part.bins.Bands {
 		for len(codes) > 0 && codes[0].Last < band.First {
 			codes = codes[1:]
 		}
 		for _, span := range intersection(codes, []column.Span{{First: band.First, Last: band.Last}}) {
-			for bucket := band.GroupOf(span.First); bucket <= band.GroupOf(span.Last); bucket++ {
-				table[bucket] = part.table[bucket]
+			for bin := band.GroupOf(span.First); bin <= band.GroupOf(span.Last); bin++ {
+				table[bin] = part.table[bin]
 			}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 //
 // SUM(cost * age) is planned as a sum of cost for each age, and every measure is a pass
 // over the rows. But a statistic's parts are disjoint, so its measures of one kind and
-// column can be the buckets of a single measure.
+// column can be the bins of a single measure.
 func (p *planner) joinPasses() {
 	if !slices.ContainsFunc(p.statistics, func(s statistic) bool { return len(s.terms) > fewValues }) {
 		return
@@ -26,7 +26,7 @@ func (p *planner) joinPasses() {
 	}
 	cells := 0
 	for _, m := range j.measures {
-		cells += p.Scan.Groups() * m.BucketCount()
+		cells += p.Scan.Groups() * m.BinCount()
 	}
 	if len(j.measures) >= len(j.old) || cells > column.MaxCells030 {
 		return
@@ -64,18 +64,18 @@ func (j *joiner) join(terms []term) (joined []term) {
 		rest = slices.DeleteFunc(rest, isAlike)
 		if len(alike) <= fewValues || first.Kind == column.Histogram {
 			for _, t := range alike {
-				joined = append(joined, term{j.keep(t.measure), t.bucket, t.weight})
+				joined = append(joined, term{j.keep(t.measure), t.bin, t.weight})
 			}
 			continue
 		}
-		m := column.Measure{Kind: first.Kind, Column: first.Column, Buckets: &column.Key{Groups: len(alike)}}
+		m := column.Measure{Kind: first.Kind, Column: first.Column, Bins: &column.Key{Groups: len(alike)}}
 		if m.Kind == column.Count {
 			m.Kind = column.Histogram
 		}
-		for bucket, t := range alike {
+		for bin, t := range alike {
 			when := cmp.Or(j.old[t.measure].Where, everyRow)
-			m.Buckets.Cases = append(m.Buckets.Cases, column.Case{When: when, Group: uint32(bucket)})
-			joined = append(joined, term{len(j.measures), bucket, t.weight})
+			m.Bins.Cases = append(m.Bins.Cases, column.Case{When: when, Group: uint32(bin)})
+			joined = append(joined, term{len(j.measures), bin, t.weight})
 		}
 		j.measures = append(j.measures, m)
 	}

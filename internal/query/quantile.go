@@ -11,16 +11,16 @@ import (
 )
 
 // quantileTree answers quantiles from a histogram. Ranks read off a noisy histogram of
-// B buckets err by √B draws, so the buckets are the leaves of a tree whose
+// B bins err by √B draws, so the bins are the leaves of a tree whose
 // every level is a noisy histogram of its own, and a rank takes a few draws
 // from each level.
 type quantileTree struct {
-	measure, buckets int
-	fanout, levels   int
-	firstLevel       int   // index of a statistic; the others follow
-	aggregates       []int // that read it
+	measure, bins  int
+	fanout, levels int
+	firstLevel     int   // index of a statistic; the others follow
+	aggregates     []int // that read it
 
-	// A bucket holds one of values, or else the codes that bands give it, which
+	// A bin holds one of values, or else the codes that bands give it, which
 	// stand for values by a rising form.
 	values []expr.Value
 	bands  []column.Band
@@ -28,16 +28,16 @@ type quantileTree struct {
 }
 
 const (
-	// With maxBuckets, a bucket of a column with millions of codes is at most
-	// 0.4% of its value wide. Many groups get fewer, down to minBuckets.
-	maxBuckets, minBuckets = 4608, 128
-	maxTreeCells           = 1 << 20
-	maxFanout              = 12
+	// With maxBins, a bin of a column with millions of codes is at most
+	// 0.4% of its value wide. Many groups get fewer, down to minBins.
+	maxBins, minBins = 4608, 128
+	maxTreeCells     = 1 << 20
+	maxFanout        = 12
 )
 
 func (p *planner) planQuantile(index int, when *column.Filter) {
 	a := &p.aggregates[index]
-	most := p.bucketsPerTree()
+	most := p.binsPerTree()
 	var t quantileTree
 	var key column.Key
 	if form, ok := p.linearize(a.argument, true); ok && len(form.terms) == 1 && form.terms[0].factor.Float() > 0 {
@@ -50,20 +50,20 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 		key = bandedKey(codes, most, p.table.Columns[variable-1].Min >= 0)
 		key.Column, t.bands, t.form = variable-1, key.Bands, form
 	} else {
-		d, ok := p.partition([]*expr.Node{a.argument}, maxBuckets)
+		d, ok := p.partition([]*expr.Node{a.argument}, maxBins)
 		if !ok {
-			syntax.Refuse(syntax.TooComplex, a.argument.Offset, "this has more than %d values: take the percentile of the plain column, and apply the rest to the result", maxBuckets)
+			syntax.Refuse(syntax.TooComplex, a.argument.Offset, "this has more than %d values: take the percentile of the plain column, and apply the rest to the result", maxBins)
 		}
 		key, t.values = d.key, d.values
 		// NULL is the last value if it is one. Its rows stay out of the tree.
-		if t.buckets = key.Groups; t.values[key.Groups-1].IsNull() {
-			t.buckets--
+		if t.bins = key.Groups; t.values[key.Groups-1].IsNull() {
+			t.bins--
 		}
 	}
 	if t.values == nil {
-		t.buckets = key.Groups
+		t.bins = key.Groups
 	}
-	t.measure = p.measure(column.Measure{Kind: column.Histogram, Where: when, Buckets: &key})
+	t.measure = p.measure(column.Measure{Kind: column.Histogram, Where: when, Bins: &key})
 	if i := slices.IndexFunc(p.trees, func(other quantileTree) bool {
 		return other.measure == t.measure && expr.Equal(p.aggregates[other.aggregates[0]].argument, a.argument)
 	}); i >= 0 {
@@ -72,7 +72,7 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 	}
 
 	covers := func(fanout, levels int) bool {
-		return portable.Pow(float64(fanout), float64(levels)) >= float64(t.buckets)
+		return portable.Pow(float64(fanout), float64(levels)) >= float64(t.bins)
 	}
 	t.levels, t.fanout = 1, 1
 	for !covers(maxFanout, t.levels) {
@@ -90,18 +90,18 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 	p.trees = append(p.trees, t)
 }
 
-// bucketsPerTree shares out the cells, leaving a quarter of a scan's to other aggregates.
-func (p *planner) bucketsPerTree() int {
+// binsPerTree shares out the cells, leaving a quarter of a scan's to other aggregates.
+func (p *planner) binsPerTree() int {
 	trees := 0
 	for i := range p.aggregates {
 		if a := &p.aggregates[i]; a.kind == ranked && !slices.ContainsFunc(p.aggregates[:i], func(other aggregate) bool { return other.kind == ranked && a.sameRows(&other) }) {
 			trees++
 		}
 	}
-	return min(max(min(maxTreeCells, column.MaxCells030/4*3/trees)/p.Scan.Groups(), minBuckets), maxBuckets)
+	return min(max(min(maxTreeCells, column.MaxCells030/4*3/trees)/p.Scan.Groups(), minBins), maxBins)
 }
 
-// bandedKey divides codes into at most most buckets, whose widths are powers of
+// bandedKey divides codes into at most most bins, whose widths are powers of
 // two. With growing set they widen with the code, as floats do, which suits
 // amounts: most are small and a few are huge.
 func bandedKey(codes column.Span, most int, growing bool) (key column.Key) {
@@ -125,14 +125,14 @@ func bandedKey(codes column.Span, most int, growing bool) (key column.Key) {
 	}
 }
 
-// valueAt returns the value that lies a fraction of the way through a bucket.
-func (t *quantileTree) valueAt(bucket int, fraction float64) expr.Value {
+// valueAt returns the value that lies a fraction of the way through a bin.
+func (t *quantileTree) valueAt(bin int, fraction float64) expr.Value {
 	if t.values != nil {
-		return t.values[bucket]
+		return t.values[bin]
 	}
-	i, _ := slices.BinarySearchFunc(t.bands, bucket+1, func(b column.Band, group int) int { return int(b.Group) - group })
+	i, _ := slices.BinarySearchFunc(t.bands, bin+1, func(b column.Band, group int) int { return int(b.Group) - group })
 	band := t.bands[i-1]
-	first := int64(band.First) + int64(bucket-int(band.Group))*int64(band.Width)
+	first := int64(band.First) + int64(bin-int(band.Group))*int64(band.Width)
 	width := min(int64(band.Width), int64(band.Last)-first+1)
 	code := first + int64(clamp(fraction*float64(width), 0, float64(width-1)))
 	return expr.Add(t.form.constant, expr.Multiply(t.form.terms[0].factor, expr.Whole(code)))

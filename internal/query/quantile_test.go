@@ -11,7 +11,7 @@ func TestBandsTileTheirCodes(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 9))
 	for range 2000 {
 		a, b := random.Uint32N(4e9)>>random.IntN(32), random.Uint32N(4e9)>>random.IntN(32)
-		codes, most := column.Span{First: min(a, b), Last: max(a, b)}, minBuckets+random.IntN(maxBuckets-minBuckets)
+		codes, most := column.Span{First: min(a, b), Last: max(a, b)}, minBins+random.IntN(maxBins-minBins)
 		key := bandedKey(codes, most, a%2 == 0)
 		next, groups := min(key.Bands[0].First, codes.First), uint32(0)
 		for _, band := range key.Bands {

@@ -26,13 +26,13 @@ type bounds struct {
 }
 
 // part gives the rows that pass a filter a linear form, or else the value that
-// a table has for their bucket.
+// a table has for their bin.
 type part struct {
-	when    *column.Filter
-	rows    *column.Filter // when and WHERE together, for its bounds
-	form    linear
-	buckets *column.Key
-	table   []expr.Value // may hold NULL
+	when  *column.Filter
+	rows  *column.Filter // when and WHERE together, for its bounds
+	form  linear
+	bins  *column.Key
+	table []expr.Value // may hold NULL
 }
 
 const (
@@ -132,7 +132,7 @@ func nearPowerOfTen(scale int64) int64 {
 
 // constants returns the values of a part that reads no code.
 func (part part) constants() []expr.Value {
-	if part.buckets != nil || part.form.terms != nil {
+	if part.bins != nil || part.form.terms != nil {
 		return part.table
 	}
 	return []expr.Value{part.form.constant}
@@ -213,7 +213,7 @@ func (p *planner) appendParts(parts []part, n *expr.Node, when *column.Filter, s
 		for i, v := range d.values {
 			d.values[i] = asDecimal(v)
 		}
-		return append(parts, part{when: when, buckets: new(d.key), table: d.values})
+		return append(parts, part{when: when, bins: new(d.key), table: d.values})
 	}
 	for _, b := range branches {
 		parts = p.appendParts(parts, b.value, p.all(when, b.when), squares)

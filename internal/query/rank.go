@@ -18,7 +18,7 @@ const searchesPerQuantile = 4
 // the worst case, so that their number does not depend on the paths.
 type noisyTree struct {
 	*quantileTree
-	below  []uint64 // exact rows before each bucket
+	below  []uint64 // exact rows before each bin
 	levels []noisyLevel
 }
 
@@ -32,7 +32,7 @@ type noisyLevel struct {
 
 // family returns the noisy counts of the siblings that start at a leaf.
 func (t *noisyTree) family(level *noisyLevel, first int) []privacy.Int128 {
-	size := min(t.fanout, (t.buckets-first+level.span-1)/level.span)
+	size := min(t.fanout, (t.bins-first+level.span-1)/level.span)
 	if i := slices.Index(level.firsts, first); i >= 0 {
 		return level.counts[i*t.fanout:][:size]
 	}
@@ -40,7 +40,7 @@ func (t *noisyTree) family(level *noisyLevel, first int) []privacy.Int128 {
 	level.firsts = append(level.firsts, first)
 	for i := range counts {
 		from := first + i*level.span
-		counts[i] = counts[i].Add(privacy.Int128{Low: t.below[min(from+level.span, t.buckets)] - t.below[from]})
+		counts[i] = counts[i].Add(privacy.Int128{Low: t.below[min(from+level.span, t.bins)] - t.below[from]})
 	}
 	return counts
 }
@@ -96,11 +96,11 @@ func (t *noisyTree) search(rank, rows float64, which crossing) expr.Value {
 
 // quantile estimates one aggregate. nodeMargin is the margin of one node's noise.
 func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
-	if t.buckets == 0 {
+	if t.bins == 0 {
 		return estimate{expr.Null, expr.Only(expr.Null)}
 	}
 	rows := total(t.family(&t.levels[0], 0))
-	interval := expr.Between(t.valueAt(0, 0), t.valueAt(t.buckets-1, 1))
+	interval := expr.Between(t.valueAt(0, 0), t.valueAt(t.bins-1, 1))
 	interval.HasNull = rows <= nodeMargin*math.Sqrt(float64(t.fanout))
 	if rows < 1 {
 		return estimate{expr.Null, interval}
@@ -124,7 +124,7 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 	if high := math.Ceil(rank + reach); high < rows {
 		interval.High = t.search(high, rows, lastCrossing)
 	}
-	if a.extreme { // a rank within the noise's reach of an end would often be found among the empty buckets
+	if a.extreme { // a rank within the noise's reach of an end would often be found among the empty bins
 		inwards := min(math.Ceil(2*reach), math.Floor((rows-1)/2))
 		rank = clamp(rank, inwards, rows-1-inwards)
 	}
@@ -138,9 +138,9 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 
 // release estimates the tree's aggregates for every group.
 func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy.Noise, source *privacy.Source, estimators []estimator) {
-	noisy := noisyTree{quantileTree: t, below: make([]uint64, t.buckets+1), levels: make([]noisyLevel, t.levels)}
+	noisy := noisyTree{quantileTree: t, below: make([]uint64, t.bins+1), levels: make([]noisyLevel, t.levels)}
 	for i, span := t.levels-1, 1; i >= 0; i, span = i-1, span*t.fanout {
-		families := min((t.buckets+span*t.fanout-1)/(span*t.fanout), searchesPerQuantile*len(t.aggregates))
+		families := min((t.bins+span*t.fanout-1)/(span*t.fanout), searchesPerQuantile*len(t.aggregates))
 		noisy.levels[i] = noisyLevel{span: span, counts: make([]privacy.Int128, families*t.fanout)}
 	}
 	for _, a := range t.aggregates {
@@ -151,8 +151,8 @@ func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy
 		margins[i] = estimators[a].margin(noises[t.firstLevel])
 	}
 	for group := range groups {
-		for bucket, cell := range cells[group*stride:][:t.buckets] {
-			noisy.below[bucket+1] = noisy.below[bucket] + cell.Low
+		for bin, cell := range cells[group*stride:][:t.bins] {
+			noisy.below[bin+1] = noisy.below[bin] + cell.Low
 		}
 		for i := range noisy.levels {
 			level := &noisy.levels[i]

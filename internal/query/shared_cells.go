@@ -166,7 +166,7 @@ func (f *fitter) add(cell int) {
 func (f *fitter) weights(s *statistic) (weights [3]float64) {
 	for _, t := range s.terms {
 		m := &f.plan.Scan.Measures[t.measure]
-		if !passesCodes(m.Where, f.codes) || m.Buckets != nil && groupOfCodes(m.Buckets, f.codes) != t.bucket {
+		if !passesCodes(m.Where, f.codes) || m.Bins != nil && groupOfCodes(m.Bins, f.codes) != t.bin {
 			continue
 		}
 		weight := t.weight.Float64()

@@ -43,7 +43,7 @@ func (p *Plan) Question(dataset *schema.Dataset) *Question {
 		return nil
 	}
 	for _, m := range p.Scan.Measures {
-		if m.Kind == column.Distinct || !q.readFilter(m.Where) || m.Buckets != nil && !q.readKey(m.Buckets) {
+		if m.Kind == column.Distinct || !q.readFilter(m.Where) || m.Bins != nil && !q.readKey(m.Bins) {
 			return nil
 		}
 		if m.Kind != column.Sum && m.Kind != column.SumOfSquares {

@@ -19,8 +19,8 @@ type statistic struct {
 }
 
 type term struct {
-	measure, bucket int
-	weight          privacy.Int128
+	measure, bin int
+	weight       privacy.Int128
 }
 
 // multiply works modulo 2^128, so a total that fits is exact whatever its terms are.
@@ -43,7 +43,7 @@ func (p *planner) perRow(amount float64) privacy.Sensitivity {
 func (p *planner) measure(m column.Measure) int {
 	m.Where = orNil(p.beyondWhere(m.Where))
 	i := slices.IndexFunc(p.Scan.Measures, func(other column.Measure) bool {
-		return m.Kind == other.Kind && m.Column == other.Column && p.sameKey(m.Buckets, other.Buckets) && p.sameFilter(m.Where, other.Where)
+		return m.Kind == other.Kind && m.Column == other.Column && p.sameKey(m.Bins, other.Bins) && p.sameFilter(m.Where, other.Where)
 	})
 	if i < 0 {
 		if i = len(p.Scan.Measures); i == maxMeasures {
@@ -117,11 +117,11 @@ func (p *planner) terms(q quantity, f polynomial) (terms []term) {
 		}
 	}
 	for _, part := range q.parts {
-		if part.buckets != nil {
-			histogram := p.measure(column.Measure{Kind: column.Histogram, Where: part.when, Buckets: part.buckets})
-			for bucket, v := range part.table {
+		if part.bins != nil {
+			histogram := p.measure(column.Measure{Kind: column.Histogram, Where: part.when, Bins: part.bins})
+			for bin, v := range part.table {
 				if !v.IsNull() {
-					terms = append(terms, term{histogram, bucket, f.at(q.units(v))})
+					terms = append(terms, term{histogram, bin, f.at(q.units(v))})
 				}
 			}
 			continue
@@ -151,7 +151,7 @@ func (p *planner) terms(q quantity, f polynomial) (terms []term) {
 func (p *planner) rowsOf(q quantity) int {
 	filters := make([]*column.Filter, len(q.parts))
 	for i, part := range q.parts {
-		if part.buckets != nil {
+		if part.bins != nil {
 			return p.statistic(p.terms(q, polynomial{shift: 1}), p.perRow(1))
 		}
 		filters[i] = p.all(part.when, p.defined(part.form))
@@ -184,9 +184,9 @@ func (s *statistic) exact(partial *column.Partial, groups int) []privacy.Int128 
 	clear(totals) // a fresh page that is read first must be mapped twice
 	for _, t := range s.terms {
 		cells := partial.Cells(t.measure)
-		buckets := len(cells) / groups
+		bins := len(cells) / groups
 		for group := range totals {
-			cell := cells[group*buckets+t.bucket]
+			cell := cells[group*bins+t.bin]
 			totals[group] = totals[group].Add(multiply(t.weight, privacy.Int128{High: int64(cell.High), Low: cell.Low}))
 		}
 	}

@@ -186,12 +186,12 @@ func (p *Plan) shape() (s shape) {
 	}
 	var measures []digest
 	for _, m := range p.Scan.Measures {
-		measures = append(measures, sha256.Sum256(appendKey(appendFilter(appendNumbers(nil, int64(m.Kind), int64(m.Column)), m.Where), m.Buckets)))
+		measures = append(measures, sha256.Sum256(appendKey(appendFilter(appendNumbers(nil, int64(m.Kind), int64(m.Column)), m.Where), m.Bins)))
 	}
 	for _, statistic := range p.statistics {
 		var text []byte
 		for _, t := range statistic.terms {
-			text = appendNumbers(append(text, measures[t.measure][:]...), int64(t.bucket), t.weight.High, int64(t.weight.Low))
+			text = appendNumbers(append(text, measures[t.measure][:]...), int64(t.bin), t.weight.High, int64(t.weight.Low))
 		}
 		s.statistics = append(s.statistics, sha256.Sum256(text))
 	}

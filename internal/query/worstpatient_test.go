@@ -56,7 +56,7 @@ func noisedIntegers(job *Plan, dataset *schema.Dataset) func(cohort.Memory) [][]
 				for level, leaves := tree.levels-1, 1; level >= 0; level, leaves = level-1, leaves*tree.fanout {
 					nodes := make([]float64, len(cells))
 					for i, cell := range cells {
-						if cell.Low != 0 && i%stride < tree.buckets {
+						if cell.Low != 0 && i%stride < tree.bins {
 							nodes[i-i%stride%leaves] += float64(cell.Low)
 						}
 					}

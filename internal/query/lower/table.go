@@ -36,7 +36,7 @@ func (d *deriver) newColumn(v value, n *expr.Node, purpose use) *tree.Expr {
 	case purpose == asKey && len(domain.Spans) > 1 && domain.Size() <= fewValues:
 		return d.sparseColumn(v, domain, n)
 	}
-	// A quotient is not exact anyway, and a percentile's buckets are far wider than a cent.
+	// A quotient is not exact anyway, and a percentile's bins are far wider than a cent.
 	exact := v
 	for scale := int64(1_000_000); scale >= 1 && (exact.cut || purpose == asRank); scale /= 10 {
 		if v.scale > scale && (v.cut || !fitsColumn(domain)) {
