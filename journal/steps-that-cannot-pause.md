@@ -1,0 +1,54 @@
+# Steps that cannot pause
+
+## The problem
+
+A delay hides how long a scan's rows took only if nothing else shows when they ended. A request that waits for the core learns how long the scan kept it.
+The delay offers the core every 8 µs, but a scan of a million groups emptied its table in one step of milliseconds, just after its last row.
+Such a step is a *landmark*: the rows decide when it comes, and no noise has been added yet. One in the middle of a scan is as bad, since it times the rows before it.
+
+[The convoys' third reading](convoys.md#a-third-reading) found the kind, and mended only a scan's first steps.
+
+## The rule
+
+**From a core's first row to the end of its delay, all work counts itself on one pacer, which offers the core every few microseconds. What cannot be cut into such parts is done before the first row.**
+In a convoy, that is the first row of any of its scans.
+
+| Step | It came | Now |
+|---|---|---|
+| Emptying a table of totals into the result, and clearing it | After the last row, and when the days' group changes | Paced |
+| Making a worker's memory, a later round's result, marks, lists, a remnant's room, a cohort's slabs and rooms | For each bucket, round or pass | The memory is taken uncleared, and clearing it is paced |
+| Sorting a batch or a family of a list of patients, and adding up its groups | Every 100,000 rows, and after each bucket | Paced |
+| Tiles | They paused after every 16, which is a millisecond with a cold table | Paced by their cost, and within a tile if its table is large |
+| The gates and lookups of a huge filter; weighing many runs | In one step for each tile | Paced |
+| A cohort's loops over all patients' flags, over a fold's totals and over a union's rows | Between and after its passes | Paced |
+| Compiling a cohort's later passes, or a scan for a segment of another layout | When the scan got there | Before the first row |
+| Adding up running totals | After the last row | Before the first row |
+| Making a table of patients into arrays | After the passes over events | Before the first row |
+| Reading a column from the disk | When the scan got there | Before the first row, if the node has room to keep it |
+| Merging the cores' results, encoding them, adding noise | After the delay | The same |
+
+## The argument
+
+1. **Before the first row, no moment depends on the rows that the job pays for.** Compiling follows from the query and the segments' layouts. Reading follows from the sections' sizes and from what is in memory, and adding up totals from which exist.
+   None of those was ever hidden by the delay. The arrays of patients were unpaid work before too, and that work still pauses.
+2. **After it, a waiting request sees only slices.** A slice has a random length of 125 to 375 µs, and ends at the next offer. The next slice makes up for the overrun. So the slices of rows, of tables and of the delay look alike
+   as far as the parts are short beside a slice. That is a measured claim, like the prices, and not a proof.
+3. **Pacing adds no step that one row decides.** An offer reads the clock, in about 30 ns, after 4,096 ns of counted work. A pacer's count starts at a random number. What it counts is work that was priced already, so that grows by under 1%.
+   The core really changes hands no more often than before, so caches stay as warm as the prices assume.
+4. **Cores are borrowed after the preparation,** and so still at a moment that those rows don't decide. A borrowed core makes its result before its own first row.
+5. **No answer can hold uncleared memory.** It is cleared before use, or belongs to a cohort's arena, which has always handed out earlier jobs' memory uncleared.
+
+## What cannot be mended this way
+
+- **A column for which the node has no room** must be read when the scan gets there. Giving way during that wait would not do. The disk would go on while the other request ran, so the scan's end would show whether that request had met the wait.
+  A request for the same column would also share the read, and one for another would find the disk busy. A delay before each read would be sound, and would take √40 times as long for three years of one bucket, on nodes that are already the slowest.
+- **Compiled programs are kept up to 32 MB beside the latest,** since a scan reserves memory for one. A larger one is compiled again when the layout changes. That takes millions of groups or gates, and segments of two layouts.
+- **Go's collector** can start, or ask for help, when a scan takes memory. Lists and shelves grow with the rows, so their memory cannot all be taken beforehand without taking the noisy bound in full.
+
+## Options not taken
+
+| Option | Why not |
+|---|---|
+| Emptying the table after the delay | It mends the last step only. A key on the day, or a second bucket, puts the same step among the rows. |
+| Letting a clock take the core from an overdue scan | The step would run on beside the other request, so the scan's end would show whether they met. It also needs a spare processor. |
+| Steps of the same length within the delay | The first long step is still the real one. |
