@@ -125,6 +125,7 @@ before the work on 0.4.0.
 - [A rollback or a reboot](rollback-or-reboot.md)
 - [A rollback that is proven afterwards](proven-rollback.md)
 - [A rollback that names deleted files](regaining-loads.md)
+- [Restoring lost days of several tables](restoring-several-tables.md)
 - [Two losses that no node can repair](what-no-node-can-know.md)
 - [Running two releases, or refusing to](version-gate.md)
 - [Time to health after a restart](restart-time.md)

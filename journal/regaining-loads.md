@@ -24,40 +24,91 @@ A node that finds its copy of the catalog forked already sets it aside, and repe
 
 **If some file of the catalog's rows can't be found, and every file of the lost history's rows can, the node commits that history's changes of the rows again, in order.**
 
-Those are its loads, erasures, checkpoints, schema updates, expected sources and migration. They are ordinary entries with new versions, so no rule of the catalog, the ledger or the audit changes.
+Those are its loads, erasures, reclaims, checkpoints, schema updates, expected sources and migration. They are ordinary entries with new versions, so no rule of the catalog, the ledger or the audit changes.
 
 | Danger | Why it can't happen |
 |---|---|
 | The newer files are deleted before they are regained. | A node keeps every manifest with a number above its catalog's newest, with all that it names. The parcels of a load that the catalog doesn't know stay for six hours from the node's start. |
 | A checkpoint holds other rows than the catalog's loads give. | A change is repeated only on the very state that it first followed: the same hash of all loads, the same manifests, schemas and sources. The catalog refuses it if a load or checkpoint came in between. Rows are a function of those alone, and of no version. |
 | One draw of noise meets two contents, or budget comes back. | The ledger sees what it would if a steward made the same loads again: new versions, which fold and end reuse as usual. |
-| A reclaim gives back days that a job has read meanwhile. | A reclaim rests on the ledger as it was then, so it is never repeated. A history that has one after the fork is not regained. I first overlooked this. |
+| A reclaim gives back days that a job has read meanwhile. | [The ledger is asked again](#a-lost-reclaim). I first overlooked this danger, and then repeated no reclaim at all. |
 | Sound rows are given up for absent ones. | Every file of the lost history was just found on some node. Repair then copies it to its keepers. |
 | The node dies half-way, or several nodes do this at once. | Each step is chosen by the dataset's present state. Any node with that history, or a longer one, goes on from there. |
 | A steward repeats a load that was regained. | The status reports the regaining before its first step, with the time of its last load. |
 
 ## When both histories have changed a dataset
 
-Nothing is regained then. A load reads each bucket's list of patients, so the side that loaded had a holder of every bucket. That side never heard of the lost checkpoints and deleted nothing, so the earlier rows are there.
+Nothing is regained then, so the history that is kept must change no dataset whose rows it lacks.
 
 A schema update or a new expected source needs no file, and either could leave the rows in files that no state of the catalog fits. So **with no vault, both are refused unless every file of the dataset's rows is found.**
 Those files are then live in the history that has the change, and there is nothing to regain. The price is that neither works while all holders of some rows are down.
 An earlier rule compared states without the sources that only one side had added. It covered neither an update nor a new source on each side, and is gone.
 A second reader has checked the new rule.
 
-After a lost reclaim, or a load on a holder that had yet to fetch its files, earlier rows can still be lost.
-`ration status` then names their days, and the newer files stay until a steward loads those days again.
+I first thought that a load needs no such rule, since it reads each bucket's list of patients, and so finds a holder. But a holder that is still fetching can have that list and lack old segments. A checkpoint is no different.
+So **with no vault, a bucket tries a load or makes a checkpoint only if all of its files are found, or if every node says that it can't regain them.**
 
-With both changes refused, the catalog decides nothing, and can take its lost entries back as they were. On seven nodes it didn't, for as long as that was watched: its leader polled only a peer that lacked them too.
+- In the first case the files are live in this history, as above.
+- A node says that it can't only after a barrier has confirmed its copy of the catalog, and if it has no lost history whose files are whole and that it may still repeat. So the second case is a true loss.
+  It lets a steward restore those days, and lets other days be loaded meanwhile.
+
+That every node lacks a file would not do for the second case. A load that waits for absent nodes would go on in the second between their return and the regaining.
+A keeper that has all of its files sends no message for this rule. The price is that a load waits while some file is out of reach and some node is down, even if it would not read that file.
+
+With those changes refused, the catalog decides nothing, and can take its lost entries back as they were. On seven nodes it didn't, for as long as that was watched: its leader polled only a peer that lacked them too.
 A node whose barrier is refused now announces its copy to the group's members.
-
-No fix was found for the reclaim, and none is proved impossible. Repeating it needs proof that no job read its days in the other history, and if one did, the newer files would pass the limit on days.
 
 Until the regaining, usually for a second or two, the status can call those days lost. The nodes can't yet tell that from a true loss.
 
+## A lost reclaim
+
+A [reclaim](reclaiming-days.md) takes out of the record the days whose rows were removed, and later loads may use that room. The rollback brings the removed rows back, so a job can read them after all.
+
+**A lost reclaim is repeated unless some job was charged for rows that a load then removed, on a day that the reclaim then gave back.**
+
+Every charge pins the hash of the loads that it reads. The node looks that hash up in the lost history, which gives the job its place there, whichever history charged it.
+The job stands in the way if one of its days has, after that place, first a load that can remove rows and then a lost reclaim. A job whose pin can't be found is placed before the first load.
+
+**Why that is enough.** The record must keep every day on which a job read a patient's row. The row was in the record at the job's place. Only a reclaim takes a day out, and only if the patient has no row there any more.
+So a load between the two removed it, and the rule has found that job. An erasure also removes rows, but its patients never get another day. Retired days can't be reclaimed.
+
+**No charge slips past.** Just before it repeats a reclaim, the node waits until every possible home of a job on those days has logged the catalog's present state, and then reads those homes' charges. A later charge pins that state or a later one,
+with no load between it and the reclaim. A shard that was restarted since the fork has forgotten its charges, so then nothing is repeated. The node also asks before the first step, so as not to stop half-way if it can know better.
+
+The check reads the ledger as it is. If the shard was rolled back too and [has lost a charge](rollback-or-reboot.md#with-the-machines-memory), or has yet to put one back, the check misses that job, as the cap does.
+
+| Option | Why not |
+|---|---|
+| Repeat a reclaim only if its days have no spend, as a new one needs | Days are reclaimed so that analysts can use them. Any job after the reclaim would forbid it. |
+| With no vault, reclaim only while every node is up | Two restored machines would still lose the rows, and every cluster would pay. |
+| Repeat it, and then count its days against everybody | The rows that have used the room would stay. |
+
+### If a job did read them, rows must go
+
+**Model.** That of [a rollback](rollback-or-reboot.md#beyond-the-wait-no-fix-is-possible), where a minority of disks may also be lost. A patient may have one day.
+Once a reclaim and later loads are merged, the nodes that know of them store the rows and the record as they now are, and nothing of the rows that were removed.
+
+**Claim.** If a job has read the removed rows after the rollback, no rule keeps both the limit on days and every row from before the snapshot.
+
+**Proof.** Nodes B and C will be the catalog's majority after the rollback. B has the rows of day 1, as any node has those of recent days. It has no other file of the bucket of patients *p* and *q*, and C has none. Take two runs.
+
+| | Day 1 at B's snapshot | Day 2 at B's snapshot |
+|---|---|---|
+| Run 1 | *q* | *p* |
+| Run 2 | *p* | *q* |
+
+Both go on alike. While C is down, a steward replaces both days from a file that has just *p* on day 2, reclaims both days, and loads that file again. The other nodes now store *p* on day 2, and nothing else.
+They go down, B is restored, and C returns. A job spends day 1's cap, which B and C must allow, since they can't tell this from a reboot. Then B loses its disk, and the others return.
+
+Every node now has the same state in both runs, apart from salted hashes of files that no longer exist, and a noisy answer that either run can give. In run 1, *p*'s row of day 2 is from before the snapshot, and no load removed it, so it must be served.
+In run 2 the job has read *p* on day 1, so serving that row gives *p* two days. ∎
+
+The proof shows that no rule is right in every such case. It doesn't show that every row must go: while B's disk lasts, its old segments could tell the runs apart, and days that no load touched after the reclaim are harmless.
+Ration regains a history whole or not at all, so there the steward [restores the days](restoring-several-tables.md) from their files.
+
 ## A second reading
 
-The rule held against a reading of the code. On seven nodes, a rollback that was followed by a new expected source is now regained.
+This was before reclaims were repeated, and before the rule for loads. The rule held against a reading of the code. On seven nodes, a rollback that was followed by a new expected source is now regained.
 
 | Attempt | Why it fails |
 |---|---|
@@ -67,4 +118,4 @@ The rule held against a reading of the code. On seven nodes, a rollback that was
 | Repeat a change on a new dataset of the same name | The path goes by the dataset's number, and a deleted dataset has a checkpoint that no lost state has. |
 
 Two claims are narrower than they sound. The catalog does not refuse a repeated schema update or expectation if a load came in between; the path then just ends there.
-And a lost *erasure* is repeated only as part of a regaining. If the older files are whole, or the history has a reclaim, its patients are back until a steward acts on the report.
+And a lost *erasure* is repeated only as part of a regaining. If the older files are whole, or a reclaim can't be repeated, its patients are back until a steward acts on the report.
