@@ -49,6 +49,8 @@ const (
 	FileRequest_SHIP FileRequest_Verb = 11
 	// Fail unless you have deleted every file from before the erasure or retirement that has catalog_version.
 	FileRequest_CONFIRM_PURGE FileRequest_Verb = 20
+	// Fail if you may yet regain the dataset's rows from a history that the catalog has lost.
+	FileRequest_CONFIRM_LOSS FileRequest_Verb = 21
 )
 
 // Enum value maps for FileRequest_Verb.
@@ -67,6 +69,7 @@ var (
 		10: "SEAL",
 		11: "SHIP",
 		20: "CONFIRM_PURGE",
+		21: "CONFIRM_LOSS",
 	}
 	FileRequest_Verb_value = map[string]int32{
 		"UNSPECIFIED":   0,
@@ -82,6 +85,7 @@ var (
 		"SEAL":          10,
 		"SHIP":          11,
 		"CONFIRM_PURGE": 20,
+		"CONFIRM_LOSS":  21,
 	}
 )
 
@@ -704,7 +708,7 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"is_waiting\x18\x06 \x01(\bR\tisWaiting\x12$\n" +
-	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\x8a\x04\n" +
+	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\x9c\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +
@@ -719,7 +723,7 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"checkpoint\x12\x10\n" +
 	"\x03cut\x18\n" +
 	" \x01(\bR\x03cut\x12\x12\n" +
-	"\x04load\x18\v \x01(\x06R\x04load\"\xa8\x01\n" +
+	"\x04load\x18\v \x01(\x06R\x04load\"\xba\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -734,7 +738,8 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x04SEAL\x10\n" +
 	"\x12\b\n" +
 	"\x04SHIP\x10\v\x12\x11\n" +
-	"\rCONFIRM_PURGE\x10\x14\"C\n" +
+	"\rCONFIRM_PURGE\x10\x14\x12\x10\n" +
+	"\fCONFIRM_LOSS\x10\x15\"C\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x12\n" +
