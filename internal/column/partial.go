@@ -42,7 +42,7 @@ func (c *Checked) NewPartial() *Partial {
 	for m := range measures {
 		partial.cells[m] = resident[Cell](c.groups * measures[m].BinCount())
 		if measures[m].Kind == Distinct {
-			partial.patients[m] = &patientSet{groups: c.groups, share: c.scan.Share}
+			partial.patients[m] = &patientSet{groups: c.groups, portion: c.scan.Portion}
 		}
 	}
 	return partial
@@ -114,7 +114,7 @@ func (c *PatientCounter) Count(part int) {
 
 // KeepCounts replaces the distinct patients by their numbers, which frees their
 // memory. The counters must have counted each part once between them. After it, p
-// can only be read, or be merged with other Shares of the same blocks that have
+// can only be read, or be merged with other Portions of the same blocks that have
 // been counted too.
 func (p *Partial) KeepCounts(counters []*PatientCounter) {
 	for m, set := range p.patients {

@@ -20,7 +20,7 @@ import (
 // are counted one at a time. That frees as many bits for the tag.
 type patientSet struct {
 	groups  int
-	share   Share
+	portion Portion
 	batches []batch
 	staged  *staging // nil if every entry is in a batch
 	// mostStaged is drawn for each batch, and so is the room that slices grow by,
@@ -62,7 +62,7 @@ func (s *patientSet) upperTagBytes() int {
 	return 0
 }
 
-// add records a tag for each stored patient who is in the set's share.
+// add records a tag for each stored patient who is in the set's portion.
 func (s *patientSet) add(patients []byte, tags []uint32) {
 	if s.staged != nil && len(s.staged.tags)+len(tags) > s.mostStaged {
 		s.seal()
@@ -76,11 +76,11 @@ func (s *patientSet) add(patients []byte, tags []uint32) {
 		*s.staged = staging{append(make([]uint64, 0, room), s.staged.hashes...), append(make([]uint32, 0, room), s.staged.tags...)}
 	}
 	hashes, kept := s.staged.hashes[:count+len(tags)], s.staged.tags[:count+len(tags)]
-	shares, index := uint64(s.share.Last)+1, uint64(s.share.Index)
+	portions, index := uint64(s.portion.Last)+1, uint64(s.portion.Index)
 	for i, tag := range tags {
 		hash := binary.LittleEndian.Uint64(patients[8*i:8*i+8]) * spread
 		hashes[count], kept[count] = hash, tag
-		count += int(isZero(uint64(uint32(hash>>(32-partBits)))*shares>>32 ^ index))
+		count += int(isZero(uint64(uint32(hash>>(32-partBits)))*portions>>32 ^ index))
 	}
 	*s.staged = staging{hashes[:count], kept[:count]}
 }

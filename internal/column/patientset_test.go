@@ -56,17 +56,17 @@ func TestNeitherFiltersNorKeysMoveAPatient(t *testing.T) {
 	}
 }
 
-func TestSharesAddUpToTheWhole(t *testing.T) {
+func TestPortionsAddUpToTheWhole(t *testing.T) {
 	s := tableOf(5, 100)
 	block := mustBlock(s, randomRows(s, 10_000))
-	run := func(share Share) *Partial {
-		program := must(Compile(s, &Scan{Keys: []Key{{Groups: 5}}, Measures: append(moments(1), Measure{Kind: Distinct}), Share: share}))
+	run := func(portion Portion) *Partial {
+		program := must(Compile(s, &Scan{Keys: []Key{{Groups: 5}}, Measures: append(moments(1), Measure{Kind: Distinct}), Portion: portion}))
 		partial := program.NewPartial()
 		program.Add(partial, 0, block)
 		program.Add(partial, 0, block)
 		return partial
 	}
-	whole, sum := run(Share{}), run(Share{0, 2, 1})
+	whole, sum := run(Portion{}), run(Portion{0, 2, 1})
 	if part, all := len(must(sum.MarshalBinary())), len(must(whole.MarshalBinary())); 2*part > all {
 		t.Errorf("a third of the patients take %d of %d bytes", part, all)
 	}
@@ -79,7 +79,7 @@ func TestSharesAddUpToTheWhole(t *testing.T) {
 		partial.KeepCounts(counters)
 	}
 	countPatients(sum)
-	for _, other := range []*Partial{run(Share{1, 2, 1}), run(Share{2, 2, 1})} {
+	for _, other := range []*Partial{run(Portion{1, 2, 1}), run(Portion{2, 2, 1})} {
 		countPatients(other)
 		sum.Merge(other)
 	}

@@ -197,13 +197,13 @@ func (c *compiler) tallies(scan *Scan) []tally {
 	c.present = c.input(input{kind: inputPresent})
 	where := c.and(c.filter(scan.Where), c.present)
 	var tallies []tally
-	share, set := scan.Share, uint32(0)
+	portion, set := scan.Portion, uint32(0)
 	for index, m := range scan.Measures {
 		if m.Kind == Distinct {
-			if set++; share.Set != 0 && share.Set != set {
+			if set++; portion.Set != 0 && portion.Set != set {
 				continue
 			}
-		} else if share.Index > 0 || share.Set > 1 {
+		} else if portion.Index > 0 || portion.Set > 1 {
 			continue
 		}
 		next := tally{measures: noMeasures, column: noColumn, bins: m.Bins}

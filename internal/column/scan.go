@@ -34,7 +34,7 @@ type Scan struct {
 	Where    *Filter // nil passes every row
 	Keys     []Key
 	Measures []Measure
-	Share    Share
+	Portion  Portion
 	// Jitter sizes the random delay that each core which runs the scan must add: see privacy.Delay.
 	Jitter time.Duration
 	// Weigh sets these. A node reserves ProgramBytes before it compiles.
@@ -42,11 +42,11 @@ type Scan struct {
 	Instructions int // for each tile
 }
 
-// Share is a part of a scan, so that distinct patients can be counted in several
+// Portion is a part of a scan, so that distinct patients can be counted in several
 // passes and less memory. The parts' counts add up, and only the first part has
-// the other kinds of measure. The zero Share is the whole scan.
-type Share struct {
-	// The patients are divided by their hashes, into shares from 0 to Last.
+// the other kinds of measure. The zero Portion is the whole scan.
+type Portion struct {
+	// The patients are divided by their hashes, into portions from 0 to Last.
 	Index, Last uint32
 	// Set, unless it is 0, picks one measure of distinct patients, counting from 1.
 	Set uint32

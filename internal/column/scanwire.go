@@ -43,7 +43,7 @@ func (s *Scan) MarshalBinary() ([]byte, error) {
 		w.put(1)
 		w.key(m.Bins)
 	}
-	w.put(int64(s.Share.Index), int64(s.Share.Last), int64(s.Share.Set), int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
+	w.put(int64(s.Portion.Index), int64(s.Portion.Last), int64(s.Portion.Set), int64(s.Jitter), s.ProgramBytes, int64(s.Instructions))
 	return w.data, nil
 }
 
@@ -102,7 +102,7 @@ func (s *Scan) UnmarshalBinary(data []byte) error {
 		Where:        r.filter(),
 		Keys:         list(r, r.key),
 		Measures:     list(r, r.measure),
-		Share:        Share{r.code(), r.code(), r.code()},
+		Portion:      Portion{r.code(), r.code(), r.code()},
 		Jitter:       time.Duration(r.signed()),
 		ProgramBytes: r.signed(),
 		Instructions: int(r.signed()),

@@ -67,13 +67,13 @@ const (
 	PaddingRowTime = coldShift
 )
 
-// PassJitter returns the jitter for each pass over the blocks, if each of so many sets of patients is divided into shares.
-// Every pass reads and tests a patient's rows, though the job pays for that once, so more shares need more jitter.
+// PassJitter returns the jitter for each pass over the blocks, if each of so many sets of patients is divided into portions.
+// Every pass reads and tests a patient's rows, though the job pays for that once, so more portions need more jitter.
 // But a pass stores only one set, where the job pays for all, so more sets may need less.
-func (s *Scan) PassJitter(table *schema.Schema, sets, shares uint32) time.Duration {
+func (s *Scan) PassJitter(table *schema.Schema, sets, portions uint32) time.Duration {
 	rows := float64(table.Unit.RowsPerDay)
 	reading, storing := float64(s.Shift(table))-float64(sets)*rows*float64(patientShift), rows*float64(coldShift)
-	squares := float64(sets) * (float64(shares-1)*reading*reading + (reading+storing)*(reading+storing))
+	squares := float64(sets) * (float64(portions-1)*reading*reading + (reading+storing)*(reading+storing))
 	paid := reading + float64(sets)*storing
 	return time.Duration(math.Ceil(float64(s.Jitter) * math.Sqrt(squares) / paid))
 }

@@ -44,13 +44,13 @@ func TestAllPassesTogetherTellNoMoreThanWasPaidFor(t *testing.T) {
 	reading := scan.Shift(table)
 	for sets := uint32(1); sets <= 100; sets++ {
 		scan.Measures = append(scan.Measures, Measure{Kind: Distinct})
-		for _, shares := range []uint32{1, 3, 70, 1000} {
-			pass := scan.PassJitter(table, sets, shares)
+		for _, portions := range []uint32{1, 3, 70, 1000} {
+			pass := scan.PassJitter(table, sets, portions)
 			all := told(1, rowShift+warmShift, scan.Jitter/LightStage) + told(1, PaddingRowTime, scan.Jitter) +
-				told(sets*(shares-1), reading, pass) + told(sets, reading+coldShift, pass) +
+				told(sets*(portions-1), reading, pass) + told(sets, reading+coldShift, pass) +
 				told(2*sets, warmShift, pass/LightStage) + told(sets, patientShift-coldShift, scan.CountingJitter(sets))
 			if paid := told(1, scan.Shift(table), scan.Jitter); all > paid || all < paid/3 { // too little wastes the cores
-				t.Errorf("%d sets in %d shares tell %.2f times what was paid for", sets, shares, all/paid)
+				t.Errorf("%d sets in %d portions tell %.2f times what was paid for", sets, portions, all/paid)
 			}
 		}
 	}

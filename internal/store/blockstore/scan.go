@@ -29,7 +29,7 @@ var errTooLarge = errors.New("the partial result is too large for one reply")
 // the scan is invalid. Its work counts against the context's user, on every node.
 func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan) (*column.Partial, error) {
 	if sets := patientSets(scan); sets > 0 {
-		return s.scanInShares(ctx, dataset, scan, sets)
+		return s.scanInPortions(ctx, dataset, scan, sets)
 	}
 	return s.scanOnce(ctx, dataset, scan, 0)
 }

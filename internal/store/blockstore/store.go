@@ -71,12 +71,12 @@ type limits struct {
 	stalled  time.Duration // before a read that makes no progress is given up
 	learning time.Duration // for which a node that starts waits to hear what is out of reach
 
-	entriesPerShare uint64
+	entriesPerPortion uint64
 }
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, learning: time.Second,
-	stalled: 4 * time.Second, entriesPerShare: entriesPerShare,
+	stalled: 4 * time.Second, entriesPerPortion: entriesPerPortion,
 }
 
 // Store is one node's part of the block store. It is safe for concurrent use.

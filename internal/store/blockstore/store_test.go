@@ -28,7 +28,7 @@ import (
 var (
 	// allDays covers four stripes, on both sides of 1970.
 	allDays    = day.Range{First: -40, Last: 299}
-	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, lease: time.Hour, stuck: time.Hour, stalled: time.Hour, learning: time.Minute, entriesPerShare: entriesPerShare}
+	testLimits = limits{round: 100 * time.Millisecond, scrubAge: time.Hour, lease: time.Hour, stuck: time.Hour, stalled: time.Hour, learning: time.Minute, entriesPerPortion: entriesPerPortion}
 )
 
 // cluster is a set of stores over real sockets and disks, with one dataset.

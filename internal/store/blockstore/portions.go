@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// entriesPerShare bounds the rows that one pass holds, if memory does not.
+	// entriesPerPortion bounds the rows that one pass holds, if memory does not.
 	// At up to entryBytes each, they fit one reply.
-	entriesPerShare = 24 << 20
-	entryBytes      = 10
+	entriesPerPortion = 24 << 20
+	entryBytes        = 10
 	// blurBytes is a hundred thousand entries.
 	blurBytes = 1 << 20
 	// passesAtOnce lets one pass be counted while the next is scanned.
@@ -38,33 +38,33 @@ func patientSets(scan *column.Scan) (count uint32) {
 	return count
 }
 
-// scanInShares bounds the memory of a scan for distinct patients, by running it
-// once for each such measure and share of the patients.
-func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint32) (*column.Partial, error) {
+// scanInPortions bounds the memory of a scan for distinct patients, by running it
+// once for each such measure and portion of the patients.
+func (s *Store) scanInPortions(ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, sets uint32) (*column.Partial, error) {
 	sizing := &column.Scan{Days: scan.Days, Measures: []column.Measure{{Kind: column.Count}}, Jitter: scan.Jitter / column.LightStage}
 	rows, err := s.scanOnce(ctx, dataset, sizing, 0)
 	if err != nil {
 		return nil, err
 	}
 	// With a fixed size, one row could decide between two numbers of passes.
-	entries := min(s.limits.entriesPerShare, uint64(s.admission.Patients.LargestTake()/entryBytes))
+	entries := min(s.limits.entriesPerPortion, uint64(s.admission.Patients.LargestTake()/entryBytes))
 	entries -= rand.Uint64N(entries / 4)
 	count := rows.Cells(0)[0].Low + uint64(privacy.Delay(scan.Jitter)/column.PaddingRowTime)
-	shares := 1 + uint32(count/entries)
-	cost, passJitter := scan.Cost(dataset.Schema.Tables[0]), scan.PassJitter(dataset.Schema.Tables[0], sets, shares)
+	portions := 1 + uint32(count/entries)
+	cost, passJitter := scan.Cost(dataset.Schema.Tables[0]), scan.PassJitter(dataset.Schema.Tables[0], sets, portions)
 	// Nor may one row decide whether a pass waits for memory, or show in a gauge of it.
-	patientBytes := int64(count) * entryBytes / int64(shares)
+	patientBytes := int64(count) * entryBytes / int64(portions)
 	patientBytes += rand.Int64N(blurBytes+patientBytes/8) + rand.Int64N(blurBytes+patientBytes/8)
 	var total *column.Partial
 	var mutex sync.Mutex
 	passes, ctx := errgroup.WithContext(ctx)
 	passes.SetLimit(passesAtOnce)
-	for pass := range sets * shares {
+	for pass := range sets * portions {
 		passes.Go(func() error {
 			part := *scan
-			part.Share = column.Share{Index: pass % shares, Last: shares - 1, Set: 1 + pass/shares}
+			part.Portion = column.Portion{Index: pass % portions, Last: portions - 1, Set: 1 + pass/portions}
 			part.Jitter = passJitter
-			partial, err := s.scanShare(ctx, dataset, &part, patientBytes, scan.CountingJitter(sets))
+			partial, err := s.scanPortion(ctx, dataset, &part, patientBytes, scan.CountingJitter(sets))
 			if err != nil {
 				return err
 			}
@@ -83,7 +83,7 @@ func (s *Store) scanInShares(ctx context.Context, dataset *catalog.Dataset, scan
 	return total, nil
 }
 
-func (s *Store) scanShare(
+func (s *Store) scanPortion(
 	ctx context.Context, dataset *catalog.Dataset, scan *column.Scan, patientBytes int64, countingJitter time.Duration,
 ) (*column.Partial, error) {
 	// A job that has begun goes on for as long as its context lasts.

@@ -16,15 +16,15 @@ import (
 	"ration/internal/store/blockstore/blockstorepb"
 )
 
-func TestPatientsAreCountedOnceOverSharesAndNodes(t *testing.T) {
-	c := newCluster(t, 4, 1, func(c *cluster) { c.limits.entriesPerShare = 500 })
+func TestPatientsAreCountedOnceOverPortionsAndNodes(t *testing.T) {
+	c := newCluster(t, 4, 1, func(c *cluster) { c.limits.entriesPerPortion = 500 })
 	c.load(1, allDays)
-	var laterShares atomic.Int32
+	var laterPortions atomic.Int32
 	for _, store := range c.stores {
 		store.transport.Serve(transport.Scan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
 			request, scan := new(blockstorepb.ScanRequest), new(column.Scan)
-			if proto.Unmarshal(payload, request) == nil && scan.UnmarshalBinary(request.Scan) == nil && scan.Share.Index > 0 {
-				laterShares.Add(1)
+			if proto.Unmarshal(payload, request) == nil && scan.UnmarshalBinary(request.Scan) == nil && scan.Portion.Index > 0 {
+				laterPortions.Add(1)
 			}
 			return store.serveScan(ctx, from, payload)
 		})
@@ -39,8 +39,8 @@ func TestPatientsAreCountedOnceOverSharesAndNodes(t *testing.T) {
 		rows += uint64(rowsOn(d))
 	}
 	got := []uint64{partial.Cells(0)[0].Low, partial.Cells(1)[0].Low, partial.Cells(2)[0].Low, partial.Cells(3)[0].Low}
-	if want := []uint64{7, rows, 0, 7}; !slices.Equal(got, want) || laterShares.Load() == 0 {
-		t.Errorf("got %v after %d calls for later shares, want %v", got, laterShares.Load(), want)
+	if want := []uint64{7, rows, 0, 7}; !slices.Equal(got, want) || laterPortions.Load() == 0 {
+		t.Errorf("got %v after %d calls for later portions, want %v", got, laterPortions.Load(), want)
 	}
 }
 
