@@ -98,9 +98,9 @@ var (
 	})
 
 	// The blocks are all different and far larger than the caches, so memory's speed counts.
-	blocks = sync.OnceValue(func() []*column.Block {
+	blocks = sync.OnceValue(func() []*column.DayBlock {
 		const builders = 8
-		built := make([]*column.Block, threeYears.Len())
+		built := make([]*column.DayBlock, threeYears.Len())
 		var wait sync.WaitGroup
 		for builder := range builders {
 			wait.Go(func() {
@@ -140,7 +140,7 @@ func plan(sql string, days day.Range) *column.Scan {
 }
 
 // run does all that a node does for a scan, given its days' blocks.
-func run(scan *column.Scan, blocks []*column.Block) *column.Partial {
+func run(scan *column.Scan, blocks []*column.DayBlock) *column.Partial {
 	program := must(column.Compile(visits, scan))
 	partial := program.NewPartial()
 	for i, block := range blocks {
@@ -271,7 +271,7 @@ func BenchmarkSelectivity(b *testing.B) {
 	stay := visits.Index("length_of_stay")
 	// The query stays the same and the rows differ, as in neighbouring data sets.
 	// They differ in a column that only the filter reads. The last variant is a control.
-	var variants [4][days]*column.Block
+	var variants [4][days]*column.DayBlock
 	for i := range days {
 		rows := generator().Day(month.First + day.Day(i))
 		for v := range variants {

@@ -15,7 +15,7 @@ import (
 // is always run, even for an empty day. The rows in it are owed, and an empty tile is
 // run for every tileRows that are owed. A worker starts by owing the sum of two
 // draws, which leaves no number of tiles likely with a row and impossible without.
-func (w *worker) tilesFor(block *Block) int {
+func (w *worker) tilesFor(block *DayBlock) int {
 	w.owedRows += block.rows % tileRows
 	empty := w.owedRows / tileRows
 	w.owedRows %= tileRows

@@ -7,7 +7,7 @@ import (
 
 // meanWork adds up what the kernels are given for a block, over every draw of
 // a tile's and a chunk's rounding, and returns the mean of each kind of work.
-func meanWork(k kernels, scan *Scan, block *Block) (mean [4]float64) {
+func meanWork(k kernels, scan *Scan, block *DayBlock) (mean [4]float64) {
 	const draws = 64
 	k.execute = func([]instruction, []*vector, []*vector) { mean[0] += 1.0 / draws }
 	k.countPairs = func(_ []quad, _ []*vector, chunks int, _ []uint64, _ []*vector) {

@@ -21,13 +21,13 @@ func (f PatientFilter) has(patient uint64) bool {
 }
 
 // EverKept returns the day's record of a filter's patients, for SplitRecord.
-func (b *Block) EverKept(filter PatientFilter) []byte {
+func (b *DayBlock) EverKept(filter PatientFilter) []byte {
 	kept := filter.appendTo(filter.appendTo(nil, b.patientBytes(0)[:8*b.rows]), b.former)
 	return joinRecord(kept, filter.appendTo(nil, b.doubted))
 }
 
 // RowsAndRecord is Rows with the former and the doubted patients: all that the block holds.
-func (b *Block) RowsAndRecord() Rows {
+func (b *DayBlock) RowsAndRecord() Rows {
 	rows := b.Rows()
 	rows.Former, rows.Doubted = ListedPatients(b.former), ListedPatients(b.doubted)
 	return rows

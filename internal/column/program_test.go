@@ -21,11 +21,11 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func mustBlock(s *schema.Schema, rows Rows) *Block { return must(Open(s, must(Build(s, rows)))) }
+func mustBlock(s *schema.Schema, rows Rows) *DayBlock { return must(Open(s, must(Build(s, rows)))) }
 
 // scanOnTwoNodes takes the path of a job: the scan travels, another node scans
 // every other day, and its result travels back.
-func scanOnTwoNodes(t *testing.T, s *schema.Schema, scan *Scan, blocks []*Block, k *kernels) *Partial {
+func scanOnTwoNodes(t *testing.T, s *schema.Schema, scan *Scan, blocks []*DayBlock, k *kernels) *Partial {
 	t.Helper()
 	var sent Scan
 	if err := sent.UnmarshalBinary(must(scan.MarshalBinary())); err != nil {
@@ -75,7 +75,7 @@ func everyPlan() (all []*kernels) {
 func TestScansAgreeWithTheNaiveEvaluator(t *testing.T) {
 	for seed := range *seeds {
 		m := newMaker(seed)
-		days, blocks := make([]Rows, m.days), make([]*Block, m.days)
+		days, blocks := make([]Rows, m.days), make([]*DayBlock, m.days)
 		for i := range days {
 			days[i] = m.rows(pick(m, 0, 1, 63, 64, 512, 513, m.IntN(3000), m.IntN(3000), m.IntN(20_000)))
 			blocks[i] = mustBlock(m.schema, days[i])
@@ -125,7 +125,7 @@ func randomRows(s *schema.Schema, count int) Rows {
 func checkScan(t *testing.T, s *schema.Schema, scan Scan, days ...Rows) {
 	t.Helper()
 	scan.Days.Last = day.Day(len(days) - 1)
-	var blocks []*Block
+	var blocks []*DayBlock
 	for _, rows := range days {
 		blocks = append(blocks, mustBlock(s, rows))
 	}

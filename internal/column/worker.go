@@ -138,7 +138,7 @@ func (p *Program) newWorker(partial *Partial) *worker {
 
 // Add adds the rows of a day's block to a partial result of p. Days outside
 // the scan's range add nothing. The block is not read once Add has returned.
-func (p *Program) Add(partial *Partial, d day.Day, block *Block) {
+func (p *Program) Add(partial *Partial, d day.Day, block *DayBlock) {
 	p.AddWhile(partial, d, block, func() bool { return true })
 }
 
@@ -148,7 +148,7 @@ const stepsPerPause, instructionsPerStep = 16, 2048
 // AddWhile is Add, but calls proceed between steps of a long block, at places that
 // depend only on the number of rows. If that fails, so does AddWhile, and the partial
 // result is useless.
-func (p *Program) AddWhile(partial *Partial, d day.Day, block *Block, proceed func() bool) bool {
+func (p *Program) AddWhile(partial *Partial, d day.Day, block *DayBlock, proceed func() bool) bool {
 	if !p.scan.Days.Contains(d) {
 		return true
 	}

@@ -28,7 +28,7 @@ func TestARowThatMatchesAddsOnlyOneLaneToEachScatter(t *testing.T) {
 	const rowCount = 10_000
 	matches := []int{0, 1, fetchRows, rowCount}
 	s := tableOf(2, -40, 111, 21, -6)
-	var blocks []*Block
+	var blocks []*DayBlock
 	for _, matching := range matches {
 		rows := randomRows(s, rowCount)
 		clear(rows.Codes[0])

@@ -71,7 +71,7 @@ type dataset struct {
 	table  *schema.Schema
 	days   day.Range
 	rows   []column.Rows
-	blocks []*column.Block
+	blocks []*column.DayBlock
 }
 
 func newDataset(table *schema.Schema, days day.Range, rowsOf func(day.Day) column.Rows) *dataset {

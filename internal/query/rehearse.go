@@ -62,7 +62,7 @@ func (p *Plan) scanDummies() (*column.Partial, error) {
 	if err != nil {
 		return nil, err
 	}
-	blocks := make([]*column.Block, min(dummyBlocks, p.Scan.Days.Len()))
+	blocks := make([]*column.DayBlock, min(dummyBlocks, p.Scan.Days.Len()))
 	for i := range blocks {
 		encoded, err := column.Build(p.table, p.dummyRows(uint64(i)))
 		if err != nil {

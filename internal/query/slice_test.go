@@ -119,7 +119,7 @@ func randomTinyHistory(random *rand.Rand) (h tinyHistory) {
 	return h
 }
 
-func tinyBlock(d day.Day, places [2]int) *column.Block {
+func tinyBlock(d day.Day, places [2]int) *column.DayBlock {
 	return newDataset(tiny, day.Range{First: d, Last: d}, func(day.Day) column.Rows {
 		rows := column.Rows{Codes: make([][]uint32, len(tiny.Columns))}
 		for _, row := range places {
@@ -148,7 +148,7 @@ func randomTinyJob(random *rand.Rand, night int) tinyJob {
 }
 
 // loss returns what the job's answer and its time tell of a history.
-func (j tinyJob) loss(blocks *[2][3]*column.Block) (loss float64) {
+func (j tinyJob) loss(blocks *[2][3]*column.DayBlock) (loss float64) {
 	exact, shifts := j.program.NewPartial(), 0.0
 	for d := j.Days.First; d <= j.Days.Last; d++ {
 		if block := blocks[j.night][d]; block.Len() > 0 {
@@ -188,7 +188,7 @@ func worstSlicedLoss(t *testing.T, change func(*Plan, *budget.Claim), foldsLate 
 		}
 		for range 30 {
 			history, spent, loss := randomTinyHistory(random), privacy.Rho(0), 0.0
-			var blocks [2][3]*column.Block
+			var blocks [2][3]*column.DayBlock
 			for d, balance := range book.Blocks(book.Span()) {
 				blocks[0][d], blocks[1][d] = tinyBlock(balance.Day, history[0][d]), tinyBlock(balance.Day, history[1][d])
 				if blocks[0][d].Len()+blocks[1][d].Len() > 0 {

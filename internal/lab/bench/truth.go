@@ -30,7 +30,7 @@ var leastNoise = privacy.Ask{Rho: json.Number(privacy.MaxRho.String())}
 type truth struct {
 	schema *schema.Schema
 	days   day.Range
-	blocks []*column.Block
+	blocks []*column.DayBlock
 }
 
 func newTruth(ctx context.Context, cluster *client.Client, dataset client.Dataset, rows int, seed uint64) (*truth, error) {
@@ -48,7 +48,7 @@ func newTruth(ctx context.Context, cluster *client.Client, dataset client.Datase
 		defer kept.Close()
 		rowsOf = kept.Rows
 	}
-	t := &truth{schema: synth.Schema(), days: days, blocks: make([]*column.Block, days.Len())}
+	t := &truth{schema: synth.Schema(), days: days, blocks: make([]*column.DayBlock, days.Len())}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range t.blocks {

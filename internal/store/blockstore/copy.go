@@ -44,7 +44,7 @@ type check struct {
 // itself is reachable, so a user ends with runtime.KeepAlive.
 type image struct {
 	file  []byte
-	block *column.Block
+	block *column.DayBlock
 }
 
 func (c *blockCopy) path() string { return filepath.Join(c.shelf.dir, c.key.fileName()) }

@@ -56,8 +56,8 @@ func checkFileFormat(path string, k key) error {
 	switch blockFormat, fileFormat := numberAt(0), numberAt(sumAt-numberBytes); {
 	case fileFormat > fileFormatTrailer:
 		newer = format.Newer(path, fileFormat, fileFormatTrailer)
-	case blockFormat > column.NewestBlockFormat:
-		newer = format.Newer("the block in "+path, blockFormat, column.NewestBlockFormat)
+	case blockFormat > column.NewestDayBlockFormat:
+		newer = format.Newer("the block in "+path, blockFormat, column.NewestDayBlockFormat)
 	default:
 		return nil
 	}

@@ -26,7 +26,7 @@ func TestDamageIsNotTakenForALaterRelease(t *testing.T) {
 			t.Fatalf("damage at byte %d gave %v", i, err)
 		}
 	}
-	block[0] = column.NewestBlockFormat + 1
+	block[0] = column.NewestDayBlockFormat + 1
 	if err := check(seal(k, block)); !errors.Is(err, format.ErrNewer) {
 		t.Errorf("a later block gave %v", err)
 	}

@@ -122,11 +122,11 @@ type localScan struct {
 
 func (l *localScan) do(partial *column.Partial, piece int, proceed func() bool) {
 	c := l.copies[piece]
-	l.read(c, func(block *column.Block) bool { return l.program.AddWhile(partial, c.key.day, block, proceed) })
+	l.read(c, func(block *column.DayBlock) bool { return l.program.AddWhile(partial, c.key.day, block, proceed) })
 }
 
 // read reports whether add took all of a block. Otherwise the block is skipped, or the scan has ended.
-func (l *localScan) read(c *blockCopy, add func(*column.Block) bool) bool {
+func (l *localScan) read(c *blockCopy, add func(*column.DayBlock) bool) bool {
 	opened, err := c.open(l.dataset, l.store.memory, l.mostChecks)
 	if err != nil {
 		l.stalled.CompareAndSwap(false, errors.Is(err, scanning.ErrDiskHangs))

@@ -31,7 +31,7 @@ func hasRoom(count, size, next int) bool {
 }
 
 // Get returns a day's current block from any node.
-func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*column.Block, error) {
+func (s *Store) Get(ctx context.Context, dataset *catalog.Dataset, d day.Day) (*column.DayBlock, error) {
 	keys, err := currentKeys(dataset, day.Range{First: d, Last: d})
 	if err != nil {
 		return nil, err

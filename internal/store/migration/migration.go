@@ -25,7 +25,7 @@ type Catalog interface {
 
 // Blocks is the store that a migration reads. A Dataset value that it is given may be an earlier one.
 type Blocks interface {
-	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.Block, error)
+	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.DayBlock, error)
 	// Lost reports whether every node lacks the block of one of some days.
 	Lost(dataset *catalog.Dataset, days day.Range) bool
 }

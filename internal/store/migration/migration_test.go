@@ -37,14 +37,14 @@ type blockKey struct {
 // A world stands in for the catalog and both stores.
 type world struct {
 	view      *catalog.View
-	blocks    map[blockKey]*column.Block
+	blocks    map[blockKey]*column.DayBlock
 	files     sync.Map
 	committed map[uint64][]catalog.Parcel
 }
 
 // newWorld has a dataset with random loads, which replace some of each other's days.
 func newWorld(t *testing.T) *world {
-	w, random := &world{view: catalogtest.New(t, 1, 1, 1).Catalog(1).View(), blocks: map[blockKey]*column.Block{}}, rand.New(rand.NewPCG(1, 1))
+	w, random := &world{view: catalogtest.New(t, 1, 1, 1).Catalog(1).View(), blocks: map[blockKey]*column.DayBlock{}}, rand.New(rand.NewPCG(1, 1))
 	creation := &catalogpb.CreateDataset{SchemaJson: must(json.Marshal(table))}
 	w.view = must(w.view.Apply(&catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: creation}}))
 	for id := range uint64(12) {
@@ -74,7 +74,7 @@ func (w *world) CommitMigration(_ context.Context, _ *catalog.Dataset, parcels m
 	return nil
 }
 
-func (w *world) Get(_ context.Context, dataset *catalog.Dataset, of day.Day) (*column.Block, error) {
+func (w *world) Get(_ context.Context, dataset *catalog.Dataset, of day.Day) (*column.DayBlock, error) {
 	version, _ := dataset.Version(day.Range{First: of, Last: of})
 	if block := w.blocks[blockKey{version, of}]; block != nil {
 		return block, nil

@@ -21,8 +21,8 @@ const (
 	// blockFormatFormer has, as words before the checksum, Rows.Former, Rows.Doubted and how many those last are.
 	blockFormatFormer = 5
 
-	// NewestBlockFormat is the highest number that Open reads.
-	NewestBlockFormat = blockFormatFormer
+	// NewestDayBlockFormat is the highest number that Open reads.
+	NewestDayBlockFormat = blockFormatFormer
 )
 
 const (
@@ -39,8 +39,8 @@ const (
 // A plane is the vector of one bit of a column's codes.
 type vector [tileWords]uint64
 
-// Block is one day's rows. It is immutable and safe for concurrent use.
-type Block struct {
+// DayBlock is one day's rows. It is immutable and safe for concurrent use.
+type DayBlock struct {
 	// data can be read a whole vector past the start of any plane.
 	data     []byte
 	rows     int
@@ -54,7 +54,7 @@ type Block struct {
 
 // view is a block's rows in one order.
 type view struct {
-	*Block
+	*DayBlock
 	Order
 	columns   []placement
 	runStarts []uint32 // for each run, its first row; then the row count
@@ -66,10 +66,10 @@ type placement struct {
 }
 
 // layOut places the columns and the patients of a block.
-func layOut(s *schema.Schema, rows int) *Block {
-	b := &Block{rows: rows, patients: blockHeaderBytes}
+func layOut(s *schema.Schema, rows int) *DayBlock {
+	b := &DayBlock{rows: rows, patients: blockHeaderBytes}
 	for _, o := range orders(s) {
-		b.views = append(b.views, view{Block: b, Order: o, columns: make([]placement, len(s.Columns))})
+		b.views = append(b.views, view{DayBlock: b, Order: o, columns: make([]placement, len(s.Columns))})
 	}
 	// The last tile's planes are whole chunks, which keeps them aligned, or
 	// whole words in a block smaller than a chunk.
@@ -94,10 +94,10 @@ func layOut(s *schema.Schema, rows int) *Block {
 
 func ceilingDivide(a, b int) int { return (a + b - 1) / b }
 
-func (b *Block) tiles() int { return ceilingDivide(b.rows, tileRows) }
+func (b *DayBlock) tiles() int { return ceilingDivide(b.rows, tileRows) }
 
 // planeBytes returns the stored length of a tile's planes.
-func (b *Block) planeBytes(tile int) int {
+func (b *DayBlock) planeBytes(tile int) int {
 	if tile < b.wholeTiles {
 		return tileBytes
 	}
@@ -132,11 +132,11 @@ func (v *view) planes(list []*vector, column, tile int) []*vector {
 }
 
 // patientBytes returns the patients from a row of the main order on, and whatever follows them.
-func (b *Block) patientBytes(row int) []byte { return b.data[b.patients+8*row:] }
+func (b *DayBlock) patientBytes(row int) []byte { return b.data[b.patients+8*row:] }
 
 // Open verifies a block. The Block refers to data, which must not change, and
 // which scans fastest if it starts at a multiple of 64.
-func Open(s *schema.Schema, data []byte) (*Block, error) {
+func Open(s *schema.Schema, data []byte) (*DayBlock, error) {
 	format := uint32(blockFormatOrders)
 	if len(data) > 0 && data[0] == blockFormatFormer {
 		format = blockFormatFormer
@@ -171,7 +171,7 @@ func Open(s *schema.Schema, data []byte) (*Block, error) {
 
 // widen copies a small block, and gives each plane a whole chunk. Gates are slower on planes that
 // straddle cache lines, so a long filter's time would show whether the block has 448 rows or 449.
-func (b *Block) widen() {
+func (b *DayBlock) widen() {
 	stored, storedPlaneBytes := b.data, b.lastPlaneBytes
 	planes := 0
 	for _, v := range b.views {
@@ -203,10 +203,10 @@ func (v *view) readRuns(r *reader) {
 }
 
 // Len returns the number of rows, which no analyst may learn.
-func (b *Block) Len() int { return b.rows }
+func (b *DayBlock) Len() int { return b.rows }
 
 // Rows decodes the block. The rows need not be in the order given to Build.
-func (b *Block) Rows() Rows {
+func (b *DayBlock) Rows() Rows {
 	v := &b.views[mainOrder]
 	rows := Rows{Patients: make([]uint64, b.rows), Codes: make([][]uint32, len(v.columns))}
 	for row := range rows.Patients {

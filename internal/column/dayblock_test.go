@@ -52,7 +52,7 @@ func TestOpenRefusesDamage(t *testing.T) {
 	}
 	body := data[:len(data)-checksumBytes]
 	for name, change := range map[string]func([]byte){
-		"a later format":  func(b []byte) { b[0] = NewestBlockFormat + 1 },
+		"a later format":  func(b []byte) { b[0] = NewestDayBlockFormat + 1 },
 		"too many rows":   func(b []byte) { binary.LittleEndian.PutUint32(b[4:], 1<<32-1) },
 		"an overlong run": func(b []byte) { b[len(b)-1]++ },
 		"short runs":      func(b []byte) { clear(b[len(b)-41:]) },
