@@ -109,7 +109,7 @@ var errHeader = fmt.Errorf("%w: its header makes no sense", column.ErrDamaged)
 
 // readHeader reads the first page, which says how long the header is. Later formats must keep
 // that length and the checksum where they are, so that damage is never taken for a newer release's file.
-func readHeader(size int, read Source) (*Segment, error) {
+func readHeader(size int, read ReadFunc) (*Segment, error) {
 	if size < column.PageBytes {
 		return nil, errShort
 	}

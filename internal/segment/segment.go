@@ -34,16 +34,16 @@ type Header struct {
 type Segment struct {
 	Header
 	*contents
-	data []byte // the whole file, if it is in memory and has been checked
-	read Source // otherwise
+	data []byte   // the whole file, if it is in memory and has been checked
+	read ReadFunc // otherwise
 }
 
-// Source returns length bytes of a segment's file, from an offset on. It must call check on bytes
+// ReadFunc returns length bytes of a segment's file, from an offset on. It must call check on bytes
 // that come fresh from a disk, and return check's error. It may cache bytes that have passed.
 //
 // The bytes must not change while the call that asked for them runs. They scan fastest if they
 // start at a multiple of 64.
-type Source func(offset, length int, check func([]byte) error) ([]byte, error)
+type ReadFunc func(offset, length int, check func([]byte) error) ([]byte, error)
 
 // Open checks a whole file. The segment refers to data, which must not change.
 func Open(data []byte) (*Segment, error) {
@@ -66,7 +66,7 @@ func Open(data []byte) (*Segment, error) {
 
 // OpenFrom reads and checks only the header of a file of some size. The segment keeps none of
 // those bytes, and uses read again whenever it needs a section.
-func OpenFrom(size int, read Source) (*Segment, error) {
+func OpenFrom(size int, read ReadFunc) (*Segment, error) {
 	s, err := readHeader(size, read)
 	if err != nil {
 		return nil, fmt.Errorf("open segment: %w", err)
@@ -74,8 +74,8 @@ func OpenFrom(size int, read Source) (*Segment, error) {
 	return s, nil
 }
 
-// From returns the same segment, reading through another source.
-func (s *Segment) From(read Source) *Segment {
+// From returns the same segment, reading through another function.
+func (s *Segment) From(read ReadFunc) *Segment {
 	return &Segment{Header: s.Header, contents: s.contents, read: read}
 }
 
@@ -119,7 +119,7 @@ func (s *Segment) fetch(section *section) ([]byte, error) {
 
 var errShort = fmt.Errorf("%w: the file is cut short", column.ErrDamaged)
 
-func readExactly(read Source, offset, length int, check func([]byte) error) ([]byte, error) {
+func readExactly(read ReadFunc, offset, length int, check func([]byte) error) ([]byte, error) {
 	data, err := read(offset, length, func(data []byte) error {
 		if len(data) != length {
 			return errShort

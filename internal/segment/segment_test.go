@@ -64,7 +64,7 @@ func spelled(rows Rows) (lines []string) {
 	return lines
 }
 
-// disk is a Source that counts its bytes, and returns them at an odd address.
+// disk is a ReadFunc that counts its bytes, and returns them at an odd address.
 type disk struct {
 	file  []byte
 	bytes int
