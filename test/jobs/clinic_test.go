@@ -52,5 +52,6 @@ func (c *clinic) expect(sql string, days day.Range, want string) *client.Job {
 	if err != nil || fmt.Sprint(job.Rows) != want {
 		c.t.Fatalf("%s: got %v, %v; want %s", sql, job.Rows, err, want)
 	}
+	clustertest.MustBeExact(c.t, job.Raw)
 	return job
 }

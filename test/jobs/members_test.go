@@ -70,13 +70,20 @@ func (p *memberPlan) refuses(want string, args ...string) {
 	}
 }
 
-// expect compares an answer's rows, at a cost that leaves no noise.
+// ask returns an answer as JSON, at a cost that leaves no noise.
+func (p *memberPlan) ask(sql string, days ...string) string {
+	p.t.Helper()
+	answer := p.Run(append([]string{"query", "--json", "--rho", "20000", sql}, days...)...)
+	clustertest.MustBeExact(p.t, []byte(answer))
+	return answer
+}
+
 func (p *memberPlan) expect(sql, want string, days ...string) {
 	p.t.Helper()
 	if days == nil {
 		days = bothYears
 	}
-	answer := p.Run(append([]string{"query", "--json", "--rho", "2000", sql}, days...)...)
+	answer := p.ask(sql, days...)
 	if p.answers += answer; !strings.Contains(strings.Join(strings.Fields(answer), ""), `"rows":`+want) {
 		p.t.Errorf("%s got %s, want %s", sql, answer, want)
 	}

@@ -54,7 +54,7 @@ func TestQuestionsAboutSpansInAnalystsSpellings(t *testing.T) {
 			"WHERE e.patient_id = v.patient_id AND day >= first_day AND day <= COALESCE(last_day, '9999-12-31'))": `1 2026-01-01 2026-03-31`,
 	} {
 		parts := strings.Fields(want)
-		answer := strings.Join(strings.Fields(p.Run("query", "--json", "--rho", "2000", sql)), "")
+		answer := strings.Join(strings.Fields(p.ask(sql)), "")
 		if !strings.Contains(answer, `"rows":[[`+parts[0]+"]]") || !strings.Contains(answer, `"from":"`+parts[1]+`","to":"`+parts[2]) {
 			t.Errorf("%s got %s, want %s", sql, answer, want)
 		}

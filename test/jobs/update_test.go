@@ -56,6 +56,7 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 	want := func(id, sql, rows string, isPaid bool) answer {
 		t.Helper()
 		got := ask(id, sql)
+		clustertest.MustBeExact(t, got.body)
 		if string(got.Rows) != rows || got.Charged > 0 != isPaid {
 			t.Errorf("%s got %s, want %s and paid: %v", id, got.body, rows, isPaid)
 		}

@@ -202,6 +202,7 @@ func (c clinic) checkContents(analyst *client.Client) {
 		if clustertest.Must(c.t, err); fmt.Sprint(job.Rows) != want {
 			c.t.Errorf("%s gives %v, and not %s", sql, job.Rows, want)
 		}
+		clustertest.MustBeExact(c.t, job.Raw)
 	}
 	c.awaitFree(clinicJob("SELECT COUNT(*) FROM visits WHERE code IN ('A', 'B')", "0.001", true))
 	hidden := clinicJob("SELECT COUNT(*) FROM labs WHERE secret", "1", false)

@@ -102,6 +102,7 @@ func TestKeptDaysAndLostDaysMigrateAndReachTheVault(t *testing.T) {
 			SQL: "SELECT visit_date, COUNT(*) FROM " + dataset + " GROUP BY 1", From: client.Date(2026, 10, 1), To: client.Date(2026, 10, len(counts)), Rho: "1000",
 		})
 		clustertest.Must(t, err)
+		clustertest.MustBeExact(t, job.Raw)
 		for i, count := range counts {
 			if fmt.Sprint(job.Rows[i][1]) != fmt.Sprint(count) {
 				t.Fatalf("%s has %v, and should have %v", dataset, job.Rows, counts)

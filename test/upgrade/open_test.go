@@ -133,6 +133,7 @@ func checkNewJobs(t *testing.T, analyst *client.Client, old record) {
 	if clustertest.Must(t, err); exact.Reused || !bytes.Equal(encode(t, exact.Rows), encode(t, old.ExactRows)) {
 		t.Errorf("the blocks held %v\nand now give %s", old.ExactRows, exact.Raw)
 	}
+	clustertest.MustBeExact(t, exact.Raw)
 	again, err := analyst.Query(t.Context(), old.Ended[0].Request)
 	if clustertest.Must(t, err); !again.Reused {
 		t.Errorf("an old question was paid for again: %s", again.Raw)
