@@ -11,7 +11,7 @@ from its first load. That took 0.67 s after one year, and 3.5 s after three.
 |---|---|---|
 | Each day's first load, last load and last folds, and the sources that have loaded it | Pages of 32 days, which versions of the catalog share | Days |
 | Each source's totals of losses for each day | Pages of about 35 bytes a day | Days × sources |
-| Whole loads, each with the pages as they were after it | Memory, for the last 1,024 loads and any that a pin may need | Nothing |
+| Whole loads, [some](#loads-of-all-days) with the pages as they were after it | Memory, for the last 1,024 loads and any that a pin may need | Nothing |
 | Entries | The node's file. Memory has the last 1,024, and the place of every 256th. | Loads |
 | A shard's versions | By day. It deletes a load once that is no day's last load or last fold. | Days |
 
@@ -26,6 +26,26 @@ A shard that has missed forgotten loads is sent only each day's first load, last
 | A node's memory | 8 MB | 37 MB |
 | Its file | 37 MB | 370 MB |
 | Its start | 1.5 s | 10.7 s |
+
+## Loads of all days
+
+An erasure, a retirement and a load of patients or of spans each change every page. After ten years of nightly loads, the last thousand such loads kept a thousand copies of the days on every node.
+
+| Option | Why, or why not |
+|---|---|
+| Keep an erasure beside the pages, and not in them | It leaves the loads of spans. |
+| Keep fewer recent loads if they are wide | A load is checked against the history at the version when it began. With 200 sources that send their patients at once, a slow one would outlast the list. |
+| **Drop the pages of a load that no pin can name, and make them again on demand** | Chosen |
+
+**No result changes.** A load's pages are a function of the pages before it, the load, its feed and whether it was measured. All of those stay, and the same function makes them both times.
+**No job waits for that.** Pages stay for each load from the oldest checkpoint on, and for each that was then the last of some day. Only a late reply to a commit asks for others. Every 32nd load keeps its pages too, so that reply repeats at most 31.
+
+| `BenchmarkLoadsOfAllDays`: memory that a thousand loads keep | Before | After |
+|---|---|---|
+| Erasures | 365 MB | 11 MB |
+| Replacements | 424 MB | 13 MB |
+
+The earlier estimate of 0.9 MB for each was too high. A start on a year of 200 sources took 1.08 s of processor time before and 1.04 s after, in single runs on a busy machine.
 
 ## Why the log is not compacted yet
 

@@ -39,7 +39,7 @@ So 200 parts at once work for one group, but take three times as long as 20. The
 
 ## Left alone
 
-- An erasure also covers all days. After years of nightly loads no two months are alike, so each of the last thousand erasures would still take about 0.9 MB of the catalog's memory.
+- An erasure also covers all days, and after years of nightly loads no two months are alike. That memory was [freed later](many-loads.md#loads-of-all-days).
 - The kept days of the newest state stay in memory, and grow with a node's patients.
 
 ## A tenth less on the disk

@@ -41,8 +41,9 @@ type Dataset struct {
 	schemaJSON    []byte     // Schema as it was logged, to which the next update is a patch
 	earlier       []revision // in order of version
 	days          pages[dayPage]
-	nights        map[int][]night  // by table
-	daysAfter     []pages[dayPage] // for each of Loads, what days was just after it
+	nights        map[int][]night // by table
+	daysAfter     []daysAfterLoad // for each of Loads
+	droppedUpTo   int             // the number of the load at which dropDays last stopped
 	hasDays       bool
 	hasForgotten  bool // there were loads before Loads
 	feeds         []*feed

@@ -53,38 +53,21 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 
 	d.noteNight(&load)
 	load.covered = d.OpenDays()
-	lasting, createsNoDay := load, load.CreatesNoDay()
+	lasting := load
 	lasting.Parcels = nil
-	d.days = d.days.rewritten(load.Changed(), sharingPages(func(old *dayPage, within day.Range) *dayPage {
-		page := new(dayPage)
-		if old != nil {
-			*page = *old
-		} else if createsNoDay {
-			return nil
-		}
-		page.version = load.Version
-		for of := within.First; of <= within.Last; of++ {
-			loaded := &page.days[placeInPage(of)]
-			if createsNoDay {
-				if loaded.last != nil {
-					loaded.last = &lasting
-				}
-				continue
-			}
-			if loaded.first == nil {
-				page.loaded++
-			}
-			loaded.add(&lasting, d.addFeed(load.Table, load.Source), isMeasured)
-		}
-		return page
-	}))
-	if !createsNoDay {
+	after := daysAfterLoad{load: &lasting, isMeasured: isMeasured}
+	if count := len(d.daysAfter); count > 0 {
+		after.number = d.daysAfter[count-1].number + 1
+	}
+	if !load.CreatesNoDay() {
+		after.feed = d.addFeed(load.Table, load.Source)
 		if !d.hasDays {
 			d.Oldest, d.Newest, d.hasDays = load.Days.First, load.Days.Last, true
 		}
 		d.Oldest, d.Newest = min(d.Oldest, load.Days.First), max(d.Newest, load.Days.Last)
 	}
-	d.Loads, d.daysAfter = append(d.Loads, load), append(d.daysAfter, d.days) // in place: see View
+	after.pages = after.from(d.days)
+	d.days, d.Loads, d.daysAfter = after.pages, append(d.Loads, load), append(d.daysAfter, after) // in place: see View
 }
 
 func (l *loadedDay) add(load *Load, feed int, isMeasured bool) {
@@ -117,8 +100,11 @@ const recentLoads = 1024
 // It waits until many can go at once, as it copies the others.
 func (d *Dataset) forgetLoads(before uint64) {
 	if count := min(d.loadsUpTo(before)-1, len(d.Loads)-recentLoads); count >= recentLoads/4 {
+		first := d.daysAt(count)
 		d.Loads, d.daysAfter, d.hasForgotten = slices.Clone(d.Loads[count:]), slices.Clone(d.daysAfter[count:]), true
+		d.daysAfter[0].pages, d.daysAfter[0].isDropped = first, false
 	}
+	d.dropDays(before)
 }
 
 // Unshare gives the dataset lists of its own. A simulation needs that to derive two histories from one View.
@@ -288,7 +274,7 @@ func (d *Dataset) AsOf(version uint64) *Dataset {
 	earlier.Loads, earlier.daysAfter, earlier.days = d.Loads[:count:count], d.daysAfter[:count:count], pages[dayPage]{}
 	earlier.hasDays = d.hasDays && (d.hasForgotten || slices.ContainsFunc(earlier.Loads, func(load Load) bool { return !load.CreatesNoDay() }))
 	if earlier.hasDays {
-		earlier.days = d.daysAfter[count-1]
+		earlier.days = d.daysAt(count - 1)
 		for earlier.Oldest = range earlier.eachDay(earlier.days.extent()) {
 			break
 		}

@@ -237,18 +237,12 @@ func TestOldEntriesAreReadFromTheDisk(t *testing.T) {
 	}
 }
 
-// Every node keeps the days as they were after each of the last thousand loads.
+// Every node keeps the days as they were after each load that a pin may need.
 func TestAPartOfAHistoryTakesFewPagesOfDays(t *testing.T) {
 	const parts = 10
 	l := newFeedLog(t)
 	for part := range parts {
 		l.load(0, fmt.Sprint("part-", part), bucket.Replace, nights(0, 3651))
 	}
-	distinct := map[*dayPage]bool{}
-	for _, days := range l.dataset().daysAfter {
-		for _, page := range days.list {
-			distinct[page] = true
-		}
-	}
-	l.equal(len(distinct), 3*parts) // the first month, the last, and all between
+	l.equal(l.dataset().countPages(), 3*parts) // the first month, the last, and all between
 }
