@@ -236,7 +236,7 @@ func (n numbering) withStoredArea(a area, files Files) (numbering, error) {
 
 // draws is the randomness of one step of one load in one bucket.
 type draws struct {
-	source *privacy.Source
+	stream *privacy.Stream
 	key    [2]uint64
 	scale  int // of the Laplace noise on each count
 }
@@ -246,12 +246,12 @@ func newDraws(sizing privacy.Sizing, seed Seed, hashes Range, step uint64) *draw
 		return sha256.Sum256(append(appendUint64s(nil, purpose, hashes.First, hashes.Last, step), seed[:]...))
 	}
 	key := derive(1)
-	return &draws{privacy.NewSource(derive(0)), [2]uint64{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}, sizing.PatientScale()}
+	return &draws{privacy.NewStream(derive(0)), [2]uint64{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}, sizing.PatientScale()}
 }
 
 func (d *draws) noise() int {
 	var cell [1]privacy.Int128
-	privacy.Noise{Mechanism: privacy.Laplace, Sensitivity: 1, Scale: float64(d.scale)}.Add(cell[:], d.source)
+	privacy.Noise{Mechanism: privacy.Laplace, Sensitivity: 1, Scale: float64(d.scale)}.Add(cell[:], d.stream)
 	return int(cell[0].Low)
 }
 

@@ -8,7 +8,7 @@ import "math/big"
 // U lies in an interval that narrows as bits are drawn, and exp(−y) between
 // bounds that narrow with it. The answer is given only once the two are apart,
 // so it is right, and they come apart with probability 1.
-func acceptExactly(noise Noise, x Int128, step, uniform uint64, source *Source) bool {
+func acceptExactly(noise Noise, x Int128, step, uniform uint64, stream *Stream) bool {
 	y := exponent(noise, x.Big())
 	u := new(big.Int).SetUint64(uniform)
 	for known := uint(uniformBits); ; known += 64 {
@@ -20,7 +20,7 @@ func acceptExactly(noise Noise, x Int128, step, uniform uint64, source *Source) 
 		if u.Cmp(high) >= 0 {
 			return false
 		}
-		u.Add(u.Lsh(u, 64), new(big.Int).SetUint64(source.word()))
+		u.Add(u.Lsh(u, 64), new(big.Int).SetUint64(stream.word()))
 	}
 }
 

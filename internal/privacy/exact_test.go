@@ -37,7 +37,7 @@ func TestExpBoundsAreTightAndNested(t *testing.T) {
 func TestTiesDrawMoreBits(t *testing.T) {
 	const draws = 4000
 	whole, chance := math.Modf(0x1p40 / math.E)
-	accepted, random := 0, NewSource(NewSeed())
+	accepted, random := 0, NewStream(NewSeed())
 	for range draws {
 		if acceptExactly(Noise{Laplace, 1, 1, 0}, Int128Of(-1), 0, uint64(whole), random) {
 			accepted++

@@ -48,7 +48,7 @@ const (
 )
 
 // Add adds an independent draw to every cell. Cells must be below 2^126 in size.
-func (n Noise) Add(cells []Int128, source *Source) { newStaircase(n).add(cells, source, tooClose) }
+func (n Noise) Add(cells []Int128, stream *Stream) { newStaircase(n).add(cells, stream, tooClose) }
 
 func newStaircase(noise Noise) staircase {
 	if !noise.valid() {
@@ -67,25 +67,25 @@ func newStaircase(noise Noise) staircase {
 	return s
 }
 
-func (s staircase) add(cells []Int128, source *Source, margin float64) {
+func (s staircase) add(cells []Int128, stream *Stream, margin float64) {
 	// Lemire's method: the top word of random·steps is uniform once products
 	// whose low word is below 2^64 mod steps are rejected.
 	biased := -s.steps % s.steps
 	shift, stride := s.shift&63, math.Ldexp(1, int(s.shift))
 	for i := 0; i < len(cells); {
-		word := source.word()
+		word := stream.word()
 		negative, uniform := word>>stepBits&1, word>>(64-uniformBits)
 		step := uint64(bits.TrailingZeros64(word | 1<<stepBits))
 		if step == stepBits {
-			step += source.geometric()
+			step += stream.geometric()
 		}
-		offset, fairness := bits.Mul64(source.word(), s.steps)
+		offset, fairness := bits.Mul64(stream.word(), s.steps)
 		if fairness < biased {
 			continue
 		}
 		coarse, fine := step*s.steps+offset, uint64(0)
 		if shift > 0 {
-			fine = source.word() >> (64 - shift)
+			fine = stream.word() >> (64 - shift)
 		}
 		// Inverting the bits of m gives −m − 1.
 		x := Int128{int64(coarse>>1>>(63-shift) ^ -negative), (coarse<<shift | fine) ^ -negative}
@@ -95,7 +95,7 @@ func (s staircase) add(cells []Int128, source *Source, margin float64) {
 		accept := math.Float64bits(gap) >> 63
 		if math.Abs(gap) <= margin || step > maxFloatStep {
 			accept = 0
-			if acceptExactly(s.noise, x, step, uniform, source) {
+			if acceptExactly(s.noise, x, step, uniform, stream) {
 				accept = 1
 			}
 		}

@@ -48,7 +48,7 @@ func TestNoiseHasItsDistribution(t *testing.T) {
 	for _, mechanism := range []Mechanism{Gaussian, Laplace} {
 		for _, scale := range []float64{minScale, 7e-4, 0.3, 0.849, 1, 1.4427, 3.7, 20} {
 			noise, cells := Noise{mechanism, 1, scale, 0}, make([]Int128, 1_000_000)
-			noise.Add(cells, NewSource(NewSeed()))
+			noise.Add(cells, NewStream(NewSeed()))
 			checkDistribution(t, noise, cells)
 		}
 	}
@@ -57,7 +57,7 @@ func TestNoiseHasItsDistribution(t *testing.T) {
 func TestExactPathAloneHasTheDistribution(t *testing.T) {
 	for _, noise := range []Noise{{Gaussian, 1, 2.3, 0}, {Laplace, 1, 2.3, 0}} {
 		cells := make([]Int128, 20_000)
-		newStaircase(noise).add(cells, NewSource(NewSeed()), math.Inf(1))
+		newStaircase(noise).add(cells, NewStream(NewSeed()), math.Inf(1))
 		checkDistribution(t, noise, cells)
 	}
 }
@@ -66,7 +66,7 @@ func TestWideNoiseHasItsShapeAndRandomLowBits(t *testing.T) {
 	for _, mechanism := range []Mechanism{Gaussian, Laplace} {
 		for _, scale := range []float64{1e6, 1.1e12, 3e15, 1.8e19, maxScale} {
 			noise, cells := Noise{mechanism, 1, scale, 0}, make([]Int128, 200_000)
-			noise.Add(cells, NewSource(NewSeed()))
+			noise.Add(cells, NewStream(NewSeed()))
 			check := func(what string, probability float64, holds func(Int128) bool) {
 				got := 0
 				for _, cell := range cells {
@@ -96,7 +96,7 @@ func TestAddKeepsTheExactValue(t *testing.T) {
 	// At this scale a draw is 0 but for a chance of exp(−1e6).
 	cells := []Int128{Int128Of(-5), {High: 3, Low: 7}}
 	want := slices.Clone(cells)
-	if (Noise{Gaussian, 1, 7e-4, 0}).Add(cells, NewSource(NewSeed())); !slices.Equal(cells, want) {
+	if (Noise{Gaussian, 1, 7e-4, 0}).Add(cells, NewStream(NewSeed())); !slices.Equal(cells, want) {
 		t.Errorf("got %v, want %v", cells, want)
 	}
 }
@@ -123,7 +123,7 @@ func BenchmarkAdd(b *testing.B) {
 			b.Run(fmt.Sprint(mechanism, "/", scale), func(b *testing.B) {
 				cells := make([]Int128, 1000)
 				for b.Loop() {
-					Noise{mechanism, 1, scale, 0}.Add(cells, NewSource(NewSeed()))
+					Noise{mechanism, 1, scale, 0}.Add(cells, NewStream(NewSeed()))
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(cells)), "ns/cell")
 			})
@@ -137,12 +137,12 @@ func BenchmarkAdd(b *testing.B) {
 func BenchmarkTimeByNoise(b *testing.B) {
 	for _, mechanism := range []Mechanism{Gaussian, Laplace} {
 		b.Run(string(mechanism), func(b *testing.B) {
-			noise, source := Noise{mechanism, 1, 70, 0}, NewSource(NewSeed())
+			noise, stream := Noise{mechanism, 1, 70, 0}, NewStream(NewSeed())
 			var draws, sum, squares [2]float64
 			for b.Loop() {
 				var cell [1]Int128
 				start := time.Now()
-				noise.Add(cell[:], source)
+				noise.Add(cell[:], stream)
 				// The limit keeps a preempted draw from drowning the rest.
 				took := float64(min(time.Since(start), 10*time.Microsecond))
 				if size := math.Abs(cell[0].Float64()) / noise.Scale; size < 0.5 || size > 2 {

@@ -137,7 +137,7 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 }
 
 // release estimates the tree's aggregates for every group.
-func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy.Noise, source *privacy.Source, estimators []estimator) {
+func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy.Noise, stream *privacy.Stream, estimators []estimator) {
 	noisy := noisyTree{quantileTree: t, below: make([]uint64, t.bins+1), levels: make([]noisyLevel, t.levels)}
 	for i, span := t.levels-1, 1; i >= 0; i, span = i-1, span*t.fanout {
 		families := min((t.bins+span*t.fanout-1)/(span*t.fanout), searchesPerQuantile*len(t.aggregates))
@@ -158,7 +158,7 @@ func (t *quantileTree) release(cells []column.Cell, groups int, noises []privacy
 			level := &noisy.levels[i]
 			level.firsts = level.firsts[:0]
 			clear(level.counts)
-			noises[t.firstLevel+i].Add(level.counts, source)
+			noises[t.firstLevel+i].Add(level.counts, stream)
 		}
 		for i, a := range t.aggregates {
 			estimators[a].given[group] = noisy.quantile(estimators[a].aggregate, margins[i])

@@ -96,16 +96,16 @@ func (p *Plan) addNoise(exact *column.Partial, seed privacy.Seed, scanned []byte
 	if p.rules.Has(expr.Sampler030) {
 		seed = p.noiseKey(seed, scanned, noisy, exact)
 	}
-	source := privacy.NewSource(seed)
+	stream := privacy.NewStream(seed)
 	for i := range noisy {
 		if noisy[i] != nil {
-			p.Noises[i].Add(noisy[i], source)
+			p.Noises[i].Add(noisy[i], stream)
 		}
 	}
 	r.estimate()
 	for i := range p.trees {
 		t := &p.trees[i]
-		t.release(exact.Cells(t.measure), r.groups, p.Noises, source, r.estimators)
+		t.release(exact.Cells(t.measure), r.groups, p.Noises, stream, r.estimators)
 	}
 	return r
 }

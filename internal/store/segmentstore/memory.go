@@ -32,7 +32,7 @@ func (q *question) addCounters(revision *schema.Dataset, shift time.Duration) {
 }
 
 // noisyRows returns, for each table, a bound on the rows that the question reads of a piece.
-func (l *localScan) noisyRows(p piece, source *privacy.Source) []int64 {
+func (l *localScan) noisyRows(p piece, stream *privacy.Stream) []int64 {
 	const deviations = 4 // of margin, as far as the size class allows for so many rows
 	counts := make([]int64, len(l.reads))
 	for table, counter := range l.counters {
@@ -44,7 +44,7 @@ func (l *localScan) noisyRows(p piece, source *privacy.Source) []int64 {
 		for _, opened := range p.tables[table] {
 			rows[0].Low += uint64(opened.Len(l.reads[table]))
 		}
-		counter.noise.Add(rows[:], source)
+		counter.noise.Add(rows[:], stream)
 		noisy := int64(rows[0].Low)
 		bound := min(noisy+int64(deviations*counter.noise.Scale), max(noisy, l.bucketRows))
 		counts[table] = min(max(0, bound), int64(p.tables.Patients())*int64(counter.mostOfPatient))
@@ -54,9 +54,9 @@ func (l *localScan) noisyRows(p piece, source *privacy.Source) []int64 {
 
 // fitMemory doubles the scan's rounds until one core needs at most mostBytes, or more rounds would hardly help. It returns what one core then needs.
 func (l *localScan) fitMemory(mostBytes int64) int64 {
-	source, rows := privacy.NewSource(privacy.NewSeed()), make([][]int64, len(l.pieces))
+	stream, rows := privacy.NewStream(privacy.NewSeed()), make([][]int64, len(l.pieces))
 	for i, p := range l.pieces {
-		rows[i] = l.noisyRows(p, source)
+		rows[i] = l.noisyRows(p, stream)
 	}
 	bytes := l.patientBytes(rows, l.rounds)
 	for bytes > mostBytes && l.patientBytes(rows, 2*l.rounds) < bytes*7/8 {

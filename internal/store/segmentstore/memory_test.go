@@ -63,9 +63,9 @@ func TestMemoryFollowsOnlyTheRowsThatWerePaidForAndHidesThem(t *testing.T) {
 	scan := &column.Scan{Keys: []column.Key{{Groups: 1000}}, Measures: []column.Measure{{Kind: column.Distinct}}}
 	scan.Jitter = 100 * scan.Shift(table)
 	l := &localScan{gather: &gather{question: must(plainQuestion(schema.Of(table), 0, scan))}, bucketRows: 1e6}
-	source, squares := privacy.NewSource(privacy.Seed{}), 0.0
+	stream, squares := privacy.NewStream(privacy.Seed{}), 0.0
 	for range draws {
-		squares += math.Pow(float64(l.noisyRows(piece{tables: cohort.Segments{{stored}}}, source)[0]-rowsEachDay-4*1600), 2)
+		squares += math.Pow(float64(l.noisyRows(piece{tables: cohort.Segments{{stored}}}, stream)[0]-rowsEachDay-4*1600), 2)
 	}
 	// A patient-day moves the time by a hundredth of its noise, so its two rows may be an 800th of theirs.
 	if deviation := math.Sqrt(squares / draws); deviation < 1500 || deviation > 1700 {

@@ -18,22 +18,22 @@ func NewSeed() (seed Seed) {
 	return seed
 }
 
-// A Source hands out the random bits of a seed, each of them once. They are the
+// A Stream hands out the random bits of a seed, each of them once. They are the
 // AES-256 key stream of the seed, from a counter of zero, read as little-endian
 // words. Charges that are stored rely on that order.
-type Source struct {
-	stream cipher.Stream
+type Stream struct {
+	cipher cipher.Stream
 	buffer [1024]byte
 	left   uint // bytes at the end of buffer that have not been handed out
 }
 
-// NewSource starts at the first of a seed's bits.
-func NewSource(seed Seed) *Source {
+// NewStream starts at the first of a seed's bits.
+func NewStream(seed Seed) *Stream {
 	block, _ := aes.NewCipher(seed[:]) // fails only on a key of another length
-	return &Source{stream: cipher.NewCTR(block, make([]byte, aes.BlockSize))}
+	return &Stream{cipher: cipher.NewCTR(block, make([]byte, aes.BlockSize))}
 }
 
-func (s *Source) word() uint64 {
+func (s *Stream) word() uint64 {
 	if s.left == 0 {
 		s.refill()
 	}
@@ -42,14 +42,14 @@ func (s *Source) word() uint64 {
 	return word
 }
 
-func (s *Source) refill() {
+func (s *Stream) refill() {
 	clear(s.buffer[:])
-	s.stream.XORKeyStream(s.buffer[:], s.buffer[:])
+	s.cipher.XORKeyStream(s.buffer[:], s.buffer[:])
 	s.left = uint(len(s.buffer))
 }
 
 // geometric returns k with probability 2^−(k+1).
-func (s *Source) geometric() (k uint64) {
+func (s *Stream) geometric() (k uint64) {
 	for {
 		word := s.word()
 		k += uint64(bits.TrailingZeros64(word))

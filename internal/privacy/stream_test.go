@@ -4,7 +4,7 @@ import "testing"
 
 func TestWordsAreNeverRepeated(t *testing.T) {
 	// Two of 10,000 random words are equal once in 3.7e11 runs.
-	seen, random := map[uint64]bool{}, NewSource(NewSeed())
+	seen, random := map[uint64]bool{}, NewStream(NewSeed())
 	for range 10_000 {
 		seen[random.word()] = true
 	}
@@ -14,7 +14,7 @@ func TestWordsAreNeverRepeated(t *testing.T) {
 }
 
 func TestGeometricRunsAcrossWords(t *testing.T) {
-	random := &Source{left: 16}
+	random := &Stream{left: 16}
 	random.buffer[len(random.buffer)-8] = 1 << 3
 	if got := random.geometric(); got != 67 {
 		t.Errorf("67 zero bits gave %d", got)
@@ -23,7 +23,7 @@ func TestGeometricRunsAcrossWords(t *testing.T) {
 
 // The first block of AES-256 under a key of zeros is dc95c078a2408989 ad48a21492842087.
 func TestASeedGivesItsKeyStream(t *testing.T) {
-	random := NewSource(Seed{})
+	random := NewStream(Seed{})
 	if first, second := random.word(), random.word(); first != 0x898940a278c095dc || second != 0x8720849214a248ad {
 		t.Errorf("the first words are %x and %x", first, second)
 	}
