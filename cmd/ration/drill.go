@@ -19,11 +19,11 @@ answer there. It needs no running node, and fails if anything is missing or dama
 	}
 	dir := addNodeConfigFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		source, err := node.OpenRestoreSource(*dir)
+		restorer, err := node.OpenRestorer(*dir)
 		if err != nil {
 			return err
 		}
-		drill, err := source.Drill(command.Context())
+		drill, err := restorer.Drill(command.Context())
 		if err != nil {
 			return err
 		}

@@ -56,11 +56,11 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 	wait := command.Flags().Duration("wait", defaultRestoreWait, "how long to wait for the nodes")
 	command.MarkFlagsOneRequired("all", "catalog", "shard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		source, err := node.OpenRestoreSource(*dir)
+		restorer, err := node.OpenRestorer(*dir)
 		if err != nil {
 			return err
 		}
-		groups := source.Groups()
+		groups := restorer.Groups()
 		for _, shard := range *shards {
 			if shard < 0 || shard >= len(groups)-1 {
 				return fmt.Errorf("the shards are 0 to %d", len(groups)-2)
@@ -70,7 +70,7 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 			chosen := *all || group == catalog.Group && *withCatalog || slices.Contains(*shards, catalog.ShardOf(group))
 			return !chosen
 		})
-		plans, err := planRestore(command, source, groups)
+		plans, err := planRestore(command, restorer, groups)
 		if err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 		if err := node.AwaitRunning(*dir); err != nil {
 			return err
 		}
-		if err := carryOutRestore(command.Context(), source, groups, *wait); err != nil {
+		if err := carryOutRestore(command.Context(), restorer, groups, *wait); err != nil {
 			return err
 		}
 		return printResult(command, restoreResult{true, plans}, func(w io.Writer) {
@@ -92,8 +92,8 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 }
 
 // planRestore says on standard error what a restore would write off.
-func planRestore(command *cobra.Command, source restore.Source, groups []replica.GroupID) ([]restore.Plan, error) {
-	view, plans, err := source.Plan(command.Context(), groups)
+func planRestore(command *cobra.Command, restorer restore.Restorer, groups []replica.GroupID) ([]restore.Plan, error) {
+	view, plans, err := restorer.Plan(command.Context(), groups)
 	if err != nil {
 		return nil, err
 	}
@@ -104,13 +104,13 @@ func planRestore(command *cobra.Command, source restore.Source, groups []replica
 	return plans, nil
 }
 
-func carryOutRestore(ctx context.Context, source restore.Source, groups []replica.GroupID, wait time.Duration) error {
-	if err := source.Order(ctx, groups); err != nil {
+func carryOutRestore(ctx context.Context, restorer restore.Restorer, groups []replica.GroupID, wait time.Duration) error {
+	if err := restorer.Order(ctx, groups); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	return source.Await(ctx, groups)
+	return restorer.Await(ctx, groups)
 }
 
 // restoreLocal is "ration up --restore", once the nodes have started.
@@ -125,14 +125,14 @@ func restoreLocal(command *cobra.Command, local *deploy.Cluster, configDir strin
 			return nil
 		}
 	}
-	source, err := node.OpenRestoreSource(configDir)
+	restorer, err := node.OpenRestorer(configDir)
 	if err != nil {
 		return err
 	}
-	if _, err := planRestore(command, source, source.Groups()); err != nil {
+	if _, err := planRestore(command, restorer, restorer.Groups()); err != nil {
 		return err
 	}
-	return carryOutRestore(command.Context(), source, source.Groups(), defaultRestoreWait)
+	return carryOutRestore(command.Context(), restorer, restorer.Groups(), defaultRestoreWait)
 }
 
 // everyGroupServes gives a cluster that has just started a while to elect its leaders. A fenced group answers no read.

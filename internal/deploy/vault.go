@@ -71,7 +71,7 @@ func (f *Folder) hasShippedTo(config vault.Config) bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
 	defer cancel()
-	record, _ := restore.Source{Store: store}.Read(ctx, catalog.Group) // likewise
+	record, _ := restore.Restorer{Store: store}.Read(ctx, catalog.Group) // likewise
 	return record.Record != nil
 }
 

@@ -62,7 +62,7 @@ type node struct {
 	jobs      *pipeline.Service
 	signOn    *signon.Service
 	host      *replica.Host
-	restores  restore.Source
+	restores  restore.Restorer
 	vault     *vaultLink
 
 	urls                 sync.Map // by node ID, as each last said
@@ -116,7 +116,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
 	n.vault = newVaultLink(dir, identity)
-	if n.restores, err = restoreSource(dir, n.vault, identity); err != nil {
+	if n.restores, err = newRestorer(dir, n.vault, identity); err != nil {
 		return err
 	}
 	size, err := sizeOf(n.config, scanCores)

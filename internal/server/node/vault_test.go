@@ -18,7 +18,7 @@ func TestARestoreThatFindsNoVaultNamesTheVaultFile(t *testing.T) {
 	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, IdentityFile), identity, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := OpenRestoreSource(dir); !errors.Is(err, vault.ErrNone) || !strings.Contains(err.Error(), filepath.Join(dir, VaultFile)) {
+	if _, err := OpenRestorer(dir); !errors.Is(err, vault.ErrNone) || !strings.Contains(err.Error(), filepath.Join(dir, VaultFile)) {
 		t.Errorf("got %v", err)
 	}
 }

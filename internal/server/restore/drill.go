@@ -21,13 +21,13 @@ var ErrBackfilling = errors.New("the vault does not yet have all rows and answer
 
 // Drill reads all that a restore of the whole cluster would, and changes nothing.
 // It fails if anything is missing or damaged.
-func (s Source) Drill(ctx context.Context) (drill Drill, err error) {
-	view, plans, err := s.Plan(ctx, s.Groups())
+func (r Restorer) Drill(ctx context.Context) (drill Drill, err error) {
+	view, plans, err := r.Plan(ctx, r.Groups())
 	if err != nil {
 		return drill, err
 	}
-	blocks, lost, blocksErr := segmentstore.CheckVault(ctx, s.Store, view)
-	answers, damaged, answersErr := answerstore.CheckVault(ctx, s.Store)
+	blocks, lost, blocksErr := segmentstore.CheckVault(ctx, r.Store, view)
+	answers, damaged, answersErr := answerstore.CheckVault(ctx, r.Store)
 	faults := []error{blocksErr, answersErr}
 	for _, days := range lost {
 		faults = append(faults, fmt.Errorf("the vault lacks the rows of %s for %s", days.Dataset, days.Days))

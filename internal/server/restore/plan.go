@@ -33,9 +33,9 @@ type WriteOff struct {
 
 // Plan replays the groups in memory, and so checks their logs. It changes nothing.
 // It also returns the catalog that the vault has.
-func (s Source) Plan(ctx context.Context, groups []replica.GroupID) (view *catalog.View, plans []Plan, err error) {
-	catalogPlan, err := s.plan(ctx, catalog.Group, func(record shipping.Reading) ([]WriteOff, error) {
-		replayed, err := s.Catalog(ctx, record)
+func (r Restorer) Plan(ctx context.Context, groups []replica.GroupID) (view *catalog.View, plans []Plan, err error) {
+	catalogPlan, err := r.plan(ctx, catalog.Group, func(record shipping.Reading) ([]WriteOff, error) {
+		replayed, err := r.Catalog(ctx, record)
 		if err == nil {
 			view = replayed.View()
 		}
@@ -44,7 +44,7 @@ func (s Source) Plan(ctx context.Context, groups []replica.GroupID) (view *catal
 	for i := 0; i < len(groups) && err == nil; i++ {
 		plan := catalogPlan
 		if groups[i] != catalog.Group {
-			plan, err = s.plan(ctx, groups[i], func(record shipping.Reading) ([]WriteOff, error) { return s.writeOffs(ctx, view, record) })
+			plan, err = r.plan(ctx, groups[i], func(record shipping.Reading) ([]WriteOff, error) { return r.writeOffs(ctx, view, record) })
 		}
 		plans = append(plans, plan)
 	}
@@ -52,27 +52,27 @@ func (s Source) Plan(ctx context.Context, groups []replica.GroupID) (view *catal
 }
 
 // plan starts again if a living leader has replaced the snapshot, and deleted files, during the replay.
-func (s Source) plan(ctx context.Context, group replica.GroupID, replay func(shipping.Reading) ([]WriteOff, error)) (Plan, error) {
-	record, err := s.Read(ctx, group)
+func (r Restorer) plan(ctx context.Context, group replica.GroupID, replay func(shipping.Reading) ([]WriteOff, error)) (Plan, error) {
+	record, err := r.Read(ctx, group)
 	for err == nil {
 		var writeOffs []WriteOff
 		if writeOffs, err = replay(record); err == nil {
 			return Plan{catalog.GroupName(group), time.UnixMilli(record.UnixMillis).UTC(), append([]WriteOff{}, writeOffs...)}, nil
 		}
-		if newer, _ := s.Read(ctx, group); newer.GetSnapshot().GetAt().GetIndex() > record.GetSnapshot().GetAt().GetIndex() {
+		if newer, _ := r.Read(ctx, group); newer.GetSnapshot().GetAt().GetIndex() > record.GetSnapshot().GetAt().GetIndex() {
 			record, err = newer, nil
 		}
 	}
 	return Plan{}, fmt.Errorf("%s cannot be restored: %w", catalog.GroupName(group), err)
 }
 
-func (s Source) writeOffs(ctx context.Context, view *catalog.View, record shipping.Reading) (writeOffs []WriteOff, err error) {
+func (r Restorer) writeOffs(ctx context.Context, view *catalog.View, record shipping.Reading) (writeOffs []WriteOff, err error) {
 	open := func(store kv.Store) client.Replayer {
 		return client.NewReplayer(catalog.ShardOf(replica.GroupID(record.Group)), view.Shards, store)
 	}
 	var days []ledger.WriteOff
 	err = replica.Rehearse(ctx, func(store kv.Store, flush func()) error {
-		shard, err := shipping.Replay(Files(ctx, s.Store), record, store, open, flush)
+		shard, err := shipping.Replay(Files(ctx, r.Store), record, store, open, flush)
 		if err == nil {
 			days = shard.WriteOffs(record.Ceilings)
 		}

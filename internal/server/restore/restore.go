@@ -25,53 +25,53 @@ const (
 	awaitInterval = 200 * time.Millisecond
 )
 
-// Source is a cluster's vault.
-type Source struct {
+// Restorer plans and orders restores from a cluster's vault.
+type Restorer struct {
 	Store    vault.Store
 	Founding *catalogpb.Entry
-	// Claimant names one node on one machine. Only that node may carry out the orders that this Source gives.
+	// Claimant names one node on one machine. Only that node may carry out the orders that this Restorer gives.
 	Claimant []byte
 }
 
 // Groups lists the catalog, and then every shard.
-func (s Source) Groups() []replica.GroupID {
+func (r Restorer) Groups() []replica.GroupID {
 	groups := []replica.GroupID{catalog.Group}
-	for shard := range int(s.Founding.GetFound().Shards) {
+	for shard := range int(r.Founding.GetFound().Shards) {
 		groups = append(groups, catalog.ShardGroup(shard))
 	}
 	return groups
 }
 
 // Read fetches a group's record.
-func (s Source) Read(ctx context.Context, group replica.GroupID) (shipping.Reading, error) {
-	return shipping.Read(Files(ctx, s.Store), shipping.Group(group))
+func (r Restorer) Read(ctx context.Context, group replica.GroupID) (shipping.Reading, error) {
+	return shipping.Read(Files(ctx, r.Store), shipping.Group(group))
 }
 
 // Catalog replays the catalog of a record, in memory.
-func (s Source) Catalog(ctx context.Context, record shipping.Reading) (_ catalog.Replayer, err error) {
+func (r Restorer) Catalog(ctx context.Context, record shipping.Reading) (_ catalog.Replayer, err error) {
 	defer core.CatchFailure(func(cause error) { err = cause })
-	open := func(store kv.Store) catalog.Replayer { return catalog.NewReplayer(s.Founding, store) }
-	return shipping.Replay(Files(ctx, s.Store), record, kv.Memory{}, open, func() {})
+	open := func(store kv.Store) catalog.Replayer { return catalog.NewReplayer(r.Founding, store) }
+	return shipping.Replay(Files(ctx, r.Store), record, kv.Memory{}, open, func() {})
 }
 
 // Order starts a new epoch of each group. From then on the old ones can ship nothing.
-func (s Source) Order(ctx context.Context, groups []replica.GroupID) error {
+func (r Restorer) Order(ctx context.Context, groups []replica.GroupID) error {
 	for _, group := range groups {
-		if err := s.order(ctx, group); err != nil {
+		if err := r.order(ctx, group); err != nil {
 			return fmt.Errorf("ordering the restore of %s: %w", catalog.GroupName(group), err)
 		}
 	}
 	return nil
 }
 
-func (s Source) order(ctx context.Context, group replica.GroupID) error {
+func (r Restorer) order(ctx context.Context, group replica.GroupID) error {
 	for began := time.Now(); time.Since(began) < orderPatience; {
-		record, err := s.Read(ctx, group)
+		record, err := r.Read(ctx, group)
 		if err != nil || record.Record == nil {
 			return cmp.Or(err, shipping.ErrNoLog)
 		}
-		record.Claimant = s.Claimant // the order copies the record
-		if _, err = shipping.Order(Files(ctx, s.Store), record, rand.Uint64); !errors.Is(err, vault.ErrChanged) {
+		record.Claimant = r.Claimant // the order copies the record
+		if _, err = shipping.Order(Files(ctx, r.Store), record, rand.Uint64); !errors.Is(err, vault.ErrChanged) {
 			return err
 		}
 	}
@@ -79,9 +79,9 @@ func (s Source) order(ctx context.Context, group replica.GroupID) error {
 }
 
 // Await returns once the new leader of each group that was ordered has written to the vault.
-func (s Source) Await(ctx context.Context, groups []replica.GroupID) error {
+func (r Restorer) Await(ctx context.Context, groups []replica.GroupID) error {
 	for len(groups) > 0 {
-		record, err := s.Read(ctx, groups[0])
+		record, err := r.Read(ctx, groups[0])
 		switch {
 		case record.GetStage() == shipping.Stage_STAGE_REFUSED:
 			return fmt.Errorf("the nodes refuse to restore %s: %s", catalog.GroupName(groups[0]), record.Refusal)

@@ -33,7 +33,7 @@ func TestAnOrderThatCannotWinSaysWhyWithinAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		err := Source{Store: contested{}}.Order(ctx, []replica.GroupID{1})
+		err := Restorer{Store: contested{}}.Order(ctx, []replica.GroupID{1})
 		if err == nil || !strings.Contains(err.Error(), "its old leader is alive") {
 			t.Errorf("the order ended with %v", err)
 		}

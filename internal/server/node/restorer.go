@@ -14,17 +14,17 @@ import (
 	"ration/internal/vault"
 )
 
-// OpenRestoreSource opens the vault that a node's configuration folder names.
-func OpenRestoreSource(dir string) (restore.Source, error) {
+// OpenRestorer opens the vault that a node's configuration folder names.
+func OpenRestorer(dir string) (restore.Restorer, error) {
 	identity, err := readIdentity(dir)
 	if err != nil {
-		return restore.Source{}, err
+		return restore.Restorer{}, err
 	}
 	store, err := OpenVault(dir)
 	if err != nil {
-		return restore.Source{}, err
+		return restore.Restorer{}, err
 	}
-	return restoreSource(dir, store, identity)
+	return newRestorer(dir, store, identity)
 }
 
 // claimantAt names the node that runs from a configuration folder on this machine, until the machine boots.
@@ -52,10 +52,10 @@ func AwaitRunning(dir string) error {
 	return fmt.Errorf("nothing was changed: run this on the machine of a running node, with that node's configuration folder. The node of %s is not running here", dir)
 }
 
-func restoreSource(dir string, store vault.Store, identity Identity) (restore.Source, error) {
-	source := restore.Source{Store: store, Founding: new(catalogpb.Entry), Claimant: claimantAt(dir)}
-	if err := proto.Unmarshal(identity.Founding, source.Founding); err != nil {
-		return source, fmt.Errorf("%s is damaged: %w", IdentityFile, err)
+func newRestorer(dir string, store vault.Store, identity Identity) (restore.Restorer, error) {
+	restorer := restore.Restorer{Store: store, Founding: new(catalogpb.Entry), Claimant: claimantAt(dir)}
+	if err := proto.Unmarshal(identity.Founding, restorer.Founding); err != nil {
+		return restorer, fmt.Errorf("%s is damaged: %w", IdentityFile, err)
 	}
-	return source, nil
+	return restorer, nil
 }
