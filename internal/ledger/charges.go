@@ -115,10 +115,10 @@ func Chain(before [sha256.Size]byte, encoded []byte) [sha256.Size]byte {
 	return sha256.Sum256(append(append(buffer[:0], before[:]...), encoded...))
 }
 
-// NonceBytes is the size of a release's nonce.
+// NonceBytes is the size of a draw's nonce.
 const NonceBytes = 16
 
-// Seal returns the hash that ties a charge of format 2 to the terms of its release,
+// Seal returns the hash that ties a charge of format 2 to the terms of its draw,
 // which receipts show: it is of their canonical JSON. noise is JSON already. The
 // catalog's version says which key may sign for the charge.
 func Seal(catalogVersion, dataVersion uint64, noise, nonce []byte) []byte {

@@ -8,7 +8,7 @@ import (
 	"math/bits"
 )
 
-// A Seed decides all the noise of one release. It is as secret as the rows,
+// A Seed decides all the noise of one answer. It is as secret as the rows,
 // since it tells the noise from the exact result.
 type Seed [32]byte
 

@@ -56,12 +56,12 @@ func (c *Client) readBook(ctx context.Context, user *catalog.User, dataset *cata
 
 // Prospect is what would become of a request now.
 type Prospect struct {
-	// Reusable says that a release would answer it, whatever the Verdict, provided that
+	// Reusable says that a draw would answer it, whatever the Verdict, provided that
 	// Stored is nil or can be read.
 	Reusable bool
 	Stored   *StoredAnswer
-	// Whole, if it is not Reusable, is a release that its answer can be an excerpt of.
-	Whole *Release
+	// Whole, if it is not Reusable, is a draw that its answer can be an excerpt of.
+	Whole *Draw
 	// Coarser and CoarserWholes have the scales of all that its first search and its Wholes could find.
 	Coarser, CoarserWholes []privacy.Scales
 	// Verdict says why it could not be charged, or is nil.

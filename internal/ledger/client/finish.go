@@ -17,7 +17,7 @@ import (
 // An answer is released as soon as it is computed, and stored behind. Until it is stored, a
 // node can compute it again and get the same bytes, since the charge pins all that decides them.
 
-// Answer is a release's JSON.
+// Answer is a draw's JSON.
 type Answer struct {
 	JSON   []byte
 	SHA256 [sha256.Size]byte
@@ -32,8 +32,8 @@ var ErrHopeless = errors.New("the job's answer cannot be computed")
 
 // Worker is the rest of a node, as the ledger needs it.
 type Worker interface {
-	// WorkOn returns the work for a release that a home has passed to this node.
-	WorkOn(release *Release) Work
+	// WorkOn returns the work for a draw that a home has passed to this node.
+	WorkOn(draw *Draw) Work
 	// CanRead reports whether a stored answer can be read from here. It may block, and fails if it cannot tell.
 	CanRead(answer StoredAnswer) (bool, error)
 	// CanScan reports, without blocking, whether each of some days has a copy that this node or another can reach.
@@ -96,9 +96,9 @@ func (c *Client) worker() Worker {
 	return nil
 }
 
-// Finish starts work on a release that has its seed, unless this node has done so already.
-func (c *Client) Finish(release *Release, work Work) (_ *Computation, started bool) {
-	name := nonce(release.Nonce)
+// Finish starts work on a draw that has its seed, unless this node has done so already.
+func (c *Client) Finish(draw *Draw, work Work) (_ *Computation, started bool) {
+	name := nonce(draw.Nonce)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if running := c.computations[name]; running != nil {
@@ -111,34 +111,34 @@ func (c *Client) Finish(release *Release, work Work) (_ *Computation, started bo
 	}
 	computation := &Computation{ended: c.host.NewSignal(), startedAt: c.host.Elapsed()}
 	c.computations[name] = computation
-	c.host.Go(func() { c.run(computation, release, work) })
+	c.host.Go(func() { c.run(computation, draw, work) })
 	return computation, true
 }
 
-func (c *Client) run(computation *Computation, release *Release, work Work) {
+func (c *Client) run(computation *Computation, draw *Draw, work Work) {
 	work(func(answer Answer) {
 		computation.answer = answer
 		computation.ended.Raise()
-	}, func(stored StoredAnswer, err error) { c.endWork(computation, release, stored, err) })
+	}, func(stored StoredAnswer, err error) { c.endWork(computation, draw, stored, err) })
 }
 
-func (c *Client) endWork(computation *Computation, release *Release, stored StoredAnswer, err error) {
+func (c *Client) endWork(computation *Computation, draw *Draw, stored StoredAnswer, err error) {
 	if computation.answer.JSON == nil {
 		computation.ended.Raise()
 	}
 	c.mutex.Lock()
-	delete(c.computations, nonce(release.Nonce))
+	delete(c.computations, nonce(draw.Nonce))
 	if err == nil {
-		c.remember(nonce(release.Nonce), stored)
+		c.remember(nonce(draw.Nonce), stored)
 	}
 	c.mutex.Unlock()
 	switch {
 	case errors.Is(err, ErrHopeless):
-		c.tellHome(release, &pb.Request{Kind: &pb.Request_Abandon{Abandon: release.Request.key()}})
+		c.tellHome(draw, &pb.Request{Kind: &pb.Request_Abandon{Abandon: draw.Request.key()}})
 	case err != nil:
-		c.reportUnable(release)
+		c.reportUnable(draw)
 	default:
-		c.reportStored(release, stored)
+		c.reportStored(draw, stored)
 	}
 }
 
@@ -158,19 +158,19 @@ func (c *Computation) Wait(ctx context.Context, limit time.Duration) (Answer, er
 	return c.answer, nil
 }
 
-func (c *Client) tellHome(release *Release, notice *pb.Request) {
-	c.notify(c.Home(release.Request.Claim.Days), notice)
+func (c *Client) tellHome(draw *Draw, notice *pb.Request) {
+	c.notify(c.Home(draw.Request.Claim.Days), notice)
 }
 
 // reportUnable has a charge's home lease it to another node.
-func (c *Client) reportUnable(release *Release) {
-	c.tellHome(release, &pb.Request{Kind: &pb.Request_Unable{Unable: release.Request.key()}})
+func (c *Client) reportUnable(draw *Draw) {
+	c.tellHome(draw, &pb.Request{Kind: &pb.Request_Unable{Unable: draw.Request.key()}})
 }
 
 // reportStored lets a charge's home drop its seed.
-func (c *Client) reportStored(release *Release, stored StoredAnswer) {
-	c.tellHome(release, &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
-		Job: release.Request.key(), Nonce: release.Nonce[:storedNonceBytes],
+func (c *Client) reportStored(draw *Draw, stored StoredAnswer) {
+	c.tellHome(draw, &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
+		Job: draw.Request.key(), Nonce: draw.Nonce[:storedNonceBytes],
 		AnswerSha256: stored.SHA256[:], AnswerStripe: uint32(stored.Stripe), AnswerBytes: uint32(stored.Bytes), InVault: stored.InVault,
 	})}})
 }
@@ -181,15 +181,15 @@ func (c *Client) finishOverdue(record *pb.Record) {
 	if worker == nil {
 		return // the home asks again
 	}
-	release := releaseOf(record)
-	switch computation, started := c.Finish(release, worker.WorkOn(release)); {
+	draw := drawOf(record)
+	switch computation, started := c.Finish(draw, worker.WorkOn(draw)); {
 	case computation.Stored != nil:
-		c.reportStored(release, *computation.Stored)
+		c.reportStored(draw, *computation.Stored)
 	case started:
 	case c.giveUpIfStalled(computation, worker.Advanced()):
-		c.reportUnable(release)
+		c.reportUnable(draw)
 	default:
-		c.tellHome(release, &pb.Request{Kind: &pb.Request_Working{Working: release.Request.key()}})
+		c.tellHome(draw, &pb.Request{Kind: &pb.Request_Working{Working: draw.Request.key()}})
 	}
 }
 
@@ -207,10 +207,10 @@ func (c *Client) giveUpIfStalled(computation *Computation, advanced bool) bool {
 
 // HasGivenUp reports whether this node has left a job that it is working on to another.
 // The work must then not begin its scan.
-func (c *Client) HasGivenUp(release *Release) bool {
+func (c *Client) HasGivenUp(draw *Draw) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	computation := c.computations[nonce(release.Nonce)]
+	computation := c.computations[nonce(draw.Nonce)]
 	return computation != nil && computation.givenUp
 }
 

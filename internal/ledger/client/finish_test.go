@@ -36,7 +36,7 @@ type endlessWorker struct {
 
 func (w *endlessWorker) Advanced() bool { return w.advancing }
 
-func (w *endlessWorker) WorkOn(*Release) Work {
+func (w *endlessWorker) WorkOn(*Draw) Work {
 	return func(func(Answer), func(StoredAnswer, error)) { w.begun <- struct{}{} }
 }
 
@@ -47,15 +47,15 @@ func TestANodeKeepsAJobOnlyWhileItsScansAdvance(t *testing.T) {
 		c, worker := New(1, home, relay.Thresholds{}), &endlessWorker{advancing: true, begun: make(chan struct{}, 1000)}
 		c.Serve(worker)
 		record := &pb.Record{
-			Job:     &pb.Job{Id: "job", Claim: &pb.Claim{Analyst: 1}},
-			Release: &pb.Release{Nonce: make([]byte, ledger.NonceBytes)},
+			Job:  &pb.Job{Id: "job", Claim: &pb.Claim{Analyst: 1}},
+			Draw: &pb.Draw{Nonce: make([]byte, ledger.NonceBytes)},
 		}
 		c.finishOverdue(record)
 		keepsAfter := func(wait time.Duration) bool {
 			time.Sleep(wait)
 			c.finishOverdue(record)
 			told := <-home.requests
-			if givenUp := c.HasGivenUp(releaseOf(record)); givenUp != (told.GetUnable() != nil) {
+			if givenUp := c.HasGivenUp(drawOf(record)); givenUp != (told.GetUnable() != nil) {
 				t.Fatalf("the home is told %v, and the work is told to stop: %v", told, givenUp)
 			}
 			return told.GetWorking() != nil

@@ -20,10 +20,10 @@ type Request struct {
 	Claim   budget.Claim
 	// Text is the request as the analyst made it. A retry must have the same bytes.
 	Text []byte
-	// Fingerprint is equal for jobs that one release can answer, if it is accurate enough.
+	// Fingerprint is equal for jobs that one draw can answer, if it is accurate enough.
 	Fingerprint []byte
-	// Searches describe the releases that the job would take free, and Scales the one that it would pay for.
-	// Without searches, the job takes a release that has its Fingerprint and no larger NoiseSize.
+	// Searches describe the draws that the job would take free, and Scales the one that it would pay for.
+	// Without searches, the job takes a draw that has its Fingerprint and no larger NoiseSize.
 	Searches []Search
 	Scales   privacy.Scales
 	// Wholes finds the answers that the job's can be an excerpt of. If its own answer is such a one, it is also filed as Whole says.
@@ -51,7 +51,7 @@ func (r *Request) Revision() uint64 {
 	return revision
 }
 
-// A Search finds a release under one of its fingerprints whose scales are within its limits.
+// A Search finds a draw under one of its fingerprints whose scales are within its limits.
 type Search struct {
 	Fingerprints [][]byte
 	Limits       privacy.Scales
@@ -91,8 +91,8 @@ type Job struct {
 	Obstacle Obstacle
 	// Head is the home's charge log just after the job's charge, if it had one.
 	Head Head
-	// Release is what answers a job that is Charged or Reused. A listing leaves it out.
-	Release *Release
+	// Draw is what answers a job that is Charged or Reused. A listing leaves it out.
+	Draw *Draw
 	// Created says that the call which returned the job is the one that logged it.
 	Created bool
 	// Unsent is a cancellation that came before any request. Of its Request it has only the ID.
@@ -130,9 +130,9 @@ type Head struct {
 	Chain   []byte
 }
 
-// Release is what one charge paid for: one draw of noise on one version of the data.
+// Draw is what one charge paid for: the noise of one seed, on one version of the data.
 // Its answer is in one of Seed, Stored and Inline, or in none while another node computes it.
-type Release struct {
+type Draw struct {
 	// Request is that of the job that paid.
 	Request Request
 	// CatalogVersion is how much of the catalog the home had applied at the charge.
@@ -216,10 +216,10 @@ func JobOf(record, source *pb.Record) *Job {
 	if paid := cmp.Or(source, record); paid.State == pb.State_STATE_ABANDONED {
 		job.State = Abandoned
 	} else {
-		job.Release = releaseOf(paid)
+		job.Draw = drawOf(paid)
 	}
-	if excerpt, release := record.Job.Derived, job.Release; excerpt != nil && source != nil && release != nil {
-		release.Whole, release.Stored, release.Inline, release.Compressed = release.Stored, nil, excerpt.Answer, excerpt.Compressed
+	if excerpt, draw := record.Job.Derived, job.Draw; excerpt != nil && source != nil && draw != nil {
+		draw.Whole, draw.Stored, draw.Inline, draw.Compressed = draw.Stored, nil, excerpt.Answer, excerpt.Compressed
 	}
 	return job
 }
@@ -233,13 +233,13 @@ func (j *Job) Cost() privacy.Rho {
 }
 
 // Elsewhere reports whether another node is computing the answer.
-func (r *Release) Elsewhere() bool {
+func (r *Draw) Elsewhere() bool {
 	return r != nil && r.Nonce != nil && r.Seed == nil && r.Stored == nil && r.Whole == nil
 }
 
-func storedIn(release *pb.Release) *StoredAnswer {
+func storedIn(draw *pb.Draw) *StoredAnswer {
 	return &StoredAnswer{
-		Millis: release.ChargedMillis, SHA256: [sha256.Size]byte(release.AnswerSha256), Stripe: uint16(release.AnswerStripe), Bytes: int(release.AnswerBytes),
+		Millis: draw.ChargedMillis, SHA256: [sha256.Size]byte(draw.AnswerSha256), Stripe: uint16(draw.AnswerStripe), Bytes: int(draw.AnswerBytes),
 	}
 }
 
@@ -247,31 +247,31 @@ func obstacleOf(obstacle *pb.Obstacle) Obstacle {
 	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData(), obstacle.GetOutdated()}
 }
 
-func releaseOf(paid *pb.Record) *Release {
+func drawOf(paid *pb.Record) *Draw {
 	if derived := paid.Job.Derived; derived != nil {
-		return &Release{
+		return &Draw{
 			Request: requestOf(paid.Job), CatalogVersion: paid.CatalogVersion, Data: Pin{Version: paid.Job.DataVersion},
 			Inline: derived.Answer, Compressed: derived.Compressed, Purchases: derived.Purchases,
 		}
 	}
-	logged := paid.Release
+	logged := paid.Draw
 	if logged == nil {
 		return nil
 	}
-	release := &Release{
+	draw := &Draw{
 		Request: requestOf(paid.Job), CatalogVersion: paid.CatalogVersion, Data: Pin{logged.DataVersion, logged.DataHistory},
 		Nonce: logged.Nonce, ChargedMillis: logged.ChargedMillis, Inline: logged.Answer, Compressed: logged.Compressed,
 	}
 	switch {
 	case logged.Nonce == nil: // format 1 has these in other places
-		release.Request.Claim.Cost, release.Request.Noise = privacy.Rho(logged.Cost), logged.Noise
-		release.Data.Version = paid.Job.DataVersion
+		draw.Request.Claim.Cost, draw.Request.Noise = privacy.Rho(logged.Cost), logged.Noise
+		draw.Data.Version = paid.Job.DataVersion
 	case logged.Seed != nil:
-		release.Seed = (*privacy.Seed)(logged.Seed)
+		draw.Seed = (*privacy.Seed)(logged.Seed)
 	case logged.AnswerSha256 != nil:
-		release.Stored = storedIn(logged)
+		draw.Stored = storedIn(logged)
 	}
-	return release
+	return draw
 }
 
 // jobIn returns the job in a home's reply, or nil if it has none. A reply to the

@@ -15,16 +15,16 @@ var ErrNoRoom = errors.New("the shared table does not fit its day, or the day ha
 // Derived is an answer that a node has worked out from shared tables, or from a whole answer. Its job's record keeps it.
 type Derived = pb.Derived
 
-// HasWhole says that a job was not logged, since its answer can be an excerpt of a release. The job
+// HasWhole says that a job was not logged, since its answer can be an excerpt of a draw. The job
 // is to be sent again, with that excerpt or else without its Wholes.
-type HasWhole struct{ *Release }
+type HasWhole struct{ *Draw }
 
 func (HasWhole) Error() string { return "the job can be worked out from an earlier answer" }
 
-func wholeIn(reply *pb.Reply) *Release { return releaseOf(pb.Decode[pb.Record](reply.Source)) }
+func wholeIn(reply *pb.Reply) *Draw { return drawOf(pb.Decode[pb.Record](reply.Source)) }
 
-// NameAsSource makes a derived answer an excerpt of the release.
-func (r *Release) NameAsSource(excerpt *Derived) { excerpt.Source = r.Request.key() }
+// NameAsSource makes a derived answer an excerpt of the draw.
+func (r *Draw) NameAsSource(excerpt *Derived) { excerpt.Source = r.Request.key() }
 
 func sharedRequest(read *pb.ReadShared) *pb.Request {
 	return &pb.Request{Kind: &pb.Request_Shared{Shared: read}}

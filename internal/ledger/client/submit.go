@@ -103,7 +103,7 @@ func (c *Client) Unplanned(
 // Await waits for a job to end, and for an answer that another node is computing to be stored.
 // If limit passes first it returns the job that it was given, which was true during this request.
 func (c *Client) Await(ctx context.Context, user *catalog.User, job *Job, limit time.Duration) (*Job, error) {
-	if job.State != Waiting && !job.Release.Elsewhere() || limit <= 0 {
+	if job.State != Waiting && !job.Draw.Elsewhere() || limit <= 0 {
 		return job, nil
 	}
 	watch := &pb.Request{Bearer: bearerOf(user), Kind: &pb.Request_Watch{Watch: job.key()}}

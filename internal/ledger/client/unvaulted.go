@@ -20,9 +20,9 @@ func (c *Client) ShippedPin(ctx context.Context, dataset *catalog.Dataset, days 
 	return c.oldestPin(ctx, dataset, days, &pb.Read{Shipped: true, Freshness: pb.Freshness_FRESHNESS_CURRENT})
 }
 
-// DrainUnvaulted passes to save, page by page, the releases whose answers were stored without the vault, from the
+// DrainUnvaulted passes to save, page by page, the draws whose answers were stored without the vault, from the
 // shards that this node leads. Each has both Seed and Stored. Once save returns nil, their homes forget those seeds.
-func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Release) error) (err error) {
+func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Draw) error) (err error) {
 	for shard := range c.shards {
 		if load := c.shards[shard].load.Load(); load != nil && load.Unvaulted > 0 {
 			err = errors.Join(err, c.drainUnvaulted(ctx, shard, load.Unvaulted, save))
@@ -32,21 +32,21 @@ func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Release) error
 }
 
 // drainUnvaulted stops after some number of jobs, so that a queue which keeps growing leaves other shards a turn.
-func (c *Client) drainUnvaulted(ctx context.Context, shard, jobs int, save func([]*Release) error) error {
+func (c *Client) drainUnvaulted(ctx context.Context, shard, jobs int, save func([]*Draw) error) error {
 	for saved := uint64(0); ; {
 		reply, err := c.wait(ctx, c.begin(shard, required, &pb.Request{Kind: &pb.Request_Vaulted{Vaulted: saved}}), 0)
 		if err != nil || len(reply.Unvaulted) == 0 || jobs <= 0 {
 			return err
 		}
-		releases := make([]*Release, len(reply.Unvaulted))
+		draws := make([]*Draw, len(reply.Unvaulted))
 		for i, encoded := range reply.Unvaulted {
 			record := pb.Decode[pb.Record](encoded)
-			releases[i] = releaseOf(record)
-			releases[i].Stored = storedIn(record.Release)
+			draws[i] = drawOf(record)
+			draws[i].Stored = storedIn(record.Draw)
 		}
-		if err := save(releases); err != nil {
+		if err := save(draws); err != nil {
 			return err
 		}
-		saved, jobs = reply.Next, jobs-len(releases)
+		saved, jobs = reply.Next, jobs-len(draws)
 	}
 }

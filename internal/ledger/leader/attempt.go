@@ -55,7 +55,7 @@ type attempt struct {
 
 	obstacle *pb.Obstacle
 	rival    *pb.Listing // another request that its ID names
-	// The release that it could reuse, when the dataset had so many charges here, and what became of that.
+	// The draw that it could reuse, when the dataset had so many charges here, and what became of that.
 	source     pb.Key
 	charges    uint64
 	readable   *pb.JobKey
@@ -116,7 +116,7 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	l.proceed(a, l.SourceFor(job))
 }
 
-// proceed takes an attempt on from the search for a release that it could reuse, which may have found none.
+// proceed takes an attempt on from the search for a draw that it could reuse, which may have found none.
 func (l *leader) proceed(a *attempt, source *pb.Source) {
 	a.obstacle, a.asked, a.unasked, a.readable = nil, nil, nil, nil
 	if a.given != nil {

@@ -23,7 +23,7 @@ func TestAJobIsChargedOnceOnEveryShard(t *testing.T) {
 			m.restart()
 		}
 		for _, again := range []*pb.Record{pb.Decode[pb.Record](c.await(twin).Record), c.submit(job)} {
-			if again.State != first.State || !bytes.Equal(pb.Encode(again.Release), pb.Encode(first.Release)) ||
+			if again.State != first.State || !bytes.Equal(pb.Encode(again.Draw), pb.Encode(first.Draw)) ||
 				!bytes.Equal(pb.Encode(again.Head), pb.Encode(first.Head)) {
 				t.Fatalf("a retry got %v after %v", again, first)
 			}

@@ -62,8 +62,8 @@ func TestAChargePinsTheDataOfItsOwnMomentOnEveryShard(t *testing.T) {
 	c.reload(105, 105)
 	c.unlockEarly(1_000_000)
 	c.run(5 * time.Second)
-	if release := c.lookup(job).Release; release.GetDataVersion() != 2 || release.DataHistory != 1002 {
-		t.Fatalf("the release is %v", release)
+	if draw := c.lookup(job).Draw; draw.GetDataVersion() != 2 || draw.DataHistory != 1002 {
+		t.Fatalf("the draw is %v", draw)
 	}
 }
 
@@ -133,7 +133,7 @@ func TestAnAnswerThatCannotBeReadIsPaidForAgainAndReplaced(t *testing.T) {
 		job.Fingerprint, job.Reuse = []byte("question"), true
 		record := c.submit(job)
 		c.wantState(record, want)
-		c.notifyStored(job, record.Release.GetNonce())
+		c.notifyStored(job, record.Draw.GetNonce())
 		return record
 	}
 	ask("first", 20, pb.State_STATE_ANSWERED)
@@ -189,7 +189,7 @@ func TestTheSameNoiseIsReusedThoughItsPriceHasRisen(t *testing.T) {
 
 func TestJobsThatWouldReuseOneAnswerShareOneReadOfIt(t *testing.T) {
 	c, first := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10)
-	c.notifyStored(first, c.submit(first).Release.Nonce)
+	c.notifyStored(first, c.submit(first).Draw.Nonce)
 	var calls []uint64
 	for i := range 100 {
 		job := newJob(fmt.Sprint(i), 0, 6, 10)
@@ -211,7 +211,7 @@ func TestAWorseAnswerFromAnOutageHidesNoBetterOne(t *testing.T) {
 		job.Fingerprint, job.Reuse = []byte("question"), true
 		record := c.submit(job)
 		c.wantState(record, want)
-		c.notifyStored(job, record.Release.GetNonce())
+		c.notifyStored(job, record.Draw.GetNonce())
 	}
 	ask("dear", 600, pb.State_STATE_ANSWERED)
 	c.unreadable = true
@@ -223,7 +223,7 @@ func TestAWorseAnswerFromAnOutageHidesNoBetterOne(t *testing.T) {
 func TestASilentNodeMakesNobodyPayForAnAnswerAgain(t *testing.T) {
 	for _, cost := range []int64{100, 600} { // the second would be refused
 		c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, cost), newJob("again", 0, 6, cost)
-		c.notifyStored(first, c.submit(first).Release.Nonce)
+		c.notifyStored(first, c.submit(first).Draw.Nonce)
 		again.Fingerprint, again.Reuse = first.Fingerprint, true
 		c.unchecking = true
 		c.begin(again)
@@ -236,7 +236,7 @@ func TestASilentNodeMakesNobodyPayForAnAnswerAgain(t *testing.T) {
 
 func TestAJobPaysInTheEndIfNoNodeSaysWhetherItsSourceCanBeRead(t *testing.T) {
 	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
-	c.notifyStored(first, c.submit(first).Release.Nonce)
+	c.notifyStored(first, c.submit(first).Draw.Nonce)
 	again.Fingerprint, again.Reuse, c.unchecking = first.Fingerprint, true, true
 	c.begin(again)
 	c.run(4 * time.Minute)

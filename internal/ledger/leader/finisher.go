@@ -200,8 +200,8 @@ func (l *leader) noteStored(encoded []byte) {
 }
 
 func (l *leader) compareAnswers(e *lease, second *pb.Stored) {
-	release := l.Record(second.Job.Key()).GetRelease()
-	nonce, hash := release.GetNonce(), release.GetAnswerSha256()
+	draw := l.Record(second.Job.Key()).GetDraw()
+	nonce, hash := draw.GetNonce(), draw.GetAnswerSha256()
 	if e != nil {
 		first := pb.Decode[pb.Stored](e.stored)
 		nonce, hash = first.Nonce, first.AnswerSha256

@@ -24,12 +24,12 @@ func (c *cluster) oldestPin() uint64 {
 func TestAChargedJobIsPassedOnUntilItsAnswerIsStored(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)
-	charged := c.submit(job).Release
+	charged := c.submit(job).Draw
 	c.reload(0, 6)
 	c.members[0].restart()
 	c.run(time.Minute)
 	for node := uint32(1); node <= 3; node++ {
-		if len(c.reminded[node]) == 0 || !bytes.Equal(pb.Encode(c.reminded[node][0].Release), pb.Encode(charged)) {
+		if len(c.reminded[node]) == 0 || !bytes.Equal(pb.Encode(c.reminded[node][0].Draw), pb.Encode(charged)) {
 			t.Fatalf("node %d was given %v, and the charge pinned %v", node, c.reminded[node], charged)
 		}
 	}
@@ -125,9 +125,9 @@ func TestARestingJobKeepsNoOtherDaysRowsAlive(t *testing.T) {
 func TestOneNodeAtATimeHasTheSeed(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)
-	charged := c.submit(job).Release
-	retry := func(node uint32) *pb.Release {
-		return pb.Decode[pb.Record](c.await(c.sendFrom(node, 0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(job)}})).Record).Release
+	charged := c.submit(job).Draw
+	retry := func(node uint32) *pb.Draw {
+		return pb.Decode[pb.Record](c.await(c.sendFrom(node, 0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(job)}})).Record).Draw
 	}
 	if retry(2).Seed != nil || retry(1).Seed == nil {
 		t.Fatal("the seed is not for the first node alone")
@@ -144,42 +144,42 @@ func TestOneNodeAtATimeHasTheSeed(t *testing.T) {
 		t.Errorf("nodes %v are told of the watcher, and node 2 has the job", c.hurried)
 	}
 	c.notifyStored(job, charged.Nonce)
-	if release := pb.Decode[pb.Record](c.await(watch).Record).Release; release.AnswerSha256 == nil {
-		t.Fatalf("the watcher is given %v", release)
+	if draw := pb.Decode[pb.Record](c.await(watch).Record).Draw; draw.AnswerSha256 == nil {
+		t.Fatalf("the watcher is given %v", draw)
 	}
 }
 
 func TestAWatcherTakesTheLeaseOfANodeThatFallsSilent(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)
-	charged := c.submit(job).Release
+	charged := c.submit(job).Draw
 	watch := c.sendFrom(2, 0, &pb.Request{Kind: &pb.Request_Watch{Watch: job.Key().Message()}})
 	if c.run(leaseInterval); c.replies[watch] != nil {
 		t.Fatalf("the watcher is given %v while the first node is well", c.replies[watch])
 	}
 	c.downNode = 1
 	c.run(2 * leaseInterval)
-	if release := pb.Decode[pb.Record](c.replies[watch].GetRecord()).GetRelease(); !bytes.Equal(release.GetSeed(), charged.Seed) {
-		t.Fatalf("the watcher is given %v", release)
+	if draw := pb.Decode[pb.Record](c.replies[watch].GetRecord()).GetDraw(); !bytes.Equal(draw.GetSeed(), charged.Seed) {
+		t.Fatalf("the watcher is given %v", draw)
 	}
 }
 
 func TestAWatcherMakesTheHomeLookForTheNodeThatHasItsJob(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)
-	charged := c.submit(job).Release
+	charged := c.submit(job).Draw
 	c.unnoticedNode = 1
 	watch := c.sendFrom(2, 0, &pb.Request{Kind: &pb.Request_Watch{Watch: job.Key().Message()}})
 	c.run(2 * leaseInterval)
-	if release := pb.Decode[pb.Record](c.replies[watch].GetRecord()).GetRelease(); !bytes.Equal(release.GetSeed(), charged.Seed) {
-		t.Fatalf("the watcher is given %v", release)
+	if draw := pb.Decode[pb.Record](c.replies[watch].GetRecord()).GetDraw(); !bytes.Equal(draw.GetSeed(), charged.Seed) {
+		t.Fatalf("the watcher is given %v", draw)
 	}
 }
 
 func TestASecondAnswerToOneChargeIsAnAlarm(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	job := newJob("job", 0, 6, 10)
-	nonce := c.submit(job).Release.Nonce
+	nonce := c.submit(job).Draw.Nonce
 	for _, step := range []struct {
 		hash   string
 		alarms int
@@ -207,10 +207,10 @@ func TestALongQueueIsChargedAtOnceAndHandedOutAsNodesHaveRoom(t *testing.T) {
 	if len(c.reminded[1]) != handedPerNode || len(c.reminded[2]) != handedPerNode {
 		t.Fatalf("two nodes were given %d and %d jobs", len(c.reminded[1]), len(c.reminded[2]))
 	}
-	if c.notifyStored(first.Job, first.Release.Nonce); len(c.reminded[1]) != handedPerNode+2 {
+	if c.notifyStored(first.Job, first.Draw.Nonce); len(c.reminded[1]) != handedPerNode+2 {
 		t.Fatalf("a node that finished one job has been given %d", len(c.reminded[1]))
 	}
-	if c.lookup(newJob(fmt.Sprint(jobs-1), 0, 6, 5)).Release.Seed == nil {
+	if c.lookup(newJob(fmt.Sprint(jobs-1), 0, 6, 5)).Draw.Seed == nil {
 		t.Fatal("a resting job is not given to the node that asks for it")
 	}
 }
@@ -226,7 +226,7 @@ func TestAnAbandonedJobKeepsItsIDAndSpendAndNothingElse(t *testing.T) {
 	}
 	c.ask(0, &pb.Request{Kind: &pb.Request_Abandon{Abandon: job.Key().Message()}})
 	c.members[0].restart()
-	if record := c.submit(job); record.State != pb.State_STATE_ABANDONED || record.Release.Seed != nil || c.oldestPin() != 2 {
+	if record := c.submit(job); record.State != pb.State_STATE_ABANDONED || record.Draw.Seed != nil || c.oldestPin() != 2 {
 		t.Fatalf("the job is %v, and the oldest pin is %d", record, c.oldestPin())
 	}
 	c.wantBalance(0, 6, 0, 10)

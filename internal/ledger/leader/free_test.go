@@ -15,7 +15,7 @@ func TestEveryAnsweredJobIsListedInPages(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	paid := c.submit(newJob("paid", 0, 6, 1))
 	c.wantState(paid, pb.State_STATE_ANSWERED)
-	c.notifyStored(newJob("paid", 0, 6, 1), paid.Release.Nonce)
+	c.notifyStored(newJob("paid", 0, 6, 1), paid.Draw.Nonce)
 	want, got := []string{"paid"}, []string(nil)
 	for i := range 30 {
 		job := newJob(strconv.Itoa(i), 0, 6, 1)

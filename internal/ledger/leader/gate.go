@@ -111,10 +111,10 @@ func (l *leader) replyCharged(to caller, e *lease) {
 
 func withoutSeed(encoded []byte) []byte {
 	record := pb.Decode[pb.Record](encoded)
-	if record.GetRelease() == nil {
+	if record.GetDraw() == nil {
 		return encoded
 	}
-	record.Release.Seed = nil
+	record.Draw.Seed = nil
 	return pb.Encode(record)
 }
 

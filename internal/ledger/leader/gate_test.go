@@ -73,7 +73,7 @@ func (m *member) restore() {
 
 func (c *cluster) wantSeed(record *pb.Record, wanted bool) {
 	c.t.Helper()
-	if c.wantState(record, pb.State_STATE_ANSWERED); (record.Release.Seed != nil) != wanted {
+	if c.wantState(record, pb.State_STATE_ANSWERED); (record.Draw.Seed != nil) != wanted {
 		c.t.Fatalf("the record is %v, and a seed is wanted: %t", record, wanted)
 	}
 }
@@ -210,7 +210,7 @@ func TestARestoreWritesOffTheCeilingAgainstEveryLimit(t *testing.T) {
 	c := newCluster(t, 1, &budget.Settings{Immediate: true, DefaultLimit: new(int64(500))})
 	c.allow(tenth())
 	shipped := newJob("shipped", 0, 0, 300)
-	seed := c.submit(shipped).Release.Seed
+	seed := c.submit(shipped).Draw.Seed
 	c.run(time.Second)
 	m := c.members[0]
 	m.vault.down = true
@@ -220,7 +220,7 @@ func TestARestoreWritesOffTheCeilingAgainstEveryLimit(t *testing.T) {
 	if block := c.block(0); block.Spent != 400 || block.WrittenOff != 100 {
 		t.Errorf("the day has %+v, want 400 spent with 100 written off", block)
 	}
-	if string(c.lookup(shipped).Release.Seed) != string(seed) {
+	if string(c.lookup(shipped).Draw.Seed) != string(seed) {
 		t.Error("the unfinished job has lost its seed")
 	}
 	c.wantState(c.submit(newJob("over", 0, 0, 101)), pb.State_STATE_REFUSED)

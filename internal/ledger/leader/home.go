@@ -150,18 +150,18 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	}
 	reply, paid := &pb.Reply{Created: to.creating, CatalogVersion: l.CatalogVersion()}, record
 	if brief {
-		record.Release, record.Job.Noise, record.Job.Derived = nil, nil, nil
+		record.Draw, record.Job.Noise, record.Job.Derived = nil, nil, nil
 		if record.Source != nil && l.Record(record.Source.Key()).State == pb.State_STATE_ABANDONED {
 			record.State = pb.State_STATE_ABANDONED
 		}
 	} else if record.Source != nil {
 		paid = l.Record(record.Source.Key())
 	}
-	if paid.Release.GetSeed() != nil && !l.lend(paid.Job.Key(), to, key) {
+	if paid.Draw.GetSeed() != nil && !l.lend(paid.Job.Key(), to, key) {
 		if to.watching {
 			return
 		}
-		paid.Release.Seed = nil
+		paid.Draw.Seed = nil
 	}
 	reply.Record = pb.Encode(record)
 	if paid != record {
@@ -173,7 +173,7 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	if waiter := l.Waiter(key); brief && waiter != nil && l.stillLacksData(waiter) {
 		reply.Obstacle = &pb.Obstacle{NoData: true} // no pass tries it, so any other reason may be out of date
 	}
-	if paid.Release.GetSeed() != nil {
+	if paid.Draw.GetSeed() != nil {
 		l.replyWithSeed(to, reply, l.leaseOf(paid.Job.Key()))
 	} else {
 		l.reply(to, reply)

@@ -51,10 +51,10 @@ func TestARepeatIsNeverLogged(t *testing.T) {
 	for _, shards := range []int{1, 4} {
 		c := newCluster(t, shards, immediate())
 		job := newJob("job", 0, 100, 10)
-		c.notifyStored(job, c.submit(job).Release.Nonce)
+		c.notifyStored(job, c.submit(job).Draw.Nonce)
 		c.run(time.Second)
 		before := c.commands
-		c.notifyStored(job, c.submit(job).Release.Nonce)
+		c.notifyStored(job, c.submit(job).Draw.Nonce)
 		for shard := range shards {
 			for _, request := range slices.Clone(c.sent) {
 				if round := request.GetRound(); round != nil && round.Listings == nil && shard != c.homeOf(job) {

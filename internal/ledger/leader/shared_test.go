@@ -15,7 +15,7 @@ func TestAReaderWithOtherPurchasesIsToldToStartAgain(t *testing.T) {
 	purchase := newJob("purchase", 3, 3, 10)
 	purchase.Claim.Analyst = pb.Buyer
 	bought := c.submit(purchase)
-	c.notifyStored(purchase, bought.Release.Nonce)
+	c.notifyStored(purchase, bought.Draw.Nonce)
 	for _, test := range []struct {
 		skip   uint64
 		millis int64

@@ -50,8 +50,8 @@ func TestAJobIsNotChargedAcrossAFoldOfItsHold(t *testing.T) {
 	}
 	record := c.submit(job)
 	c.run(5 * time.Second)
-	if c.wantState(record, pb.State_STATE_ANSWERED); record.Release.DataVersion != 2 {
-		t.Errorf("it pins version %d", record.Release.DataVersion)
+	if c.wantState(record, pb.State_STATE_ANSWERED); record.Draw.DataVersion != 2 {
+		t.Errorf("it pins version %d", record.Draw.DataVersion)
 	}
 	c.wantBalance(20, 20, 0, 602)
 	c.wantBalance(21, 40, 0, 302)

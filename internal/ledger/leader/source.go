@@ -13,7 +13,7 @@ type sourceCheck struct {
 	node   uint32
 }
 
-// checkSource finds out whether a job can reuse another's release, and then goes on with its attempt.
+// checkSource finds out whether a job can reuse another's draw, and then goes on with its attempt.
 // A stored answer may be lost or cut off, so a node must read it first: the job's own, if it has one.
 func (l *leader) checkSource(a *attempt, source pb.Key) {
 	conclude := func(readable, heard bool) {
@@ -29,7 +29,7 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 		l.heard(a)
 	}
 	paid := l.Record(source)
-	if paid.Release.AnswerSha256 == nil {
+	if paid.Draw.AnswerSha256 == nil {
 		conclude(paid.State == pb.State_STATE_ANSWERED, true)
 		return
 	}
@@ -38,7 +38,7 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 	if len(l.checking[check]) > 1 {
 		return
 	}
-	l.readSource(check.node, paid.Release, func(readable, heard bool) {
+	l.readSource(check.node, paid.Draw, func(readable, heard bool) {
 		waiting := l.checking[check]
 		delete(l.checking, check)
 		for _, conclude := range waiting {
@@ -47,7 +47,7 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 	})
 }
 
-// newerSource returns a release for a job that was paid for while its attempt waited, or nil. One that is
+// newerSource returns a draw for a job that was paid for while its attempt waited, or nil. One that is
 // paid for later still needs no check: it cannot be stored before the entry that decides this job.
 func (l *leader) newerSource(a *attempt) *pb.Source {
 	if !a.reuses || a.isDerived || l.Dataset(a.claim.Dataset).Charges() == a.charges || a.submitter == nil && l.Waiter(a.key) == nil {
@@ -63,7 +63,7 @@ func (l *leader) newerSource(a *attempt) *pb.Source {
 
 // readSource has a node read a stored answer. If it cannot, that may be its own links' fault, so a second
 // one tries: this leader's, which reaches a majority. A client that its node then fails goes on to another.
-func (l *leader) readSource(node uint32, paid *pb.Release, done func(readable, heard bool)) {
+func (l *leader) readSource(node uint32, paid *pb.Draw, done func(readable, heard bool)) {
 	ask := func(node uint32, then func(readable, heard bool)) {
 		l.callNode(node, &pb.Request{Kind: &pb.Request_Check{Check: paid}}, func(reply *pb.Reply) {
 			then(reply != nil && reply.Status == pb.Status_STATUS_OK, reply != nil)
@@ -114,7 +114,7 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 	return nodes[l.nextNode%len(nodes)]
 }
 
-func (l *leader) reusableBy(job *pb.Job) *pb.Release {
+func (l *leader) reusableBy(job *pb.Job) *pb.Draw {
 	source := l.SourceFor(job)
 	if source == nil {
 		return nil
@@ -123,8 +123,8 @@ func (l *leader) reusableBy(job *pb.Job) *pb.Release {
 	if paid.State != pb.State_STATE_ANSWERED {
 		return nil
 	}
-	r := paid.Release
-	return &pb.Release{ChargedMillis: r.ChargedMillis, AnswerSha256: r.AnswerSha256, AnswerStripe: r.AnswerStripe, AnswerBytes: r.AnswerBytes}
+	r := paid.Draw
+	return &pb.Draw{ChargedMillis: r.ChargedMillis, AnswerSha256: r.AnswerSha256, AnswerStripe: r.AnswerStripe, AnswerBytes: r.AnswerBytes}
 }
 
 // wholeRecord returns the encoded record of a whole answer that holds a job's, without any seed. It returns nil if

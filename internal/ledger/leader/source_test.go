@@ -14,7 +14,7 @@ func TestOneNodesBrokenLinksMakeNoJobPay(t *testing.T) {
 		c := newCluster(t, 1, immediate())
 		first, again := newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
 		again.Fingerprint, again.Reuse, again.Indexing = first.Fingerprint, true, pb.Indexing_INDEXING_HERE
-		c.notifyStored(first, c.submit(first).Release.Nonce)
+		c.notifyStored(first, c.submit(first).Draw.Nonce)
 		c.run(lazyDelay * 2)
 		c.lameNode = node
 		reply := c.await(c.sendFrom(node, 0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(again)}}))
@@ -22,7 +22,7 @@ func TestOneNodesBrokenLinksMakeNoJobPay(t *testing.T) {
 	}
 }
 
-func TestAReleaseThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
+func TestADrawThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
 	for name, test := range map[string]struct {
 		first      int32
 		cost       int64
@@ -42,7 +42,7 @@ func TestAReleaseThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
 			c.unreadable = test.unreadable
 			c.lose = func(to int, request *pb.Request) bool { return to == 2 && request.GetRound() != nil } // its analyst's index
 			call := c.begin(slow)
-			c.notifyStored(quick, c.submit(quick).Release.Nonce)
+			c.notifyStored(quick, c.submit(quick).Draw.Nonce)
 			if c.replies[call] != nil {
 				t.Fatal("the slow job was decided first")
 			}
@@ -62,7 +62,7 @@ func TestSilenceRefusesNoJobThatMayOnlyReuse(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	first, again := newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
 	again.Fingerprint, again.Reuse, again.Indexing = first.Fingerprint, true, pb.Indexing_INDEXING_HERE
-	c.notifyStored(first, c.submit(first).Release.Nonce)
+	c.notifyStored(first, c.submit(first).Draw.Nonce)
 	submit := func() *pb.Reply {
 		return c.ask(0, &pb.Request{Kind: &pb.Request_SubmitReuseOnly{SubmitReuseOnly: pb.Encode(again)}})
 	}

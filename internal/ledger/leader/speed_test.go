@@ -189,9 +189,9 @@ func (s *standIns) beat(e *hotEnv) (inbox [][]byte) {
 	var reports []*pb.Request
 	for _, message := range e.toNodes {
 		for _, reply := range pb.Decode[pb.Message](message).Replies {
-			release := pb.Decode[pb.Record](reply.Record).Release
-			hash := sha256.Sum256(release.Seed)
-			stored := &pb.Stored{Job: s.keys[reply.Call], Nonce: release.Nonce[:8], AnswerSha256: hash[:], AnswerBytes: 900}
+			draw := pb.Decode[pb.Record](reply.Record).Draw
+			hash := sha256.Sum256(draw.Seed)
+			stored := &pb.Stored{Job: s.keys[reply.Call], Nonce: draw.Nonce[:8], AnswerSha256: hash[:], AnswerBytes: 900}
 			reports = append(reports, &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(stored)}})
 			delete(s.keys, reply.Call)
 		}

@@ -10,7 +10,7 @@ import (
 
 type watcher struct {
 	caller
-	job   pb.Key // which may reuse the release that it waits for
+	job   pb.Key // which may reuse the draw that it waits for
 	until time.Time
 }
 

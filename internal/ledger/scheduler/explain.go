@@ -28,7 +28,7 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 	days, tightest, free := describeDays(verdict), day.Day(verdict.Tightest), privacy.Rho(verdict.Free)
 	switch verdict.Obstacle {
 	case budget.Obstacle_OBSTACLE_NOT_FREE:
-		return CodeNotFree, "This job was to run only if it is free, and no earlier release that can be read answers it now. Nothing was charged.", 0
+		return CodeNotFree, "This job was to run only if it is free, and no earlier answer that can be read will do for it now. Nothing was charged.", 0
 	case budget.Obstacle_OBSTACLE_MISSING_DAY:
 		return CodeDayNotLoaded, fmt.Sprintf("No data is loaded for %s. Ask for loaded days only.", days), 0
 	case budget.Obstacle_OBSTACLE_NEVER_FITS:

@@ -22,21 +22,21 @@ const (
 
 // releaseAnswer gives an analyst the answer of a job, from wherever it is now.
 func (r *request) releaseAnswer(stored *client.Job) error {
-	release := stored.Release
-	computation := &client.Computation{Stored: release.Stored}
-	if release.Elsewhere() {
+	draw := stored.Draw
+	computation := &client.Computation{Stored: draw.Stored}
+	if draw.Elsewhere() {
 		return client.ErrFinishing
 	}
-	if release.Seed != nil {
-		computation, _ = r.client.Finish(release, r.workOn(release))
+	if draw.Seed != nil {
+		computation, _ = r.client.Finish(draw, r.workOn(draw))
 	}
 	if computation.Stored != nil {
-		r.model.released(release, computation.Stored.SHA256[:])
+		r.model.released(draw, computation.Stored.SHA256[:])
 		return nil
 	}
 	answer, err := computation.Wait(context.Background(), answerWait)
 	if err == nil {
-		r.model.released(release, answer.SHA256[:])
+		r.model.released(draw, answer.SHA256[:])
 	}
 	return err
 }
@@ -44,10 +44,10 @@ func (r *request) releaseAnswer(stored *client.Job) error {
 // worker is a client.Worker.
 type worker struct{ *process }
 
-func (w worker) WorkOn(release *client.Release) client.Work {
-	w.model.shownRelease(release)
+func (w worker) WorkOn(draw *client.Draw) client.Work {
+	w.model.shownDraw(draw)
 	w.count("recovery: charged job passed on")
-	return w.workOn(release)
+	return w.workOn(draw)
 }
 
 // isUnreadable picks a quarter of all answers, which no node can read for a job that would reuse them.
@@ -68,12 +68,12 @@ func (worker) Alarm(_ uint32, id string) {
 	failf("job %s has two answers, and its home has noticed", id)
 }
 
-func (p *process) workOn(release *client.Release) client.Work {
-	p.model.noteSeed(release, p.site)
+func (p *process) workOn(draw *client.Draw) client.Work {
+	p.model.noteSeed(draw, p.site)
 	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		t := p.running
 		p.springOnCharge(p.node)
-		answer := t.draw(release)
+		answer := t.compute(draw)
 		if answer == nil {
 			end(client.StoredAnswer{}, client.ErrFinishing)
 			return
@@ -82,21 +82,21 @@ func (p *process) workOn(release *client.Release) client.Work {
 		publish(client.Answer{JSON: answer, SHA256: hash})
 		t.sleep(t.diskDelay())
 		t.model.answerStore[string(hash[:])] = true
-		end(client.StoredAnswer{Millis: release.ChargedMillis, SHA256: hash, Bytes: len(answer), InVault: true}, nil)
+		end(client.StoredAnswer{Millis: draw.ChargedMillis, SHA256: hash, Bytes: len(answer), InVault: true}, nil)
 	}
 }
 
-// draw returns nil if the node's catalog stays behind the charge, or its data is gone.
-func (t *task) draw(release *client.Release) []byte {
-	for deadline := t.now + catalogPatience; t.view.Version < release.Data.Version; t.sleep(checkInterval) {
+// compute returns nil if the node's catalog stays behind the charge, or its data is gone.
+func (t *task) compute(draw *client.Draw) []byte {
+	for deadline := t.now + catalogPatience; t.view.Version < draw.Data.Version; t.sleep(checkInterval) {
 		if t.now > deadline {
 			return nil
 		}
 	}
-	claim := pb.NewClaim(datasetID, release.Request.Claim)
-	dataset, err := client.PinnedData(t.view, datasetID, claim.Days(), release.Data)
+	claim := pb.NewClaim(datasetID, draw.Request.Claim)
+	dataset, err := client.PinnedData(t.view, datasetID, claim.Days(), draw.Data)
 	if err != nil && t.twins == 0 {
-		failf("node %d cannot find the data of %v: %v", t.id, release, err)
+		failf("node %d cannot find the data of %v: %v", t.id, draw, err)
 	}
 	if err != nil {
 		return nil
@@ -114,6 +114,6 @@ func (t *task) draw(release *client.Release) []byte {
 	if t.model.dropped(claim, version) {
 		return nil
 	}
-	t.model.drew(release, version, rows)
-	return fmt.Append(nil, *release.Seed, rows)
+	t.model.drew(draw, version, rows)
+	return fmt.Append(nil, *draw.Seed, rows)
 }

@@ -34,7 +34,7 @@ func (w *world) disaster(strike func(*disaster)) {
 	d := &disaster{released: map[string]bool{}, nonces: map[*job]string{}, boundSettings: map[string]uint64{}}
 	d.outages = w.latest().Vault == nil || w.chance(0.7)
 	for _, j := range w.jobs {
-		if nonce := string(j.final.GetRelease().GetNonce()); nonce != "" {
+		if nonce := string(j.final.GetDraw().GetNonce()); nonce != "" {
 			d.released[nonce], d.nonces[j] = true, nonce
 		}
 	}
@@ -212,12 +212,12 @@ func must[T any](value T, err error) T {
 }
 
 // noteSeed is promise 1 across restores. It sees each seed that reaches a node.
-func (m *model) noteSeed(release *client.Release, at *site) {
-	d, nonce := m.disaster, string(release.Nonce)
+func (m *model) noteSeed(draw *client.Draw, at *site) {
+	d, nonce := m.disaster, string(draw.Nonce)
 	if d == nil || d.released[nonce] {
 		return
 	}
-	j := m.jobOf(release.Request.Text)
+	j := m.jobOf(draw.Request.Text)
 	if d.nonces[j] != "" {
 		if m.releasesOnlyShipped() {
 			failf("%v has a second charge, though its first was released only once it was shipped", j)
@@ -232,7 +232,7 @@ func (m *model) noteSeed(release *client.Release, at *site) {
 		settings = min(settings, at.lastSettings)
 		m.count("job: answered by machines that were taken for lost")
 	}
-	m.addAnswer(j, release.Data.Version, settings)
+	m.addAnswer(j, draw.Data.Version, settings)
 	for i, b := range m.blocksOf(j.claim) {
 		if b.answered.spend() > blockCap {
 			failf("%v takes the released answers of day %d to %d, past its cap", j, int(j.claim.First)+i, b.answered.spend())

@@ -21,7 +21,7 @@ import (
 type fork struct {
 	// By nonce: the charges that either history may have made, and those that were released.
 	proposed map[string]*pb.Claim
-	released map[string]*client.Release
+	released map[string]*client.Draw
 	order    []string // the keys of released
 
 	// provable has the charges that a node besides the victim knows to be committed. What a
@@ -41,7 +41,7 @@ type entryName struct {
 
 func newFork() *fork {
 	return &fork{
-		proposed: map[string]*pb.Claim{}, released: map[string]*client.Release{},
+		proposed: map[string]*pb.Claim{}, released: map[string]*client.Draw{},
 		entries: map[entryName]bool{}, usedAgain: map[string]bool{}, provable: map[string]bool{},
 	}
 }
@@ -83,7 +83,7 @@ func (w *world) forkHistory() {
 	for _, nonce := range lost {
 		paid := w.model.fork.released[nonce]
 		if j := w.jobOf(paid.Request.Text); len(j.id.jobs) == 1 && w.model.fork.provable[nonce] {
-			w.demandRelease(j, paid)
+			w.demandDraw(j, paid)
 		}
 	}
 	w.await("the return of the lost answers", time.Minute, func() bool { return len(w.errands) == 0 })
@@ -106,14 +106,14 @@ func (w *world) leaveHolds(home int) {
 	}
 }
 
-// demandRelease looks a job up until it shows its first charge, unless its ID was used again.
-func (w *world) demandRelease(j *job, release *client.Release) {
+// demandDraw looks a job up until it shows its first charge, unless its ID was used again.
+func (w *world) demandDraw(j *job, draw *client.Draw) {
 	w.ask(&errand{name: "look-up of " + j.String(), shard: everyShard}, func(t *task) error {
 		tokens := j.id.analyst.tokens
 		return t.serve(tokens[len(tokens)-1], j.id, 0, func(r *request) (*client.Job, error) {
 			stored, err := r.locate()
 			usedAgain := w.model.fork.usedAgain[j.id.text]
-			if err == nil && !usedAgain && (stored.Release == nil || !bytes.Equal(stored.Release.Nonce, release.Nonce)) {
+			if err == nil && !usedAgain && (stored.Draw == nil || !bytes.Equal(stored.Draw.Nonce, draw.Nonce)) {
 				err = fmt.Errorf("%v is given as %v", j, stored)
 			}
 			return stored, err
@@ -173,7 +173,7 @@ func (f *fork) proven() (count int) {
 	return count
 }
 
-func (f *fork) noteRelease(paid *client.Release) {
+func (f *fork) noteDraw(paid *client.Draw) {
 	nonce := string(paid.Nonce)
 	if f.proposed[nonce] != nil && f.released[nonce] == nil {
 		f.released[nonce], f.order = paid, append(f.order, nonce)

@@ -24,7 +24,7 @@ type model struct {
 
 	settings      []settingsChange
 	boundSettings uint64 // the newest version of them that has been confirmed
-	seeds         map[string]*draw
+	seeds         map[string]*seedUse
 	answerStore   map[string]bool
 
 	fork     *fork     // nil while there is one history
@@ -60,7 +60,7 @@ type hold struct {
 }
 
 func newModel(w *world) *model {
-	m := &model{world: w, blocks: make([]block, w.days), seeds: map[string]*draw{}, answerStore: map[string]bool{}}
+	m := &model{world: w, blocks: make([]block, w.days), seeds: map[string]*seedUse{}, answerStore: map[string]bool{}}
 	m.committed = map[pb.AttemptID]bool{}
 	for shard := range w.shards {
 		m.logs = append(m.logs, &shardLog{
@@ -139,7 +139,7 @@ func (m *model) observe(shard int, batch *pb.Batch) {
 	for _, command := range batch.Decoded() {
 		if key := keyIn(command); key != nil {
 			record, decide := observer.machine.Record(key.Analyst, key.Id), command.GetDecide()
-			if decide.GetAttempt() != nil && record.GetRelease() != nil && bytes.Equal(record.Release.Nonce, decide.Nonce) {
+			if decide.GetAttempt() != nil && record.GetDraw() != nil && bytes.Equal(record.Draw.Nonce, decide.Nonce) {
 				m.committed[decide.Attempt.ID()] = true
 			}
 			records = append(records, record)

@@ -11,8 +11,8 @@ import (
 
 // This file has the model's checks on versions of the data, and on the answers made from them.
 
-// A draw is the use of one charge's seed.
-type draw struct {
+// A seedUse is the use of one charge's seed.
+type seedUse struct {
 	version uint64 // of the data that it was added to, or 0 if none yet
 	rows    string // names the loads of that data
 }
@@ -77,8 +77,8 @@ func (m *model) drop(days day.Range, version uint64) {
 		return // loads go on while the model follows no log, so it asks for every answer again at the end
 	}
 	for _, j := range m.jobs {
-		if release := j.final.GetRelease(); release != nil && !j.stored && !j.abandoned && !j.forgotten && m.dropped(j.claim, release.DataVersion) {
-			failf("version %d of the data is dropped while %v needs it", release.DataVersion, j)
+		if draw := j.final.GetDraw(); draw != nil && !j.stored && !j.abandoned && !j.forgotten && m.dropped(j.claim, draw.DataVersion) {
+			failf("version %d of the data is dropped while %v needs it", draw.DataVersion, j)
 		}
 	}
 }
@@ -89,12 +89,12 @@ func (m *model) dropped(claim *pb.Claim, version uint64) bool {
 }
 
 // drew sees a node add a charge's noise to a version of the data.
-func (m *model) drew(release *client.Release, version uint64, rows string) {
-	j, use := m.jobOf(release.Request.Text), m.seeds[string(release.Seed[:])]
+func (m *model) drew(draw *client.Draw, version uint64, rows string) {
+	j, use := m.jobOf(draw.Request.Text), m.seeds[string(draw.Seed[:])]
 	switch {
 	case use == nil && m.fork != nil:
-		use = &draw{}
-		m.seeds[string(release.Seed[:])] = use
+		use = &seedUse{}
+		m.seeds[string(draw.Seed[:])] = use
 	case use == nil:
 		failf("noise is drawn for %v from a seed that was never charged", j)
 	case use.version != 0 && use.rows != rows:
@@ -106,10 +106,10 @@ func (m *model) drew(release *client.Release, version uint64, rows string) {
 }
 
 // released sees an analyst get a charge's answer.
-func (m *model) released(paid *client.Release, answer []byte) {
+func (m *model) released(paid *client.Draw, answer []byte) {
 	m.count("reply: an answer")
 	if m.fork != nil {
-		m.fork.noteRelease(paid)
+		m.fork.noteDraw(paid)
 		return
 	}
 	m.sameAnswer(m.jobOf(paid.Request.Text), answer)
@@ -121,15 +121,15 @@ func (m *model) sameAnswer(j *job, answer []byte) {
 		failf("%v has two answers", j)
 	}
 	j.answer = answer
-	release := j.final.Release
-	if version := m.seeds[string(release.Seed)].version; version != release.DataVersion {
-		failf("%v pins version %d of the data, and its seed meets version %d", j, release.DataVersion, version)
+	draw := j.final.Draw
+	if version := m.seeds[string(draw.Seed)].version; version != draw.DataVersion {
+		failf("%v pins version %d of the data, and its seed meets version %d", j, draw.DataVersion, version)
 	}
 }
 
 // mayRest reports whether a charged job may be left until somebody reads it: its token
 // is revoked, and none of its blocks has been replaced.
 func (m *model) mayRest(j *job) bool {
-	replaced := func(b block) bool { return b.loads[len(b.loads)-1] > j.final.Release.DataVersion }
+	replaced := func(b block) bool { return b.loads[len(b.loads)-1] > j.final.Draw.DataVersion }
 	return m.submissionOf(j.logged).token.revokedAt != 0 && !slices.ContainsFunc(m.blocksOf(j.claim), replaced)
 }

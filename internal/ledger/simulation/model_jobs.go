@@ -87,8 +87,8 @@ func (m *model) noteRecord(record *pb.Record) {
 	case record.State != pb.State_STATE_WAITING:
 		m.noteFinal(j, record)
 	}
-	if key := record.Release.GetAnswerSha256(); key != nil {
-		if !m.answerStore[string(key)] || record.Release.Seed != nil {
+	if key := record.Draw.GetAnswerSha256(); key != nil {
+		if !m.answerStore[string(key)] || record.Draw.Seed != nil {
 			failf("%v is called stored without its answer, or keeps its seed", j)
 		}
 		m.sameAnswer(j, key)
@@ -98,7 +98,7 @@ func (m *model) noteRecord(record *pb.Record) {
 
 // noteAbandoned lets a steward give up only a charge whose loads the catalog has lost.
 func (m *model) noteAbandoned(j *job, record *pb.Record) {
-	pinned := record.Release
+	pinned := record.Draw
 	if j.stored || pinned.Seed != nil || m.dataset().History(pinned.DataVersion) == pinned.DataHistory {
 		failf("%v is abandoned as %v", j, record)
 	}
@@ -126,7 +126,7 @@ func (m *model) checkID(j *job, logged *pb.Job) {
 
 func (m *model) noteFinal(j *job, record *pb.Record) {
 	sent := m.submissionOf(j.logged)
-	justified := record.Release == nil
+	justified := record.Draw == nil
 	switch record.State {
 	case pb.State_STATE_ANSWERED:
 		m.noteCharge(j, record)
@@ -139,7 +139,7 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 		source := m.sourceOf(j, record)
 		justified = justified && j.reuse && source != nil
 		if justified {
-			m.checkBinding(j, record, source.final.Release)
+			m.checkBinding(j, record, source.final.Draw)
 			justified = !source.stored || source.storedIn > sent.ledIndex || !isUnreadable(source.answer)
 		}
 	case pb.State_STATE_REFUSED:
@@ -167,16 +167,16 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 }
 
 func (m *model) noteCharge(j *job, record *pb.Record) {
-	m.checkBinding(j, record, record.Release)
-	seed := string(record.Release.Seed)
+	m.checkBinding(j, record, record.Draw)
+	seed := string(record.Draw.Seed)
 	if other := m.seeds[seed]; other != nil || seed == "" {
 		failf("%v has no seed of its own", j)
 	}
-	m.seeds[seed] = &draw{}
-	if m.dropped(j.claim, record.Release.DataVersion) {
-		failf("%v pins version %d, which has been dropped", j, record.Release.DataVersion)
+	m.seeds[seed] = &seedUse{}
+	if m.dropped(j.claim, record.Draw.DataVersion) {
+		failf("%v pins version %d, which has been dropped", j, record.Draw.DataVersion)
 	}
-	m.addAnswer(j, record.Release.DataVersion, m.boundSettings)
+	m.addAnswer(j, record.Draw.DataVersion, m.boundSettings)
 }
 
 // addAnswer counts an answer against the rows that it pins, whichever rows its shards held it for.
@@ -197,7 +197,7 @@ func (m *model) addAnswer(j *job, pinned, boundSettings uint64) {
 }
 
 // checkBinding holds a charge or a reuse to the confirmed revocations and loads.
-func (m *model) checkBinding(j *job, record *pb.Record, release *pb.Release) {
+func (m *model) checkBinding(j *job, record *pb.Record, draw *pb.Draw) {
 	if sent := m.submissionOf(j.logged).token; sent.void {
 		failf("%v is answered for the token %s, whose revocation was confirmed", j, sent.text)
 	}
@@ -205,8 +205,8 @@ func (m *model) checkBinding(j *job, record *pb.Record, release *pb.Release) {
 	for _, b := range m.blocksOf(j.claim) {
 		least = max(least, b.boundLoad)
 	}
-	if release.DataVersion < least {
-		failf("%v is answered from version %d, after load %d was in force", j, release.DataVersion, least)
+	if draw.DataVersion < least {
+		failf("%v is answered from version %d, after load %d was in force", j, draw.DataVersion, least)
 	}
 }
 
@@ -241,7 +241,7 @@ func (m *model) replied(q question, stored *client.Job, err error) {
 	case m.jobOf(stored.Text).logged == nil || m.jobOf(stored.Text).id != q.about:
 		failf("job %s is given as %+v, which is not committed", q.about.text, stored)
 	case stored.State == client.Waiting:
-		if stored.Release != nil {
+		if stored.Draw != nil {
 			failf("job %s shows a seed while it waits", q.about.text)
 		}
 		m.count("job: told to wait")
@@ -264,16 +264,16 @@ func (m *model) shown(j *job, stored *client.Job) {
 		failf("%v is given as %+v before that is committed", j, stored)
 	}
 	first, given := client.JobOf(j.final, m.paidFor(j)), *stored
-	if given.State == client.Abandoned && m.jobOf(first.Release.Request.Text).abandoned {
+	if given.State == client.Abandoned && m.jobOf(first.Draw.Request.Text).abandoned {
 		return
 	}
 	if given.Created { // the reply leaves out what the node has sent
 		given.Request, given.SubmittedMillis, given.Created = first.Request, first.SubmittedMillis, false
 		given.Unlisted = first.Unlisted
 	}
-	if given.Release != nil && first.Release != nil && first.Release.Purchases == nil && bytes.Equal(given.Release.Nonce, first.Release.Nonce) {
-		m.shownRelease(given.Release)
-		given.Release = first.Release
+	if given.Draw != nil && first.Draw != nil && first.Draw.Purchases == nil && bytes.Equal(given.Draw.Nonce, first.Draw.Nonce) {
+		m.shownDraw(given.Draw)
+		given.Draw = first.Draw
 	}
 	if proto.Equal(given.Obstacle.Verdict, first.Obstacle.Verdict) {
 		given.Obstacle.Verdict = first.Obstacle.Verdict
@@ -283,22 +283,22 @@ func (m *model) shown(j *job, stored *client.Job) {
 	}
 }
 
-// shownRelease requires a release to be what was first committed. It may have traded its seed
+// shownDraw requires a draw to be what was first committed. It may have traded its seed
 // for its answer's key.
-func (m *model) shownRelease(release *client.Release) {
+func (m *model) shownDraw(draw *client.Draw) {
 	if m.fork != nil {
 		return
 	}
-	j := m.jobOf(release.Request.Text)
-	if j.final.GetRelease() == nil {
-		failf("%v is given the release %+v before that is committed", j, release)
+	j := m.jobOf(draw.Request.Text)
+	if j.final.GetDraw() == nil {
+		failf("%v is given the draw %+v before that is committed", j, draw)
 	}
-	first, given := client.JobOf(j.final, nil).Release, *release
+	first, given := client.JobOf(j.final, nil).Draw, *draw
 	given.Request.Sampler = first.Request.Sampler // each try has its own
 	if given.Seed == nil {
 		given.Seed, given.Stored = first.Seed, nil
 	}
 	if !reflect.DeepEqual(first, &given) {
-		failf("%v is given the release %+v, and its committed end is %v", j, release, j.final)
+		failf("%v is given the draw %+v, and its committed end is %v", j, draw, j.final)
 	}
 }

@@ -26,7 +26,7 @@ var plantedBugs = map[string][]patch{
 		"ledger/leader/attempt.go", "func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {",
 		`func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 		if a.submitter != nil && a.reserve.GetAttempt() != nil {
-			early := &pb.Record{Job: pb.Decode[pb.Job](a.encoded), State: pb.State_STATE_ANSWERED, Release: &pb.Release{}}
+			early := &pb.Record{Job: pb.Decode[pb.Job](a.encoded), State: pb.State_STATE_ANSWERED, Draw: &pb.Draw{}}
 			l.reply(*a.submitter, &pb.Reply{Record: pb.Encode(early)})
 		}`,
 	}},

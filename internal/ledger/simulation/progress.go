@@ -106,7 +106,7 @@ func (w *world) owedJob(fittingSince map[*job]time.Duration, healthy []bool) (ow
 }
 
 func (m *model) isOwedAnswer(j *job) bool {
-	return j.final.GetRelease() != nil && !j.stored && !j.abandoned && !m.mayRest(j)
+	return j.final.GetDraw() != nil && !j.stored && !j.abandoned && !m.mayRest(j)
 }
 
 // fits reports whether a claim is within the unlocked budget and its analyst's newest limit.

@@ -39,11 +39,11 @@ func (t *task) serve(sent *token, id *jobID, wait time.Duration, handle func(*re
 	if err == nil && stored.State == client.Waiting && wait > 0 {
 		stored, err = r.watch(stored, wait)
 	}
-	if err == nil && stored.Release.Elsewhere() {
+	if err == nil && stored.Draw.Elsewhere() {
 		r.count("job: answer awaited from another node")
 		stored, err = r.watch(stored, answerWait)
 	}
-	if err != nil || stored.Release == nil || stored.Release.Purchases != nil {
+	if err != nil || stored.Draw == nil || stored.Draw.Purchases != nil {
 		return err
 	}
 	return r.releaseAnswer(stored)

@@ -50,7 +50,7 @@ func derive(planned *client.Request, dataset *catalog.Dataset) *client.Derived {
 
 // checkDerived holds an answer from shared tables to the confirmed revocations, loads and settings.
 func (m *model) checkDerived(j *job, record *pb.Record) {
-	m.checkBinding(j, record, &pb.Release{DataVersion: record.Job.DataVersion})
+	m.checkBinding(j, record, &pb.Draw{DataVersion: record.Job.DataVersion})
 	if under := record.Job.Derived.SettingsVersion; under < m.boundSettings {
 		failf("%v is answered under settings %d, after %d were in force", j, under, m.boundSettings)
 	}

@@ -57,8 +57,8 @@ func openAnswerList(records *records) *answerList {
 
 // answerOf returns false for a record that names no stored answer, such as one that reuses another's.
 func answerOf(record *pb.Record) (tally.Key, bool) {
-	release := record.GetRelease()
-	return tally.NewKey(release.GetChargedMillis(), release.GetAnswerSha256(), uint16(release.GetAnswerStripe())), len(release.GetAnswerSha256()) > 0
+	draw := record.GetDraw()
+	return tally.NewKey(draw.GetChargedMillis(), draw.GetAnswerSha256(), uint16(draw.GetAnswerStripe())), len(draw.GetAnswerSha256()) > 0
 }
 
 // noteArchived is told of each record that has just been added to the archive.

@@ -17,8 +17,8 @@ import (
 func answeredRecord(number int, millis int64) *pb.Record {
 	hash := sha256.Sum256(fmt.Append(nil, number))
 	return &pb.Record{
-		Job:     &pb.Job{Id: fmt.Sprint(number), Claim: &pb.Claim{Analyst: 1}, Request: make([]byte, 200)},
-		Release: &pb.Release{ChargedMillis: millis, AnswerSha256: hash[:], AnswerStripe: uint32(number % 257)},
+		Job:  &pb.Job{Id: fmt.Sprint(number), Claim: &pb.Claim{Analyst: 1}, Request: make([]byte, 200)},
+		Draw: &pb.Draw{ChargedMillis: millis, AnswerSha256: hash[:], AnswerStripe: uint32(number % 257)},
 	}
 }
 

@@ -17,7 +17,7 @@ func (s *Shard) Stored(key pb.Key) []byte {
 	return s.records.get(key)
 }
 
-// decide is the only way to a release. It checks what must never fail, at the
+// decide is the only way to a draw. It checks what must never fail, at the
 // moment of the charge: the job's ID, revocation, the cap and the analyst's limit.
 func (s *Shard) decide(decide *pb.Decide) Result {
 	job, d := decide.Job, s.datasets[decide.Job.Claim.Dataset]
@@ -127,8 +127,8 @@ func (s *Shard) pin(pending *pb.Record, decide *pb.Decide, onBase bool) *Unfinis
 	s.leaveQueue(pending, pb.State_STATE_ANSWERED)
 	return s.unfinished.add(&pb.Record{
 		Job: job, State: pending.State, SubmittedMillis: pending.SubmittedMillis, CatalogVersion: pending.CatalogVersion,
-		Head:    &pb.Head{Charges: d.charges.length, Chain: d.charges.chain[:]},
-		Release: &pb.Release{DataVersion: version, DataHistory: history, Nonce: decide.Nonce, Seed: decide.Seed, ChargedMillis: s.nowMillis},
+		Head: &pb.Head{Charges: d.charges.length, Chain: d.charges.chain[:]},
+		Draw: &pb.Draw{DataVersion: version, DataHistory: history, Nonce: decide.Nonce, Seed: decide.Seed, ChargedMillis: s.nowMillis},
 	}, d.charges.length)
 }
 

@@ -62,12 +62,12 @@ func (s *Shard) decideFormat1(decide *pb.Decide) {
 	}
 	switch {
 	case record.Obstacle == nil:
-		record.Release = decide.Candidate
+		record.Draw = decide.Candidate
 		if !arrives {
-			record.Release = pb.Decode[pb.Release](s.store.Get(storageKey(key, prefixCandidate)))
+			record.Draw = pb.Decode[pb.Draw](s.store.Get(storageKey(key, prefixCandidate)))
 		}
 		charges := &s.datasets[job.Claim.Dataset].charges
-		charges.append(s.chargeOf(record.Job.Claim, false, decide.Attempt, job.Id, record.Release.Seal))
+		charges.append(s.chargeOf(record.Job.Claim, false, decide.Attempt, job.Id, record.Draw.Seal))
 		record.Head = charges.head()
 		s.offerForReuse(record.Job, 0, false)
 		s.finish(record, pb.State_STATE_ANSWERED)
@@ -87,7 +87,7 @@ func (s *Shard) leaveFormat1(configure *pb.Configure) {
 	for waiter := range s.WaitersFrom(0) {
 		key := waiter.Key()
 		record := pb.Decode[pb.Record](s.Stored(key))
-		record.Job.Noise = pb.Decode[pb.Release](s.store.Get(storageKey(key, prefixCandidate))).Noise
+		record.Job.Noise = pb.Decode[pb.Draw](s.store.Get(storageKey(key, prefixCandidate))).Noise
 		record.Job.Sampler = firstSampler
 		// Format 1 does not say which token sent a job, so it stands if its analyst has one.
 		if revocation := s.revocations[key.Analyst]; revocation.GetReissued() {

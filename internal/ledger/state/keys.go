@@ -29,7 +29,7 @@ const (
 	prefixArchive    = 'k' // the archive's own keys, and those of the answerList
 	prefixRecord     = 'j' // analyst, ID → Record; archived once final
 	prefixYoung      = 'y' // → YoungJobs
-	prefixCandidate  = 'p' // analyst, ID → Release, while the job waits; format 1 only
+	prefixCandidate  = 'p' // analyst, ID → Draw, while the job waits; format 1 only
 	prefixWaiter     = 'w' // ticket → Waiter
 	prefixSource     = 'r' // question, and the analyst if reuse is theirs only → Source; archived
 	prefixCharges    = 'c' // dataset, page → encoded charges

@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	// maxPassedOver bounds the list of a question's releases, which each charge for that question may rewrite.
+	// maxPassedOver bounds the list of a question's draws, which each charge for that question may rewrite.
 	maxPassedOver = 63
 	questionBytes = 24
 )
 
-// accuracy is what a job asks of a release, or what one gives.
+// accuracy is what a job asks of a draw, or what one gives.
 type accuracy struct {
 	cost      int64
 	noiseSize float64    // zero for a job of format 1, which only its cost describes
@@ -38,7 +38,7 @@ func (s *Shard) satisfies(a, wanted accuracy) bool {
 	return a.cost >= wanted.cost && (wanted.noiseSize == 0 || a.noiseSize <= wanted.noiseSize)
 }
 
-// accuracyOfSource returns enough of a release's accuracy to compare it with another. What an earlier
+// accuracyOfSource returns enough of a draw's accuracy to compare it with another. What an earlier
 // format did not note in the source is read from the record of the job that paid.
 func (s *Shard) accuracyOfSource(source *pb.Source, other accuracy) accuracy {
 	if source.Scales != nil || source.NoiseSize > 0 && other.scales == nil {
@@ -47,7 +47,7 @@ func (s *Shard) accuracyOfSource(source *pb.Source, other accuracy) accuracy {
 	record := pb.Decode[pb.Record](s.Stored(pb.Key{Analyst: source.Analyst, ID: source.Id}))
 	var noises []privacy.Noise
 	// Only one of the two is present, and a node wrote it from these same types.
-	_ = json.Unmarshal(slices.Concat(record.Job.Noise, record.Release.GetNoise()), &noises)
+	_ = json.Unmarshal(slices.Concat(record.Job.Noise, record.Draw.GetNoise()), &noises)
 	return accuracy{source.Cost, ledger.NoiseSize(noises), pb.NewScales(privacy.ScalesOf(noises))}
 }
 
@@ -70,7 +70,7 @@ func (s *Shard) questionOf(job *pb.Job, fingerprint []byte) []byte {
 	return question[:questionBytes]
 }
 
-// sourceKeys returns where the releases for a job's question are noted: those that anyone may be
+// sourceKeys returns where the draws for a job's question are noted: those that anyone may be
 // given, and its own analyst's. Both are nil if it has no question.
 func (s *Shard) sourceKeys(job *pb.Job, fingerprint []byte) (shared, own []byte) {
 	question := s.questionOf(job, fingerprint)
@@ -94,10 +94,10 @@ func (s *Shard) mayReuse(job *pb.Job) bool {
 	return !limited || limit != 0 || s.WriteFormat() < FormatV4
 }
 
-// SourceFor returns an earlier release that can answer the job, or nil.
+// SourceFor returns an earlier draw that can answer the job, or nil.
 func (s *Shard) SourceFor(job *pb.Job) *pb.Source { return s.sourceBy(job, job.Searches...) }
 
-// WholeFor returns an earlier release that the job's answer can be worked out from, or nil.
+// WholeFor returns an earlier draw that the job's answer can be worked out from, or nil.
 func (s *Shard) WholeFor(job *pb.Job) *pb.Source {
 	if job.Wholes == nil {
 		return nil
@@ -105,7 +105,7 @@ func (s *Shard) WholeFor(job *pb.Job) *pb.Source {
 	return s.sourceBy(job, job.Wholes)
 }
 
-// ScalesUnder returns those of all the releases that a job's search, which may be nil, would find if it had no limits.
+// ScalesUnder returns those of all the draws that a job's search, which may be nil, would find if it had no limits.
 func (s *Shard) ScalesUnder(job *pb.Job, search *pb.Search) (scales []*pb.Scales) {
 	if !s.mayReuse(job) {
 		return nil
@@ -135,7 +135,7 @@ func (s *Shard) sourceBy(job *pb.Job, searches ...*pb.Search) *pb.Source {
 	return source
 }
 
-// search returns a release that is at least as accurate as a job asks, in every statistic.
+// search returns a draw that is at least as accurate as a job asks, in every statistic.
 func (s *Shard) search(job *pb.Job, searches []*pb.Search) *pb.Source {
 	if len(searches) == 0 {
 		return s.searchAs030(job)
@@ -161,7 +161,7 @@ func (s *Shard) searchAs030(job *pb.Job) *pb.Source {
 	return source
 }
 
-// sourceWith looks under one fingerprint. From format 3 on, an analyst's own release
+// sourceWith looks under one fingerprint. From format 3 on, an analyst's own draw
 // will do under whichever scope it was paid for.
 func (s *Shard) sourceWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb.Source {
 	first, second := s.sourceKeys(job, fingerprint)
@@ -180,7 +180,7 @@ func (s *Shard) sourceWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb
 	return nil
 }
 
-// sourcesUnder returns a key's releases, oldest first. None is as good as an older one in every way. Most questions
+// sourcesUnder returns a key's draws, oldest first. None is as good as an older one in every way. Most questions
 // have only ever had one, which is in the archive. The store has the list once that has changed.
 func (s *Shard) sourcesUnder(key []byte) []*pb.Source {
 	encoded := s.store.Get(key)
@@ -196,7 +196,7 @@ func (s *Shard) sourcesUnder(key []byte) []*pb.Source {
 	return sources
 }
 
-// sourceUnder returns the newest release that will do.
+// sourceUnder returns the newest draw that will do.
 func (s *Shard) sourceUnder(key []byte, wanted accuracy) *pb.Source {
 	for _, source := range slices.Backward(s.sourcesUnder(key)) {
 		if s.satisfies(s.accuracyOfSource(source, wanted), wanted) {
@@ -206,8 +206,8 @@ func (s *Shard) sourceUnder(key []byte, wanted accuracy) *pb.Source {
 	return nil
 }
 
-// reuse points the record at an earlier release, if there is one that will do. A logged reuse
-// never falls back, so the release must be one that a node can compute, or has just read.
+// reuse points the record at an earlier draw, if there is one that will do. A logged reuse
+// never falls back, so the draw must be one that a node can compute, or has just read.
 func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
 	source := s.SourceFor(record.Job)
 	if source == nil {
@@ -221,7 +221,7 @@ func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
 	return true
 }
 
-// offerForReuse notes a release as a source for its question.
+// offerForReuse notes a draw as a source for its question.
 func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
 	s.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
 	for _, fingerprint := range job.Whole.GetFingerprints() {
@@ -234,7 +234,7 @@ func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
 	}
 }
 
-// offerWith notes a release under one fingerprint. One that is paid for while the scope
+// offerWith notes a draw under one fingerprint. One that is paid for while the scope
 // is narrower than anyone stays its analyst's own for good.
 func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, history uint64, unreadable bool) {
 	shared, own := s.sourceKeys(job, fingerprint)
@@ -249,7 +249,7 @@ func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, his
 	}
 }
 
-// offerUnder makes a release the newest source of a key, in place of all that are no better. It leaves
+// offerUnder makes a draw the newest source of a key, in place of all that are no better. It leaves
 // out one that is no better than the newest, unless the job paid because it could not read its source.
 func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
 	if s.offers.repeats(key, offered) && !unreadable && s.satisfies(offered, offered) {

@@ -162,7 +162,7 @@ func (s *Shard) recoverRecord(record *pb.Record, place uint64) {
 	default:
 		return
 	}
-	if record.Release.GetSeed() != nil {
+	if record.Draw.GetSeed() != nil {
 		s.unfinished.add(record, place)
 	} else {
 		s.markAnswer(record, place)

@@ -57,10 +57,10 @@ type Shard struct {
 // decoded is where the two commands that every job has are decoded, so that they leave no
 // garbage. The next command overwrites it, so nothing may keep a pointer into it.
 type decoded struct {
-	job     pb.Job
-	release pb.Release
-	head    pb.Head
-	key     pb.JobKey
+	job  pb.Job
+	draw pb.Draw
+	head pb.Head
+	key  pb.JobKey
 }
 
 // Dataset is a shard's part of one dataset.

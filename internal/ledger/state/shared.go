@@ -129,5 +129,5 @@ func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 // isWholeFor reports whether a job may have an excerpt of another's answer, which must have been stored.
 func (s *Shard) isWholeFor(job *pb.Job, paid pb.Key) bool {
 	source := s.WholeFor(job)
-	return source != nil && source.Key() == paid && s.Record(paid).Release.GetAnswerSha256() != nil
+	return source != nil && source.Key() == paid && s.Record(paid).Draw.GetAnswerSha256() != nil
 }

@@ -59,7 +59,7 @@ func openUnfinishedJobs(records *records) unfinishedJobs {
 			catalogVersion: stored.CatalogVersion, dataVersion: stored.Pin.GetVersion(), dataHistory: stored.Pin.GetHistory(),
 		}
 		if stored.Pin == nil { // before format 3
-			job.dataVersion = pb.Decode[pb.Record](u.recordOf(job)).Release.DataVersion
+			job.dataVersion = pb.Decode[pb.Record](u.recordOf(job)).Draw.DataVersion
 		}
 		u.byKey[job.Key()] = job
 	}
@@ -74,7 +74,7 @@ func openUnfinishedJobs(records *records) unfinishedJobs {
 func (u *unfinishedJobs) add(record *pb.Record, place uint64) *UnfinishedJob {
 	job := &UnfinishedJob{
 		ID: strings.Clone(record.Job.Id), Claim: record.Job.Claim, Place: place, RevokedAt: record.Job.RevokedAt, record: record.Append(nil),
-		catalogVersion: record.CatalogVersion, dataVersion: record.Release.DataVersion, dataHistory: record.Release.DataHistory,
+		catalogVersion: record.CatalogVersion, dataVersion: record.Draw.DataVersion, dataHistory: record.Draw.DataHistory,
 	}
 	u.byKey[job.Key()], u.newer = job, append(u.newer, job)
 	return job
@@ -90,7 +90,7 @@ func (u *unfinishedJobs) recordOf(job *UnfinishedJob) []byte {
 
 // endUnfinished stores a job's record without its seed, and forgets the job.
 func (s *Shard) endUnfinished(job *UnfinishedJob, record *pb.Record) {
-	record.Release.Seed = nil
+	record.Draw.Seed = nil
 	if job.record == nil {
 		s.records.unset(job.Key())
 		s.store.Delete(storageKey(job.Key(), prefixUnfinished))
@@ -106,13 +106,13 @@ func (s *Shard) markStored(stored *pb.Stored) {
 	if job == nil {
 		return
 	}
-	release := &s.decoded.release
-	record := pb.Record{Job: &s.decoded.job, Release: release, Head: &s.decoded.head}
+	draw := &s.decoded.draw
+	record := pb.Record{Job: &s.decoded.job, Draw: draw, Head: &s.decoded.head}
 	pb.Must(record.UnmarshalVTUnsafe(s.unfinished.recordOf(job)))
-	if !bytes.HasPrefix(release.Nonce, stored.Nonce) {
+	if !bytes.HasPrefix(draw.Nonce, stored.Nonce) {
 		return
 	}
-	release.AnswerSha256, release.AnswerBytes, release.AnswerStripe = stored.AnswerSha256, stored.AnswerBytes, stored.AnswerStripe
+	draw.AnswerSha256, draw.AnswerBytes, draw.AnswerStripe = stored.AnswerSha256, stored.AnswerBytes, stored.AnswerStripe
 	s.markAnswer(&record, job.Place)
 	if !stored.InVault {
 		s.keepUnvaulted(&record)
@@ -122,8 +122,8 @@ func (s *Shard) markStored(stored *pb.Stored) {
 
 // markAnswer notes a stored answer beside its charge, if that is sealed as format 3 does it.
 func (s *Shard) markAnswer(record *pb.Record, place uint64) {
-	if record.Job.Plan != nil && record.Release.AnswerSha256 != nil {
-		s.datasets[record.Job.Claim.Dataset].charges.mark(place, ledger.AnswerMark(record.Release.Nonce, record.Release.AnswerSha256))
+	if record.Job.Plan != nil && record.Draw.AnswerSha256 != nil {
+		s.datasets[record.Job.Claim.Dataset].charges.mark(place, ledger.AnswerMark(record.Draw.Nonce, record.Draw.AnswerSha256))
 	}
 }
 

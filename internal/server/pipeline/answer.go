@@ -43,17 +43,17 @@ func answerLimit(until time.Time) time.Duration { return max(time.Until(until), 
 
 // answerOf returns the answer of a job that is charged or reused, from wherever it is now.
 func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (client.Answer, error) {
-	release, computation := stored.Release, stored.computation
-	if computation == nil && release.Seed != nil {
-		computation, _ = s.Ledger.Finish(release, s.backgroundWork(release))
+	draw, computation := stored.Draw, stored.computation
+	if computation == nil && draw.Seed != nil {
+		computation, _ = s.Ledger.Finish(draw, s.backgroundWork(draw))
 	}
 	switch {
-	case release.Elsewhere():
+	case draw.Elsewhere():
 		return client.Answer{}, client.ErrFinishing
-	case release.Stored != nil:
-		return s.readAnswer(ctx, *release.Stored, until)
+	case draw.Stored != nil:
+		return s.readAnswer(ctx, *draw.Stored, until)
 	case computation == nil:
-		return s.inlineAnswer(ctx, release)
+		return s.inlineAnswer(ctx, draw)
 	case computation.Stored != nil:
 		return s.readAnswer(ctx, *computation.Stored, until)
 	}
@@ -81,10 +81,10 @@ func (s *Service) readAnswer(ctx context.Context, stored client.StoredAnswer, un
 	return client.Answer{JSON: json, SHA256: stored.SHA256}, nil
 }
 
-func (s *Service) inlineAnswer(ctx context.Context, release *client.Release) (client.Answer, error) {
-	json := release.Inline
+func (s *Service) inlineAnswer(ctx context.Context, draw *client.Draw) (client.Answer, error) {
+	json := draw.Inline
 	err := s.Admission.Reserve(ctx, inlineGrowth*int64(len(json)))
-	if err == nil && release.Compressed {
+	if err == nil && draw.Compressed {
 		json, err = inlineAnswers.DecodeAll(json, nil)
 	}
 	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, err
@@ -99,20 +99,20 @@ func (s *Service) receiptFor(
 	if s.awaitCatalog(ctx, stored.CatalogVersion) != nil {
 		return nil, client.ErrFinishing
 	}
-	release := releaseOf(stored.Job)
-	release.AnswerSHA256, release.Dataset = given.SHA256, dataset.Schema.Name
-	signed := receipt.Receipt{Analyst: user.Name, Job: stored.ID, Release: release, Request: stored.Text}
+	described := describeDraw(stored.Job)
+	described.AnswerSHA256, described.Dataset = given.SHA256, dataset.Schema.Name
+	signed := receipt.Receipt{Analyst: user.Name, Job: stored.ID, Release: described, Request: stored.Text}
 	if stored.State == client.Charged {
 		signed.Charge = &receipt.Charge{Chain: stored.Head.Chain, Charges: stored.Head.Charges, Shard: s.Ledger.Home(stored.Claim.Days)}
 	}
 	const otherFieldsBytes = 896
-	buffer := make([]byte, 0, len(signed.Request)+len(release.Noise)+len(release.Purchases)+otherFieldsBytes)
+	buffer := make([]byte, 0, len(signed.Request)+len(described.Noise)+len(described.Purchases)+otherFieldsBytes)
 	return signed.AppendSigned(buffer, s.Catalog.ReceiptKey(stored.CatalogVersion)), nil
 }
 
-// releaseOf returns what a receipt says of a job's answer, but for its hash and its dataset.
-func releaseOf(stored *client.Job) receipt.Release {
-	paid := stored.Release
+// describeDraw returns what a receipt says of a job's answer, but for its hash and its dataset.
+func describeDraw(stored *client.Job) receipt.Release {
+	paid := stored.Draw
 	if paid.Purchases != nil {
 		return receipt.Release{
 			Days: stored.Claim.Days, DataVersion: paid.Data.Version, CatalogVersion: paid.CatalogVersion, Noise: []byte("[]"), Purchases: paid.Purchases,

@@ -22,10 +22,10 @@ const stackBytes = 10 << 10
 
 // computeCharged starts on a job that this request was charged for, and ends its turn.
 // The work is put off only if the token is revoked.
-func (s *Service) computeCharged(release *client.Release, plan *query.Plan, t *turn) *client.Computation {
-	computation, started := s.Ledger.Finish(release, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
+func (s *Service) computeCharged(draw *client.Draw, plan *query.Plan, t *turn) *client.Computation {
+	computation, started := s.Ledger.Finish(draw, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		growStack()
-		s.finish(release, plan, t, publish, end)
+		s.finish(draw, plan, t, publish, end)
 	})
 	if !started {
 		t.end()
@@ -34,25 +34,25 @@ func (s *Service) computeCharged(release *client.Release, plan *query.Plan, t *t
 }
 
 // backgroundWork is for a job that another request was charged for. Little such work runs at once.
-func (s *Service) backgroundWork(release *client.Release) client.Work {
+func (s *Service) backgroundWork(draw *client.Draw) client.Work {
 	return func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
-		t := &turn{ctx: admission.For(s.ctx, uint32(release.Request.Claim.Analyst))}
-		plan, err := s.prepareCharged(release, t)
+		t := &turn{ctx: admission.For(s.ctx, uint32(draw.Request.Claim.Analyst))}
+		plan, err := s.prepareCharged(draw, t)
 		if err != nil {
 			t.end()
-			end(client.StoredAnswer{}, s.failed(release, err))
+			end(client.StoredAnswer{}, s.failed(draw, err))
 			return
 		}
-		s.finish(release, plan, t, publish, end)
+		s.finish(draw, plan, t, publish, end)
 	}
 }
 
-func (s *Service) prepareCharged(release *client.Release, t *turn) (plan *query.Plan, err error) {
+func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, err error) {
 	defer outliveBug(&err)
 	t.place, err = s.Admission.Background(t.ctx)
 	if err == nil {
 		t.ctx = admission.For(s.ctx, admission.Absentees)
-		plan, err = s.replan(t.ctx, release)
+		plan, err = s.replan(t.ctx, draw)
 	}
 	if err == nil {
 		err = s.reserveMemory(t.ctx, t, plan)
@@ -61,33 +61,33 @@ func (s *Service) prepareCharged(release *client.Release, t *turn) (plan *query.
 }
 
 // finish computes and publishes a charge's answer, and begins to store it. It ends the turn.
-func (s *Service) finish(release *client.Release, plan *query.Plan, t *turn, publish func(client.Answer), end func(client.StoredAnswer, error)) {
-	answer, err := s.compute(release, plan, t)
+func (s *Service) finish(draw *client.Draw, plan *query.Plan, t *turn, publish func(client.Answer), end func(client.StoredAnswer, error)) {
+	answer, err := s.compute(draw, plan, t)
 	if err != nil {
 		t.end()
-		end(client.StoredAnswer{}, s.failed(release, err))
+		end(client.StoredAnswer{}, s.failed(draw, err))
 		return
 	}
 	publish(answer)
 	t.computed(len(answer.JSON))
 	// An answer that is out is stored whatever becomes of its request or token.
-	ctx, size := admission.For(s.ctx, uint32(release.Request.Claim.Analyst)), len(answer.JSON)
+	ctx, size := admission.For(s.ctx, uint32(draw.Request.Claim.Analyst)), len(answer.JSON)
 	stored := func(kept answerstore.Stored, err error) {
 		t.end()
 		if err != nil {
-			end(client.StoredAnswer{}, s.failed(release, err))
+			end(client.StoredAnswer{}, s.failed(draw, err))
 			return
 		}
 		s.Admission.Stored(ctx, kept.Bytes)
 		end(client.StoredAnswer{Millis: kept.Millis, SHA256: kept.SHA256, Stripe: kept.Stripe, Bytes: size, InVault: kept.InVault}, nil)
 	}
-	s.Answers.PutThen(ctx, release.ChargedMillis, answer.SHA256, answer.JSON, stored)
+	s.Answers.PutThen(ctx, draw.ChargedMillis, answer.SHA256, answer.JSON, stored)
 }
 
 // failed notes why a try at a charged job failed. Its home will ask for another, unless that is hopeless.
-func (s *Service) failed(release *client.Release, err error) error {
+func (s *Service) failed(draw *client.Draw, err error) error {
 	if errors.Is(err, client.ErrHopeless) {
-		s.Logger.Error("a charged job is abandoned", "analyst", release.Request.Claim.Analyst, "job", release.Request.ID, "error", err)
+		s.Logger.Error("a charged job is abandoned", "analyst", draw.Request.Claim.Analyst, "job", draw.Request.ID, "error", err)
 	} else if s.ctx.Err() == nil {
 		s.Logger.Debug("a charged job is put off", "error", err)
 		s.metrics.putOff.Inc()
@@ -105,12 +105,12 @@ func growStack() {
 }
 
 // compute is the only place where noise meets real rows, and it takes a committed charge.
-func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (answer client.Answer, err error) {
-	dataset, err := s.pinnedData(t.ctx, release)
+func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer client.Answer, err error) {
+	dataset, err := s.pinnedData(t.ctx, draw)
 	if err != nil {
 		return answer, err
 	}
-	if s.Ledger.HasGivenUp(release) {
+	if s.Ledger.HasGivenUp(draw) {
 		return answer, client.ErrFinishing
 	}
 	exact := make([]*column.Partial, len(plan.Parts()))
@@ -124,20 +124,20 @@ func (s *Service) compute(release *client.Release, plan *query.Plan, t *turn) (a
 			return answer, err
 		}
 	}
-	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(release.Data.Version))
-	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, release)...)
+	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(draw.Data.Version))
+	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, draw)...)
 	var failure error
-	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *release.Seed, scanned, notes) })
+	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *draw.Seed, scanned, notes) })
 	return answer, errors.Join(err, failure)
 }
 
 // pinnedData returns the dataset with the loads that a charge pinned, and the schema that its job was planned under.
-func (s *Service) pinnedData(ctx context.Context, release *client.Release) (*catalog.Dataset, error) {
-	revision := release.Request.Revision()
-	if err := s.awaitCatalog(ctx, max(release.Data.Version, revision)); err != nil {
+func (s *Service) pinnedData(ctx context.Context, draw *client.Draw) (*catalog.Dataset, error) {
+	revision := draw.Request.Revision()
+	if err := s.awaitCatalog(ctx, max(draw.Data.Version, revision)); err != nil {
 		return nil, err
 	}
-	dataset, err := client.PinnedData(s.Catalog.View(), release.Request.Dataset, release.Request.Claim.Days, release.Data)
+	dataset, err := client.PinnedData(s.Catalog.View(), draw.Request.Dataset, draw.Request.Claim.Days, draw.Data)
 	if err != nil {
 		return nil, err
 	}

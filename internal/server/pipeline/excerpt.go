@@ -33,7 +33,7 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 		case whole.Stored == nil && time.Since(start) < wholePatience:
 			err = admission.Sleep(ctx, max(wholePoll, time.Since(start)/2))
 		default:
-			if request.Derived, err = s.excerpt(ctx, p, whole.Release); request.Derived == nil {
+			if request.Derived, err = s.excerpt(ctx, p, whole.Draw); request.Derived == nil {
 				request.Wholes = client.Search{}
 			}
 		}
@@ -44,7 +44,7 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 }
 
 // excerpt returns nil if the job is to go on as any other. A node that is merely busy gives an error, since that is no reason to pay.
-func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Release) (derived *client.Derived, err error) {
+func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (derived *client.Derived, err error) {
 	if whole.Stored == nil {
 		return nil, nil
 	}

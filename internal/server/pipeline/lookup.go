@@ -27,7 +27,7 @@ func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string) ([
 	if err != nil {
 		return nil, err
 	}
-	if stored.Release == nil || stored.Release.Stored == nil {
+	if stored.Draw == nil || stored.Draw.Stored == nil {
 		outcome, err := s.outcomeBy(ctx, user, job{Job: stored}, time.Now())
 		return outcome.Receipt, err
 	}
@@ -35,7 +35,7 @@ func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string) ([
 	if err != nil {
 		return nil, err
 	}
-	return s.receiptFor(ctx, user, dataset, job{Job: stored}, client.Answer{SHA256: stored.Release.Stored.SHA256})
+	return s.receiptFor(ctx, user, dataset, job{Job: stored}, client.Answer{SHA256: stored.Draw.Stored.SHA256})
 }
 
 // Cancel ends a waiting job, or binds an ID whose job has not arrived. A job that has ended

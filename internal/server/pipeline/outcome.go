@@ -74,7 +74,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 	if err != nil {
 		return Outcome{}, err
 	}
-	if stored.Release.Elsewhere() {
+	if stored.Draw.Elsewhere() {
 		stored.Job, err = s.Ledger.Await(ctx, user, stored.Job, answerLimit(until))
 	}
 	if err != nil {

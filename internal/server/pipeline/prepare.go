@@ -176,17 +176,17 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 }
 
 // replan returns the plan of a charged job, with the noise that it was priced for.
-func (s *Service) replan(ctx context.Context, release *client.Release) (plan *query.Plan, err error) {
-	dataset, err := s.pinnedData(ctx, release)
+func (s *Service) replan(ctx context.Context, draw *client.Draw) (plan *query.Plan, err error) {
+	dataset, err := s.pinnedData(ctx, draw)
 	if err != nil {
 		return nil, err
 	}
 	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		plan, err = planCharged(release, dataset, planning)
+		plan, err = planCharged(draw, dataset, planning)
 		return err
 	})
 	// This is the schema that the job paid under, so only a later release could do better.
-	if _, crowded := errors.AsType[*admission.Error](err); err != nil && !crowded && ctx.Err() == nil && release.Request.Sampler <= query.Sampler {
+	if _, crowded := errors.AsType[*admission.Error](err); err != nil && !crowded && ctx.Err() == nil && draw.Request.Sampler <= query.Sampler {
 		return nil, fmt.Errorf("%w: %w", client.ErrHopeless, err)
 	}
 	return plan, err
@@ -199,8 +199,8 @@ func chargeOf(job *client.Request) (request apitypes.JobRequest, charge query.Ch
 	return request, charge, err
 }
 
-func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
-	job := &release.Request
+func planCharged(draw *client.Draw, dataset *catalog.Dataset, sharer query.Sharer) (*query.Plan, error) {
+	job := &draw.Request
 	request, charge, err := chargeOf(job)
 	if err != nil {
 		return nil, err
@@ -208,7 +208,7 @@ func planCharged(release *client.Release, dataset *catalog.Dataset, sharer query
 	if job.Claim.Analyst == budget.Buyer {
 		return planPurchase(job, dataset, charge)
 	}
-	charge.Waited = job.Sampler == 1 && release.Data.History != 0 // no charge of the releases with that sampler has one
+	charge.Waited = job.Sampler == 1 && draw.Data.History != 0 // no charge of the releases with that sampler has one
 	statement, err := query.ParseSharing(request.SQL, sharer)
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func TestAJobPaysForALongJitterOnlyOnceEveryNodeGivesIt(t *testing.T) {
 		if long := p.Scan.Jitter > 64*time.Microsecond; long != (release == catalog.Release040) {
 			t.Errorf("under release %d the job pays for a jitter of %v", release, p.Scan.Jitter)
 		}
-		finished, err := planCharged(&client.Release{Request: *p.request(f.user, "job", request)}, p.dataset, unshared{})
+		finished, err := planCharged(&client.Draw{Request: *p.request(f.user, "job", request)}, p.dataset, unshared{})
 		f.must(err)
 		if got := finished.Scan.Jitter; got < p.Scan.Jitter || release == catalog.Release040 && got != p.Scan.Jitter {
 			t.Errorf("under release %d another node gives it %v for %v", release, got, p.Scan.Jitter)

@@ -65,12 +65,12 @@ func updatesNamedIn(sql string, dataset *catalog.Dataset) (updates []byte) {
 }
 
 // laterValuesNotes warns of each column in the SQL that gained values between a job's submission and the loads that it pins.
-func laterValuesNotes(pinned *catalog.Dataset, release *client.Release) (notes []string) {
-	loaded := pinned.SchemaAsOf(release.Data.Version)
+func laterValuesNotes(pinned *catalog.Dataset, draw *client.Draw) (notes []string) {
+	loaded := pinned.SchemaAsOf(draw.Data.Version)
 	if loaded == pinned.Schema {
 		return nil
 	}
-	request, _, _ := chargeOf(&release.Request) // it has been planned
+	request, _, _ := chargeOf(&draw.Request) // it has been planned
 	sql := strings.ToLower(request.SQL)
 	for _, table := range pinned.Schema.Tables {
 		for position, planned := range table.Columns {

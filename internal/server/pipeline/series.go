@@ -26,7 +26,7 @@ import (
 func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
 	for number := 0; ; {
 		stored, err := s.submitCaughtUp(ctx, user, idInSeries(request, number), request)
-		if err == nil && !stored.Created && stored.Release != nil {
+		if err == nil && !stored.Created && stored.Draw != nil {
 			err = s.Accounts.ConfirmDays(ctx, user, stored.Claim.Days) // or a node that missed a load would give an old answer
 		}
 		if err != nil {
@@ -86,8 +86,8 @@ func (s *Service) isObsolete(stored *client.Job) bool {
 		return false
 	}
 	pinned := stored.Data
-	if stored.Release != nil {
-		pinned = stored.Release.Data
+	if stored.Draw != nil {
+		pinned = stored.Draw.Data
 	}
 	version, _ := dataset.Version(stored.Claim.Days)
 	return version > pinned.Version

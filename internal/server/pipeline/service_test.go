@@ -174,7 +174,7 @@ func (f *fixture) await(what string, done func() bool) {
 func (f *fixture) awaitStored(id string) {
 	f.await("a stored answer", func() bool {
 		stored, err := f.nodes[0].Ledger.Find(f.t.Context(), f.user, id)
-		return err == nil && stored.Release != nil && stored.Release.Stored != nil
+		return err == nil && stored.Draw != nil && stored.Draw.Stored != nil
 	})
 }
 

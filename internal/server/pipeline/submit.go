@@ -90,12 +90,12 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 		t.end()
 		return found(stored, err)
 	}
-	return job{Job: stored, computation: s.computeCharged(stored.Release, p.Plan, t)}, nil
+	return job{Job: stored, computation: s.computeCharged(stored.Draw, p.Plan, t)}, nil
 }
 
 // paysFor reports whether this node is to finish a job whose charge is for exactly what it has planned.
 func paysFor(stored *client.Job, planned *client.Request) bool {
-	return stored.State == client.Charged && stored.Release.Seed != nil &&
+	return stored.State == client.Charged && stored.Draw.Seed != nil &&
 		stored.Sampler == planned.Sampler && bytes.Equal(stored.Plan, planned.Plan) && bytes.Equal(stored.Noise, planned.Noise)
 }
 

@@ -175,15 +175,15 @@ func TestAChargeIsComputedOnlyForItsOwnPlanAndLoads(t *testing.T) {
 	f.answered(0, "job", count())
 	stored, err := f.nodes[0].Ledger.Find(t.Context(), f.user, "job")
 	f.must(err)
-	for name, change := range map[string]func(*client.Release){
-		"loads": func(release *client.Release) { release.Data.History++ },
-		"plan":  func(release *client.Release) { release.Request.Plan = make([]byte, 16) },
+	for name, change := range map[string]func(*client.Draw){
+		"loads": func(draw *client.Draw) { draw.Data.History++ },
+		"plan":  func(draw *client.Draw) { draw.Request.Plan = make([]byte, 16) },
 	} {
-		release := *stored.Release
-		change(&release)
+		draw := *stored.Draw
+		change(&draw)
 		ended := make(chan error, 1)
 		publish := func(client.Answer) { t.Errorf("an answer on other %s", name) }
-		f.nodes[1].backgroundWork(&release)(publish, func(_ client.StoredAnswer, err error) { ended <- err })
+		f.nodes[1].backgroundWork(&draw)(publish, func(_ client.StoredAnswer, err error) { ended <- err })
 		if <-ended == nil {
 			t.Errorf("no error for other %s", name)
 		}

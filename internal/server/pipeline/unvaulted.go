@@ -24,12 +24,12 @@ type VaultedAnswers interface {
 // An answer of which no copy is left, as after a restore, is computed again from its seed.
 func (s *Service) SaveUnvaulted(ctx context.Context, answers VaultedAnswers) error {
 	ctx = admission.For(ctx, admission.Absentees)
-	return s.Ledger.DrainUnvaulted(ctx, func(page []*client.Release) error {
+	return s.Ledger.DrainUnvaulted(ctx, func(page []*client.Draw) error {
 		var keys []answerstore.Key
-		releases := map[answerstore.Key]*client.Release{}
-		for _, release := range page {
-			key := keyOf(*release.Stored)
-			keys, releases[key] = append(keys, key), release
+		draws := map[answerstore.Key]*client.Draw{}
+		for _, draw := range page {
+			key := keyOf(*draw.Stored)
+			keys, draws[key] = append(keys, key), draw
 		}
 		unfound, err := answers.CopyToVault(ctx, keys)
 		if err != nil {
@@ -39,9 +39,9 @@ func (s *Service) SaveUnvaulted(ctx context.Context, answers VaultedAnswers) err
 		recoveries.SetLimit(parallelRecoveries)
 		for _, key := range unfound {
 			recoveries.Go(func() error {
-				answer, err := s.computeAgain(releases[key])
+				answer, err := s.computeAgain(draws[key])
 				if errors.Is(err, client.ErrHopeless) {
-					s.Logger.Error("an answer has no copy, and cannot be computed again", "job", releases[key].Request.ID, "error", err)
+					s.Logger.Error("an answer has no copy, and cannot be computed again", "job", draws[key].Request.ID, "error", err)
 					return nil // or it would keep all later answers out of the vault
 				} else if err != nil {
 					return err
@@ -54,11 +54,11 @@ func (s *Service) SaveUnvaulted(ctx context.Context, answers VaultedAnswers) err
 }
 
 // computeAgain returns a stored answer's very bytes. It fails with client.ErrHopeless if no later try could.
-func (s *Service) computeAgain(release *client.Release) (answer client.Answer, err error) {
-	t := &turn{ctx: admission.For(s.ctx, uint32(release.Request.Claim.Analyst))}
+func (s *Service) computeAgain(draw *client.Draw) (answer client.Answer, err error) {
+	t := &turn{ctx: admission.For(s.ctx, uint32(draw.Request.Claim.Analyst))}
 	defer t.end()
-	dataset, err := s.pinnedData(t.ctx, release)
-	switch days := release.Request.Claim.Days; {
+	dataset, err := s.pinnedData(t.ctx, draw)
+	switch days := draw.Request.Claim.Days; {
 	case errors.Is(err, client.ErrOtherData), err == nil && s.Blocks.Lost(dataset, days):
 		return answer, errors.Join(client.ErrHopeless, errors.New("its rows are lost"))
 	case err != nil:
@@ -66,12 +66,12 @@ func (s *Service) computeAgain(release *client.Release) (answer client.Answer, e
 	case !s.Blocks.Reachable(dataset, days): // a scan that fails would still take its time
 		return answer, client.ErrFinishing
 	}
-	plan, err := s.prepareCharged(release, t)
+	plan, err := s.prepareCharged(draw, t)
 	if err == nil {
-		answer, err = s.compute(release, plan, t)
+		answer, err = s.compute(draw, plan, t)
 	}
-	if err == nil && answer.SHA256 != release.Stored.SHA256 {
-		worker{s}.Alarm(uint32(release.Request.Claim.Analyst), release.Request.ID)
+	if err == nil && answer.SHA256 != draw.Stored.SHA256 {
+		worker{s}.Alarm(uint32(draw.Request.Claim.Analyst), draw.Request.ID)
 		return client.Answer{}, client.ErrHopeless
 	}
 	return answer, err

@@ -17,7 +17,7 @@ const checkPatience = 14 * time.Second
 // worker is a client.Worker.
 type worker struct{ *Service }
 
-func (w worker) WorkOn(release *client.Release) client.Work { return w.backgroundWork(release) }
+func (w worker) WorkOn(draw *client.Draw) client.Work { return w.backgroundWork(draw) }
 
 func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
 	return w.Blocks.ReachableByAny(dataset, days)

@@ -74,9 +74,9 @@ func purchaseOf(job *client.Job) (*purchase, error) {
 		return nil, err
 	}
 	p.key, p.variance = Key(p.Name), noises[0].Variance()
-	if release := job.Release; release != nil && release.Stored != nil {
-		p.answer, p.version = release.Stored, release.Data.Version
-		p.named = receipt.Purchase{Series: job.ID[:strings.LastIndexByte(job.ID, '.')], Day: p.From, Mark: ledger.AnswerMark(release.Nonce, p.answer.SHA256[:])}
+	if draw := job.Draw; draw != nil && draw.Stored != nil {
+		p.answer, p.version = draw.Stored, draw.Data.Version
+		p.named = receipt.Purchase{Series: job.ID[:strings.LastIndexByte(job.ID, '.')], Day: p.From, Mark: ledger.AnswerMark(draw.Nonce, p.answer.SHA256[:])}
 	}
 	return p, nil
 }

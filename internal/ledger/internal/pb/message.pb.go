@@ -536,7 +536,7 @@ func (x *Request) GetVaulted() uint64 {
 	return 0
 }
 
-func (x *Request) GetCheck() *Release {
+func (x *Request) GetCheck() *Draw {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Check); ok {
 			return x.Check
@@ -704,7 +704,7 @@ type Request_SubmitDataless struct {
 }
 
 type Request_SubmitReuseOnly struct {
-	// The same for a job that is refused unless it can reuse a release.
+	// The same for a job that is refused unless it can reuse a draw.
 	SubmitReuseOnly []byte `protobuf:"bytes,30,opt,name=submit_reuse_only,json=submitReuseOnly,proto3,oneof"`
 }
 
@@ -746,7 +746,7 @@ type Request_Vaulted struct {
 
 type Request_Check struct {
 	// From a home to a node: can it read this stored answer?
-	Check *Release `protobuf:"bytes,25,opt,name=check,proto3,oneof"`
+	Check *Draw `protobuf:"bytes,25,opt,name=check,proto3,oneof"`
 }
 
 type Request_Find struct {
@@ -934,7 +934,7 @@ type Lookup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
 	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Leaves the release out, and does not renew a waiting job's obstacle.
+	// Leaves the draw out, and does not renew a waiting job's obstacle.
 	Brief         bool `protobuf:"varint,3,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1266,7 +1266,7 @@ type Read struct {
 	OldestPin bool `protobuf:"varint,9,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
 	// Lists the unfinished jobs that a node has failed to finish.
 	ListStuck bool `protobuf:"varint,10,opt,name=list_stuck,json=listStuck,proto3" json:"list_stuck,omitempty"`
-	// Asks for the release that would answer this job.
+	// Asks for the draw that would answer this job.
 	Reuse        *Job              `protobuf:"bytes,30,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	Answers      *ReadAnswers      `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
 	AnsweredJobs *ReadAnsweredJobs `protobuf:"bytes,90,opt,name=answered_jobs,json=answeredJobs,proto3" json:"answered_jobs,omitempty"`
@@ -2198,7 +2198,7 @@ type Reply struct {
 	// To a round with listings: the indexes that may lack some of this shard's jobs.
 	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
-	Reusable *Release `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
+	Reusable *Draw `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
 	// If there is none: the scales of the answers that the job could reuse if it asked for less, and of the whole answers that hold it.
 	Coarser       []*Scales      `protobuf:"bytes,46,rep,name=coarser,proto3" json:"coarser,omitempty"`
 	CoarserWholes []*Scales      `protobuf:"bytes,47,rep,name=coarser_wholes,json=coarserWholes,proto3" json:"coarser_wholes,omitempty"`
@@ -2415,7 +2415,7 @@ func (x *Reply) GetLacking() []uint32 {
 	return nil
 }
 
-func (x *Reply) GetReusable() *Release {
+func (x *Reply) GetReusable() *Draw {
 	if x != nil {
 		return x.Reusable
 	}
@@ -2918,7 +2918,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xb2\n" +
+	"\x06_shard\"\xaf\n" +
 	"\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
@@ -2933,8 +2933,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aworking\x18\x15 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aworking\x12/\n" +
 	"\x06unable\x18\x17 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x06unable\x121\n" +
 	"\aabandon\x18\x18 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aabandon\x12\x1a\n" +
-	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12.\n" +
-	"\x05check\x18\x19 \x01(\v2\x16.ration.ledger.ReleaseH\x00R\x05check\x12+\n" +
+	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12+\n" +
+	"\x05check\x18\x19 \x01(\v2\x13.ration.ledger.DrawH\x00R\x05check\x12+\n" +
 	"\x04find\x18\a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x04find\x12)\n" +
 	"\x04page\x18\b \x01(\v2\x13.ration.ledger.PageH\x00R\x04page\x12\x16\n" +
 	"\x05learn\x18\x1d \x01(\fH\x00R\x05learn\x12,\n" +
@@ -3070,7 +3070,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\x8e\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\x8b\n" +
 	"\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
@@ -3098,8 +3098,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05stuck\x18\x15 \x03(\v2\x19.ration.ledger.UnfinishedR\x05stuck\x12\x14\n" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
-	"\alacking\x18\x18 \x03(\rR\alacking\x122\n" +
-	"\breusable\x18\x1e \x01(\v2\x16.ration.ledger.ReleaseR\breusable\x12/\n" +
+	"\alacking\x18\x18 \x03(\rR\alacking\x12/\n" +
+	"\breusable\x18\x1e \x01(\v2\x13.ration.ledger.DrawR\breusable\x12/\n" +
 	"\acoarser\x18. \x03(\v2\x15.ration.ledger.ScalesR\acoarser\x12<\n" +
 	"\x0ecoarser_wholes\x18/ \x03(\v2\x15.ration.ledger.ScalesR\rcoarserWholes\x126\n" +
 	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x12@\n" +
@@ -3191,7 +3191,7 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*Makeup_Level)(nil),        // 29: ration.ledger.Makeup.Level
 	(*Makeup_Peak)(nil),         // 30: ration.ledger.Makeup.Peak
 	(*JobKey)(nil),              // 31: ration.ledger.JobKey
-	(*Release)(nil),             // 32: ration.ledger.Release
+	(*Draw)(nil),                // 32: ration.ledger.Draw
 	(*Attempt)(nil),             // 33: ration.ledger.Attempt
 	(*Unlock)(nil),              // 34: ration.ledger.Unlock
 	(*Recover)(nil),             // 35: ration.ledger.Recover
@@ -3222,7 +3222,7 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	31, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
 	31, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
 	31, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	32, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Release
+	32, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Draw
 	31, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
 	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
 	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
@@ -3266,7 +3266,7 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	18, // 51: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
 	48, // 52: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
 	49, // 53: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	32, // 54: ration.ledger.Reply.reusable:type_name -> ration.ledger.Release
+	32, // 54: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
 	50, // 55: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
 	50, // 56: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
 	14, // 57: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers

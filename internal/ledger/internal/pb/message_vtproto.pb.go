@@ -5310,7 +5310,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Release{}
+				v := &Draw{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -9695,7 +9695,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Reusable == nil {
-				m.Reusable = &Release{}
+				m.Reusable = &Draw{}
 			}
 			if err := m.Reusable.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -11790,7 +11790,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Release{}
+				v := &Draw{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -16159,7 +16159,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Reusable == nil {
-				m.Reusable = &Release{}
+				m.Reusable = &Draw{}
 			}
 			if err := m.Reusable.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

@@ -391,7 +391,7 @@ type Job struct {
 	// The request as the analyst made it. The ledger only hashes and compares it.
 	Request  []byte   `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
 	Indexing Indexing `protobuf:"varint,9,opt,name=indexing,proto3,enum=ration.ledger.Indexing" json:"indexing,omitempty"`
-	// Equal for jobs that one release can answer, if it is accurate enough.
+	// Equal for jobs that one draw can answer, if it is accurate enough.
 	Fingerprint []byte `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The noise that the cost pays for, as a receipt gives it.
 	Noise []byte `protobuf:"bytes,11,opt,name=noise,proto3" json:"noise,omitempty"`
@@ -409,7 +409,7 @@ type Job struct {
 	UntilMillis int64 `protobuf:"varint,30,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"`
 	// Only release 0.3.0 sends these.
 	Alikes []*Alike `protobuf:"bytes,17,rep,name=alikes,proto3" json:"alikes,omitempty"`
-	// Once every node runs 0.4.0, a job has the scales of its noise, and finds a release by its searches alone.
+	// Once every node runs 0.4.0, a job has the scales of its noise, and finds a draw by its searches alone.
 	Scales   *Scales   `protobuf:"bytes,90,opt,name=scales,proto3" json:"scales,omitempty"`
 	Searches []*Search `protobuf:"bytes,91,rep,name=searches,proto3" json:"searches,omitempty"`
 	// A checksum of its analyst's name, or 0. A catalog that was rolled back can give the analyst's number to another.
@@ -764,7 +764,7 @@ type Alike struct {
 	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The largest noise size under it that is accurate enough for the job.
 	Wants float64 `protobuf:"fixed64,2,opt,name=wants,proto3" json:"wants,omitempty"`
-	// Unless it is zero, the job's release is noted under it too, with this noise size.
+	// Unless it is zero, the job's draw is noted under it too, with this noise size.
 	Gives         float64 `protobuf:"fixed64,3,opt,name=gives,proto3" json:"gives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -877,8 +877,8 @@ func (x *Pin) GetHistory() uint64 {
 	return 0
 }
 
-// Release is what a charge paid for: one draw of noise on one version of the data.
-type Release struct {
+// Draw is what a charge paid for: the noise of one seed, on one version of the data.
+type Draw struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Format 1 kept the answer itself, with these.
 	Answer     []byte `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
@@ -904,20 +904,20 @@ type Release struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Release) Reset() {
-	*x = Release{}
+func (x *Draw) Reset() {
+	*x = Draw{}
 	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Release) String() string {
+func (x *Draw) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Release) ProtoMessage() {}
+func (*Draw) ProtoMessage() {}
 
-func (x *Release) ProtoReflect() protoreflect.Message {
+func (x *Draw) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -929,96 +929,96 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Release.ProtoReflect.Descriptor instead.
-func (*Release) Descriptor() ([]byte, []int) {
+// Deprecated: Use Draw.ProtoReflect.Descriptor instead.
+func (*Draw) Descriptor() ([]byte, []int) {
 	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Release) GetAnswer() []byte {
+func (x *Draw) GetAnswer() []byte {
 	if x != nil {
 		return x.Answer
 	}
 	return nil
 }
 
-func (x *Release) GetNoise() []byte {
+func (x *Draw) GetNoise() []byte {
 	if x != nil {
 		return x.Noise
 	}
 	return nil
 }
 
-func (x *Release) GetCost() int64 {
+func (x *Draw) GetCost() int64 {
 	if x != nil {
 		return x.Cost
 	}
 	return 0
 }
 
-func (x *Release) GetSeal() []byte {
+func (x *Draw) GetSeal() []byte {
 	if x != nil {
 		return x.Seal
 	}
 	return nil
 }
 
-func (x *Release) GetCompressed() bool {
+func (x *Draw) GetCompressed() bool {
 	if x != nil {
 		return x.Compressed
 	}
 	return false
 }
 
-func (x *Release) GetDataVersion() uint64 {
+func (x *Draw) GetDataVersion() uint64 {
 	if x != nil {
 		return x.DataVersion
 	}
 	return 0
 }
 
-func (x *Release) GetNonce() []byte {
+func (x *Draw) GetNonce() []byte {
 	if x != nil {
 		return x.Nonce
 	}
 	return nil
 }
 
-func (x *Release) GetSeed() []byte {
+func (x *Draw) GetSeed() []byte {
 	if x != nil {
 		return x.Seed
 	}
 	return nil
 }
 
-func (x *Release) GetAnswerSha256() []byte {
+func (x *Draw) GetAnswerSha256() []byte {
 	if x != nil {
 		return x.AnswerSha256
 	}
 	return nil
 }
 
-func (x *Release) GetAnswerBytes() uint32 {
+func (x *Draw) GetAnswerBytes() uint32 {
 	if x != nil {
 		return x.AnswerBytes
 	}
 	return 0
 }
 
-func (x *Release) GetChargedMillis() int64 {
+func (x *Draw) GetChargedMillis() int64 {
 	if x != nil {
 		return x.ChargedMillis
 	}
 	return 0
 }
 
-func (x *Release) GetDataHistory() uint64 {
+func (x *Draw) GetDataHistory() uint64 {
 	if x != nil {
 		return x.DataHistory
 	}
 	return 0
 }
 
-func (x *Release) GetAnswerStripe() uint32 {
+func (x *Draw) GetAnswerStripe() uint32 {
 	if x != nil {
 		return x.AnswerStripe
 	}
@@ -1107,7 +1107,7 @@ func (x *Obstacle) GetOutdated() bool {
 }
 
 // Record is what a home knows of a job. Once it is final, the only change is
-// that its release trades the seed for the stored answer's key, or is abandoned.
+// that its draw trades the seed for the stored answer's key, or is abandoned.
 // One whose job has no request is a cancellation that came before any request.
 type Record struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1115,11 +1115,11 @@ type Record struct {
 	State           State                  `protobuf:"varint,2,opt,name=state,proto3,enum=ration.ledger.State" json:"state,omitempty"`
 	SubmittedMillis int64                  `protobuf:"varint,3,opt,name=submitted_millis,json=submittedMillis,proto3" json:"submitted_millis,omitempty"`
 	// Only when answered, or reused in format 1.
-	Release *Release `protobuf:"bytes,4,opt,name=release,proto3" json:"release,omitempty"`
+	Draw *Draw `protobuf:"bytes,4,opt,name=draw,proto3" json:"draw,omitempty"`
 	// Only when answered: the home's charge log just after this job's charge.
 	Head     *Head     `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	Obstacle *Obstacle `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	// Only when reused: the job, at the same home, that paid for the release.
+	// Only when reused: the job, at the same home, that paid for the draw.
 	Source *JobKey `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	// How much of the catalog the home had applied when the job ended.
 	CatalogVersion uint64 `protobuf:"varint,8,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
@@ -1180,9 +1180,9 @@ func (x *Record) GetSubmittedMillis() int64 {
 	return 0
 }
 
-func (x *Record) GetRelease() *Release {
+func (x *Record) GetDraw() *Draw {
 	if x != nil {
-		return x.Release
+		return x.Draw
 	}
 	return nil
 }
@@ -1798,7 +1798,7 @@ func (x *Told) GetOldKey() []byte {
 	return nil
 }
 
-// Source is a release that other jobs with its question may reuse.
+// Source is a draw that other jobs with its question may reuse.
 type Source struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
@@ -1810,7 +1810,7 @@ type Source struct {
 	PassedOver []*Source `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// Those of its job, if that had any.
 	Scales *Scales `protobuf:"bytes,90,opt,name=scales,proto3" json:"scales,omitempty"`
-	// That of the release. See Pin.
+	// That of the draw. See Pin.
 	DataHistory   uint64 `protobuf:"fixed64,7,opt,name=data_history,json=dataHistory,proto3" json:"data_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2621,12 +2621,12 @@ func (*Command_Shipped) isCommand_Kind() {}
 
 func (*Command_Vaulted) isCommand_Kind() {}
 
-// Decide reuses a release for a job, or charges it, or queues or refuses it.
+// Decide reuses a draw for a job, or charges it, or queues or refuses it.
 type Decide struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Format 1 only: the answer, for a job that arrives.
-	Candidate *Release `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	Candidate *Draw `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// Set when every other shard of the job holds it.
 	Attempt *Attempt `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Set when the leader has chosen not to charge the job now.
@@ -2685,7 +2685,7 @@ func (x *Decide) GetJob() *Job {
 	return nil
 }
 
-func (x *Decide) GetCandidate() *Release {
+func (x *Decide) GetCandidate() *Draw {
 	if x != nil {
 		return x.Candidate
 	}
@@ -3979,7 +3979,7 @@ func (x *Scales) GetLaplace() []float64 {
 	return nil
 }
 
-// Search finds a release under one of its fingerprints whose scales are within its limits.
+// Search finds a draw under one of its fingerprints whose scales are within its limits.
 type Search struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprints  [][]byte               `protobuf:"bytes,1,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
@@ -4101,8 +4101,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05gives\x18\x03 \x01(\x01R\x05gives\"9\n" +
 	"\x03Pin\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x83\x03\n" +
-	"\aRelease\x12\x16\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x80\x03\n" +
+	"\x04Draw\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x14\n" +
 	"\x05noise\x18\x02 \x01(\fR\x05noise\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x12\n" +
@@ -4124,12 +4124,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vunreachable\x18\x02 \x03(\rR\vunreachable\x12\x17\n" +
 	"\ano_data\x18\x03 \x01(\bR\x06noData\x12\x1c\n" +
 	"\tunchecked\x18\x04 \x01(\bR\tunchecked\x12\x1a\n" +
-	"\boutdated\x18Z \x01(\bR\boutdated\"\x87\x03\n" +
+	"\boutdated\x18Z \x01(\bR\boutdated\"\xfe\x02\n" +
 	"\x06Record\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x12)\n" +
-	"\x10submitted_millis\x18\x03 \x01(\x03R\x0fsubmittedMillis\x120\n" +
-	"\arelease\x18\x04 \x01(\v2\x16.ration.ledger.ReleaseR\arelease\x12'\n" +
+	"\x10submitted_millis\x18\x03 \x01(\x03R\x0fsubmittedMillis\x12'\n" +
+	"\x04draw\x18\x04 \x01(\v2\x13.ration.ledger.DrawR\x04draw\x12'\n" +
 	"\x04head\x18\x05 \x01(\v2\x13.ration.ledger.HeadR\x04head\x123\n" +
 	"\bobstacle\x18\x06 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x12-\n" +
 	"\x06source\x18\a \x01(\v2\x15.ration.ledger.JobKeyR\x06source\x12'\n" +
@@ -4248,10 +4248,10 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04told\x122\n" +
 	"\ashipped\x182 \x01(\v2\x16.ration.ledger.ShippedH\x00R\ashipped\x12\x1a\n" +
 	"\avaulted\x18< \x01(\x04H\x00R\avaultedB\x06\n" +
-	"\x04kind\"\xbc\x03\n" +
+	"\x04kind\"\xb9\x03\n" +
 	"\x06Decide\x12$\n" +
-	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x124\n" +
-	"\tcandidate\x18\x02 \x01(\v2\x16.ration.ledger.ReleaseR\tcandidate\x120\n" +
+	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x121\n" +
+	"\tcandidate\x18\x02 \x01(\v2\x13.ration.ledger.DrawR\tcandidate\x120\n" +
 	"\aattempt\x18\x03 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x123\n" +
 	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12\x14\n" +
@@ -4392,7 +4392,7 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*SharedUse)(nil),       // 7: ration.ledger.SharedUse
 	(*Alike)(nil),           // 8: ration.ledger.Alike
 	(*Pin)(nil),             // 9: ration.ledger.Pin
-	(*Release)(nil),         // 10: ration.ledger.Release
+	(*Draw)(nil),            // 10: ration.ledger.Draw
 	(*Obstacle)(nil),        // 11: ration.ledger.Obstacle
 	(*Record)(nil),          // 12: ration.ledger.Record
 	(*Unfinished)(nil),      // 13: ration.ledger.Unfinished
@@ -4445,7 +4445,7 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	47, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 10: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 11: ration.ledger.Record.state:type_name -> ration.ledger.State
-	10, // 12: ration.ledger.Record.release:type_name -> ration.ledger.Release
+	10, // 12: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
 	14, // 13: ration.ledger.Record.head:type_name -> ration.ledger.Head
 	11, // 14: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
 	4,  // 15: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
@@ -4480,7 +4480,7 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	20, // 44: ration.ledger.Command.told:type_name -> ration.ledger.Told
 	44, // 45: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
 	5,  // 46: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 47: ration.ledger.Decide.candidate:type_name -> ration.ledger.Release
+	10, // 47: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
 	3,  // 48: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
 	11, // 49: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
 	9,  // 50: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin

@@ -666,7 +666,7 @@ func (m *Pin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Release) MarshalVT() (dAtA []byte, err error) {
+func (m *Draw) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -679,12 +679,12 @@ func (m *Release) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Release) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Draw) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Draw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -964,8 +964,8 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.Release != nil {
-		size, err := m.Release.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Draw != nil {
+		size, err := m.Draw.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4022,7 +4022,7 @@ func (m *Pin) SizeVT() (n int) {
 	return n
 }
 
-func (m *Release) SizeVT() (n int) {
+func (m *Draw) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4129,8 +4129,8 @@ func (m *Record) SizeVT() (n int) {
 	if m.SubmittedMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubmittedMillis))
 	}
-	if m.Release != nil {
-		l = m.Release.SizeVT()
+	if m.Draw != nil {
+		l = m.Draw.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Head != nil {
@@ -7033,7 +7033,7 @@ func (m *Pin) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Release) UnmarshalVT(dAtA []byte) error {
+func (m *Draw) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7056,10 +7056,10 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Release: wiretype end group for non-group")
+			return fmt.Errorf("proto: Draw: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Release: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Draw: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7749,7 +7749,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Draw", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7776,10 +7776,10 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Release == nil {
-				m.Release = &Release{}
+			if m.Draw == nil {
+				m.Draw = &Draw{}
 			}
-			if err := m.Release.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Draw.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11480,7 +11480,7 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Candidate == nil {
-				m.Candidate = &Release{}
+				m.Candidate = &Draw{}
 			}
 			if err := m.Candidate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -16381,7 +16381,7 @@ func (m *Pin) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Release) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Draw) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -16404,10 +16404,10 @@ func (m *Release) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Release: wiretype end group for non-group")
+			return fmt.Errorf("proto: Draw: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Release: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Draw: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -17079,7 +17079,7 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Draw", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17106,10 +17106,10 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Release == nil {
-				m.Release = &Release{}
+			if m.Draw == nil {
+				m.Draw = &Draw{}
 			}
-			if err := m.Release.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Draw.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -20810,7 +20810,7 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Candidate == nil {
-				m.Candidate = &Release{}
+				m.Candidate = &Draw{}
 			}
 			if err := m.Candidate.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
