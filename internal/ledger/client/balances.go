@@ -92,7 +92,7 @@ func (c *Client) Check(ctx context.Context, user *catalog.User, dataset *catalog
 		if reply.GetReusable().GetAnswerSha256() != nil {
 			prospect.Stored = storedIn(reply.Reusable)
 		}
-		if reply.GetSource() != nil {
+		if reply.GetOriginal() != nil {
 			prospect.Whole = wholeIn(reply)
 		}
 		for _, scales := range reply.GetCoarser() {

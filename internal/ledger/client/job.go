@@ -205,20 +205,20 @@ func requestOf(job *pb.Job) Request {
 	}
 }
 
-// JobOf returns a record as callers see it. source is the record that a reused one refers to.
-func JobOf(record, source *pb.Record) *Job {
+// JobOf returns a record as callers see it. original is the record that a reused one refers to.
+func JobOf(record, original *pb.Record) *Job {
 	job := &Job{
 		Request: requestOf(record.Job), State: State(record.State), SubmittedMillis: record.SubmittedMillis,
 		CatalogVersion: record.CatalogVersion, Revoked: record.Revoked, Obstacle: obstacleOf(record.Obstacle),
 		Head: Head{record.Head.GetCharges(), record.Head.GetChain()}, Unsent: record.Unsent(),
 		Unlisted: record.Job.Indexing == pb.Indexing_INDEXING_LATER, owner: record.Job.Owner,
 	}
-	if paid := cmp.Or(source, record); paid.State == pb.State_STATE_ABANDONED {
+	if paid := cmp.Or(original, record); paid.State == pb.State_STATE_ABANDONED {
 		job.State = Abandoned
 	} else {
 		job.Draw = drawOf(paid)
 	}
-	if excerpt, draw := record.Job.Derived, job.Draw; excerpt != nil && source != nil && draw != nil {
+	if excerpt, draw := record.Job.Derived, job.Draw; excerpt != nil && original != nil && draw != nil {
 		draw.Whole, draw.Stored, draw.Inline, draw.Compressed = draw.Stored, nil, excerpt.Answer, excerpt.Compressed
 	}
 	return job
@@ -287,7 +287,7 @@ func jobIn(reply *pb.Reply, submitted *pb.Job) *Job {
 	if reply.Obstacle != nil && record.State == pb.State_STATE_WAITING {
 		record.Obstacle = reply.Obstacle
 	}
-	job := JobOf(record, pb.Decode[pb.Record](reply.Source))
+	job := JobOf(record, pb.Decode[pb.Record](reply.Original))
 	job.Created = reply.Created
 	return job
 }

@@ -21,10 +21,10 @@ type HasWhole struct{ *Draw }
 
 func (HasWhole) Error() string { return "the job can be worked out from an earlier answer" }
 
-func wholeIn(reply *pb.Reply) *Draw { return drawOf(pb.Decode[pb.Record](reply.Source)) }
+func wholeIn(reply *pb.Reply) *Draw { return drawOf(pb.Decode[pb.Record](reply.Original)) }
 
-// NameAsSource makes a derived answer an excerpt of the draw.
-func (r *Draw) NameAsSource(excerpt *Derived) { excerpt.Source = r.Request.key() }
+// NameAsOriginal makes a derived answer an excerpt of the draw.
+func (r *Draw) NameAsOriginal(excerpt *Derived) { excerpt.Original = r.Request.key() }
 
 func sharedRequest(read *pb.ReadShared) *pb.Request {
 	return &pb.Request{Kind: &pb.Request_Shared{Shared: read}}

@@ -56,7 +56,7 @@ type attempt struct {
 	obstacle *pb.Obstacle
 	rival    *pb.Listing // another request that its ID names
 	// The draw that it could reuse, when the dataset had so many charges here, and what became of that.
-	source     pb.Key
+	original   pb.Key
 	charges    uint64
 	readable   *pb.JobKey
 	unreadable bool
@@ -113,19 +113,19 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 		l.heard(a)
 		return
 	}
-	l.proceed(a, l.SourceFor(job))
+	l.proceed(a, l.OriginalFor(job))
 }
 
 // proceed takes an attempt on from the search for a draw that it could reuse, which may have found none.
-func (l *leader) proceed(a *attempt, source *pb.Source) {
+func (l *leader) proceed(a *attempt, original *pb.Original) {
 	a.obstacle, a.asked, a.unasked, a.readable = nil, nil, nil, nil
 	if a.given != nil {
 		a.obstacle = proto.CloneOf(a.given)
 	}
 	a.charges = l.Dataset(a.claim.Dataset).Charges()
-	if source != nil {
-		a.source = source.Key()
-		l.checkSource(a, a.source)
+	if original != nil {
+		a.original = original.Key()
+		l.checkOriginal(a, a.original)
 		return
 	}
 	l.takeHolds(a)
@@ -197,10 +197,10 @@ func (l *leader) conclude(a *attempt) {
 		l.yield(a)
 		return
 	}
-	if source := l.newerSource(a); source != nil {
+	if original := l.newerOriginal(a); original != nil {
 		l.resolveAttempt(a, false)
 		a.awaited = 1
-		l.proceed(a, source)
+		l.proceed(a, original)
 		return
 	}
 	if a.given.GetVerdict().Final() && a.obstacle.Unchecked {

@@ -283,7 +283,7 @@ func (c *cluster) wantBalance(first, last day.Day, held, spent privacy.Rho) {
 func (c *cluster) wantState(record *pb.Record, state pb.State) {
 	c.t.Helper()
 	paid, reused := state == pb.State_STATE_ANSWERED, state == pb.State_STATE_REUSED
-	if record == nil || record.State != state || (record.Draw != nil) != paid || (record.Source != nil) != reused {
+	if record == nil || record.State != state || (record.Draw != nil) != paid || (record.Original != nil) != reused {
 		c.t.Fatalf("the record is %v, want %v", record, state)
 	}
 }

@@ -23,8 +23,8 @@ func TestReuseNeedsTheSameQuestionAtLeastAsAccurately(t *testing.T) {
 		}
 		ask("first", 1, 10, false, answered)
 		ask("fresh", 1, 5, false, answered)
-		if got := ask("again", 1, 7, true, reused); got.Source.Id != "first" {
-			t.Fatalf("reused %v", got.Source)
+		if got := ask("again", 1, 7, true, reused); got.Original.Id != "first" {
+			t.Fatalf("reused %v", got.Original)
 		}
 		ask("finer", 1, 11, true, answered)
 		c.run(time.Second)
@@ -141,8 +141,8 @@ func TestAnAnswerThatCannotBeReadIsPaidForAgainAndReplaced(t *testing.T) {
 	c.unreadable = true
 	ask("cut off", 10, pb.State_STATE_ANSWERED)
 	c.unreadable = false
-	if source := ask("later", 10, pb.State_STATE_REUSED).Source; source.Id != "cut off" {
-		t.Fatalf("reused %v", source)
+	if original := ask("later", 10, pb.State_STATE_REUSED).Original; original.Id != "cut off" {
+		t.Fatalf("reused %v", original)
 	}
 }
 
@@ -234,7 +234,7 @@ func TestASilentNodeMakesNobodyPayForAnAnswerAgain(t *testing.T) {
 	}
 }
 
-func TestAJobPaysInTheEndIfNoNodeSaysWhetherItsSourceCanBeRead(t *testing.T) {
+func TestAJobPaysInTheEndIfNoNodeSaysWhetherItsOriginalCanBeRead(t *testing.T) {
 	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
 	c.notifyStored(first, c.submit(first).Draw.Nonce)
 	again.Fingerprint, again.Reuse, c.unchecking = first.Fingerprint, true, true
@@ -264,17 +264,17 @@ func TestEverBetterAnswersDoNotSlowTheSearchForOne(t *testing.T) {
 			c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
 		}
 		shard := c.members[0].machine.shard
-		if source := shard.SourceFor(job); source.GetId() != job.Id {
-			t.Errorf("the source is %v", source)
+		if original := shard.OriginalFor(job); original.GetId() != job.Id {
+			t.Errorf("the source is %v", original)
 		}
-		return int(testing.AllocsPerRun(20, func() { shard.SourceFor(job) }))
+		return int(testing.AllocsPerRun(20, func() { shard.OriginalFor(job) }))
 	}
 	if few, many := allocationsAfter(2), allocationsAfter(300); many > few+100 {
 		t.Errorf("a search makes %d allocations after 2 answers, and %d after 300", few, many)
 	}
 }
 
-func TestAJobWhoseSourceALoadHasJustOutdatedIsSentAgainAndNotQueued(t *testing.T) {
+func TestAJobWhoseOriginalALoadHasJustOutdatedIsSentAgainAndNotQueued(t *testing.T) {
 	c := newCluster(t, 1, immediate())
 	paid, job := newJob("paid", 0, 6, 10), newJob("impatient", 0, 6, 10)
 	job.Fingerprint, job.Reuse, job.PatienceMillis = paid.Fingerprint, true, 0

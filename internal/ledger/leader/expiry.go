@@ -98,7 +98,7 @@ func (l *leader) sweepRevoked() {
 // expire ends a waiting job, after a last look for an answer that it can reuse.
 func (l *leader) expire(key pb.Key) {
 	end := func() { l.proposeEnd(key, pb.State_STATE_EXPIRED, func() {}) }
-	if l.attempts[key] == nil && l.SourceFor(l.Record(key).Job) != nil {
+	if l.attempts[key] == nil && l.OriginalFor(l.Record(key).Job) != nil {
 		if running := l.retry(key, true); running != nil {
 			running.then(end)
 			return

@@ -92,7 +92,7 @@ func (l *leader) replyWithSeed(to caller, reply *pb.Reply, e *lease) {
 			if to.watching {
 				return // it asks again
 			}
-			reply.Record, reply.Source = withoutSeed(reply.Record), withoutSeed(reply.Source)
+			reply.Record, reply.Original = withoutSeed(reply.Record), withoutSeed(reply.Original)
 		}
 		l.post(to, reply)
 	})

@@ -127,7 +127,7 @@ func TestAChargeBeyondTheCeilingKeepsItsSeedThroughAnOutage(t *testing.T) {
 	vault.slow, vault.down = false, true
 	c.wantSeed(pb.Decode[pb.Record](c.await(small).Record), true)
 	c.wantSeed(pb.Decode[pb.Record](c.await(beyond).Record), false)
-	c.wantSeed(pb.Decode[pb.Record](c.await(c.begin(again)).Source), false)
+	c.wantSeed(pb.Decode[pb.Record](c.await(c.begin(again)).Original), false)
 	for range 2 {
 		c.run(20 * time.Second)
 		c.wantSeed(c.lookup(large), false)

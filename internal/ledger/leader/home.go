@@ -36,14 +36,14 @@ type home struct {
 	// spareTakers has, by analyst, the ID of the last job that was queued although their queue was full.
 	spareTakers map[uint32]string
 	// checking has who waits for each read of a stored answer.
-	checking map[sourceCheck][]func(readable, heard bool)
+	checking map[originalCheck][]func(readable, heard bool)
 }
 
 // note is what this leader has learned about a waiting job.
 type note struct {
 	obstacle       *pb.Obstacle
 	checkedAt      time.Time
-	uncheckedSince time.Time // when a check of its source first met silence
+	uncheckedSince time.Time // when a check of its original first met silence
 	clashed        bool      // a granted attempt lost to another job
 	lacking        *day.Day  // one of its days that had no copy within reach
 	granted        bool      // it is in planner.granted
@@ -53,7 +53,7 @@ type note struct {
 func newHome(s *state.Shard) home {
 	return home{
 		attempts: map[pb.Key]*attempt{}, undecided: map[uint64]*attempt{}, notes: map[pb.Key]*note{}, expiries: allExpiries(s), spareTakers: map[uint32]string{},
-		refusedAt: map[uint32]time.Time{}, checking: map[sourceCheck][]func(bool, bool){}, sequence: ledger.NumbersAfter(s.Restores()),
+		refusedAt: map[uint32]time.Time{}, checking: map[originalCheck][]func(bool, bool){}, sequence: ledger.NumbersAfter(s.Restores()),
 	}
 }
 
@@ -89,7 +89,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
 		if whole := l.wholeRecord(&job); whole != nil {
-			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Source: whole})
+			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Original: whole})
 			return
 		}
 		full := job.Derived == nil && l.mayQueueNoMore(key.Analyst) && !l.takeSparePlace(&job)
@@ -151,11 +151,11 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	reply, paid := &pb.Reply{Created: to.creating, CatalogVersion: l.CatalogVersion()}, record
 	if brief {
 		record.Draw, record.Job.Noise, record.Job.Derived = nil, nil, nil
-		if record.Source != nil && l.Record(record.Source.Key()).State == pb.State_STATE_ABANDONED {
+		if record.Original != nil && l.Record(record.Original.Key()).State == pb.State_STATE_ABANDONED {
 			record.State = pb.State_STATE_ABANDONED
 		}
-	} else if record.Source != nil {
-		paid = l.Record(record.Source.Key())
+	} else if record.Original != nil {
+		paid = l.Record(record.Original.Key())
 	}
 	if paid.Draw.GetSeed() != nil && !l.lend(paid.Job.Key(), to, key) {
 		if to.watching {
@@ -165,7 +165,7 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	}
 	reply.Record = pb.Encode(record)
 	if paid != record {
-		reply.Source = pb.Encode(paid)
+		reply.Original = pb.Encode(paid)
 	}
 	if note := l.notes[key]; note != nil {
 		reply.Obstacle = note.obstacle

@@ -55,5 +55,5 @@ func (l *leader) needsReview(waiter *pb.Waiter) bool {
 	if obstacle.GetNoData() && !l.stillLacksData(waiter) {
 		return true
 	}
-	return l.isPast(l.tokenEnd(record.Job)) || l.SourceFor(record.Job) != nil
+	return l.isPast(l.tokenEnd(record.Job)) || l.OriginalFor(record.Job) != nil
 }

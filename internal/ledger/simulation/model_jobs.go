@@ -136,11 +136,11 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 			m.checkDerived(j, record)
 			break
 		}
-		source := m.sourceOf(j, record)
-		justified = justified && j.reuse && source != nil
+		original := m.originalOf(j, record)
+		justified = justified && j.reuse && original != nil
 		if justified {
-			m.checkBinding(j, record, source.final.Draw)
-			justified = !source.stored || source.storedIn > sent.ledIndex || !isUnreadable(source.answer)
+			m.checkBinding(j, record, original.final.Draw)
+			justified = !original.stored || original.storedIn > sent.ledIndex || !isUnreadable(original.answer)
 		}
 	case pb.State_STATE_REFUSED:
 		limit, _ := m.limitsSince(sent.boundSettings, j.claim.Analyst)
@@ -210,9 +210,9 @@ func (m *model) checkBinding(j *job, record *pb.Record, draw *pb.Draw) {
 	}
 }
 
-// sourceOf returns the charged job that a reused one refers to, if that can answer it.
-func (m *model) sourceOf(j *job, record *pb.Record) *job {
-	paid := m.ids[numberIn([]byte(record.Source.GetId()))].loggedAt(j.home)
+// originalOf returns the charged job that a reused one refers to, if that can answer it.
+func (m *model) originalOf(j *job, record *pb.Record) *job {
+	paid := m.ids[numberIn([]byte(record.Original.GetId()))].loggedAt(j.home)
 	if paid == nil || paid.final.GetState() != pb.State_STATE_ANSWERED || paid.claim.Cost < j.claim.Cost ||
 		paid.claim.First != j.claim.First || paid.claim.Last != j.claim.Last {
 		return nil
@@ -252,10 +252,10 @@ func (m *model) replied(q question, stored *client.Job, err error) {
 
 // paidFor returns the first record of the job that a reused one refers to, or nil.
 func (m *model) paidFor(j *job) *pb.Record {
-	if j.final.Source == nil {
+	if j.final.Original == nil {
 		return nil
 	}
-	return m.sourceOf(j, j.final).final
+	return m.originalOf(j, j.final).final
 }
 
 // shown requires a job to show the end that was first committed.

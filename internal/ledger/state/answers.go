@@ -15,7 +15,7 @@ import (
 // are not replicated either, and it needs no entry of the log. Records that an earlier release wrote are read
 // a little at a time. After that the list is complete, and notes each new record as it is added.
 //
-// It does not copy the answers' keys. It names their sources: a source is a page of the archive,
+// It does not copy the answers' keys. It names their locations: a location is a page of the archive,
 // or the storage key of a record from before format 3.
 type answerList struct {
 	records  *records
@@ -24,12 +24,12 @@ type answerList struct {
 	nextOldKey []byte
 	nextPage   uint64
 
-	unsavedSources map[answerSource]bool
-	unsavedSums    map[tally.Period][]uint64 // of single keys, by the shortest periods
+	unsavedLocations map[answerLocation]bool
+	unsavedSums      map[tally.Period][]uint64 // of single keys, by the shortest periods
 }
 
-// An answerSource has some of the answers of one of the shortest periods.
-type answerSource struct {
+// An answerLocation has some of the answers of one of the shortest periods.
+type answerLocation struct {
 	period tally.Period
 	page   uint64
 	oldKey string // in place of the page
@@ -38,7 +38,7 @@ type answerSource struct {
 // After prefixArchive, the list's keys have one of these. The archive's own tags are in lower case.
 const (
 	tagProgress = 'N' // → nextPage and nextOldKey
-	tagSource   = 'S' // one of the shortest periods, page, old key → a byte that means nothing
+	tagLocation = 'S' // one of the shortest periods, page, old key → a byte that means nothing
 	tagSums     = 'H' // one of the shortest periods → the sum of each of its keys, in order
 	tagTally    = 'T' // level, period → count and sum
 )
@@ -47,7 +47,7 @@ const (
 const recordsPerStep = 2048
 
 func openAnswerList(records *records) *answerList {
-	l := &answerList{records: records, nextOldKey: firstRecordKey, unsavedSources: map[answerSource]bool{}, unsavedSums: map[tally.Period][]uint64{}}
+	l := &answerList{records: records, nextOldKey: firstRecordKey, unsavedLocations: map[answerLocation]bool{}, unsavedSums: map[tally.Period][]uint64{}}
 	if progress := records.store.Get([]byte{prefixArchive, tagProgress}); progress != nil {
 		l.nextPage, l.nextOldKey = binary.BigEndian.Uint64(progress), progress[8:]
 	}
@@ -64,29 +64,29 @@ func answerOf(record *pb.Record) (tally.Key, bool) {
 // noteArchived is told of each record that has just been added to the archive.
 func (l *answerList) noteArchived(record *pb.Record) {
 	if key, isStored := answerOf(record); isStored && l.complete {
-		l.note(key, answerSource{page: l.records.archive.OpenPage()})
+		l.note(key, answerLocation{page: l.records.archive.OpenPage()})
 	}
 }
 
-func (l *answerList) note(key tally.Key, source answerSource) {
-	source.period = tally.PeriodOf(0, key.Millis())
-	l.unsavedSources[source] = true
-	l.unsavedSums[source.period] = append(l.unsavedSums[source.period], key.Tally().Sum)
+func (l *answerList) note(key tally.Key, location answerLocation) {
+	location.period = tally.PeriodOf(0, key.Millis())
+	l.unsavedLocations[location] = true
+	l.unsavedSums[location.period] = append(l.unsavedSums[location.period], key.Tally().Sum)
 }
 
-// read passes on the answers of a source, of any period, and returns how many items it has read for that.
-func (l *answerList) read(source answerSource, use func(tally.Key, answerSource)) (items int) {
+// read passes on the answers of a location, of any period, and returns how many items it has read for that.
+func (l *answerList) read(location answerLocation, use func(tally.Key, answerLocation)) (items int) {
 	decode := func(encoded []byte) {
 		if key, isStored := answerOf(pb.Decode[pb.Record](encoded)); isStored {
-			use(key, source)
+			use(key, location)
 		}
 	}
-	if source.oldKey != "" {
+	if location.oldKey != "" {
 		const itemsPerLookUp = 8
-		decode(l.records.store.Get([]byte(source.oldKey)))
+		decode(l.records.store.Get([]byte(location.oldKey)))
 		return itemsPerLookUp
 	}
-	for key, value := range l.records.archive.Items(source.page) {
+	for key, value := range l.records.archive.Items(location.page) {
 		if items++; key[0] == prefixRecord {
 			decode(value)
 		}
@@ -99,11 +99,11 @@ func (l *answerList) catchUp() {
 	for work := 0; !l.complete && work < recordsPerStep; {
 		if !bytes.Equal(l.nextOldKey, pastRecordKeys) {
 			for _, key := range l.takeOldKeys() {
-				work += l.read(answerSource{oldKey: key}, l.note)
+				work += l.read(answerLocation{oldKey: key}, l.note)
 			}
 			continue
 		}
-		work += l.read(answerSource{page: l.nextPage}, l.note)
+		work += l.read(answerLocation{page: l.nextPage}, l.note)
 		l.complete = l.nextPage == l.records.archive.OpenPage()
 		l.nextPage++
 	}
@@ -142,11 +142,11 @@ func decodeTally(value []byte) tally.Tally {
 	return tally.Tally{Count: binary.BigEndian.Uint64(value), Sum: binary.BigEndian.Uint64(value[8:])}
 }
 
-// save writes the new sources and tallies. They become durable with the next checkpoint, which says how far they go.
+// save writes the new locations and tallies. They become durable with the next checkpoint, which says how far they go.
 func (l *answerList) save() {
 	store, added := l.records.store, map[tally.Period]tally.Tally{}
-	for source := range l.unsavedSources {
-		store.Set(append(binary.BigEndian.AppendUint64(periodKey(tagSource, source.period), source.page), source.oldKey...), []byte{1})
+	for location := range l.unsavedLocations {
+		store.Set(append(binary.BigEndian.AppendUint64(periodKey(tagLocation, location.period), location.page), location.oldKey...), []byte{1})
 	}
 	for period, sums := range l.unsavedSums {
 		sum := l.addSums(period, sums)
@@ -156,7 +156,7 @@ func (l *answerList) save() {
 			added[p] = added[p].Plus(sum)
 		}
 	}
-	clear(l.unsavedSources)
+	clear(l.unsavedLocations)
 	clear(l.unsavedSums)
 	for p, sum := range added {
 		sum = sum.Plus(decodeTally(store.Get(periodKey(tagTally, p))))
@@ -214,24 +214,24 @@ func (s *Shard) ListAnswers(read *pb.ReadAnswers) *pb.ListedAnswers {
 	return listed
 }
 
-// keys returns the answers of a period, from the source under a storage key on. Two replies may share some.
+// keys returns the answers of a period, from the location under a storage key on. Two replies may share some.
 func (l *answerList) keys(within tally.Period, from []byte) *pb.ListedAnswers {
-	start, end := keysWithin(tagSource, 0, within)
+	start, end := keysWithin(tagLocation, 0, within)
 	if len(from) > 0 {
 		start = from
 	}
-	listed, seen, work := new(pb.ListedAnswers), map[answerSource]bool{}, 0
+	listed, seen, work := new(pb.ListedAnswers), map[answerLocation]bool{}, 0
 	for key := range l.records.store.Range(start, end) {
 		if work >= recordsPerStep {
 			listed.Next = slices.Clone(key)
 			break
 		}
-		source := answerSource{page: binary.BigEndian.Uint64(key[periodKeyBytes:]), oldKey: string(key[periodKeyBytes+8:])}
-		if seen[source] {
+		location := answerLocation{page: binary.BigEndian.Uint64(key[periodKeyBytes:]), oldKey: string(key[periodKeyBytes+8:])}
+		if seen[location] {
 			continue
 		}
-		seen[source] = true
-		work += l.read(source, func(key tally.Key, _ answerSource) {
+		seen[location] = true
+		work += l.read(location, func(key tally.Key, _ answerLocation) {
 			if tally.PeriodOf(within.Level, key.Millis()) == within {
 				listed.Keys = append(listed.Keys, key[:]...)
 			}

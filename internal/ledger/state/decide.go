@@ -44,7 +44,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	case decide.Attempt != nil && s.isOutdated(job.Claim.At(decide.HeldVersion)):
 		// The other shards held it for rows that a load has since replaced.
 		return Result{Status: pb.Status_STATUS_BEHIND}
-	case s.format >= FormatV3 && arrives && decide.Readable != nil && s.SourceFor(job) == nil:
+	case s.format >= FormatV3 && arrives && decide.Readable != nil && s.OriginalFor(job) == nil:
 		// A load or a policy has come between, and nobody has asked whether it can pay.
 		return Result{Status: pb.Status_STATUS_BEHIND}
 	case arrives && !s.listNewJob(job):

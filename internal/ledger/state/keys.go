@@ -31,7 +31,7 @@ const (
 	prefixYoung      = 'y' // → YoungJobs
 	prefixCandidate  = 'p' // analyst, ID → Draw, while the job waits; format 1 only
 	prefixWaiter     = 'w' // ticket → Waiter
-	prefixSource     = 'r' // question, and the analyst if reuse is theirs only → Source; archived
+	prefixOriginal   = 'r' // question, and the analyst if reuse is theirs only → Original; archived
 	prefixCharges    = 'c' // dataset, page → encoded charges
 	prefixOutcomes   = 'o' // home, term, page → two bits an attempt
 	prefixIndex      = 'i' // analyst, ID → a Listing for each claim, unless the job's home is here too; archived

@@ -38,17 +38,17 @@ func (s *Shard) satisfies(a, wanted accuracy) bool {
 	return a.cost >= wanted.cost && (wanted.noiseSize == 0 || a.noiseSize <= wanted.noiseSize)
 }
 
-// accuracyOfSource returns enough of a draw's accuracy to compare it with another. What an earlier
-// format did not note in the source is read from the record of the job that paid.
-func (s *Shard) accuracyOfSource(source *pb.Source, other accuracy) accuracy {
-	if source.Scales != nil || source.NoiseSize > 0 && other.scales == nil {
-		return accuracy{source.Cost, source.NoiseSize, source.Scales}
+// accuracyOfOriginal returns enough of a draw's accuracy to compare it with another. What an earlier
+// format did not note in the original is read from the record of the job that paid.
+func (s *Shard) accuracyOfOriginal(original *pb.Original, other accuracy) accuracy {
+	if original.Scales != nil || original.NoiseSize > 0 && other.scales == nil {
+		return accuracy{original.Cost, original.NoiseSize, original.Scales}
 	}
-	record := pb.Decode[pb.Record](s.Stored(pb.Key{Analyst: source.Analyst, ID: source.Id}))
+	record := pb.Decode[pb.Record](s.Stored(pb.Key{Analyst: original.Analyst, ID: original.Id}))
 	var noises []privacy.Noise
 	// Only one of the two is present, and a node wrote it from these same types.
 	_ = json.Unmarshal(slices.Concat(record.Job.Noise, record.Draw.GetNoise()), &noises)
-	return accuracy{source.Cost, ledger.NoiseSize(noises), pb.NewScales(privacy.ScalesOf(noises))}
+	return accuracy{original.Cost, ledger.NoiseSize(noises), pb.NewScales(privacy.ScalesOf(noises))}
 }
 
 // questionOf names what a job asks, under one of its fingerprints, of the data as it is now. It may return nil.
@@ -70,14 +70,14 @@ func (s *Shard) questionOf(job *pb.Job, fingerprint []byte) []byte {
 	return question[:questionBytes]
 }
 
-// sourceKeys returns where the draws for a job's question are noted: those that anyone may be
+// originalKeys returns where the draws for a job's question are noted: those that anyone may be
 // given, and its own analyst's. Both are nil if it has no question.
-func (s *Shard) sourceKeys(job *pb.Job, fingerprint []byte) (shared, own []byte) {
+func (s *Shard) originalKeys(job *pb.Job, fingerprint []byte) (shared, own []byte) {
 	question := s.questionOf(job, fingerprint)
 	if question == nil {
 		return nil, nil
 	}
-	own = binary.BigEndian.AppendUint32(append([]byte{prefixSource}, question...), job.Claim.Analyst)
+	own = binary.BigEndian.AppendUint32(append([]byte{prefixOriginal}, question...), job.Claim.Analyst)
 	return own[:1+len(question)], own
 }
 
@@ -94,15 +94,15 @@ func (s *Shard) mayReuse(job *pb.Job) bool {
 	return !limited || limit != 0 || s.WriteFormat() < FormatV4
 }
 
-// SourceFor returns an earlier draw that can answer the job, or nil.
-func (s *Shard) SourceFor(job *pb.Job) *pb.Source { return s.sourceBy(job, job.Searches...) }
+// OriginalFor returns an earlier draw that can answer the job, or nil.
+func (s *Shard) OriginalFor(job *pb.Job) *pb.Original { return s.originalBy(job, job.Searches...) }
 
 // WholeFor returns an earlier draw that the job's answer can be worked out from, or nil.
-func (s *Shard) WholeFor(job *pb.Job) *pb.Source {
+func (s *Shard) WholeFor(job *pb.Job) *pb.Original {
 	if job.Wholes == nil {
 		return nil
 	}
-	return s.sourceBy(job, job.Wholes)
+	return s.originalBy(job, job.Wholes)
 }
 
 // ScalesUnder returns those of all the draws that a job's search, which may be nil, would find if it had no limits.
@@ -111,39 +111,39 @@ func (s *Shard) ScalesUnder(job *pb.Job, search *pb.Search) (scales []*pb.Scales
 		return nil
 	}
 	for _, fingerprint := range search.GetFingerprints() {
-		shared, own := s.sourceKeys(job, fingerprint)
-		sources := s.sourcesUnder(own)
+		shared, own := s.originalKeys(job, fingerprint)
+		originals := s.originalsUnder(own)
 		if s.scopeOf(job) == budget.Reuse_REUSE_ANYONE {
-			sources = append(sources, s.sourcesUnder(shared)...)
+			originals = append(originals, s.originalsUnder(shared)...)
 		}
-		for _, source := range sources {
-			scales = append(scales, source.Scales)
+		for _, original := range originals {
+			scales = append(scales, original.Scales)
 		}
 	}
 	return scales
 }
 
-func (s *Shard) sourceBy(job *pb.Job, searches ...*pb.Search) *pb.Source {
+func (s *Shard) originalBy(job *pb.Job, searches ...*pb.Search) *pb.Original {
 	if !s.mayReuse(job) {
 		return nil
 	}
-	source := s.search(job, searches)
+	original := s.search(job, searches)
 	// Until the shard has heard of a fork, one version may name two loads.
-	if history := source.GetDataHistory(); history != 0 && job.DataHistory != 0 && history != job.DataHistory && job.DataVersion == s.DataVersion(job.Claim) {
+	if history := original.GetDataHistory(); history != 0 && job.DataHistory != 0 && history != job.DataHistory && job.DataVersion == s.DataVersion(job.Claim) {
 		return nil
 	}
-	return source
+	return original
 }
 
 // search returns a draw that is at least as accurate as a job asks, in every statistic.
-func (s *Shard) search(job *pb.Job, searches []*pb.Search) *pb.Source {
+func (s *Shard) search(job *pb.Job, searches []*pb.Search) *pb.Original {
 	if len(searches) == 0 {
 		return s.searchAs030(job)
 	}
 	for _, search := range searches {
 		for _, fingerprint := range search.Fingerprints {
-			if source := s.sourceWith(job, fingerprint, accuracy{scales: search.Limits}); source != nil {
-				return source
+			if original := s.originalWith(job, fingerprint, accuracy{scales: search.Limits}); original != nil {
+				return original
 			}
 		}
 	}
@@ -151,56 +151,56 @@ func (s *Shard) search(job *pb.Job, searches []*pb.Search) *pb.Source {
 }
 
 // searchAs030 compares the sums of scales, as a replica of release 0.3.0 or earlier does with the same entry of the log.
-func (s *Shard) searchAs030(job *pb.Job) *pb.Source {
-	source := s.sourceWith(job, job.Fingerprint, accuracyOf(job))
+func (s *Shard) searchAs030(job *pb.Job) *pb.Original {
+	original := s.originalWith(job, job.Fingerprint, accuracyOf(job))
 	for _, alike := range job.Alikes {
-		if source == nil && alike.Wants > 0 {
-			source = s.sourceWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Wants})
+		if original == nil && alike.Wants > 0 {
+			original = s.originalWith(job, alike.Fingerprint, accuracy{cost: job.Claim.Cost, noiseSize: alike.Wants})
 		}
 	}
-	return source
+	return original
 }
 
-// sourceWith looks under one fingerprint. From format 3 on, an analyst's own draw
+// originalWith looks under one fingerprint. From format 3 on, an analyst's own draw
 // will do under whichever scope it was paid for.
-func (s *Shard) sourceWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb.Source {
-	first, second := s.sourceKeys(job, fingerprint)
+func (s *Shard) originalWith(job *pb.Job, fingerprint []byte, wanted accuracy) *pb.Original {
+	first, second := s.originalKeys(job, fingerprint)
 	if first == nil {
 		return nil
 	}
 	if s.scopeOf(job) == budget.Reuse_REUSE_OWN {
 		first, second = second, first
 	}
-	if source := s.sourceUnder(first, wanted); source != nil || s.format < FormatV3 {
-		return source
+	if original := s.originalUnder(first, wanted); original != nil || s.format < FormatV3 {
+		return original
 	}
-	if source := s.sourceUnder(second, wanted); source.GetAnalyst() == job.Claim.Analyst {
-		return source
+	if original := s.originalUnder(second, wanted); original.GetAnalyst() == job.Claim.Analyst {
+		return original
 	}
 	return nil
 }
 
-// sourcesUnder returns a key's draws, oldest first. None is as good as an older one in every way. Most questions
+// originalsUnder returns a key's draws, oldest first. None is as good as an older one in every way. Most questions
 // have only ever had one, which is in the archive. The store has the list once that has changed.
-func (s *Shard) sourcesUnder(key []byte) []*pb.Source {
+func (s *Shard) originalsUnder(key []byte) []*pb.Original {
 	encoded := s.store.Get(key)
 	if encoded == nil {
 		encoded = s.records.archive.Get(key)
 	}
-	newest := pb.Decode[pb.Source](encoded)
+	newest := pb.Decode[pb.Original](encoded)
 	if newest == nil {
 		return nil
 	}
-	sources := append(newest.PassedOver, newest)
+	originals := append(newest.PassedOver, newest)
 	newest.PassedOver = nil
-	return sources
+	return originals
 }
 
-// sourceUnder returns the newest draw that will do.
-func (s *Shard) sourceUnder(key []byte, wanted accuracy) *pb.Source {
-	for _, source := range slices.Backward(s.sourcesUnder(key)) {
-		if s.satisfies(s.accuracyOfSource(source, wanted), wanted) {
-			return source
+// originalUnder returns the newest draw that will do.
+func (s *Shard) originalUnder(key []byte, wanted accuracy) *pb.Original {
+	for _, original := range slices.Backward(s.originalsUnder(key)) {
+		if s.satisfies(s.accuracyOfOriginal(original, wanted), wanted) {
+			return original
 		}
 	}
 	return nil
@@ -209,19 +209,19 @@ func (s *Shard) sourceUnder(key []byte, wanted accuracy) *pb.Source {
 // reuse points the record at an earlier draw, if there is one that will do. A logged reuse
 // never falls back, so the draw must be one that a node can compute, or has just read.
 func (s *Shard) reuse(record *pb.Record, readable *pb.JobKey) bool {
-	source := s.SourceFor(record.Job)
-	if source == nil {
+	original := s.OriginalFor(record.Job)
+	if original == nil {
 		return false
 	}
-	key := source.Key()
+	key := original.Key()
 	if s.format >= FormatV3 && key != readable.Key() && s.unfinished.byKey[key] == nil {
 		return false
 	}
-	record.Source, record.Obstacle = key.Message(), nil
+	record.Original, record.Obstacle = key.Message(), nil
 	return true
 }
 
-// offerForReuse notes a draw as a source for its question.
+// offerForReuse notes a draw as an original for its question.
 func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
 	s.offerWith(job, job.Fingerprint, accuracyOf(job), history, unreadable)
 	for _, fingerprint := range job.Whole.GetFingerprints() {
@@ -237,7 +237,7 @@ func (s *Shard) offerForReuse(job *pb.Job, history uint64, unreadable bool) {
 // offerWith notes a draw under one fingerprint. One that is paid for while the scope
 // is narrower than anyone stays its analyst's own for good.
 func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, history uint64, unreadable bool) {
-	shared, own := s.sourceKeys(job, fingerprint)
+	shared, own := s.originalKeys(job, fingerprint)
 	if shared == nil {
 		return
 	}
@@ -249,26 +249,26 @@ func (s *Shard) offerWith(job *pb.Job, fingerprint []byte, offered accuracy, his
 	}
 }
 
-// offerUnder makes a draw the newest source of a key, in place of all that are no better. It leaves
-// out one that is no better than the newest, unless the job paid because it could not read its source.
+// offerUnder makes a draw the newest original of a key, in place of all that are no better. It leaves
+// out one that is no better than the newest, unless the job paid because it could not read its original.
 func (s *Shard) offerUnder(key []byte, job *pb.Job, offered accuracy, history uint64, unreadable bool) {
 	if s.offers.repeats(key, offered) && !unreadable && s.satisfies(offered, offered) {
 		return
 	}
-	source := &pb.Source{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Scales: offered.scales, DataHistory: history}
-	earlier := s.sourcesUnder(key)
+	original := &pb.Original{Analyst: job.Claim.Analyst, Id: job.Id, Cost: offered.cost, NoiseSize: offered.noiseSize, Scales: offered.scales, DataHistory: history}
+	earlier := s.originalsUnder(key)
 	if earlier == nil {
-		s.records.archive.Add(key, pb.Encode(source))
+		s.records.archive.Add(key, pb.Encode(original))
 		return
 	}
-	if newest := s.accuracyOfSource(earlier[len(earlier)-1], offered); !unreadable && s.satisfies(newest, offered) {
+	if newest := s.accuracyOfOriginal(earlier[len(earlier)-1], offered); !unreadable && s.satisfies(newest, offered) {
 		return
 	}
 	if s.format >= FormatV3 {
-		source.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Source) bool { return s.satisfies(offered, s.accuracyOfSource(other, offered)) })
+		original.PassedOver = slices.DeleteFunc(earlier, func(other *pb.Original) bool { return s.satisfies(offered, s.accuracyOfOriginal(other, offered)) })
 	}
-	if offered.scales != nil && len(source.PassedOver) > maxPassedOver {
-		source.PassedOver = source.PassedOver[1:]
+	if offered.scales != nil && len(original.PassedOver) > maxPassedOver {
+		original.PassedOver = original.PassedOver[1:]
 	}
-	s.store.Set(key, pb.Encode(source))
+	s.store.Set(key, pb.Encode(original))
 }

@@ -107,7 +107,7 @@ func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 	switch {
 	case job.DataVersion != s.DataVersion(job.Claim) || job.Derived.SettingsVersion < d.settingsVersion:
 		return Result{Status: pb.Status_STATUS_STALE}
-	case job.Derived.Source != nil && !s.isWholeFor(job, job.Derived.Source.Key()):
+	case job.Derived.Original != nil && !s.isWholeFor(job, job.Derived.Original.Key()):
 		return Result{Status: pb.Status_STATUS_STALE}
 	case record != nil:
 		record.Job.Derived, record.Job.DataVersion, record.Obstacle = job.Derived, job.DataVersion, nil
@@ -122,12 +122,12 @@ func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 	for _, key := range job.Derived.Keys {
 		d.sharedUses[key]++
 	}
-	record.Source, job.Derived.Source, job.Derived.Keys = job.Derived.Source, nil, nil
+	record.Original, job.Derived.Original, job.Derived.Keys = job.Derived.Original, nil, nil
 	return Result{Record: s.finish(record, pb.State_STATE_REUSED)}
 }
 
 // isWholeFor reports whether a job may have an excerpt of another's answer, which must have been stored.
 func (s *Shard) isWholeFor(job *pb.Job, paid pb.Key) bool {
-	source := s.WholeFor(job)
-	return source != nil && source.Key() == paid && s.Record(paid).Draw.GetAnswerSha256() != nil
+	original := s.WholeFor(job)
+	return original != nil && original.Key() == paid && s.Record(paid).Draw.GetAnswerSha256() != nil
 }

@@ -62,7 +62,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 		return nil, err
 	}
 	derived = &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
-	whole.NameAsSource(derived)
+	whole.NameAsOriginal(derived)
 	return holding(derived, paid.JSON), nil
 }
 

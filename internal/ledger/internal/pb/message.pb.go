@@ -98,7 +98,7 @@ const (
 	Status_STATUS_NO_ROOM Status = 45
 	// The node that answered from shared tables has missed a load or a change of settings, or knows purchases that were forgotten.
 	Status_STATUS_STALE Status = 46
-	// Nothing was logged, since the job can be an excerpt of Reply.source.
+	// Nothing was logged, since the job can be an excerpt of Reply.original.
 	Status_STATUS_HAS_WHOLE Status = 47
 )
 
@@ -2166,7 +2166,7 @@ type Reply struct {
 	// was charged at once leaves out the job, which the sender has.
 	Record []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// The encoded Record that a reused one refers to, or that of a whole answer which holds the job.
-	Source []byte `protobuf:"bytes,17,opt,name=source,proto3" json:"source,omitempty"`
+	Original []byte `protobuf:"bytes,17,opt,name=original,proto3" json:"original,omitempty"`
 	// Encoded Records, each with both its seed and its answer's key. They end before next.
 	Unvaulted [][]byte `protobuf:"bytes,60,rep,name=unvaulted,proto3" json:"unvaulted,omitempty"`
 	// A waiting job's latest obstacle.
@@ -2261,9 +2261,9 @@ func (x *Reply) GetRecord() []byte {
 	return nil
 }
 
-func (x *Reply) GetSource() []byte {
+func (x *Reply) GetOriginal() []byte {
 	if x != nil {
-		return x.Source
+		return x.Original
 	}
 	return nil
 }
@@ -3070,13 +3070,13 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\x8b\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\x8f\n" +
 	"\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\x12\x16\n" +
-	"\x06source\x18\x11 \x01(\fR\x06source\x12\x1c\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\x12\x1a\n" +
+	"\boriginal\x18\x11 \x01(\fR\boriginal\x12\x1c\n" +
 	"\tunvaulted\x18< \x03(\fR\tunvaulted\x123\n" +
 	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x122\n" +
 	"\blistings\x18\x05 \x03(\v2\x16.ration.ledger.ListingR\blistings\x12\x12\n" +

@@ -2496,10 +2496,10 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
-	if len(m.Source) > 0 {
-		i -= len(m.Source)
-		copy(dAtA[i:], m.Source)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Source)))
+	if len(m.Original) > 0 {
+		i -= len(m.Original)
+		copy(dAtA[i:], m.Original)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Original)))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3933,7 +3933,7 @@ func (m *Reply) SizeVT() (n int) {
 	if m.CatalogVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogVersion))
 	}
-	l = len(m.Source)
+	l = len(m.Original)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -9327,7 +9327,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Original", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -9354,9 +9354,9 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Source = append(m.Source[:0], dAtA[iNdEx:postIndex]...)
-			if m.Source == nil {
-				m.Source = []byte{}
+			m.Original = append(m.Original[:0], dAtA[iNdEx:postIndex]...)
+			if m.Original == nil {
+				m.Original = []byte{}
 			}
 			iNdEx = postIndex
 		case 18:
@@ -15795,7 +15795,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Original", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -15822,7 +15822,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Source = dAtA[iNdEx:postIndex]
+			m.Original = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 18:
 			if wireType != 2 {

@@ -628,7 +628,7 @@ type Derived struct {
 	// The version of the settings that allowed it.
 	SettingsVersion uint64 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// In place of purchases: the job whose whole answer it is an excerpt of.
-	Source        *JobKey `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	Original      *JobKey `protobuf:"bytes,6,opt,name=original,proto3" json:"original,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,9 +698,9 @@ func (x *Derived) GetSettingsVersion() uint64 {
 	return 0
 }
 
-func (x *Derived) GetSource() *JobKey {
+func (x *Derived) GetOriginal() *JobKey {
 	if x != nil {
-		return x.Source
+		return x.Original
 	}
 	return nil
 }
@@ -1120,7 +1120,7 @@ type Record struct {
 	Head     *Head     `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	Obstacle *Obstacle `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// Only when reused: the job, at the same home, that paid for the draw.
-	Source *JobKey `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
+	Original *JobKey `protobuf:"bytes,7,opt,name=original,proto3" json:"original,omitempty"`
 	// How much of the catalog the home had applied when the job ended.
 	CatalogVersion uint64 `protobuf:"varint,8,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// It was cancelled because its token was revoked.
@@ -1201,9 +1201,9 @@ func (x *Record) GetObstacle() *Obstacle {
 	return nil
 }
 
-func (x *Record) GetSource() *JobKey {
+func (x *Record) GetOriginal() *JobKey {
 	if x != nil {
-		return x.Source
+		return x.Original
 	}
 	return nil
 }
@@ -1798,8 +1798,8 @@ func (x *Told) GetOldKey() []byte {
 	return nil
 }
 
-// Source is a draw that other jobs with its question may reuse.
-type Source struct {
+// Original is a draw that other jobs with its question may reuse.
+type Original struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Analyst uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
 	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
@@ -1807,7 +1807,7 @@ type Source struct {
 	// Absent in format 1.
 	NoiseSize float64 `protobuf:"fixed64,4,opt,name=noise_size,json=noiseSize,proto3" json:"noise_size,omitempty"`
 	// Older ones that may be more accurate in some statistic. The oldest is first.
-	PassedOver []*Source `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver []*Original `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// Those of its job, if that had any.
 	Scales *Scales `protobuf:"bytes,90,opt,name=scales,proto3" json:"scales,omitempty"`
 	// That of the draw. See Pin.
@@ -1816,20 +1816,20 @@ type Source struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Source) Reset() {
-	*x = Source{}
+func (x *Original) Reset() {
+	*x = Original{}
 	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Source) String() string {
+func (x *Original) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Source) ProtoMessage() {}
+func (*Original) ProtoMessage() {}
 
-func (x *Source) ProtoReflect() protoreflect.Message {
+func (x *Original) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1841,54 +1841,54 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Source.ProtoReflect.Descriptor instead.
-func (*Source) Descriptor() ([]byte, []int) {
+// Deprecated: Use Original.ProtoReflect.Descriptor instead.
+func (*Original) Descriptor() ([]byte, []int) {
 	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Source) GetAnalyst() uint32 {
+func (x *Original) GetAnalyst() uint32 {
 	if x != nil {
 		return x.Analyst
 	}
 	return 0
 }
 
-func (x *Source) GetId() string {
+func (x *Original) GetId() string {
 	if x != nil {
 		return x.Id
 	}
 	return ""
 }
 
-func (x *Source) GetCost() int64 {
+func (x *Original) GetCost() int64 {
 	if x != nil {
 		return x.Cost
 	}
 	return 0
 }
 
-func (x *Source) GetNoiseSize() float64 {
+func (x *Original) GetNoiseSize() float64 {
 	if x != nil {
 		return x.NoiseSize
 	}
 	return 0
 }
 
-func (x *Source) GetPassedOver() []*Source {
+func (x *Original) GetPassedOver() []*Original {
 	if x != nil {
 		return x.PassedOver
 	}
 	return nil
 }
 
-func (x *Source) GetScales() *Scales {
+func (x *Original) GetScales() *Scales {
 	if x != nil {
 		return x.Scales
 	}
 	return nil
 }
 
-func (x *Source) GetDataHistory() uint64 {
+func (x *Original) GetDataHistory() uint64 {
 	if x != nil {
 		return x.DataHistory
 	}
@@ -4082,7 +4082,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05owner\x18\x12 \x01(\aR\x05owner\x120\n" +
 	"\aderived\x18- \x01(\v2\x16.ration.ledger.DerivedR\aderived\x12-\n" +
 	"\x06wholes\x18. \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12+\n" +
-	"\x05whole\x18/ \x01(\v2\x15.ration.ledger.SearchR\x05wholeJ\x04\b\x03\x10\x04\"\xcd\x01\n" +
+	"\x05whole\x18/ \x01(\v2\x15.ration.ledger.SearchR\x05wholeJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
 	"\n" +
@@ -4090,8 +4090,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"compressed\x12\x1c\n" +
 	"\tpurchases\x18\x03 \x01(\fR\tpurchases\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\x06R\x04keys\x12)\n" +
-	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12-\n" +
-	"\x06source\x18\x06 \x01(\v2\x15.ration.ledger.JobKeyR\x06source\"1\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x121\n" +
+	"\boriginal\x18\x06 \x01(\v2\x15.ration.ledger.JobKeyR\boriginal\"1\n" +
 	"\tSharedUse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"U\n" +
@@ -4124,15 +4124,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vunreachable\x18\x02 \x03(\rR\vunreachable\x12\x17\n" +
 	"\ano_data\x18\x03 \x01(\bR\x06noData\x12\x1c\n" +
 	"\tunchecked\x18\x04 \x01(\bR\tunchecked\x12\x1a\n" +
-	"\boutdated\x18Z \x01(\bR\boutdated\"\xfe\x02\n" +
+	"\boutdated\x18Z \x01(\bR\boutdated\"\x82\x03\n" +
 	"\x06Record\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x12)\n" +
 	"\x10submitted_millis\x18\x03 \x01(\x03R\x0fsubmittedMillis\x12'\n" +
 	"\x04draw\x18\x04 \x01(\v2\x13.ration.ledger.DrawR\x04draw\x12'\n" +
 	"\x04head\x18\x05 \x01(\v2\x13.ration.ledger.HeadR\x04head\x123\n" +
-	"\bobstacle\x18\x06 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x12-\n" +
-	"\x06source\x18\a \x01(\v2\x15.ration.ledger.JobKeyR\x06source\x12'\n" +
+	"\bobstacle\x18\x06 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x121\n" +
+	"\boriginal\x18\a \x01(\v2\x15.ration.ledger.JobKeyR\boriginal\x12'\n" +
 	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
 	"\arevoked\x18\t \x01(\bR\arevoked\"\xcc\x01\n" +
 	"\n" +
@@ -4179,14 +4179,14 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x17\n" +
-	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xf5\x01\n" +
-	"\x06Source\x12\x18\n" +
+	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xf9\x01\n" +
+	"\bOriginal\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x1d\n" +
 	"\n" +
-	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x126\n" +
-	"\vpassed_over\x18\x06 \x03(\v2\x15.ration.ledger.SourceR\n" +
+	"noise_size\x18\x04 \x01(\x01R\tnoiseSize\x128\n" +
+	"\vpassed_over\x18\x06 \x03(\v2\x17.ration.ledger.OriginalR\n" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
 	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xcb\x04\n" +
@@ -4403,7 +4403,7 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Listings)(nil),        // 18: ration.ledger.Listings
 	(*Arrival)(nil),         // 19: ration.ledger.Arrival
 	(*Told)(nil),            // 20: ration.ledger.Told
-	(*Source)(nil),          // 21: ration.ledger.Source
+	(*Original)(nil),        // 21: ration.ledger.Original
 	(*Header)(nil),          // 22: ration.ledger.Header
 	(*YoungJobs)(nil),       // 23: ration.ledger.YoungJobs
 	(*DatasetHeader)(nil),   // 24: ration.ledger.DatasetHeader
@@ -4441,14 +4441,14 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
 	46, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
 	46, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
-	4,  // 8: ration.ledger.Derived.source:type_name -> ration.ledger.JobKey
+	4,  // 8: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
 	47, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 10: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 11: ration.ledger.Record.state:type_name -> ration.ledger.State
 	10, // 12: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
 	14, // 13: ration.ledger.Record.head:type_name -> ration.ledger.Head
 	11, // 14: ration.ledger.Record.obstacle:type_name -> ration.ledger.Obstacle
-	4,  // 15: ration.ledger.Record.source:type_name -> ration.ledger.JobKey
+	4,  // 15: ration.ledger.Record.original:type_name -> ration.ledger.JobKey
 	2,  // 16: ration.ledger.Unfinished.claim:type_name -> ration.ledger.Claim
 	9,  // 17: ration.ledger.Unfinished.pin:type_name -> ration.ledger.Pin
 	2,  // 18: ration.ledger.Waiter.claim:type_name -> ration.ledger.Claim
@@ -4457,8 +4457,8 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	17, // 21: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
 	19, // 22: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
 	2,  // 23: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
-	21, // 24: ration.ledger.Source.passed_over:type_name -> ration.ledger.Source
-	45, // 25: ration.ledger.Source.scales:type_name -> ration.ledger.Scales
+	21, // 24: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
+	45, // 25: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
 	24, // 26: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
 	16, // 27: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
 	36, // 28: ration.ledger.Header.fork:type_name -> ration.ledger.Fork

@@ -475,8 +475,8 @@ func (m *Derived) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Source != nil {
-		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Original != nil {
+		size, err := m.Original.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -934,8 +934,8 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Source != nil {
-		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Original != nil {
+		size, err := m.Original.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1494,7 +1494,7 @@ func (m *Told) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Source) MarshalVT() (dAtA []byte, err error) {
+func (m *Original) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1507,12 +1507,12 @@ func (m *Source) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Source) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Original) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Source) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Original) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3962,8 +3962,8 @@ func (m *Derived) SizeVT() (n int) {
 	if m.SettingsVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsVersion))
 	}
-	if m.Source != nil {
-		l = m.Source.SizeVT()
+	if m.Original != nil {
+		l = m.Original.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4141,8 +4141,8 @@ func (m *Record) SizeVT() (n int) {
 		l = m.Obstacle.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Source != nil {
-		l = m.Source.SizeVT()
+	if m.Original != nil {
+		l = m.Original.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CatalogVersion != 0 {
@@ -4355,7 +4355,7 @@ func (m *Told) SizeVT() (n int) {
 	return n
 }
 
-func (m *Source) SizeVT() (n int) {
+func (m *Original) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6710,7 +6710,7 @@ func (m *Derived) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Original", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6737,10 +6737,10 @@ func (m *Derived) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Source == nil {
-				m.Source = &JobKey{}
+			if m.Original == nil {
+				m.Original = &JobKey{}
 			}
-			if err := m.Source.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Original.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7857,7 +7857,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Original", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7884,10 +7884,10 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Source == nil {
-				m.Source = &JobKey{}
+			if m.Original == nil {
+				m.Original = &JobKey{}
 			}
-			if err := m.Source.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Original.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9223,7 +9223,7 @@ func (m *Told) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Source) UnmarshalVT(dAtA []byte) error {
+func (m *Original) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9246,10 +9246,10 @@ func (m *Source) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Source: wiretype end group for non-group")
+			return fmt.Errorf("proto: Original: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Source: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Original: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9362,7 +9362,7 @@ func (m *Source) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.PassedOver = append(m.PassedOver, &Source{})
+			m.PassedOver = append(m.PassedOver, &Original{})
 			if err := m.PassedOver[len(m.PassedOver)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -16061,7 +16061,7 @@ func (m *Derived) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Original", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -16088,10 +16088,10 @@ func (m *Derived) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Source == nil {
-				m.Source = &JobKey{}
+			if m.Original == nil {
+				m.Original = &JobKey{}
 			}
-			if err := m.Source.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Original.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -17187,7 +17187,7 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Original", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17214,10 +17214,10 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Source == nil {
-				m.Source = &JobKey{}
+			if m.Original == nil {
+				m.Original = &JobKey{}
 			}
-			if err := m.Source.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Original.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -18556,7 +18556,7 @@ func (m *Told) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Source) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Original) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -18579,10 +18579,10 @@ func (m *Source) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Source: wiretype end group for non-group")
+			return fmt.Errorf("proto: Original: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Source: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Original: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -18699,7 +18699,7 @@ func (m *Source) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.PassedOver = append(m.PassedOver, &Source{})
+			m.PassedOver = append(m.PassedOver, &Original{})
 			if err := m.PassedOver[len(m.PassedOver)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -33,7 +33,7 @@ func (w *Waiter) Key() Key { return Key{w.Claim.Analyst, w.Id} }
 func (l *Listing) Key() Key { return Key{l.Analyst, l.Id} }
 
 // Key returns the name of the job.
-func (s *Source) Key() Key { return Key{s.Analyst, s.Id} }
+func (s *Original) Key() Key { return Key{s.Analyst, s.Id} }
 
 // Digest stands for the request in an index. It is short, as it only tells one analyst's requests apart.
 func (j *Job) Digest() []byte {

@@ -7,38 +7,38 @@ import (
 	"ration/internal/ledger/internal/pb"
 )
 
-// sourceCheck names a node's read of a stored answer. Jobs share one, or they would time each other out.
-type sourceCheck struct {
-	source pb.Key
-	node   uint32
+// originalCheck names a node's read of a stored answer. Jobs share one, or they would time each other out.
+type originalCheck struct {
+	original pb.Key
+	node     uint32
 }
 
-// checkSource finds out whether a job can reuse another's draw, and then goes on with its attempt.
+// checkOriginal finds out whether a job can reuse another's draw, and then goes on with its attempt.
 // A stored answer may be lost or cut off, so a node must read it first: the job's own, if it has one.
-func (l *leader) checkSource(a *attempt, source pb.Key) {
+func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	conclude := func(readable, heard bool) {
 		if !heard && l.mayWaitForCheck(a) {
 			a.block().Unchecked = true
 		}
 		if readable {
-			a.readable = source.Message()
+			a.readable = original.Message()
 			a.block() // it needs no budget
 		}
 		a.unreadable = !readable
 		l.takeHolds(a)
 		l.heard(a)
 	}
-	paid := l.Record(source)
+	paid := l.Record(original)
 	if paid.Draw.AnswerSha256 == nil {
 		conclude(paid.State == pb.State_STATE_ANSWERED, true)
 		return
 	}
-	check := sourceCheck{source, l.nodeFor(a)}
+	check := originalCheck{original, l.nodeFor(a)}
 	l.checking[check] = append(l.checking[check], conclude)
 	if len(l.checking[check]) > 1 {
 		return
 	}
-	l.readSource(check.node, paid.Draw, func(readable, heard bool) {
+	l.readOriginal(check.node, paid.Draw, func(readable, heard bool) {
 		waiting := l.checking[check]
 		delete(l.checking, check)
 		for _, conclude := range waiting {
@@ -47,23 +47,23 @@ func (l *leader) checkSource(a *attempt, source pb.Key) {
 	})
 }
 
-// newerSource returns a draw for a job that was paid for while its attempt waited, or nil. One that is
+// newerOriginal returns a draw for a job that was paid for while its attempt waited, or nil. One that is
 // paid for later still needs no check: it cannot be stored before the entry that decides this job.
-func (l *leader) newerSource(a *attempt) *pb.Source {
+func (l *leader) newerOriginal(a *attempt) *pb.Original {
 	if !a.reuses || a.isDerived || l.Dataset(a.claim.Dataset).Charges() == a.charges || a.submitter == nil && l.Waiter(a.key) == nil {
 		return nil
 	}
 	var job pb.Job
 	pb.Must(job.UnmarshalVTUnsafe(a.encoded))
-	if source := l.SourceFor(&job); source != nil && source.Key() != a.source {
-		return source
+	if original := l.OriginalFor(&job); original != nil && original.Key() != a.original {
+		return original
 	}
 	return nil
 }
 
-// readSource has a node read a stored answer. If it cannot, that may be its own links' fault, so a second
+// readOriginal has a node read a stored answer. If it cannot, that may be its own links' fault, so a second
 // one tries: this leader's, which reaches a majority. A client that its node then fails goes on to another.
-func (l *leader) readSource(node uint32, paid *pb.Draw, done func(readable, heard bool)) {
+func (l *leader) readOriginal(node uint32, paid *pb.Draw, done func(readable, heard bool)) {
 	ask := func(node uint32, then func(readable, heard bool)) {
 		l.callNode(node, &pb.Request{Kind: &pb.Request_Check{Check: paid}}, func(reply *pb.Reply) {
 			then(reply != nil && reply.Status == pb.Status_STATUS_OK, reply != nil)
@@ -115,11 +115,11 @@ func (l *leader) nodeFor(a *attempt) uint32 {
 }
 
 func (l *leader) reusableBy(job *pb.Job) *pb.Draw {
-	source := l.SourceFor(job)
-	if source == nil {
+	original := l.OriginalFor(job)
+	if original == nil {
 		return nil
 	}
-	paid := l.Record(source.Key())
+	paid := l.Record(original.Key())
 	if paid.State != pb.State_STATE_ANSWERED {
 		return nil
 	}
@@ -133,16 +133,16 @@ func (l *leader) wholeRecord(job *pb.Job) []byte {
 	if job.Derived != nil {
 		return nil
 	}
-	source := l.WholeFor(job)
-	if source == nil || l.SourceFor(job) != nil || l.Record(source.Key()).State != pb.State_STATE_ANSWERED {
+	original := l.WholeFor(job)
+	if original == nil || l.OriginalFor(job) != nil || l.Record(original.Key()).State != pb.State_STATE_ANSWERED {
 		return nil
 	}
-	return withoutSeed(slices.Clone(l.Stored(source.Key())))
+	return withoutSeed(slices.Clone(l.Stored(original.Key())))
 }
 
 // describeReuse answers Read.Reuse.
 func (l *leader) describeReuse(job *pb.Job, reply *pb.Reply) {
 	if reply.Reusable = l.reusableBy(job); reply.Reusable == nil && len(job.Searches) > 0 {
-		reply.Source, reply.Coarser, reply.CoarserWholes = l.wholeRecord(job), l.ScalesUnder(job, job.Searches[0]), l.ScalesUnder(job, job.Wholes)
+		reply.Original, reply.Coarser, reply.CoarserWholes = l.wholeRecord(job), l.ScalesUnder(job, job.Searches[0]), l.ScalesUnder(job, job.Wholes)
 	}
 }
