@@ -22,7 +22,7 @@ import (
 type (
 	Finding = ingest.Finding
 	Trial   = ingest.Trial
-	Group   = ingest.Group
+	Group   = ingest.ValueLoss
 )
 
 // Appended counts what became of appended rows.

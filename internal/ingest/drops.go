@@ -54,15 +54,15 @@ func findDropped(patients []uint64, drops []apitypes.Drop) []Problem {
 	return problems
 }
 
-// Explain returns the report of the file once the cluster has said what becomes of its rows, and the groups that lose most.
-func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Report, []Group, error) {
+// Explain returns the report of the file once the cluster has said what becomes of its rows, and the values that lose most.
+func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Report, []ValueLoss, error) {
 	drops := map[day.Day][]apitypes.Drop{}
 	for _, drop := range outcome.Drops {
 		drops[drop.Day] = append(drops[drop.Day], drop)
 	}
 	var over findings
 	var counting sync.Mutex
-	groups, first := newGroupCounts(d.plan.schema), d.spill.days.First
+	losses, first := newLossCounts(d.plan.schema), d.spill.days.First
 	lost := outcome.Counts.BeyondRows + outcome.Counts.BeyondDays
 	listed := d.spill.days.Intersect(day.Range{First: first, Last: first + day.Day(outcome.ListedDays) - 1})
 	if lost == 0 && len(d.clamps) == 0 {
@@ -78,7 +78,7 @@ func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Repo
 				over.note(problem, lines[row], nil)
 			}
 		}
-		groups.add(rows, lines, dropped, d.clamps[of])
+		losses.add(rows, lines, dropped, d.clamps[of])
 		return err
 	})
 	report := d.Report()
@@ -96,5 +96,5 @@ func (d *Days) Explain(ctx context.Context, outcome *apitypes.LoadOutcome) (Repo
 	}
 	report.Kept, report.Repeated, report.Erased = outcome.Counts.Stored, outcome.Counts.Repeated, outcome.Counts.Erased
 	report.Dropped += lost
-	return report, groups.worst(d.plan.schema), err
+	return report, losses.worst(d.plan.schema), err
 }
