@@ -4,9 +4,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -32,16 +32,17 @@ func TestAnExportWaitsOutA503(t *testing.T) {
 }
 
 func TestADownloadThatFallsSilentIsCutShort(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.WriteString(w, "part")
-		http.NewResponseController(w).Flush()
-		<-r.Context().Done()
-	}))
-	defer node.Close()
-	cluster, _ := New(Config{URLs: []string{node.URL}})
-	var export strings.Builder
-	err := cluster.download(t.Context(), request{method: http.MethodGet, path: "/", timeout: 200 * time.Millisecond}, &export)
-	if !errors.Is(err, ErrCutShort) || export.String() != "part" {
-		t.Errorf("got %q, %v", &export, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		node := func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(w, "part")
+			http.NewResponseController(w).Flush()
+			<-r.Context().Done()
+		}
+		cluster := connectByPipes(t, Config{}, node)
+		var export strings.Builder
+		err := cluster.download(t.Context(), request{method: http.MethodGet, path: "/", timeout: 200 * time.Millisecond}, &export)
+		if !errors.Is(err, ErrCutShort) || export.String() != "part" {
+			t.Errorf("got %q, %v", &export, err)
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ration/internal/apitypes"
@@ -20,30 +21,36 @@ import (
 // script is a node that gives its replies in order, repeats the last one, and
 // records what it was asked.
 type script struct {
-	*httptest.Server
-	mutex    sync.Mutex
-	requests []string
+	*httptest.Server // nil if it is served by pipes
+	replies          []Reply
+	mutex            sync.Mutex
+	requests         []string
 }
 
 // hangUp is a reply that never arrives.
 var hangUp = Reply{}
 
+func scriptOf(replies ...Reply) *script { return &script{replies: replies} }
+
+// newScript serves a script on a socket.
 func newScript(t *testing.T, replies ...Reply) *script {
-	s := &script{}
-	s.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		s.mutex.Lock()
-		reply := replies[min(len(s.requests), len(replies)-1)]
-		s.requests = append(s.requests, strings.Join([]string{r.Header.Get("Authorization"), r.Method, r.URL.Path, string(body)}, " "))
-		s.mutex.Unlock()
-		if reply.Status == 0 {
-			panic(http.ErrAbortHandler)
-		}
-		w.WriteHeader(reply.Status)
-		_, _ = w.Write(bodyFor(r, reply))
-	}))
+	s := scriptOf(replies...)
+	s.Server = httptest.NewServer(http.HandlerFunc(s.serve))
 	t.Cleanup(s.Close)
 	return s
+}
+
+func (s *script) serve(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	s.mutex.Lock()
+	reply := s.replies[min(len(s.requests), len(s.replies)-1)]
+	s.requests = append(s.requests, strings.Join([]string{r.Header.Get("Authorization"), r.Method, r.URL.Path, string(body)}, " "))
+	s.mutex.Unlock()
+	if reply.Status == 0 {
+		panic(http.ErrAbortHandler)
+	}
+	w.WriteHeader(reply.Status)
+	_, _ = w.Write(bodyFor(r, reply))
 }
 
 // bodyFor makes a reply about the job "a" one about the request's.
@@ -73,11 +80,13 @@ var (
 )
 
 func TestGivingUpReportsTheNodesOwnReason(t *testing.T) {
-	node := newScript(t, noMajority, hangUp)
-	_, err := connect(t, Config{URLs: []string{node.URL}, RetryFor: 50 * time.Millisecond}).Me(t.Context())
-	if !apitypes.HasCode(err, "no_majority") || len(node.asked()) < 2 {
-		t.Errorf("got %v after %d requests", err, len(node.asked()))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		node := scriptOf(noMajority, hangUp)
+		_, err := connectByPipes(t, Config{RetryFor: 50 * time.Millisecond}, node.serve).Me(t.Context())
+		if !apitypes.HasCode(err, "no_majority") || len(node.asked()) < 2 {
+			t.Errorf("got %v after %d requests", err, len(node.asked()))
+		}
+	})
 }
 
 func TestARefusalIsNotRetried(t *testing.T) {

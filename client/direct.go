@@ -89,7 +89,7 @@ func (c *Client) exchangeDirect(ctx context.Context, node *node, r request) (Rep
 
 func (c *Client) dial(ctx context.Context, node *node) (net.Conn, error) {
 	address := net.JoinHostPort(node.url.Hostname(), cmp.Or(node.url.Port(), node.url.Scheme))
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	socket, err := c.transport.DialContext(ctx, "tcp", address)
 	if err != nil || node.url.Scheme != "https" {
 		return socket, err
 	}

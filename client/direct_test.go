@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -92,20 +93,21 @@ func TestLargeJobsAndOddTokensArriveWhole(t *testing.T) {
 }
 
 func TestAReplyThatKeepsComingOutlastsTheTimeout(t *testing.T) {
-	const timeout, pieces = 500 * time.Millisecond, 30
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		for range pieces {
-			_, _ = w.Write([]byte("."))
-			w.(http.Flusher).Flush()
-			time.Sleep(timeout / 20)
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, pieces = 500 * time.Millisecond, 30
+		node := func(w http.ResponseWriter, _ *http.Request) {
+			for range pieces {
+				_, _ = w.Write([]byte("."))
+				w.(http.Flusher).Flush()
+				time.Sleep(timeout / 20)
+			}
 		}
-	}))
-	defer node.Close()
-	c := connect(t, Config{URLs: []string{node.URL}, RetryFor: -1})
-	for _, isJob := range []bool{true, false} {
-		reply, err := c.send(t.Context(), request{method: http.MethodGet, path: "/", timeout: timeout, isJob: isJob})
-		if err != nil || len(reply.Body) != pieces {
-			t.Errorf("got %q, %v", reply.Body, err)
+		c := connectByPipes(t, Config{RetryFor: -1}, node)
+		for _, isJob := range []bool{true, false} {
+			reply, err := c.send(t.Context(), request{method: http.MethodGet, path: "/", timeout: timeout, isJob: isJob})
+			if err != nil || len(reply.Body) != pieces {
+				t.Errorf("got %q, %v", reply.Body, err)
+			}
 		}
-	}
+	})
 }

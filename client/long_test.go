@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -12,43 +11,9 @@ import (
 	"time"
 )
 
-// pipes is a listener whose connections are in memory, so that a test's clock can be false.
-type pipes struct {
-	net.Listener
-	dialled chan net.Conn
-}
-
-func (p pipes) Accept() (net.Conn, error) {
-	if conn, open := <-p.dialled; open {
-		return conn, nil
-	}
-	return nil, net.ErrClosed
-}
-
-func (p pipes) Close() error {
-	close(p.dialled)
-	return nil
-}
-
-func connectByPipes(t *testing.T, urls []string, handler http.HandlerFunc) *Client {
-	listener, server := pipes{dialled: make(chan net.Conn, 100)}, &http.Server{Handler: handler, ReadHeaderTimeout: time.Hour}
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() {
-		synctest.Wait()
-		server.Close()
-	})
-	c := connect(t, Config{URLs: urls})
-	c.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
-		ours, theirs := net.Pipe()
-		listener.dialled <- theirs
-		return ours, nil
-	}
-	return c
-}
-
 func TestAnUploadMayTakeLongToSendAndToServe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := connectByPipes(t, []string{"http://localhost:1"}, func(w http.ResponseWriter, r *http.Request) {
+		c := connectByPipes(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
 			for err := error(nil); r.Method == http.MethodPut && err == nil; time.Sleep(5 * time.Second) {
 				_, err = io.CopyN(io.Discard, r.Body, 64<<10)
 			}
@@ -67,14 +32,14 @@ func TestAnUploadMayTakeLongToSendAndToServe(t *testing.T) {
 
 func TestACommitPassesTwoHungNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := connectByPipes(t, []string{"http://localhost:1", "http://localhost:2", "http://localhost:3"}, func(w http.ResponseWriter, r *http.Request) {
+		node := func(w http.ResponseWriter, r *http.Request) {
 			_, _ = io.Copy(io.Discard, r.Body)
 			if !strings.HasSuffix(r.Host, ":3") {
 				<-r.Context().Done()
 			}
 			_, _ = io.WriteString(w, "{}")
-		})
-		c.retryFor = time.Second
+		}
+		c := connectByPipes(t, Config{RetryFor: time.Second}, node, node, node)
 		c.nodes.turn.Store(2)
 		began := time.Now()
 		if _, err := c.CommitLoad(t.Context(), "visits", "id", CommitRequest{}); err != nil || time.Since(began) > time.Minute {
@@ -86,7 +51,7 @@ func TestACommitPassesTwoHungNodes(t *testing.T) {
 func TestOtherNodesBehindABalancerKeepNoSilentStepAlive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var oneHung atomic.Bool
-		c := connectByPipes(t, []string{"http://localhost:1"}, func(w http.ResponseWriter, r *http.Request) {
+		c := connectByPipes(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
 			_, _ = io.Copy(io.Discard, r.Body)
 			if !oneHung.Swap(true) {
 				<-r.Context().Done()
@@ -116,7 +81,7 @@ func TestAWithdrawalPassesAHungNodeAndAwaitsABusyOne(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var oneHung atomic.Bool
 			var busyWith atomic.Value
-			c := connectByPipes(t, []string{"http://localhost:1", "http://localhost:2"}, func(w http.ResponseWriter, r *http.Request) {
+			node := func(w http.ResponseWriter, r *http.Request) {
 				_, _ = io.Copy(io.Discard, r.Body)
 				switch {
 				case r.URL.Path == busyWith.Load():
@@ -130,8 +95,8 @@ func TestAWithdrawalPassesAHungNodeAndAwaitsABusyOne(t *testing.T) {
 					time.Sleep(10 * time.Minute)
 				}
 				_, _ = io.WriteString(w, "{}")
-			})
-			began := time.Now()
+			}
+			c, began := connectByPipes(t, Config{}, node, node), time.Now()
 			if err := withdraw(t.Context(), c); err != nil || time.Since(began) > 11*time.Minute {
 				t.Errorf("%s got %v after %v", name, err, time.Since(began))
 			}

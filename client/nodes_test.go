@@ -2,41 +2,42 @@ package client
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ration/internal/apitypes"
 )
 
 func TestABusyNodeIsSparedUnlessNoOtherIsWell(t *testing.T) {
-	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(apitypes.BusyHeader, "1")
-		_, _ = w.Write(answered.Body)
-	}))
-	defer busy.Close()
-	c := connect(t, Config{URLs: []string{busy.URL, newScript(t, answered).URL}})
-	for range 2 {
-		if _, err := c.SubmitRaw(t.Context(), "a", JobRequest{}, 0); err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		busy := func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(apitypes.BusyHeader, "1")
+			_, _ = w.Write(answered.Body)
 		}
-	}
-	// Each node may be tried once whenever its period has passed.
-	picks := func() (ofBusy int) {
-		for range 100 {
-			if c.nodes.pick() == c.nodes.all[0] {
-				ofBusy++
+		c := connectByPipes(t, Config{}, busy, scriptOf(answered).serve)
+		for range 2 {
+			if _, err := c.SubmitRaw(t.Context(), "a", JobRequest{}, 0); err != nil {
+				t.Fatal(err)
 			}
 		}
-		return ofBusy
-	}
-	if got := picks(); got > 10 {
-		t.Errorf("the busy node was picked %d times", got)
-	}
-	c.nodes.all[1].failed()
-	if got := picks(); got < 90 {
-		t.Errorf("with the other down, the busy node was picked %d times", got)
-	}
+		// Each node may be tried once whenever its period has passed.
+		picks := func() (ofBusy int) {
+			for range 100 {
+				if c.nodes.pick() == c.nodes.all[0] {
+					ofBusy++
+				}
+			}
+			return ofBusy
+		}
+		if got := picks(); got > 10 {
+			t.Errorf("the busy node was picked %d times", got)
+		}
+		c.nodes.all[1].failed()
+		if got := picks(); got < 90 {
+			t.Errorf("with the other down, the busy node was picked %d times", got)
+		}
+	})
 }
 
 func TestRequestsAreSpreadAndAFailedNodeIsPassedOver(t *testing.T) {
