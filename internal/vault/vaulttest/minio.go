@@ -3,9 +3,13 @@ package vaulttest
 
 import (
 	"context"
-	"net"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,7 +40,7 @@ func MinIO(t testing.TB) (address string) {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("minio is not on PATH")
 	}
-	address = freeAddress(t)
+	address = reserveAddress(t)
 	command := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", address, "--certs-dir", t.TempDir(), t.TempDir())
 	command.Env = append(os.Environ(), "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off",
 		"MINIO_ROOT_USER="+AccessKeyID, "MINIO_ROOT_PASSWORD="+SecretAccessKey)
@@ -62,11 +66,24 @@ func MinIO(t testing.TB) (address string) {
 	return address
 }
 
-func freeAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// reserveAddress binds a port until the test ends, but doesn't listen on it. Linux then gives the port
+// to no other test that asks for any free one, and yet lets a server that names it listen there.
+func reserveAddress(t testing.TB) string {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	return listener.Addr().String()
+	release := sync.OnceFunc(func() { _ = syscall.Close(socket) })
+	t.Cleanup(release)
+	if runtime.GOOS != "linux" {
+		defer release()
+	}
+	err = errors.Join(
+		syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}),
+		syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	bound, unnamed := syscall.Getsockname(socket)
+	if err = errors.Join(err, unnamed); err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port)
 }
