@@ -16,8 +16,12 @@ func watch(t *testing.T, network *transporttest.Network) <-chan bool {
 	changes := make(chan bool, 100)
 	network.Node(1).OnChange(func(_ transport.NodeID, up bool) { changes <- up })
 	network.Node(2).Serve(transport.Status, echo)
-	if _, err := network.Node(1).Call(t.Context(), 2, transport.Status, nil); err != nil {
-		t.Fatal(err)
+	// A note of lateness follows a connection's first reply. The second call sees to it that the
+	// note has been read, or it could count as a sign of life during a later silence.
+	for range 2 {
+		if _, err := network.Node(1).Call(t.Context(), 2, transport.Status, nil); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return changes
 }
@@ -39,7 +43,6 @@ func TestSilentNodeIsDownUntilItAnswers(t *testing.T) {
 	network := transporttest.New(t, 2)
 	changes := watch(t, network)
 	network.Silence(2, true)
-	time.Sleep(time.Second / 2) // bytes that were read just before would count as an answer to the frame below
 	network.Node(1).Send(2, transport.Route, nil)
 	if receive(t, changes) {
 		t.Fatal("a silent node is up")
