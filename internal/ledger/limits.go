@@ -24,8 +24,8 @@ func QueueLimit(memoryBytes int64, shards int) int {
 // Each takes about 1.3 KB there, and some on the followers.
 func NodeQueueLimit(memoryBytes int64) int64 { return memoryBytes / (4 << 10) }
 
-// Load counts what a shard's leader has in hand.
-type Load struct {
+// Backlog counts what a shard's leader has in hand.
+type Backlog struct {
 	Waiting    int // jobs that wait for budget
 	Deciding   int // jobs between their arrival or grant and their entry
 	Held       int // open holds

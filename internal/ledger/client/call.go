@@ -23,7 +23,7 @@ type shardCalls struct {
 	epoch   atomic.Uint64
 	heardAt atomic.Int64
 	// load is that of this node's replica, while it leads.
-	load atomic.Pointer[ledger.Load]
+	backlog atomic.Pointer[ledger.Backlog]
 
 	mutex sync.Mutex
 	calls map[uint64]*call

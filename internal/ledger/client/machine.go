@@ -144,13 +144,15 @@ func (e *environment) Alarm(job pb.Key) {
 	}
 }
 
-func (e *environment) Report(load ledger.Load) { e.client.shards[e.shard].load.Store(&load) }
+func (e *environment) Report(backlog ledger.Backlog) {
+	e.client.shards[e.shard].backlog.Store(&backlog)
+}
 
 func (e *environment) EntryGap() time.Duration { return e.relay.EntryGap() }
 
 func (e *environment) MemoryBytes() int64 { return cmp.Or(e.client.MemoryBytes, math.MaxInt64) }
 
-func (e *environment) WaitingOnNode() int { return e.client.Load().Waiting }
+func (e *environment) WaitingOnNode() int { return e.client.Backlog().Waiting }
 
 func (e *environment) Random(secret []byte) { e.client.host.Random(secret) }
 
@@ -166,18 +168,18 @@ func (e *environment) Wake(after time.Duration) {
 	}
 }
 
-// Load sums what the leaders on this node have in hand.
-func (c *Client) Load() (sum ledger.Load) {
+// Backlog sums what the leaders on this node have in hand.
+func (c *Client) Backlog() (sum ledger.Backlog) {
 	for i := range c.shards {
-		if load := c.shards[i].load.Load(); load != nil {
-			sum.Waiting += load.Waiting
-			sum.Deciding += load.Deciding
-			sum.Held += load.Held
-			sum.Unfinished += load.Unfinished
-			sum.Unvaulted += load.Unvaulted
-			sum.InDoubt += load.InDoubt
-			sum.Granted += load.Granted
-			sum.OldestHold, sum.Unscheduled = max(sum.OldestHold, load.OldestHold), max(sum.Unscheduled, load.Unscheduled)
+		if backlog := c.shards[i].backlog.Load(); backlog != nil {
+			sum.Waiting += backlog.Waiting
+			sum.Deciding += backlog.Deciding
+			sum.Held += backlog.Held
+			sum.Unfinished += backlog.Unfinished
+			sum.Unvaulted += backlog.Unvaulted
+			sum.InDoubt += backlog.InDoubt
+			sum.Granted += backlog.Granted
+			sum.OldestHold, sum.Unscheduled = max(sum.OldestHold, backlog.OldestHold), max(sum.Unscheduled, backlog.Unscheduled)
 		}
 	}
 	return sum

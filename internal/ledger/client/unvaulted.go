@@ -24,7 +24,7 @@ func (c *Client) ShippedPin(ctx context.Context, dataset *catalog.Dataset, days 
 // shards that this node leads. Each has both Seed and Stored. Once save returns nil, their homes forget those seeds.
 func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Draw) error) (err error) {
 	for shard := range c.shards {
-		if load := c.shards[shard].load.Load(); load != nil && load.Unvaulted > 0 {
+		if load := c.shards[shard].backlog.Load(); load != nil && load.Unvaulted > 0 {
 			err = errors.Join(err, c.drainUnvaulted(ctx, shard, load.Unvaulted, save))
 		}
 	}

@@ -153,7 +153,7 @@ func (m *member) Expect(node uint32) {
 	}
 }
 func (m *member) Alarm(pb.Key)            { m.alarms++ }
-func (m *member) Report(ledger.Load)      {}
+func (m *member) Report(ledger.Backlog)   {}
 func (m *member) MemoryBytes() int64      { return m.memoryBytes }
 func (m *member) WaitingOnNode() int      { return m.machine.shard.Waiting() + m.waitingElsewhere }
 func (m *member) EntryGap() time.Duration { return 0 }

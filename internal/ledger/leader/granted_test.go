@@ -37,8 +37,8 @@ func TestGrantedJobsThatAwaitASlowShardKeepNoOtherBehindThem(t *testing.T) {
 		ticket := home.Waiter(late.Key()).Ticket
 		c.send(1, &pb.Request{Kind: &pb.Request_Grant{Grant: &pb.Grant{Dataset: 1, Tickets: []uint64{ticket}}}})
 		c.run(100 * time.Millisecond) // twenty turns, in which no vote has timed out
-		if home.load().Granted < 500 {
-			t.Fatalf("%s: only %d granted jobs are yet to start", name, home.load().Granted)
+		if home.backlog().Granted < 500 {
+			t.Fatalf("%s: only %d granted jobs are yet to start", name, home.backlog().Granted)
 		}
 		if home.Waiter(late.Key()) != nil && home.attempts[late.Key()] == nil {
 			t.Errorf("%s has not started", name)

@@ -100,7 +100,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.catchUpIndexes()
 		l.forwardCharges()
 		l.tickPlans()
-		l.env.Report(l.load())
+		l.env.Report(l.backlog())
 	}
 	l.spreadIDs()
 	l.logCeilings()

@@ -41,7 +41,7 @@ type Env interface {
 	// Alarm reports that two nodes have computed different answers for one charge.
 	Alarm(job pb.Key)
 	// Report tells operators of the leader's load.
-	Report(load ledger.Load)
+	Report(backlog ledger.Backlog)
 	// EntryGap is the least time between entries that are not full.
 	EntryGap() time.Duration
 	// MemoryBytes is the memory that the node may use.
@@ -102,7 +102,7 @@ func (m *Machine) Follow() {
 	}
 	m.leader.setOutage(false)
 	m.leader = nil
-	m.env.Report(ledger.Load{})
+	m.env.Report(ledger.Backlog{})
 	for _, id := range m.shard.DatasetIDs() {
 		m.shard.Dataset(id).Book().WithdrawAll()
 	}

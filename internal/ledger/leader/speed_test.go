@@ -50,7 +50,7 @@ func (*hotEnv) Up(uint32) bool                      { return true }
 func (*hotEnv) Pin(*pb.Claim, uint64) *pb.Pin       { return nil }
 func (*hotEnv) Expect(uint32)                       {}
 func (*hotEnv) Alarm(pb.Key)                        {}
-func (*hotEnv) Report(ledger.Load)                  {}
+func (*hotEnv) Report(ledger.Backlog)               {}
 func (*hotEnv) Random(secret []byte)                { crand.Read(secret) }
 func (*hotEnv) Go(func())                           {}
 func (*hotEnv) Wake(time.Duration)                  {}

@@ -55,7 +55,7 @@ func (*observer) Up(uint32) bool                 { return false }
 func (*observer) Pin(*pb.Claim, uint64) *pb.Pin  { return nil }
 func (*observer) Expect(uint32)                  {}
 func (*observer) Alarm(pb.Key)                   {}
-func (*observer) Report(ledger.Load)             {}
+func (*observer) Report(ledger.Backlog)          {}
 func (*observer) Random([]byte)                  {}
 func (*observer) Go(func())                      {}
 func (*observer) Wake(time.Duration)             {}

@@ -34,7 +34,7 @@ func (n *node) reportVault() (r vaultReport) {
 	if outage := cmp.Or(n.vault.outage.Load(), n.vault.unwritable.Load()); outage != nil {
 		r.Fault, r.Outage = outage.cause.Error(), time.Since(outage.since)
 	}
-	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Load().Unvaulted
+	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Backlog().Unvaulted
 	return r
 }
 

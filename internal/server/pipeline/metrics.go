@@ -24,18 +24,18 @@ type metrics struct {
 
 func newMetrics(registry prometheus.Registerer, shards *client.Client) metrics {
 	factory := promauto.With(registry)
-	gauge := func(name, help string, count func(ledger.Load) int) {
+	gauge := func(name, help string, count func(ledger.Backlog) int) {
 		opts := prometheus.GaugeOpts{Name: name, Help: help + ", on the shards that this node leads."}
-		factory.NewGaugeFunc(opts, func() float64 { return float64(count(shards.Load())) })
+		factory.NewGaugeFunc(opts, func() float64 { return float64(count(shards.Backlog())) })
 	}
-	gauge("ration_jobs_waiting", "Jobs that wait for budget", func(l ledger.Load) int { return l.Waiting })
-	gauge("ration_jobs_deciding", "Jobs that wait for holds or for their log entry", func(l ledger.Load) int { return l.Deciding })
-	gauge("ration_holds_open", "Holds for jobs of other homes", func(l ledger.Load) int { return l.Held })
-	gauge("ration_jobs_unfinished", "Charged jobs whose answers are not stored yet", func(l ledger.Load) int { return l.Unfinished })
-	gauge("ration_holds_in_doubt", "Holds whose home does not answer", func(l ledger.Load) int { return l.InDoubt })
-	gauge("ration_oldest_hold_seconds", "The age of the oldest hold that is not in doubt", func(l ledger.Load) int { return int(l.OldestHold.Seconds()) })
-	gauge("ration_jobs_granted", "Waiting jobs that fit, and have yet to start", func(l ledger.Load) int { return l.Granted })
-	gauge("ration_unscheduled_seconds", "How long waiting jobs have gone without a pass", func(l ledger.Load) int { return int(l.Unscheduled.Seconds()) })
+	gauge("ration_jobs_waiting", "Jobs that wait for budget", func(l ledger.Backlog) int { return l.Waiting })
+	gauge("ration_jobs_deciding", "Jobs that wait for holds or for their log entry", func(l ledger.Backlog) int { return l.Deciding })
+	gauge("ration_holds_open", "Holds for jobs of other homes", func(l ledger.Backlog) int { return l.Held })
+	gauge("ration_jobs_unfinished", "Charged jobs whose answers are not stored yet", func(l ledger.Backlog) int { return l.Unfinished })
+	gauge("ration_holds_in_doubt", "Holds whose home does not answer", func(l ledger.Backlog) int { return l.InDoubt })
+	gauge("ration_oldest_hold_seconds", "The age of the oldest hold that is not in doubt", func(l ledger.Backlog) int { return int(l.OldestHold.Seconds()) })
+	gauge("ration_jobs_granted", "Waiting jobs that fit, and have yet to start", func(l ledger.Backlog) int { return l.Granted })
+	gauge("ration_unscheduled_seconds", "How long waiting jobs have gone without a pass", func(l ledger.Backlog) int { return int(l.Unscheduled.Seconds()) })
 	return metrics{
 		mismatches: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ration_answer_mismatches_total", Help: "Charges for which two nodes computed different answers. It should never rise.",
