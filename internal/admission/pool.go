@@ -20,20 +20,20 @@ const largestTakeParts = 5
 type Pool struct {
 	mutex          sync.Mutex
 	capacity, used int64
-	holders        map[uint32]*holder
-	waiting        queue[*holder] // those with takes
-	takes          int            // that wait
-	events         uint64         // numbers the arrivals and the grants
+	takers         map[uint32]*taker
+	waiting        queue[*taker] // those with takes
+	takes          int           // that wait
+	events         uint64        // numbers the arrivals and the grants
 }
 
-type holder struct {
+type taker struct {
 	place
 	held   int64
 	served uint64 // its last grant, among the events
 	takes  queue[*take]
 }
 
-func (h *holder) before(other *holder) bool {
+func (h *taker) before(other *taker) bool {
 	return cmp.Or(cmp.Compare(h.held, other.held), cmp.Compare(h.served, other.served), cmp.Compare(h.takes[0].arrival, other.takes[0].arrival)) < 0
 }
 
@@ -46,32 +46,32 @@ type take struct {
 
 func (t *take) before(other *take) bool { return t.arrival < other.arrival }
 
-// Hold is an amount that a user has of a pool. It is safe for concurrent use.
-type Hold struct {
+// Allotment is an amount that a user has of a pool. It is safe for concurrent use.
+type Allotment struct {
 	pool   *Pool
-	holder *holder
+	taker  *taker
 	amount int64 // guarded by the pool's mutex
 }
 
 // NewPool returns a pool of which nothing is held.
-func NewPool(capacity int64) *Pool { return &Pool{capacity: capacity, holders: map[uint32]*holder{}} }
+func NewPool(capacity int64) *Pool { return &Pool{capacity: capacity, takers: map[uint32]*taker{}} }
 
 // Take waits for an amount on behalf of the context's user. It fails with the
 // context's cause, or with ErrOverloaded once the context may queue no longer.
 // An amount above a fifth of the pool counts as a fifth.
-func (p *Pool) Take(ctx context.Context, amount int64) (*Hold, error) {
+func (p *Pool) Take(ctx context.Context, amount int64) (*Allotment, error) {
 	caller := callerOf(ctx)
 	p.mutex.Lock()
-	hold := p.newHold(caller.user, amount)
-	if p.grantAtOnce(hold) {
+	allotment := p.newAllotment(caller.user, amount)
+	if p.grantAtOnce(allotment) {
 		p.mutex.Unlock()
-		return hold, nil
+		return allotment, nil
 	}
 	p.events++
-	own := &take{amount: hold.amount, arrival: p.events, granted: make(chan struct{})}
-	hold.holder.takes.put(own)
+	own := &take{amount: allotment.amount, arrival: p.events, granted: make(chan struct{})}
+	allotment.taker.takes.put(own)
 	p.takes++
-	p.reconsider(hold.holder)
+	p.reconsider(allotment.taker)
 	p.mutex.Unlock()
 
 	var expired <-chan time.Time
@@ -81,7 +81,7 @@ func (p *Pool) Take(ctx context.Context, amount int64) (*Hold, error) {
 	var err error
 	select {
 	case <-own.granted:
-		return hold, nil
+		return allotment, nil
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-expired:
@@ -90,56 +90,56 @@ func (p *Pool) Take(ctx context.Context, amount int64) (*Hold, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if own.queued() {
-		hold.holder.takes.remove(own)
+		allotment.taker.takes.remove(own)
 		p.takes--
 	} else {
-		p.add(hold.holder, -own.amount) // it was granted meanwhile
+		p.add(allotment.taker, -own.amount) // it was granted meanwhile
 	}
-	p.reconsider(hold.holder)
+	p.reconsider(allotment.taker)
 	return nil, err
 }
 
 // TryTake is Take for a caller who would rather do without than wait. It returns nil then.
-func (p *Pool) TryTake(ctx context.Context, amount int64) *Hold {
+func (p *Pool) TryTake(ctx context.Context, amount int64) *Allotment {
 	return p.tryTake(UserOf(ctx), amount)
 }
 
-func (p *Pool) tryTake(user uint32, amount int64) *Hold {
+func (p *Pool) tryTake(user uint32, amount int64) *Allotment {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hold := p.newHold(user, amount)
-	if !p.grantAtOnce(hold) {
+	allotment := p.newAllotment(user, amount)
+	if !p.grantAtOnce(allotment) {
 		return nil
 	}
-	return hold
+	return allotment
 }
 
 // Count records an amount that is in use already, so that later takes wait for it.
-func (p *Pool) Count(ctx context.Context, amount int64) *Hold {
+func (p *Pool) Count(ctx context.Context, amount int64) *Allotment {
 	user := UserOf(ctx)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hold := p.newHold(user, 0)
-	hold.amount = amount
-	p.add(hold.holder, amount)
-	p.reconsider(hold.holder)
-	return hold
+	allotment := p.newAllotment(user, 0)
+	allotment.amount = amount
+	p.add(allotment.taker, amount)
+	p.reconsider(allotment.taker)
+	return allotment
 }
 
 // Release gives everything back. It may be called again, and on nil.
-func (h *Hold) Release() { h.Shrink(0) }
+func (h *Allotment) Release() { h.Shrink(0) }
 
 // Shrink gives back all but an amount.
-func (h *Hold) Shrink(amount int64) {
+func (h *Allotment) Shrink(amount int64) {
 	if h == nil {
 		return
 	}
 	h.pool.mutex.Lock()
 	defer h.pool.mutex.Unlock()
 	if amount < h.amount {
-		h.pool.add(h.holder, amount-h.amount)
+		h.pool.add(h.taker, amount-h.amount)
 		h.amount = amount
-		h.pool.reconsider(h.holder)
+		h.pool.reconsider(h.taker)
 	}
 }
 
@@ -155,18 +155,18 @@ func (p *Pool) Usage() Usage {
 
 // The methods below need the mutex.
 
-func (p *Pool) newHold(user uint32, amount int64) *Hold {
-	if p.holders[user] == nil {
-		p.holders[user] = new(holder)
+func (p *Pool) newAllotment(user uint32, amount int64) *Allotment {
+	if p.takers[user] == nil {
+		p.takers[user] = new(taker)
 	}
-	return &Hold{pool: p, holder: p.holders[user], amount: min(amount, p.LargestTake())}
+	return &Allotment{pool: p, taker: p.takers[user], amount: min(amount, p.LargestTake())}
 }
 
-func (p *Pool) fits(h *holder, amount int64) bool {
+func (p *Pool) fits(h *taker, amount int64) bool {
 	return h.held+amount <= p.capacity-p.used-amount
 }
 
-func (p *Pool) add(h *holder, amount int64) {
+func (p *Pool) add(h *taker, amount int64) {
 	if amount > 0 {
 		p.events++
 		h.served = p.events
@@ -175,23 +175,23 @@ func (p *Pool) add(h *holder, amount int64) {
 	p.used += amount
 }
 
-func (p *Pool) grantAtOnce(hold *Hold) bool {
-	first := len(p.waiting) == 0 || hold.holder.held < p.waiting[0].held
-	if !first || !p.fits(hold.holder, hold.amount) {
+func (p *Pool) grantAtOnce(allotment *Allotment) bool {
+	first := len(p.waiting) == 0 || allotment.taker.held < p.waiting[0].held
+	if !first || !p.fits(allotment.taker, allotment.amount) {
 		return false
 	}
-	p.add(hold.holder, hold.amount)
-	p.reorder(hold.holder)
+	p.add(allotment.taker, allotment.amount)
+	p.reorder(allotment.taker)
 	return true
 }
 
-// reconsider follows any change to what a holder has or waits for.
-func (p *Pool) reconsider(h *holder) {
+// reconsider follows any change to what a taker has or waits for.
+func (p *Pool) reconsider(h *taker) {
 	p.reorder(h)
 	p.grantWaiting()
 }
 
-func (p *Pool) reorder(h *holder) {
+func (p *Pool) reorder(h *taker) {
 	if len(h.takes) == 0 {
 		p.waiting.remove(h)
 	} else {

@@ -91,13 +91,13 @@ func TestAPoolLosesNothingWhateverIsCancelledOrResized(t *testing.T) {
 				if i%2 == 0 {
 					ctx = as(t, uint32(i%7))
 				}
-				hold, err := p.Take(ctx, 1+rand.Int64N(30))
+				allotment, err := p.Take(ctx, 1+rand.Int64N(30))
 				if err != nil && i%2 == 0 {
 					t.Error(err)
 				}
 				time.Sleep(time.Second)
-				hold.Release()
-				hold.Release()
+				allotment.Release()
+				allotment.Release()
 			})
 		}
 		takers.Wait()
@@ -114,10 +114,10 @@ func TestAUserWhoAsksSeldomPassesThoseWithABacklog(t *testing.T) {
 		var takers sync.WaitGroup
 		for _, user := range []uint32{1, 2, 1, 2, 1, 2, 3} {
 			takers.Go(func() {
-				hold, _ := pool.Take(For(t.Context(), user), 1)
+				allotment, _ := pool.Take(For(t.Context(), user), 1)
 				order = append(order, user)
 				time.Sleep(time.Second)
-				hold.Release()
+				allotment.Release()
 			})
 			synctest.Wait()
 		}

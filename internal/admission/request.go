@@ -90,12 +90,12 @@ type Request struct {
 	prepaid    int64 // the pace that Reserve has counted for the reply
 	outlives   bool  // it is from Outlive
 
-	holds []*Hold // guarded by the account's mutex
+	allotments []*Allotment // guarded by the account's mutex
 }
 
 // Keep counts bytes that an open request keeps while it waits, among its user's open requests.
 // It returns nil if they leave no room.
-func (c *Controller) Keep(ctx context.Context, bytes int) *Hold {
+func (c *Controller) Keep(ctx context.Context, bytes int) *Allotment {
 	return c.open.TryTake(ctx, int64(bytes))
 }
 
@@ -103,13 +103,13 @@ func (c *Controller) Keep(ctx context.Context, bytes int) *Hold {
 // that it returns ends with Leave, at the deadline, or when the token is revoked,
 // and its cause says which.
 func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Context, *Request, error) {
-	hold := c.open.tryTake(arrival.User, connectionBytes)
-	if hold == nil {
+	allotment := c.open.tryTake(arrival.User, connectionBytes)
+	if allotment == nil {
 		// Even a refusal waits, or its caller would come straight back.
 		return nil, nil, cmp.Or(Sleep(ctx, refusalDelay), error(ErrTooManyOpen))
 	}
 	now, queueing := time.Now(), max(arrival.Wait, LeastQueueing)
-	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), holds: []*Hold{hold}}
+	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), allotments: []*Allotment{allotment}}
 	r.caller = caller{user: arrival.User, queueUntil: now.Add(queueing), request: r}
 	ctx, r.cancel = context.WithCancelCause(context.WithValue(ctx, callerKey{}, &r.caller))
 	if arrival.Timeout == 0 {
@@ -179,20 +179,20 @@ func (r *Request) Faulty() { r.slow(faultPace) }
 // Replying counts a reply against the user until Leave, in place of what was
 // reserved to make it. So a client that reads slowly holds up only its own user.
 func (r *Request) Replying(ctx context.Context, bytes int) {
-	var reply *Hold
+	var reply *Allotment
 	if bytes > connectionBytes/2 {
 		reply = r.controller.Memory.Count(ctx, int64(bytes))
 		r.slow(max(0, int64(bytes/replyBytesPerPace)-r.prepaid))
 	}
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
-	for _, hold := range r.holds {
-		if hold.pool != r.controller.open {
-			hold.Release()
+	for _, allotment := range r.allotments {
+		if allotment.pool != r.controller.open {
+			allotment.Release()
 		}
 	}
 	if reply != nil {
-		r.holds = append(r.holds, reply)
+		r.allotments = append(r.allotments, reply)
 	}
 }
 
@@ -206,38 +206,38 @@ func (r *Request) Leave() {
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
 	delete(r.account.open, r)
-	for _, hold := range r.holds {
-		hold.Release()
+	for _, allotment := range r.allotments {
+		allotment.Release()
 	}
-	r.holds = nil
+	r.allotments = nil
 }
 
 // keep hands a hold to the context's request, which has it until it replies. If
 // none is open, the hold is released.
-func keep(ctx context.Context, hold *Hold) {
+func keep(ctx context.Context, allotment *Allotment) {
 	r := callerOf(ctx).request
 	if r == nil {
-		hold.Release()
+		allotment.Release()
 		return
 	}
 	r.account.mutex.Lock()
 	defer r.account.mutex.Unlock()
-	if r.holds == nil {
-		hold.Release()
+	if r.allotments == nil {
+		allotment.Release()
 		return
 	}
-	r.holds = append(r.holds, hold)
+	r.allotments = append(r.allotments, allotment)
 }
 
 // Reserve waits for the memory to make a reply, which the context's request has
 // until it replies. Half of it counts against the user's pace beforehand, so that
 // many large replies are not made at once.
 func (c *Controller) Reserve(ctx context.Context, bytes int64) error {
-	hold, err := c.Memory.Take(ctx, bytes)
+	allotment, err := c.Memory.Take(ctx, bytes)
 	if err != nil {
 		return err
 	}
-	keep(ctx, hold)
+	keep(ctx, allotment)
 	r, requests := callerOf(ctx).request, bytes/2/replyBytesPerPace
 	if r == nil || requests == 0 {
 		return nil
@@ -255,11 +255,11 @@ func (c *Controller) Grow(ctx context.Context, bytes int64) error {
 	if bytes <= connectionBytes/2 {
 		return nil
 	}
-	hold := c.open.TryTake(ctx, bytes)
-	if hold == nil {
+	allotment := c.open.TryTake(ctx, bytes)
+	if allotment == nil {
 		return ErrTooManyOpen
 	}
-	keep(ctx, hold)
+	keep(ctx, allotment)
 	return nil
 }
 

@@ -33,16 +33,18 @@ func windowPlaces(config Config) int64 {
 // There is one window for all shards. With one for each, an overload would let in every job of the many
 // quiet shards, and those are the dearest. A shard without a leader can fill it, but only for the few
 // seconds until its jobs fail at once.
-func (c *Controller) Window(ctx context.Context, requestBytes int) (*Hold, error) {
+func (c *Controller) Window(ctx context.Context, requestBytes int) (*Allotment, error) {
 	c.accountOf(UserOf(ctx)).share.noteJob()
 	return c.window.Take(ctx, 1+int64(requestBytes/requestBytesPerPlace))
 }
 
 // Background waits for the turn of a charged job that has no place in a window.
-func (c *Controller) Background(ctx context.Context) (*Hold, error) { return c.background.Take(ctx, 1) }
+func (c *Controller) Background(ctx context.Context) (*Allotment, error) {
+	return c.background.Take(ctx, 1)
+}
 
 // Lookup waits for the turn to find or cancel one job.
-func (c *Controller) Lookup(ctx context.Context) (*Hold, error) { return c.lookups.Take(ctx, 1) }
+func (c *Controller) Lookup(ctx context.Context) (*Allotment, error) { return c.lookups.Take(ctx, 1) }
 
 // Read waits for the turn of any other short request. Call end when its work is done.
 func (c *Controller) Read(ctx context.Context) (end func(), err error) {
@@ -65,7 +67,7 @@ func (c *Controller) Read(ctx context.Context) (end func(), err error) {
 }
 
 // TryRead is Read for work that a reply can do without. It returns nil if it would have to wait.
-func (c *Controller) TryRead(ctx context.Context) *Hold { return c.reads.TryTake(ctx, 1) }
+func (c *Controller) TryRead(ctx context.Context) *Allotment { return c.reads.TryTake(ctx, 1) }
 
 // GiantRole is what a node does for a job. Each waits only for those after it, on any node, so none waits for ever.
 type GiantRole int
@@ -80,7 +82,7 @@ const (
 
 // TakeGiant waits for the turn of work that needs over half of Memory, and returns nil for any other.
 // A pool would count such work as a fifth, and let in four at once. So it runs one at a time in each role.
-func (c *Controller) TakeGiant(ctx context.Context, role GiantRole, bytes int64) (*Hold, error) {
+func (c *Controller) TakeGiant(ctx context.Context, role GiantRole, bytes int64) (*Allotment, error) {
 	if bytes <= c.Memory.capacity/2 {
 		return nil, nil
 	}
@@ -100,9 +102,9 @@ func (c *Controller) MostScanBytes() int64 { return c.config.MemoryBytes * 3 / 1
 // TakeForScan waits for the memory of a scan's patients and rows. A pool counts a large take as less than it is, so
 // large takes are also counted in full. Each user may have MostScanBytes of them, and all users twice that.
 func (c *Controller) TakeForScan(ctx context.Context, bytes int64) (release func(), err error) {
-	hold, err := c.Patients.Take(ctx, bytes)
+	allotment, err := c.Patients.Take(ctx, bytes)
 	if err != nil || bytes <= c.Patients.LargestTake() {
-		return hold.Release, err
+		return allotment.Release, err
 	}
 	own, ofOwn, ofAll := c.accountOf(UserOf(ctx)).large, min(bytes, c.MostScanBytes()), min(bytes, 2*c.MostScanBytes())
 	if own.Acquire(ctx, ofOwn) == nil {
@@ -110,12 +112,12 @@ func (c *Controller) TakeForScan(ctx context.Context, bytes int64) (release func
 			return func() {
 				c.large.Release(ofAll)
 				own.Release(ofOwn)
-				hold.Release()
+				allotment.Release()
 			}, nil
 		}
 		own.Release(ofOwn)
 	}
-	hold.Release()
+	allotment.Release()
 	return nil, context.Cause(ctx)
 }
 

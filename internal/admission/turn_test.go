@@ -9,7 +9,7 @@ import (
 
 func TestAWindowLetsAJobInOnlyWhenAnotherEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, admitted := newController(), make(chan *Hold, 1000)
+		c, admitted := newController(), make(chan *Allotment, 1000)
 		for user := range uint32(cap(admitted)) {
 			go func() {
 				if place, err := c.Window(as(t, 1+user), 100); err == nil {
@@ -87,11 +87,11 @@ func TestLargeScansWaitForTheirWholeMemoryAndOneUserLeavesRoom(t *testing.T) {
 
 func TestJobsThatNeedMostOfTheMemoryRunOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, running := newController(), make(chan *Hold, 3)
+		c, running := newController(), make(chan *Allotment, 3)
 		for user := range uint32(cap(running)) {
 			go func() {
-				hold, _ := c.TakeGiant(as(t, 1+user), Relaying, c.Memory.capacity)
-				running <- hold
+				allotment, _ := c.TakeGiant(as(t, 1+user), Relaying, c.Memory.capacity)
+				running <- allotment
 			}()
 		}
 		for range cap(running) {

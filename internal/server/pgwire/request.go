@@ -77,23 +77,23 @@ func (s *session) admitStatement() error {
 }
 
 // kept counts the memory of something that outlasts a request, such as a prepared statement, against its user.
-type kept struct{ holds []*admission.Hold }
+type kept struct{ allotments []*admission.Allotment }
 
 func (k *kept) add(s *session, bytes int) error {
 	const overheadBytes = 512
-	hold := s.Admission.Keep(s.request.ctx, bytes+overheadBytes)
-	if hold == nil {
+	allotment := s.Admission.Keep(s.request.ctx, bytes+overheadBytes)
+	if allotment == nil {
 		return admission.ErrTooManyOpen
 	}
-	k.holds = append(k.holds, hold)
+	k.allotments = append(k.allotments, allotment)
 	return nil
 }
 
 func (k *kept) release() {
-	for _, hold := range k.holds {
-		hold.Release()
+	for _, allotment := range k.allotments {
+		allotment.Release()
 	}
-	k.holds = nil
+	k.allotments = nil
 }
 
 func drop[Object interface{ release() }](objects map[string]Object, name string) {

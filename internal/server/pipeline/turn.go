@@ -9,9 +9,9 @@ import (
 
 // turn is what one job holds of its node while it is worked on. One goroutine has it at a time.
 type turn struct {
-	place  *admission.Hold // in the window, or among the background jobs
-	memory *admission.Hold
-	giant  *admission.Hold
+	place  *admission.Allotment // in the window, or among the background jobs
+	memory *admission.Allotment
+	giant  *admission.Allotment
 	// ctx is for the work that follows the charge. leave ends it.
 	ctx   context.Context
 	leave func()
