@@ -33,7 +33,7 @@ cluster is of a later release. After any other failure, start it again.`,
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			// With one thread, a long scan would keep Raft from hearing the network.
 			runtime.GOMAXPROCS(max(2, cmp.Or(int(cores), runtime.GOMAXPROCS(0))))
-			node.ShortenSlices()
+			node.ShortenQuantum()
 			ballast := make([]byte, node.Ballast(dir, cores != 0))
 			defer runtime.KeepAlive(ballast)
 			return node.Run(command.Context(), dir, min(int(scanCores), runtime.GOMAXPROCS(0)-1))

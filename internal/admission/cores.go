@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Slice is how long work should keep a core before it offers it to others.
-	Slice = 250 * time.Microsecond
+	// Quantum is how long work should keep a core before it offers it to others.
+	Quantum = 250 * time.Microsecond
 	// horizon is how far a user's short work may get ahead of others' long work.
 	horizon = 10 * time.Millisecond
 	// Among one user's work, the longer lets later arrivals pass for this many times its own length.
@@ -20,17 +20,17 @@ const (
 	// Work above longWork that cannot pause would be felt by whoever waits for its core.
 	longWork = time.Millisecond
 	// Work that moves to another core must fill that core's cache again, which takes a count of patients
-	// longer than a Slice. So it keeps its core for a whole stint, unless work of at most briefWork waits.
+	// longer than a Quantum. So it keeps its core for a whole stint, unless work of at most briefWork waits.
 	stint, briefWork = 5 * time.Millisecond, 2 * time.Millisecond
 )
 
 // Cores lends a fixed number of turns on the processor to work that runs on its
-// caller's goroutine, and offers the core again after each Slice.
+// caller's goroutine, and offers the core again after each Quantum.
 //
 // The next core goes to the user with the smallest sum of the time that they have
 // had and the time that their next piece of work needs, up to a horizon. So users
 // share the cores equally however many jobs each has, and a narrow job waits for
-// a slice or two whatever else is queued.
+// a quantum or two whatever else is queued.
 type Cores struct {
 	count     int
 	contended atomic.Bool // whether any turn waits
@@ -68,7 +68,7 @@ type Turn struct {
 	user    *coreUser // nil until it first asks for a core
 	arrived time.Time
 	left    time.Duration // an estimate of the work left
-	since   time.Time     // when its slice began, or zero if it has no core
+	since   time.Time     // when its quantum began, or zero if it has no core
 	held    time.Duration // for which it has kept its core while others waited
 	granted chan struct{}
 	// unbroken is the estimate of work that cannot pause. Above longWork, the user's share has paid for it already.
@@ -92,7 +92,7 @@ func NewCores(count int) *Cores {
 // Turn returns a turn for the context's user. It has no core before Yield.
 func (c *Cores) Turn(ctx context.Context) *Turn { return &Turn{cores: c, ctx: ctx} }
 
-// Yield returns once the turn has a core for a slice, letting those go first who
+// Yield returns once the turn has a core for a quantum, letting those go first who
 // should. left estimates the work that remains. It fails only with the context's
 // cause, and the turn then has no core.
 func (t *Turn) Yield(left time.Duration) error {
@@ -175,7 +175,7 @@ func (t *Turn) End() {
 	}
 }
 
-// count spends the slice that has ended from the user's share, and returns how long they must rest.
+// count spends the quantum that has ended from the user's share, and returns how long they must rest.
 func (t *Turn) count(now time.Time) time.Duration {
 	if t.isShared {
 		t.owed += t.used(now)
@@ -187,7 +187,7 @@ func (t *Turn) count(now time.Time) time.Duration {
 	return t.user.share.spend(now, t.cores.shareOf(t.used(now)))
 }
 
-// used returns what the turn's slice counts as. One that outlasts what its work can take has waited
+// used returns what the turn's quantum counts as. One that outlasts what its work can take has waited
 // for the kernel, the disk or the machine's host, and its user must not be held back for that.
 func (t *Turn) used(now time.Time) time.Duration {
 	if t.since.IsZero() {

@@ -8,12 +8,12 @@ import (
 	"time"
 )
 
-// work keeps a core for this long in all, a slice at a time, and returns how long that took.
+// work keeps a core for this long in all, a quantum at a time, and returns how long that took.
 func work(ctx context.Context, c *Cores, length time.Duration) time.Duration {
 	start, turn := time.Now(), c.Turn(ctx)
 	defer turn.End()
-	for left := length; left > 0 && turn.Yield(left) == nil; left -= Slice {
-		time.Sleep(Slice)
+	for left := length; left > 0 && turn.Yield(left) == nil; left -= Quantum {
+		time.Sleep(Quantum)
 	}
 	return time.Since(start)
 }
@@ -40,11 +40,11 @@ func flood(t *testing.T, c *Cores, user uint32, jobs int, job func(context.Conte
 }
 
 func TestUsersShareTheCoresHoweverManyJobsEachHas(t *testing.T) {
-	for _, floodLength := range []time.Duration{Slice, time.Hour} {
+	for _, floodLength := range []time.Duration{Quantum, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			c := NewCores(1)
 			defer flood(t, c, 1, 50, func(ctx context.Context) { work(ctx, c, floodLength) })()
-			if took := work(as(t, 2), c, Slice); took > 3*Slice {
+			if took := work(as(t, 2), c, Quantum); took > 3*Quantum {
 				t.Errorf("beside jobs of %v, a narrow one took %v", floodLength, took)
 			}
 			if took := work(as(t, 3), c, time.Second); took > 2*time.Second+3*horizon {
@@ -59,13 +59,13 @@ func TestAUsersNarrowJobsGoFirstButDoNotStarveTheirWideOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewCores(1)
 		defer flood(t, c, 1, 20, func(ctx context.Context) { work(ctx, c, time.Hour) })()
-		if took := work(as(t, 1), c, Slice); took > 3*Slice {
+		if took := work(as(t, 1), c, Quantum); took > 3*Quantum {
 			t.Errorf("a narrow job took %v", took)
 		}
 	})
 	synctest.Test(t, func(t *testing.T) {
 		c := NewCores(1)
-		defer flood(t, c, 1, 20, func(ctx context.Context) { work(ctx, c, Slice) })()
+		defer flood(t, c, 1, 20, func(ctx context.Context) { work(ctx, c, Quantum) })()
 		if took := work(as(t, 1), c, wide); took > (overtakingFactor+2)*wide {
 			t.Errorf("a wide job took %v", took)
 		}
@@ -79,7 +79,7 @@ func TestWorkThatCannotPauseLeavesACore(t *testing.T) {
 			c := NewCores(count)
 			compute := func(ctx context.Context) { _ = c.Compute(ctx, length, func() { time.Sleep(length) }) }
 			defer flood(t, c, 1, 30, compute)()
-			if took := work(as(t, 2), c, 4*Slice); took > 4*Slice {
+			if took := work(as(t, 2), c, 4*Quantum); took > 4*Quantum {
 				t.Errorf("%d cores: a scan took %v", count, took)
 			}
 			start := time.Now()
@@ -99,11 +99,11 @@ func TestWideJobsTakeTurnsByStints(t *testing.T) {
 			running.Go(func() {
 				turn := c.Turn(as(t, user))
 				defer turn.End()
-				for left := length; left > 0 && turn.Yield(time.Hour) == nil; left -= Slice {
+				for left := length; left > 0 && turn.Yield(time.Hour) == nil; left -= Quantum {
 					if last != user {
 						last, changes = user, changes+1
 					}
-					time.Sleep(Slice)
+					time.Sleep(Quantum)
 				}
 			})
 		}

@@ -68,7 +68,7 @@ func TestQueuedReadsAreSpacedOutAndDoNotHoldUpTheirUsersWork(t *testing.T) {
 			synctest.Wait()
 		}
 		start, turn := time.Now(), c.Cores.Turn(heavy)
-		if err := turn.Yield(Slice); err != nil || time.Since(start) > 2*time.Second/readsPerShare {
+		if err := turn.Yield(Quantum); err != nil || time.Since(start) > 2*time.Second/readsPerShare {
 			t.Errorf("work waits %v: %v", time.Since(start), err)
 		}
 		turn.End()
@@ -108,7 +108,7 @@ func TestAUserIsNotHeldBackBecauseTheMachineStalledDuringTheirSlice(t *testing.T
 		turn := c.Cores.Turn(as(t, 2))
 		defer turn.End()
 		for range 3 {
-			if err := turn.Yield(Slice); err != nil || c.Rested() > 0 {
+			if err := turn.Yield(Quantum); err != nil || c.Rested() > 0 {
 				t.Errorf("the user has rested for %v: %v", c.Rested(), err)
 			}
 			time.Sleep(time.Second)

@@ -149,12 +149,12 @@ type Planning struct {
 	had    time.Duration // in whole slices
 }
 
-// Pause returns once planning may go on for a slice.
+// Pause returns once planning may go on for a quantum.
 func (p *Planning) Pause() error {
 	if !p.placed {
 		return errLongPlanning
 	}
-	p.had += Slice
+	p.had += Quantum
 	return p.Yield(min(p.had, mostPlanningLeft))
 }
 

@@ -116,7 +116,7 @@ func TestAShortPlanDoesNotWaitOutAWideScansStint(t *testing.T) {
 		defer scan.End()
 		_ = scan.Yield(time.Second)
 		go func() { planned.Store(c.Plan(as(t, 2), (*Planning).Pause) == nil) }()
-		time.Sleep(Slice)
+		time.Sleep(Quantum)
 		_ = scan.Yield(time.Second)
 		if synctest.Wait(); !planned.Load() {
 			t.Error("the scan kept its core")

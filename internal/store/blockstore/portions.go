@@ -97,7 +97,7 @@ func (s *Store) scanPortion(
 		return nil, err
 	}
 	var newCounter func() *column.PatientCounter
-	err = s.admission.Cores.Compute(ctx, admission.Slice, func() { newCounter = partial.PatientCounters() })
+	err = s.admission.Cores.Compute(ctx, admission.Quantum, func() { newCounter = partial.PatientCounters() })
 	if err != nil {
 		return nil, err
 	}

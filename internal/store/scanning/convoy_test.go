@@ -86,7 +86,7 @@ func TestAConvoyEndsWithADelayThatGivesWay(t *testing.T) {
 	<-rested
 	go scan()
 	for range 100 {
-		if err := cores.Compute(admission.For(t.Context(), 2), admission.Slice, func() {}); err != nil {
+		if err := cores.Compute(admission.For(t.Context(), 2), admission.Quantum, func() {}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -20,23 +20,23 @@ type pace struct {
 	progress         *Progress
 	pause            func(left time.Duration) error
 	expected, worked time.Duration
-	start            time.Time // of this slice
-	slice            time.Duration
+	start            time.Time // of this quantum
+	quantum          time.Duration
 	err              error
 }
 
 func startPace(progress *Progress, expected time.Duration, pause func(left time.Duration) error) *pace {
-	return &pace{progress: progress, pause: pause, expected: expected, start: time.Now(), slice: about(admission.Slice)}
+	return &pace{progress: progress, pause: pause, expected: expected, start: time.Now(), quantum: about(admission.Quantum)}
 }
 
-// proceed pauses if a slice is over. Once it has failed, it goes on failing.
+// proceed pauses if a quantum is over. Once it has failed, it goes on failing.
 func (p *pace) proceed() bool {
-	if took := time.Since(p.start); p.err == nil && took >= p.slice {
+	if took := time.Since(p.start); p.err == nil && took >= p.quantum {
 		p.worked += took
 		p.progress.Note()
 		p.err = p.pause((p.expected - p.worked).Abs()) // work that has overrun its estimate is taken to need as much again
-		// Rows overrun a slice by more than a delay does. The next slice makes up for it, so that the pauses come equally often in both.
-		p.start, p.slice = time.Now(), about(admission.Slice)-min(took-p.slice, admission.Slice)
+		// Rows overrun a quantum by more than a delay does. The next quantum makes up for it, so that the pauses come equally often in both.
+		p.start, p.quantum = time.Now(), about(admission.Quantum)-min(took-p.quantum, admission.Quantum)
 	}
 	return p.err == nil
 }

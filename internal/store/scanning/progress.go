@@ -12,13 +12,13 @@ import (
 
 var processStart = time.Now()
 
-// Progress records when any scan on this node last finished a slice of work.
+// Progress records when any scan on this node last finished a quantum of work.
 type Progress struct {
 	at       atomic.Int64 // nanoseconds from processStart
 	reported atomic.Int64 // at, as Advanced last saw it
 }
 
-// Note records that a slice of work has just ended.
+// Note records that a quantum of work has just ended.
 func (p *Progress) Note() { p.at.Store(int64(time.Since(processStart))) }
 
 // Idle returns the time since the last Note.

@@ -52,7 +52,7 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	turns := []*admission.Turn{s.Cores.Turn(ctx)}
 	queuesAs := work + delay
 	if s.KeepsCore {
-		queuesAs = admission.Slice
+		queuesAs = admission.Quantum
 	}
 	if err := turns[0].Yield(queuesAs); err != nil {
 		return nil, err

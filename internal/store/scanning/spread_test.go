@@ -28,7 +28,7 @@ func TestEveryCoreEndsWithADelayThatGivesWayAndCanBeCancelled(t *testing.T) {
 		<-rested
 	}
 	for range 20 {
-		if err := cores.Compute(admission.For(t.Context(), 2), admission.Slice, func() {}); err != nil {
+		if err := cores.Compute(admission.For(t.Context(), 2), admission.Quantum, func() {}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -49,12 +49,12 @@ func TestWorkThatKeepsItsCoreLetsNobodyPassAndCanBeCancelled(t *testing.T) {
 		Progress: new(Progress), Cores: cores, Pieces: 1, Typical: time.Hour, Jitter: time.Hour, MostTotals: 1, KeepsCore: true,
 		NewTotal: func() int { return 0 }, Rest: func(int) { cancel() },
 		Do: func(_, _ int, proceed func() bool) {
-			go func() { passed <- cores.Compute(admission.For(t.Context(), 2), admission.Slice, func() {}) }()
+			go func() { passed <- cores.Compute(admission.For(t.Context(), 2), admission.Quantum, func() {}) }()
 			for !cores.Contended() {
-				time.Sleep(admission.Slice)
+				time.Sleep(admission.Quantum)
 			}
 			for range 10 {
-				if time.Sleep(3 * admission.Slice); !proceed() || !cores.Contended() {
+				if time.Sleep(3 * admission.Quantum); !proceed() || !cores.Contended() {
 					t.Error("the work stopped or gave way")
 				}
 			}

@@ -11,11 +11,11 @@ import (
 // threadSlice is the shortest that Linux allows. Its own is about 3 ms.
 const threadSlice = 100 * time.Microsecond
 
-// ShortenSlices asks the kernel to switch often between this process's threads, and those that
+// ShortenQuantum asks the kernel to switch often between this process's threads, and those that
 // they start. A job's entry passes through a dozen threads, and on a full machine each would
-// otherwise wait out a scan's slice (journal/neighbours.md). It is only advice, which kernels
+// otherwise wait out a scan's quantum (journal/neighbours.md). It is only advice, which kernels
 // before 6.12 ignore.
-func ShortenSlices() {
+func ShortenQuantum() {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())

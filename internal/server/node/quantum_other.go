@@ -1,0 +1,6 @@
+//go:build !linux
+
+package node
+
+// ShortenQuantum does nothing but on Linux.
+func ShortenQuantum() {}
