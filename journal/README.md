@@ -65,6 +65,7 @@ before the work on 0.4.0.
 - [Trying the store for segments, and the migration](trial-of-the-store.md)
 - [Erasing patients, days and datasets](erasure.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
+- [What a load makes cold](what-a-load-makes-cold.md)
 
 ## Queries and scans
 
