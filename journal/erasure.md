@@ -26,6 +26,8 @@ Time is not hidden. An erasure takes longer if there are rows to remove, and a r
 
 ## What is rewritten
 
+This choice has [since been reversed](what-a-load-makes-cold.md), because a job's time showed which segments were new.
+
 | Option | Verdict |
 |---|---|
 | Rewrite every segment | Ten years for one patient |

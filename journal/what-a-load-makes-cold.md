@@ -16,7 +16,7 @@ while the other holders copied the file. If a load had one patient's late rows, 
 | A retirement | In every table, the one that it leaves with only some of its days |
 | A reclaim | None |
 
-The segment's header holds the entry's random ID as its *stamp*. So the file has a new name even if its rows are the same.
+The segment's header holds a *stamp*, which is made from the entry's random ID and seed. So the file has a new name even if its rows are the same.
 
 ## Why nothing else follows from the rows
 
@@ -30,7 +30,7 @@ The segment's header holds the entry's random ID as its *stamp*. So the file has
 | Other days, through a correction | Nothing. A correction removes only rows of its own days. |
 | Other tables | Nothing. They share the patients' numbers, but a segment keeps the bound on those that it was written with. |
 
-An earlier file's name could come back only with the same stamp, and no ID is committed twice. Every keeper has the ID, also in the trial, so all still compute the same bytes.
+An earlier file's name could come back only with the same stamp, which has 64 random bits. Every keeper has the stamp, also in the trial, so all still compute the same bytes.
 No format changes: the header already had those eight bytes, and they were always 0.
 
 ## Options for an erasure
@@ -40,3 +40,24 @@ No format changes: the header already had those eight bytes, and they were alway
 | Rewrite only the patients' segments, and drop all of the dataset's columns from memory | The system's cache and the holders that lack a file would still show which are new. |
 | Warm the new files before they are used | The same, and it needs twice the memory. |
 | **Rewrite every segment** | Chosen. A day without the patients' rows is copied bit by bit. A list of a few thousand patients [rewrote most files anyway](erasure.md#what-is-rewritten). |
+
+## The first job
+
+Until a load is merged, a job on its days can wait while a keeper applies the load and builds its segments in memory. That is not mended. These are medians of 300, in three runs of `BenchmarkFirstScanAfterALoad`, for one day of a bucket with 11,000 rows a day.
+
+| Milliseconds | An empty load | A load of one new patient |
+|---|---|---|
+| Applying | 0.78; 1.08; 1.24 | 1.87; 2.31; 2.76 |
+| Building | 1.78; 2.54; 2.91 | 2.44; 3.27; 3.83 |
+| Building, if every day of a short load is sorted again | 2.75; 2.32; 3.14 | 3.11; 2.49; 3.31 |
+
+Each keeper does that work once, unless it restarts or the merge is over ten seconds late. So an analyst gets about one reading from each keeper, and a load of many patients takes these steps in any case.
+
+| A way to end it | Why it was not built |
+|---|---|
+| Do the same work whether or not a row changes | The table's last row is that, for sorting. The record of kept days and the list of patients take steps too, and so does each shortcut for a long load. Even work would still be paid for by nobody. |
+| Jobs pin only merged loads | A load is confirmed once every job will see it, so each would wait 1 to 30 seconds for a checkpoint. A history whose parts are sent in turn would be [written again for each](first-history.md#rows-beside-the-segment). |
+| A charged job waits for the checkpoint | Most jobs read the newest day, and would wait for as long during each night's loads. In an outage of the vault or the catalog they would wait until its end. |
+| All keepers apply and build before the commit | Loads are tried in turn, so each of a night's hundreds would wait for every keeper to build a whole segment. A keeper that is slow or restarts would still work afterwards, and so would all when a checkpoint falls between a load and its merge. |
+
+The second way is the sound one. It needs a load that returns before jobs see it, and a way to ask whether they do, which changes what `ration load` promises.

@@ -112,7 +112,7 @@ func (e *editor) add(of day.Day, more openDay) {
 	}
 	last.data = append(last.data, make([]byte, packedSlack)...)
 	e.part.rows, e.part.unspilledRows = e.part.rows+more.len(), e.part.unspilledRows+more.len()
-	e.touched, e.part.withRows, e.part.added = true, e.part.withRows|maskOfDay(of), e.part.added|maskOfDay(of)
+	e.part.withRows, e.part.added = e.part.withRows|maskOfDay(of), e.part.added|maskOfDay(of)
 }
 
 // readAdditions sets the editor's additions. It needn't see its own, since a load visits each day once.

@@ -244,7 +244,7 @@ func (a *applier) storeRun(admitted loadedRun) error {
 		a.state.setUnrecorded(run, lost) // a block was its day's record too
 	}
 	e.setLost(lost)
-	e.finish()
+	e.finishLoad(a.load.Stamp)
 	return nil
 }
 

@@ -266,7 +266,7 @@ func TestATableOfPatientsUsesNoDayAndOutlivesRetiring(t *testing.T) {
 	files, dataset := newFiles(), newDataset(1, 1)
 	s := must(Empty(allHashes).Apply(loadOf(dataset.Tables[1], ReplaceAll, files, visitsOf(Undated, 7, 8)), files))
 	s, tallies := try(t, restarted(s, files), loadOf(dataset.Tables[0], Append, files, visitsOf(1, 7)), files)
-	s = must(must(s.Retire(dataset, 100, files)).Erase([]*schema.Dataset{dataset}, []uint64{8}, files))
+	s = must(must(s.Retire(dataset, 100, 0, files)).Erase([]*schema.Dataset{dataset}, []uint64{8}, 0, files))
 	if rows := storedRows(s, files, day.Range{First: Undated, Last: Undated}); tallies[0].Stored != 1 || s.Rows() != 1 || len(rows) != 1 || rows[0].patient != 7 {
 		t.Errorf("%d visits were stored, and %d rows are left, of which %v are undated", tallies[0].Stored, s.Rows(), rows)
 	}

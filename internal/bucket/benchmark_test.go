@@ -169,3 +169,29 @@ func BenchmarkHistoryInParts(b *testing.B) {
 		b.ReportMetric(applying.Seconds()*1000/(2*parts), "ms/part")
 	}
 }
+
+// BenchmarkFirstScanAfterALoad times the work that such a scan can wait for, if the load is empty and if it has one new patient.
+func BenchmarkFirstScanAfterALoad(b *testing.B) {
+	x, files := newExchange(population{2_000_000, 11_000, schema.Unit{RowsPerDay: 1, DaysPerYear: 24, Burst: 3}}), newFiles()
+	days := day.Run(1).Days()
+	state := must(must(Empty(allHashes).Apply(loadOf(x.table, ReplaceAll, files, x.rows(day.Range{Last: days.Last}, x.dayRows)...), files)).Merge(files))
+	last := day.Range{First: days.Last, Last: days.Last}
+	rows := x.rows(last, 1)
+	rows[0].Patients[0] = hashOf(x.patients)
+	loads := map[string]Load{"empty": loadOf(x.table, Append, files, x.rows(last, 0)...), "patient": loadOf(x.table, Append, files, rows...)}
+	times := map[string][]time.Duration{}
+	for b.Loop() {
+		for name, load := range loads {
+			start := time.Now()
+			after := must(state.Apply(load, files))
+			applying := time.Since(start)
+			must(must(after.Segments(0, last))[0].Build(files))
+			times[name+"-build"] = append(times[name+"-build"], time.Since(start)-applying)
+			times[name+"-apply"] = append(times[name+"-apply"], applying)
+		}
+	}
+	for name, list := range times {
+		slices.Sort(list)
+		b.ReportMetric(list[len(list)/2].Seconds()*1000, name+"-ms")
+	}
+}

@@ -12,18 +12,16 @@ import (
 
 // An editor changes the days of one Part. It works on a copy, which it puts in a State that nobody else sees yet.
 type editor struct {
-	state   *State
-	files   Files
-	part    Part
-	touched bool
-	merged  *segment.Segment // the part's file, once it has been read
+	state  *State
+	files  Files
+	part   Part
+	merged *segment.Segment // the part's file, once it has been read
 
 	additions map[day.Day]openDay // the part's, once they have been read
 	hasAdded  bool                // this editor made the part's last addition
 }
 
-// edit starts to change a run of a table. The run gets a segment, in the layout of today's table and
-// numbers, whether or not a row changes. Otherwise a scan's time would show that one had.
+// edit starts to change a run of a table. The run gets a segment, in the layout of today's table and numbers, whether or not a row changes.
 func (s *State) edit(table *schema.Schema, run day.Run, files Files) *editor {
 	return s.editAs(table, s.Numbers(), run, files)
 }
@@ -33,10 +31,9 @@ func (s *State) editAs(table *schema.Schema, numbers uint32, run day.Run, files 
 	if before := s.parts[e.part.partKey]; before != nil {
 		e.part = *before
 	}
-	shape, changed := shapeOf(table, numbers), map[day.Day]openDay{}
+	changed := map[day.Day]openDay{}
 	maps.Copy(changed, e.part.changed)
-	e.touched = e.part.shape != shape
-	e.part.shape, e.part.changed, e.part.schema = shape, changed, table
+	e.part.shape, e.part.changed, e.part.schema = shapeOf(table, numbers), changed, table
 	e.part.header = segment.Header{Table: table.Position, Bucket: segment.Bucket(s.hashes), Days: run.Days(), Patients: numbers, Seed: s.seed}
 	return e
 }
@@ -78,7 +75,7 @@ func (e *editor) readFile() (err error) {
 // set gives a day other rows than those that day returned.
 func (e *editor) set(of day.Day, before, after openDay) {
 	e.part.changedRows += after.len() - e.part.changed[of].len()
-	e.touched, e.part.changed[of] = true, after
+	e.part.changed[of] = after
 	e.part.rows += after.len() - before.len()
 	if e.part.withRows &^= maskOfDay(of); len(after) > 0 {
 		e.part.withRows |= maskOfDay(of)
@@ -94,7 +91,7 @@ func (e *editor) clear() {
 
 // dropFiles leaves the run only the days that have been set.
 func (e *editor) dropFiles() {
-	e.touched, e.part.file, e.merged = true, stored{}, nil
+	e.part.file, e.merged = stored{}, nil
 	e.part.additions, e.part.added, e.part.unspilledRows = nil, 0, 0
 }
 
@@ -110,12 +107,13 @@ func (e *editor) clearDays(days day.Range) error {
 	return nil
 }
 
-func (e *editor) setLost(lost dayMask) {
-	e.touched, e.part.lost = e.touched || lost != e.part.lost, lost
-}
+func (e *editor) setLost(lost dayMask) { e.part.lost = lost }
 
-func (e *editor) finish() {
-	if e.touched {
-		e.state.parts[e.part.partKey] = new(e.part)
-	}
+func (e *editor) finish() { e.state.parts[e.part.partKey] = new(e.part) }
+
+// finishLoad is finish for a run in a load's range. The stamp gives the segment's file a new name even if no row has changed.
+// Otherwise the next scan's time would show whether one had: see journal/what-a-load-makes-cold.md.
+func (e *editor) finishLoad(stamp uint64) {
+	e.part.header.Stamp = stamp
+	e.finish()
 }

@@ -67,7 +67,7 @@ func EncodeErasure(patients []uint64, hashes Range, salt [saltBytes]byte) []byte
 func (s *State) withdraw(load Load, files Files) (*State, error) {
 	switch load.Kind {
 	case Retire:
-		return s.Retire(load.Revisions[0], load.Days.Last+1, files)
+		return s.Retire(load.Revisions[0], load.Days.Last+1, load.Stamp, files)
 	case Reclaim:
 		return s.reclaim(load.Revisions[0], load.Days, files)
 	}
@@ -87,7 +87,7 @@ func (s *State) withdraw(load Load, files Files) (*State, error) {
 			return nil, err
 		}
 	}
-	next, err := s.Erase(load.Revisions, patients, files)
+	next, err := s.Erase(load.Revisions, patients, load.Stamp, files)
 	if err == nil && load.Restore == RestoreAll {
 		next.erased.isPartial = false
 	}
@@ -96,8 +96,8 @@ func (s *State) withdraw(load Load, files Files) (*State, error) {
 
 // Erase returns the merged State without any row of some patients, and keeps them out of later loads.
 // They can never have another row, so no place of theirs is used twice, and the ledger need not fold. Their kept days stay.
-// It rewrites only the segments that hold their rows, and passes over patients of other buckets. See Load for revisions.
-func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, files Files) (*State, error) {
+// It rewrites every segment, one at a time, and passes over patients of other buckets. See Load for revisions and stamp.
+func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint64, files Files) (*State, error) {
 	next, err := s.readPatients(files)
 	if err != nil {
 		return nil, err
@@ -109,9 +109,6 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, files File
 		}
 	}
 	next.erased = next.erased.with(patients, s.hashes)
-	if erased.Len() == 0 {
-		return next.Merge(files)
-	}
 	for _, key := range s.partKeys() {
 		e := next.editInPlace(revisions, key, files)
 		days, err := e.daysOf(erased)
@@ -121,7 +118,7 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, files File
 		if err != nil {
 			return nil, err
 		}
-		e.finish()
+		e.finishLoad(stamp)
 		if err := next.mergeParts([]partKey{key}, files); err != nil {
 			return nil, err
 		}
@@ -129,7 +126,7 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, files File
 	return next.Merge(files)
 }
 
-// editInPlace is edit in the layout that the segment already has. A newer one would show in a scan's time that the run had lost a row.
+// editInPlace is edit in the layout that the segment already has. Its other days can then be copied without being decoded.
 func (s *State) editInPlace(revisions []*schema.Dataset, key partKey, files Files) *editor {
 	for _, revision := range revisions {
 		for _, area := range s.numbers.areas {
@@ -143,6 +140,9 @@ func (s *State) editInPlace(revisions []*schema.Dataset, key partKey, files File
 
 // daysOf returns the days that may hold a row of some patients. It reads no rows.
 func (e *editor) daysOf(numbers RowSet) (days dayMask, _ error) {
+	if len(numbers) == 0 {
+		return 0, nil
+	}
 	record := e.state.kept[e.part.run]
 	if record == nil || !e.part.schema.Unit.ProtectsPatient() {
 		return e.part.withRows, nil
@@ -196,7 +196,7 @@ func (e *editor) removePatients(of day.Day, numbers RowSet) error {
 
 // Retire returns the State without the rows, in any table, of the days before one. Their patients'
 // kept days stay. The caller must see to it that no later job or load names those days.
-func (s *State) Retire(dataset *schema.Dataset, before day.Day, files Files) (*State, error) {
+func (s *State) Retire(dataset *schema.Dataset, before day.Day, stamp uint64, files Files) (*State, error) {
 	next, err := s.readPatients(files)
 	if err != nil {
 		return nil, err
@@ -215,7 +215,7 @@ func (s *State) Retire(dataset *schema.Dataset, before day.Day, files Files) (*S
 				return nil, err
 			}
 			e.setLost(e.part.lost &^ maskOf(retired))
-			e.finish()
+			e.finishLoad(stamp)
 		}
 	}
 	return next, nil

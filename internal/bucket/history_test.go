@@ -143,13 +143,15 @@ func (h *history) split() {
 func (h *history) erase() {
 	patient := hashOf(h.random.IntN(6))
 	h.twin.erased = append(h.twin.erased, patient)
-	h.change(func(s *State) *State { return must(s.Erase([]*schema.Dataset{h.dataset}, []uint64{patient}, h.files)) },
+	h.change(func(s *State) *State {
+		return must(s.Erase([]*schema.Dataset{h.dataset}, []uint64{patient}, 0, h.files))
+	},
 		func(r twinRow) bool { return r.patient != patient })
 }
 
 func (h *history) retire() {
 	before := historyDays.First + day.Day(h.random.IntN(60))
-	h.change(func(s *State) *State { return must(s.Retire(h.dataset, before, h.files)) }, func(r twinRow) bool { return r.day >= before })
+	h.change(func(s *State) *State { return must(s.Retire(h.dataset, before, 0, h.files)) }, func(r twinRow) bool { return r.day >= before })
 }
 
 // revise adds a code and a column to each table that has had a load.

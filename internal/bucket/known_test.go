@@ -6,18 +6,17 @@ import (
 	"ration/internal/day"
 )
 
-func TestKnownOnePatientDecidesWhetherALoadRewritesASegment(t *testing.T) {
+func TestKnownOnePatientDecidesHowMuchTheFirstJobAfterALoadWaitsFor(t *testing.T) {
 	t.Parallel()
 	files, table := newFiles(), newDataset(24, 8).Tables[0]
 	before := restarted(must(Empty(allHashes).Apply(loadOf(table, Append, files, visitsOf(1, 7)), files)), files)
-	isRewritten := func(patients ...uint64) bool {
-		after, key := restarted(must(before.Apply(loadOf(table, Append, files, visitsOf(1, patients...)), files)), files), partKey{0, day.Day(1).Run()}
-		return after.parts[key].file != before.parts[key].file
+	rowsToSort := func(patients ...uint64) int {
+		return must(before.Apply(loadOf(table, Append, files, visitsOf(1, patients...)), files)).UnmergedRows()
 	}
-	if isRewritten(7) == isRewritten(7, 8) {
+	if rowsToSort(7) == rowsToSort(7, 8) {
 		t.Fatal("the bug has gone, so take it out of docs/known-issues.md")
 	}
-	t.Skip("KNOWN BUG: only with one more patient must the next job read the segment afresh")
+	t.Skip("KNOWN BUG: until the load is merged, a job must wait while the days that it changed are sorted")
 }
 
 func TestKnownLostDaysOfSeveralTablesStayEmpty(t *testing.T) {

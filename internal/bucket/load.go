@@ -64,6 +64,8 @@ type Load struct {
 	Source uint32
 	Kind   Kind
 	Seed   Seed
+	// Stamp must differ from that of every earlier load. It goes into each segment of the load's days.
+	Stamp uint64
 	// Parcels hold the load's rows. Rows of other buckets in them are passed over.
 	Parcels []Parcel
 	// StatedPatients is how many patients the steward expects in the bucket, or 0. It is public.

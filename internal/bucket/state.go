@@ -27,7 +27,7 @@ type State struct {
 	// begins is the first day of any load. Patients start to earn days soon after it: see dayLimit.staggered.
 	begins day.Day
 	// seed is the first load's. Split draws from it, and so does each segment's spare room. If that
-	// were drawn again whenever a segment's rows change, a scan's time would show that they had.
+	// were drawn again whenever a segment is written, the mean of its sizes would show its number of rows.
 	seed    Seed
 	numbers numbering
 	kept    map[day.Run]*keptRun

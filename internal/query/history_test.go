@@ -90,7 +90,7 @@ func (h *patientHistory) load(table schema.Schema, kind bucket.Kind, code uint32
 }
 
 func (h *patientHistory) erase() {
-	if h.state = must(h.state.Erase([]*schema.Dataset{historyWard}, []uint64{1}, h.files)); h.mistake == "an erasure forgets the patient" {
+	if h.state = must(h.state.Erase([]*schema.Dataset{historyWard}, []uint64{1}, 0, h.files)); h.mistake == "an erasure forgets the patient" {
 		h.state = bucket.Empty(bucket.Range{Last: math.MaxUint64})
 	}
 }

@@ -33,7 +33,7 @@ const (
 type fixedHeader struct {
 	Format, HeaderBytes uint32
 	Bucket              Bucket
-	Version             uint64
+	Stamp               uint64
 	Seed                [16]byte
 	Days                day.Range
 	Table, SpareRange   uint16
@@ -80,7 +80,7 @@ func (h *Header) spareRows(spareRange uint16) int {
 // seal writes the checksums and the header, once the sections are complete.
 func (s *Segment) seal() error {
 	fixed := fixedHeader{
-		Format: Format, HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Version: s.Version, Seed: s.Seed, Days: s.Days,
+		Format: Format, HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Stamp: s.Stamp, Seed: s.Seed, Days: s.Days,
 		Table: uint16(s.Table), SpareRange: s.spareRange, Patients: s.Patients, Columns: uint32(len(s.period.Shape)),
 	}
 	for label, width := range s.widths {
@@ -149,7 +149,7 @@ func parseHeader(data []byte) (*Segment, error) {
 	if fixed.Format > Format {
 		return nil, format.Newer("a segment", uint64(fixed.Format), Format)
 	}
-	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Version, fixed.Patients, fixed.Seed}
+	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Stamp, fixed.Patients, fixed.Seed}
 	if errors.Join(fixedErr, numbersErr, h.check()) != nil || fixed.Format != Format || slices.Max(fixed.Widths[:]) > 32 ||
 		fixed.Columns > schema.MaxColumns || 2*int(fixed.Columns)+h.Days.Len()+1 > len(numbers) {
 		return nil, errHeader

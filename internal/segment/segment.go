@@ -19,10 +19,10 @@ type Bucket struct{ First, Last uint64 }
 
 // Header says which rows a segment holds.
 type Header struct {
-	Table   int // the table's position in its dataset
-	Bucket  Bucket
-	Days    day.Range
-	Version uint64 // of the last load that the rows include
+	Table  int // the table's position in its dataset
+	Bucket Bucket
+	Days   day.Range
+	Stamp  uint64 // of the last load that covered any of the days
 	// Patients is above every patient's number. It sizes a scan's work, so it must not be an exact count.
 	Patients uint32
 	// Seed is secret randomness, such as that of the last load. It decides how much spare room the planes

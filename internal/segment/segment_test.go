@@ -32,7 +32,7 @@ func visits(diagnoses int) *schema.Schema {
 	}}
 }
 
-var week = Header{Table: 2, Bucket: Bucket{7, 1 << 63}, Days: day.Range{First: 100, Last: 106}, Version: 9, Patients: 3000}
+var week = Header{Table: 2, Bucket: Bucket{7, 1 << 63}, Days: day.Range{First: 100, Last: 106}, Stamp: 9, Patients: 3000}
 
 // someDays draws rows for all days of the week but the third. Later days have larger sources and keys.
 func someDays(table *schema.Schema, seed uint64) map[day.Day]Rows {

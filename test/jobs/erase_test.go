@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/testing/clustertest"
 )
@@ -105,9 +106,9 @@ func TestAnErasedPatientLeavesEveryCopyAndStaysOut(t *testing.T) {
 	})
 	c.Restart(3)
 	c.Run("erase", "clinic", "--status", "--wait")
-	newFiles, runs := c.RowFiles(3, "*.segment"), int(quarter.Last.Run()-quarter.First.Run())+2
-	if gone := slices.DeleteFunc(oldFiles, func(file string) bool { return slices.Contains(newFiles, file) }); len(gone) != runs {
-		t.Errorf("%d files are gone, and the patient was in %d", len(gone), runs)
+	newFiles, segments := c.RowFiles(3, "*.segment"), catalog.FirstBuckets*(int(quarter.Last.Run()-quarter.First.Run())+2)
+	if gone := slices.DeleteFunc(oldFiles, func(file string) bool { return slices.Contains(newFiles, file) }); len(gone) != segments {
+		t.Errorf("%d files are gone, and the dataset had %d segments", len(gone), segments)
 	}
 
 	c.Run(c.load(dailyVisits(quarter)+"P77,2024-01-01,B\nP78,2024-01-01,A\n", quarter)...)

@@ -46,3 +46,20 @@ func TestADiscardedLoadDoesNotHoldUpAnErasure(t *testing.T) {
 		c.expectPurged(true, "after a dry run")
 	})
 }
+
+func TestAnErasureGivesEverySegmentANewFile(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		filled := c.dataset().Storage.Newest.Number
+		c.must(c.load(1, allDays, bucket.Erase))
+		c.settle()
+		s, dataset := c.node(1).store, c.dataset()
+		for _, b := range bucketsOf(dataset) {
+			segments := those(must(s.manifestOf(s.ctx, dataset, dataset.Storage.Newest, b)).files, func(file liveFile) bool { return file.isSegment })
+			old := those(segments, func(file liveFile) bool { return file.born <= filled })
+			if len(segments) == 0 || len(old) > 0 {
+				c.t.Errorf("of a bucket's %d segments, %d have kept their files", len(segments), len(old))
+			}
+		}
+	})
+}

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unique"
 
+	"github.com/cespare/xxhash/v2"
+
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
@@ -289,6 +291,7 @@ func (s *Store) stateToScan(files *bucketFiles, at point, reads []day.Range) (*b
 func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catalog.Load) bucket.Load {
 	revision := dataset.SchemaAsOf(version)
 	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Seed: load.Seed, Restore: load.Restore}
+	applied.Stamp = load.ID ^ xxhash.Sum64(load.Seed[:]) // the two tell loads apart, as in isCommitted
 	applied.StatedPatients = min(revision.Size.Patients/b.count(), mostStatedPatients(revision))
 	for _, parcel := range parcelsWithin(&load, b.hashes()) {
 		applied.Parcels = append(applied.Parcels, bucket.Parcel{Name: parcel.Name, Days: parcel.Days})
