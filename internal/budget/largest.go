@@ -6,8 +6,12 @@ import (
 	"ration/internal/privacy"
 )
 
+// baseRounding is more than rounding can take off a job's part on the base. A job has up to 16 scans,
+// and each one's share of the cost is rounded, as is its price of time.
+const baseRounding = 32
+
 // LargestCost returns the most that a claim could cost and still fit, with the same analyst, days and slice.
-// A dearer claim is taken to put the same fraction on the base, which is no less than a dearer job would.
+// A dearer claim is taken to put the same fraction on the base, before rounding. That is no less than a dearer job would.
 func (b *Book) LargestCost(claim Claim) privacy.Rho {
 	return privacy.Rho(sort.Search(int(b.cap), func(fitting int) bool {
 		cost := privacy.Rho(fitting + 1)
@@ -15,7 +19,7 @@ func (b *Book) LargestCost(claim Claim) privacy.Rho {
 			return !b.Fits(claim.Cheaper(cost))
 		}
 		dearer := claim
-		dearer.Cost, dearer.Sliced.Cost = cost, scale(cost, int64(claim.Sliced.Cost), int64(claim.Cost))
+		dearer.Cost, dearer.Sliced.Cost = cost, scale(cost, int64(max(0, claim.Sliced.Cost-baseRounding)), int64(claim.Cost))
 		return !b.Fits(dearer)
 	}))
 }
