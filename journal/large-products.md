@@ -28,4 +28,7 @@ With 2.6 million rows on six nodes, the top ten of 14.8 million cells took 2 to 
 The largest node's resident memory, garbage included, reached 1.2 GB after one job and 2.5 GB with nine at once. Stored columns may take half of a node, which leaves one of 4 GiB only 1.5 GiB.
 So a node refuses, before any charge, a query of over 2²² cells unless it has 448 bytes for each. It knows only its own memory, so this assumes that the other nodes are as large.
 
+The top ten of a sum was at first refused for 116 to 146 facilities. A table of running totals has a power of two of entries, so it doubles at 2²³ groups, while the bound on a program's memory rose evenly from there.
+The bound now rises by the groups' slots at that point, and is the same as before at 2²⁴.
+
 1,500 facilities by 74,000 diagnoses is still refused. The refusal says to keep fewer values with `WHERE`, and seven such queries cover them all.

@@ -30,9 +30,9 @@ type Program struct {
 	bytes     int64               // that it took to make
 }
 
-// MaxProgramBytes bounds Program.Bytes, so that no scan can run a node out of memory. Each group
-// beyond half of MaxCells adds extraGroupBytes to any such bound, for its slot and its running total.
-const MaxProgramBytes, extraGroupBytes = 384 << 20, 24
+// MaxProgramBytes bounds Program.Bytes, so that no scan can run a node out of memory. With more groups
+// than half of MaxCells, the running totals take twice the room, and any such bound leaves out the groups' slots.
+const MaxProgramBytes = 384 << 20
 
 // nodeBytes is what a gate or an input takes while it is compiled, and slotBytes a slot.
 const nodeBytes, slotBytes = 256, 12
@@ -113,7 +113,10 @@ func (c *Checked) compileFor(l layout, k *kernels, mostBytes int64) (*Program, e
 		return nil, errTooLarge
 	}
 	program := compiler.program(tallies)
-	if program.Bytes() > mostBytes+int64(max(0, c.groups-MaxCells/2))*extraGroupBytes {
+	if c.groups > MaxCells/2 {
+		mostBytes += int64(c.groups) * slotBytes
+	}
+	if program.Bytes() > mostBytes {
 		return nil, errTooLarge
 	}
 	return program, nil

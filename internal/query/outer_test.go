@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
 const (
@@ -180,6 +182,17 @@ func TestTheTopPairsOfRegionAndDiagnosisCanBeAskedFor(t *testing.T) {
 		statement := must(Parse("SELECT region, diagnosis, " + count + " FROM visits GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"))
 		if _, err := Prepare(statement, synth.HealthSchema(), threeYears, privacy.Ask{Rho: "0.001"}); err != nil {
 			t.Errorf("%s: %v", count, err)
+		}
+	}
+}
+
+// A table of running totals doubles at 2²³ groups, which is 114 facilities.
+func TestTheTopTenOfAnyProductUpToTheLimitCanBeAskedFor(t *testing.T) {
+	for _, facilities := range []int{113, 116, 146, 226} {
+		table := must(schema.Parse(fmt.Appendf(nil, `{name: visits, cap: {rho: 1}, unit: {column: id, protect: day, rows_per_day: 1}, day: {column: day}, columns: {
+			facility: {type: integer, min: 1, max: %d}, diagnosis: {type: integer, min: 1, max: 74000}, cost: {type: integer, min: 0, max: 50000}}}`, facilities)))
+		if _, err := prepare("SELECT facility, diagnosis, SUM(cost) FROM visits GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10", table, threeYears, privacy.Ask{Rho: "0.01"}); err != nil {
+			t.Errorf("%d facilities: %v", facilities, err)
 		}
 	}
 }
