@@ -43,6 +43,14 @@ func (s *Store) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) boo
 	})
 }
 
+// unconfirmedError is ErrUnavailable in words that also fit if every node is up.
+type unconfirmedError struct{}
+
+func (unconfirmedError) Unwrap() error { return ErrUnavailable }
+func (unconfirmedError) Error() string {
+	return "some of the dataset's rows are lost, or only on nodes that can't be reached, so nothing was changed"
+}
+
 // ConfirmFiles must pass before a change that later files would follow from, and that reads none. After an unnoticed
 // rollback the rows may be only in a lost history's files, and such a change would keep the catalog from regaining them.
 func (s *Store) ConfirmFiles(ctx context.Context, id uint32) error {
@@ -51,7 +59,7 @@ func (s *Store) ConfirmFiles(ctx context.Context, id uint32) error {
 		if dataset := view.DatasetByID(id); view.Vault != nil || dataset.KeepsBlocks() || s.FindsAllFiles(ctx, dataset) {
 			return nil
 		}
-		return fmt.Errorf("%w to find all of the dataset's rows, so nothing was changed", ErrUnavailable)
+		return unconfirmedError{}
 	})
 }
 
