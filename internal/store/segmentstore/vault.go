@@ -141,15 +141,21 @@ func (s *Store) FillVault(ctx context.Context) (err error) {
 		live := map[bucketID][]liveFile{}
 		for _, b := range bucketsOf(dataset) {
 			lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
-			if failure := s.learnManifests(ctx, dataset, b); len(lost) == 0 {
-				err = cmp.Or(err, failure)
-			}
+			err = cmp.Or(err, s.learnUnlessLost(ctx, dataset, b))
 			files, _ := s.liveFiles(dataset, b)
 			live[b] = those(files, func(file liveFile) bool { return !lost[file.key] })
 		}
 		err = cmp.Or(err, s.copyAbsent(ctx, dataset, fmt.Sprintf(datasetFolderPattern, dataset.ID), live))
 	}
 	return err
+}
+
+// learnUnlessLost is learnManifests, but fails only if another try may do better.
+func (s *Store) learnUnlessLost(ctx context.Context, dataset *catalog.Dataset, b bucketID) error {
+	if err := s.learnManifests(ctx, dataset, b); len(s.doubts.of(bucketKey{dataset.ID, b}).lost) == 0 {
+		return err
+	}
+	return nil
 }
 
 // copyAbsent copies from the nodes those of some files, all under one prefix, that the vault lacks.

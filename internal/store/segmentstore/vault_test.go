@@ -70,3 +70,28 @@ func TestTheVaultLosesAFileOnlyForAShippedReason(t *testing.T) {
 		}
 	})
 }
+
+// After a pass that reports no error, the next may be an hour away.
+func TestACleanerThatCannotTellWhichFilesAreLiveSaysSo(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		c.must(c.load(1, allDays, bucket.Erase))
+		c.settle()
+		c.vault.SetFault(func(operation vault.Operation, name string) (bool, error) {
+			if operation == vault.Get {
+				return vaultIsDown(operation, name)
+			}
+			return false, nil
+		})
+		c.emptyEveryDisk()
+		s := c.node(1).store
+		if s.NewVaultCleaner().Clean(s.ctx) == nil {
+			c.t.Error("a pass that could read no manifest reports no error")
+		}
+		c.vault.SetFault(nil)
+		c.settle()
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
+		c.expectPurged(true, "after the next pass")
+	})
+}

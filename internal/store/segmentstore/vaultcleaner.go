@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,10 +25,11 @@ type VaultCleaner struct {
 // NewVaultCleaner returns a cleaner that has listed nothing yet.
 func (s *Store) NewVaultCleaner() *VaultCleaner { return &VaultCleaner{s, map[string]time.Time{}} }
 
-// Clean makes one pass.
+// Clean makes one pass. After an error, another may delete more.
 func (c *VaultCleaner) Clean(ctx context.Context) error {
 	s := c.store
 	var garbage []string
+	var unlearnt error
 	earlier := maps.Clone(c.uncommitted)
 	clear(c.uncommitted)
 	for _, dataset := range those(s.view().AllDatasets(), (*catalog.Dataset).OnSegments) {
@@ -42,7 +44,7 @@ func (c *VaultCleaner) Clean(ctx context.Context) error {
 		}
 		isSure := true
 		for _, b := range bucketsOf(dataset) {
-			_ = s.learnManifests(ctx, dataset, b) // a failure leaves the list incomplete
+			unlearnt = cmp.Or(unlearnt, s.learnUnlessLost(ctx, dataset, b)) // a failure leaves the list incomplete
 			files, isComplete := s.liveFiles(dataset, b)
 			isSure = isSure && isComplete
 			for _, file := range files {
@@ -54,12 +56,12 @@ func (c *VaultCleaner) Clean(ctx context.Context) error {
 		}
 	}
 	if len(garbage) == 0 {
-		return nil
+		return unlearnt
 	}
 	if _, err := s.config.Catalog.ConfirmShipped(ctx); err != nil {
 		return err
 	}
-	return forEachFile(ctx, garbage, s.config.Vault.Delete)
+	return errors.Join(unlearnt, forEachFile(ctx, garbage, s.config.Vault.Delete))
 }
 
 // useless takes the names of files that are not live, and returns those that never will be.
