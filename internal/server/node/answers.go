@@ -28,11 +28,13 @@ type answersReport struct {
 	Missing, Surplus int
 	Fault            string
 	Closed           bool // by that fault, so that it cannot be read either
+	RefilledFor      int  // see node.refilledFor
 }
 
 func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
 	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Closed: status.Closed}
+	r.RefilledFor = int(n.refilledFor.Load())
 	if status.Fault != nil {
 		r.Fault = diskFault(status.Fault)
 	}
@@ -135,12 +137,19 @@ func (n *node) checkList(ctx context.Context, view *catalog.View, reports []repo
 	case missing.count == 0:
 	case len(missing.silent) > 0:
 		found.add(nothing, "nodes %v are silent, and may have the only copies of %d answers", missing.silent, missing.count)
-	case view.Vault != nil:
-		found.add(nothing, `%s. The nodes fetch those that the vault has. If this stays, see docs/recovery.md, then run "ration cluster acknowledge"`, missing.loss)
+	case vaultMayHave(view, reports, missing):
+		found.add(nothing, "%d stored answers are on no node, and are yet to be fetched from the vault", missing.count)
 	default:
 		found.add(nothing, `%s. Mount any disk that is late, or else see docs/recovery.md, then run "ration cluster acknowledge"`, missing.loss)
 	}
 	return found
+}
+
+// vaultMayHave is true until all of the vault's answers have been fetched, and some are missing all the same.
+// An answer that the vault has yet to get still has its seed, and is computed again.
+func vaultMayHave(view *catalog.View, reports []report, missing missingAnswers) bool {
+	isRefilled := slices.ContainsFunc(reports, func(r report) bool { return r.Answers.RefilledFor >= missing.count })
+	return view.Vault != nil && (!isRefilled || summarizeVault(view, reports, new(problems)).AnswersBehind > 0)
 }
 
 // checkListWithout finds nothing only if the other nodes have every answer, or all but those whose loss is acknowledged.
@@ -160,13 +169,12 @@ func (n *node) checkListWithout(ctx context.Context, view *catalog.View, reports
 func (n *node) lostAnswers(ctx context.Context) []string {
 	view := n.catalog.View()
 	reports := n.gather(ctx, view)
-	// An answer that the vault has yet to get still has its seed, and is computed again.
-	if !allActiveAreReady(view, reports) || view.Vault != nil && summarizeVault(view, reports, new(problems)).AnswersBehind > 0 {
+	if !allActiveAreReady(view, reports) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	if missing, err := n.findMissing(ctx, view, reports, 0); err == nil && missing.count > 0 && len(missing.silent) == 0 {
+	if missing, err := n.findMissing(ctx, view, reports, 0); err == nil && missing.count > 0 && len(missing.silent) == 0 && !vaultMayHave(view, reports, missing) {
 		return []string{missing.loss}
 	}
 	return nil

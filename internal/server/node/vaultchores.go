@@ -28,7 +28,7 @@ func (n *node) tendVault(ctx context.Context) {
 	for aim, do := range map[string]chore{
 		"copy recent answers to the vault":         func(*catalog.View) error { return n.jobs.SaveUnvaulted(ctx, n.answers) },
 		"copy older rows and answers to the vault": n.ifCatalogLeader(n.backfiller(ctx)),
-		"fetch answers from the vault":             n.ifCatalogLeader(n.refiller(ctx)),
+		"fetch answers from the vault":             n.refiller(ctx),
 		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
 	} {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
@@ -97,17 +97,19 @@ func (n *node) backfillAnswers(ctx context.Context, view *catalog.View, answers 
 	return answers.Run(ctx, missing.silent)
 }
 
-// refiller fetches the vault's answers if some are on no node. If that brings none of them back, it does not try again.
+// refiller has the catalog's leader fetch the vault's answers if some are on no node. If that brings none of them back, it does not try again.
 func (n *node) refiller(ctx context.Context) chore {
-	var refilledFor int64
 	return func(*catalog.View) error {
 		missing := n.missingAnswers.Load()
-		if missing > refilledFor {
+		if n.host.Leader(catalog.Group) != n.transport.Self() {
+			missing = 0
+		}
+		if missing > n.refilledFor.Load() {
 			if err := n.answers.RefillFromVault(ctx); err != nil {
 				return err
 			}
 		}
-		refilledFor = missing
+		n.refilledFor.Store(missing)
 		return nil
 	}
 }
