@@ -24,6 +24,29 @@ The README and the pages for operators, stewards, auditors and the API were sear
 | A lost reclaim | See above. |
 | A misspelt value in an aggregate | The answer is right, and its note names the value. Refusing it takes one line, but release 0.3.0 promised that answer, and programs may rely on it. |
 
+## Bugs that had no test
+
+| Report | Cause | Now |
+|---|---|---|
+| After a restore, answers "have lost every copy". | The status did not know whether the vault had been searched. A steward could even acknowledge that loss, and the nodes then never fetched those answers. | The catalog's leader reports for how many missing answers it has read the whole vault. Only that many can be called lost, or acknowledged. |
+| An update blames too few nodes. | It shared its message with loads. | It says that rows are lost or out of reach. |
+| Some top tens of a sum are refused. | [A table's size is rounded up.](large-products.md#memory) | Mended |
+| Erasures hold the catalog's memory. | [So did any load of all days.](many-loads.md#loads-of-all-days) | Mended |
+| A source that has left must load its spans each year. | Whether its spans reach the new year depends on rows, so no refusal may follow from that. Going by the end of `ration source expect` would silently leave out the spans of a source that was renewed and is late. | A known issue. The fix is a load that copies stored spans into the new year. |
+| A lost node's rows all go to one other. | 40 bucket groups with 5 copies on 200 nodes give each node one, and a group is never divided. So one of 199 nodes must hold two. More groups would cost each job more calls. | No bug: the manual has each disk left half empty. A new test checks that the nodes of a zone then differ by at most one group. |
+
+These were each seen once, and no record was kept. So a cause below is one that can give the report, and is not known to be the one that did.
+
+| Report | A way for it to happen | Can a test meet it by chance? |
+|---|---|---|
+| A quote promised 10⁻¹² too much. | **A bug, now mended.** `available` scaled up a price of time that had been rounded down. In 305 of 9,000 random pairs of costs, the dearer job put up to 43 × 10⁻¹² more on the base than that. A quote also reads whatever a leader has applied, and in that round one had lost its majority. That fits the report better, and is no bug, since a quote reserves nothing. | `test/together` sends jobs at `available`, and quotes again after one miss. |
+| An erasure waited 100 s for the vault. | Most likely a load that the test had interrupted, as the manual allows. But there was also **a bug, now mended:** if the vault's cleaner could not read a manifest, it deleted nothing and reported no error. Its next pass could be an hour away, and now comes in 5 s. | Any that waits for an erasure could have, if a read failed just then. |
+| A reuse was missed while disks were emptied. | A job pays if no copy of the answer can be reached, since one that fits must run. The manual now says so. | The fault tests' checkers never demand a reuse. |
+| A `--delete` stopped for rounded IDs. | Such files are small, and three sound IDs all end in 0 [once in a thousand](rounded-ids.md). The load changes nothing, and `--trust-ids` passes it. | I found none. The check needs IDs of seven digits, and the fault tests' are shorter. Synthetic files have fixed seeds. |
+| A job of a planted round ended unanswered. | Its reader lost access, which [cancels waiting jobs](all-features-together.md#where-the-checker-was-wrong). That is a known issue, with a test. | That reader now keeps its access. |
+
+A job that is cancelled in an outage of the vault can still pay after a restore. Refusing to cancel in an outage would let it pay with no restore at all. Ending all waiting jobs at a restore would break the promise to every other one.
+
 ## A refusal shows a full slice
 
 Let another analyst spend a day's whole cap on facility 1 in one history, and on facility 2 in another. A job about facility 1 must be refused in the first, or it passes the cap. In the second it fits, so it must run.

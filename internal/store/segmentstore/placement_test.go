@@ -65,3 +65,29 @@ func TestWhatANodeHoldsFallsWithTheNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestALostNodesGroupsAreSharedEvenlyInItsZone(t *testing.T) {
+	for _, test := range []struct{ nodes, zones, replicas, groups int }{{4, 1, 3, 20}, {6, 3, 3, 20}, {9, 3, 5, 20}, {12, 3, 3, 160}, {200, 3, 5, 40}} {
+		for lost := range min(test.nodes, 6) {
+			view, held := &catalog.View{Replicas: test.replicas}, map[string][]int{}
+			for i := range test.nodes {
+				view.Nodes = append(view.Nodes, catalog.Node{ID: transport.NodeID(i + 1), Zone: fmt.Sprint(i % test.zones)})
+			}
+			view.Nodes[lost].State = catalog.Lost
+			p, groups := newPlacement(view, test.groups), map[transport.NodeID]int{}
+			for group := range test.groups {
+				for _, node := range p.Keepers(group) {
+					groups[node]++
+				}
+			}
+			for _, node := range view.NodesIn(catalog.Active) {
+				held[node.Zone] = append(held[node.Zone], groups[node.ID])
+			}
+			for zone, counts := range held {
+				if slices.Max(counts) > slices.Min(counts)+1 {
+					t.Fatalf("%+v: without node %d, the nodes of zone %s keep %v groups", test, lost+1, zone, counts)
+				}
+			}
+		}
+	}
+}
