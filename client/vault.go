@@ -3,9 +3,13 @@ package client
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"ration/internal/apitypes"
 )
+
+// probingTimeout allows for one node to probe a busy store, and then all others.
+const probingTimeout = 90 * time.Second
 
 // Vault describes the store outside the cluster from which it can be restored.
 type Vault = apitypes.Vault
@@ -14,7 +18,7 @@ type Vault = apitypes.Vault
 // fraction of a day's cap that may be spent while the vault is out of reach, such as "0.05".
 func (c *Client) AttachVault(ctx context.Context, url, allowance string) (Vault, error) {
 	body := apitypes.NewVault{URL: url, VaultAllowance: apitypes.VaultAllowance{Allowance: allowance}}
-	return call[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault", body: body})
+	return call[Vault](ctx, c, request{method: http.MethodPut, path: "/v1/vault", body: body, timeout: probingTimeout})
 }
 
 // SetAllowance replaces the allowance that AttachVault gave.
@@ -24,5 +28,5 @@ func (c *Client) SetAllowance(ctx context.Context, allowance string) (Vault, err
 
 // RebuildVault starts to fill a vault that has lost its files for good. Status shows when that is done.
 func (c *Client) RebuildVault(ctx context.Context) (Vault, error) {
-	return call[Vault](ctx, c, request{method: http.MethodPost, path: "/v1/vault/rebuilds"})
+	return call[Vault](ctx, c, request{method: http.MethodPost, path: "/v1/vault/rebuilds", timeout: probingTimeout})
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,8 +15,6 @@ import (
 	"ration/internal/server/restore"
 	"ration/internal/vault"
 )
-
-const claimTimeout = 30 * time.Second
 
 // foundVault makes the vault of a new cluster, if its Shape has one, and names it in the founding entry.
 func (f *Folder) foundVault() error {
@@ -29,7 +26,7 @@ func (f *Folder) foundVault() error {
 	if err := errors.Join(err, f.checkVaultPlace(shape.Vault)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), vault.ProbeTimeout)
 	defer cancel()
 	id, err := store.Claim(ctx)
 	if err != nil {
@@ -69,7 +66,7 @@ func (f *Folder) hasShippedTo(config vault.Config) bool {
 	if err != nil {
 		return false // attaching says why
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), vault.ProbeTimeout)
 	defer cancel()
 	record, _ := restore.Restorer{Store: store}.Read(ctx, catalog.Group) // likewise
 	return record.Record != nil

@@ -5,11 +5,15 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 )
 
 // ErrIgnoresConditions means that a store cannot be a vault, because its Swap does not compare.
 var ErrIgnoresConditions = errors.New("this store does not honour conditional writes (If-Match and If-None-Match), " +
 	"so it could not keep a budget from being spent twice: use Amazon S3, MinIO or a folder")
+
+// ProbeTimeout is long enough for a Probe or a Claim, which make a dozen calls in a row, on a store that is busy.
+const ProbeTimeout = 30 * time.Second
 
 // probeTries lets a probe pass although some replies are lost.
 const probeTries = 4

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/day"
@@ -42,6 +43,14 @@ func (a answered) askAllAgain(through *client.Client) {
 	}
 }
 
+func attachThrough(t *testing.T, cluster *clustertest.Cluster, proxy *vaulttest.Proxy) {
+	attach := cluster.Command("vault", "attach", "--dir", cluster.Dir, vaulttest.URL(proxy.Address, "prefix"))
+	attach.Env = append(attach.Env, vaulttest.Environment...)
+	if output, err := attach.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("allowance")) {
+		t.Fatalf("attaching: %v\n%s", err, output)
+	}
+}
+
 func TestRowsAndAnswersReachTheVaultThroughAnOutageAndComeBack(t *testing.T) {
 	t.Parallel()
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
@@ -51,11 +60,7 @@ func TestRowsAndAnswersReachTheVaultThroughAnOutageAndComeBack(t *testing.T) {
 	if cluster.AwaitHealthy(); !strings.Contains(cluster.Run("status"), "no vault") {
 		t.Error("the status does not say that there is no vault")
 	}
-	attach := cluster.Command("vault", "attach", "--dir", cluster.Dir, vaulttest.URL(proxy.Address, "prefix"))
-	attach.Env = append(attach.Env, vaulttest.Environment...)
-	if output, err := attach.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("allowance")) {
-		t.Fatalf("attaching: %v\n%s", err, output)
-	}
+	attachThrough(t, cluster, proxy)
 	jobs.ask(cluster.Admin, "after")
 	cluster.AwaitHealthy()
 
@@ -144,6 +149,17 @@ func TestAttachingRefusesAStoreThatIsNoVault(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The two probes then take longer than a client waits for other requests.
+func TestAVaultIsAttachedWhileEachWriteTakesASecond(t *testing.T) {
+	t.Parallel()
+	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
+	proxy.Set(vaulttest.Conditions{WriteDelay: time.Second})
+	attachThrough(t, cluster, proxy)
+	proxy.Set(vaulttest.Conditions{})
+	cluster.AwaitHealthy()
 }
 
 func TestAnUnmountedVaultFiresItsAlerts(t *testing.T) {

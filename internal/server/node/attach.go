@@ -100,7 +100,7 @@ func (n *node) openOffered(offer vaultOffer) (*vault.Vault, error) {
 }
 
 func (n *node) claimVault(ctx context.Context, url string) (id string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, vault.ProbeTimeout)
 	defer cancel()
 	store, err := n.openOffered(vaultOffer{URL: url})
 	if err != nil {
@@ -124,7 +124,7 @@ func (n *node) offerVault(ctx context.Context, offer vaultOffer) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, vault.ProbeTimeout)
 	defer cancel()
 	var calls errgroup.Group
 	for id := range n.catalog.View().Peers() {
