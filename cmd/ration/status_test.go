@@ -11,6 +11,15 @@ import (
 	"ration/client"
 )
 
+func TestWaitingForHealthDoesNotKeepANodeSlow(t *testing.T) {
+	var lastAsked atomic.Pointer[time.Time]
+	lastAsked.Store(new(time.Now()))
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"healthy": %t}`, time.Since(*lastAsked.Swap(new(time.Now()))) > time.Second)
+	}))
+	wantHealthy(t, node)
+}
+
 func TestStatusWaitsForAClusterThatIsNotServingYet(t *testing.T) {
 	var asked atomic.Int64
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -23,13 +32,17 @@ func TestStatusWaitsForAClusterThatIsNotServingYet(t *testing.T) {
 			fmt.Fprint(w, `{"healthy": true}`)
 		}
 	}))
+	wantHealthy(t, node)
+}
+
+func wantHealthy(t *testing.T, node *httptest.Server) {
 	defer node.Close()
 	cluster, err := client.New(client.Config{URLs: []string{node.URL}, RetryFor: -1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
-	if status, err := awaitHealthy(t.Context(), cluster, time.Now().Add(time.Hour)); err != nil || !status.Healthy {
+	if status, err := awaitHealthy(t.Context(), cluster, time.Now().Add(2*time.Minute)); err != nil || !status.Healthy {
 		t.Errorf("got %+v, %v", status, err)
 	}
 }
