@@ -365,6 +365,6 @@ func (l *leader) status() Status {
 	if !l.waitingSince.IsZero() {
 		status.Waiting = l.now.Sub(l.waitingSince).Abs()
 	}
-	status.Checking = l.unchecked && status.Waiting < OutageAfter || l.Fenced() && !status.Fenced
+	status.Checking = l.unchecked || l.Fenced() && !status.Fenced
 	return status
 }

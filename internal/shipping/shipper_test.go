@@ -365,7 +365,10 @@ func TestASlowFirstReadingIsNoOutageWhileTheNodeStarts(t *testing.T) {
 	if m.settle().outage || !m.shipper.Paused() {
 		t.Error("a node that may be a backup went on without the vault")
 	}
-	if m.starting = false; !m.settle().outage {
+	if !m.status.Checking {
+		t.Error("it passes for ready before it knows whether it needs a restore")
+	}
+	if m.starting = false; !m.settle().outage || m.status.Checking {
 		t.Error("it waits for ever")
 	}
 }
