@@ -2,12 +2,15 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
@@ -25,7 +28,7 @@ func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 	// crash kills every node, and keeps their machines as they were.
 	var oldMachines []string
 	crash := func() {
-		each(nodes, cluster.Kill)
+		w.killOutsideAnOutage(cluster)
 		oldMachines = append(oldMachines, t.TempDir())
 		must(t, os.CopyFS(oldMachines[len(oldMachines)-1], os.DirFS(cluster.Dir)))
 	}
@@ -79,6 +82,25 @@ func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 	w.checkCaps(cluster, 0.8)
 	w.checkAudit(cluster)
 }
+
+// killOutsideAnOutage kills every node at a moment when the vault must have every answered job.
+// A stall of the machine is an outage, and a restore may forget the jobs that end in one.
+func (w *witness) killOutsideAnOutage(cluster *clustertest.Cluster) {
+	await(w.t, func() error {
+		outages := countOutages(cluster)
+		if status, err := cluster.Admin.Status(w.t.Context()); err != nil || len(status.Vault.OutOfReach) > 0 || slices.ContainsFunc(status.Nodes, isDown) {
+			return fmt.Errorf("an outage may be under way: %q, %v", status.Problems, err)
+		}
+		w.mustAnswer(cluster, loaded, smallCost) // which follows all earlier jobs to the vault
+		if each(nodes, cluster.Kill); countOutages(cluster) == outages {
+			return nil
+		}
+		each(nodes, cluster.Restart)
+		return errors.New("an outage began just before the kill")
+	})
+}
+
+func isDown(node apitypes.NodeStatus) bool { return !node.Up }
 
 func TestAMachineFromBeforeAWholeRestoreStops(t *testing.T) {
 	t.Parallel()

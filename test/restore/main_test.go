@@ -73,9 +73,13 @@ type answer struct {
 
 // ask sends a new job, and returns the reply's status, or 0 if none came.
 func (w *witness) ask(ctx context.Context, through *client.Client, days day.Range, rho json.Number) int {
+	return w.submit(ctx, through, days, rho, 0).Status
+}
+
+func (w *witness) submit(ctx context.Context, through *client.Client, days day.Range, rho json.Number, wait time.Duration) client.Reply {
 	id := client.NewID()
 	request := client.JobRequest{SQL: "SELECT sex, COUNT(*) FROM visits GROUP BY sex", From: days.First, To: days.Last, Rho: rho, Reuse: new(false), Patience: new(0.0)}
-	reply, _ := through.SubmitRaw(ctx, id, request, 0)
+	reply, _ := through.SubmitRaw(ctx, id, request, wait)
 	if reply.Status == http.StatusOK {
 		released := answer{request: request, body: reply.Body}
 		if err := json.Unmarshal(reply.Body, &released); err != nil || released.Charged == 0 {
@@ -88,13 +92,26 @@ func (w *witness) ask(ctx context.Context, through *client.Client, days day.Rang
 	if reply.Status == http.StatusAccepted {
 		w.t.Logf("a job waits: %s", reply.Body)
 	}
-	return reply.Status
+	return reply
+}
+
+// insist sends new jobs until one is not turned away for an outage of the vault, which a second's stall of the machine is.
+func (w *witness) insist(cluster *clustertest.Cluster, days day.Range, rho json.Number) (reply client.Reply) {
+	w.t.Helper()
+	await(w.t, func() error {
+		reply = w.submit(w.t.Context(), cluster.Admin, days, rho, clustertest.Patience)
+		if bytes.Contains(reply.Body, []byte("vault is out of reach")) {
+			return fmt.Errorf("a job on %s got %s", days, reply.Body)
+		}
+		return nil
+	})
+	return reply
 }
 
 func (w *witness) mustAnswer(cluster *clustertest.Cluster, days day.Range, rho json.Number) {
 	w.t.Helper()
-	if status := w.ask(w.t.Context(), cluster.Admin, days, rho); status != http.StatusOK {
-		w.t.Fatalf("a job on %s got %d", days, status)
+	if reply := w.insist(cluster, days, rho); reply.Status != http.StatusOK {
+		w.t.Fatalf("a job on %s got %d %s", days, reply.Status, reply.Body)
 	}
 }
 
@@ -145,7 +162,7 @@ func (w *witness) load(cluster *clustertest.Cluster) (stop func()) {
 // spendAll sends large jobs until the cluster refuses them.
 func (w *witness) spendAll(cluster *clustertest.Cluster) {
 	for _, days := range []day.Range{loaded, early, late} {
-		for w.ask(w.t.Context(), cluster.Admin, days, largeCost) == http.StatusOK {
+		for w.insist(cluster, days, largeCost).Status == http.StatusOK {
 		}
 	}
 }
@@ -189,6 +206,32 @@ func (w *witness) checkAudit(cluster *clustertest.Cluster) {
 	must(w.t, os.WriteFile(answers, lines, 0o600))
 	cluster.Run("audit", "export", "visits", "--out", export)
 	cluster.Run("audit", "verify", export, "--answers", answers)
+}
+
+// awaitShipped waits until the vault has every charge of the only shard.
+// With an allowance, a stall of the machine lets answers leave before that.
+func awaitShipped(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
+	if countOutages(cluster) == 0 {
+		return // so it must have them already
+	}
+	await(t, func() error {
+		status, err := cluster.Admin.Status(t.Context())
+		if err == nil && (status.Shards[0].Leader == 0 || status.Vault.LagEntries > 0 || len(status.Vault.OutOfReach) > 0) {
+			err = fmt.Errorf("the vault is %+v, and the problems are %q", status.Vault, status.Problems)
+		}
+		return err
+	})
+}
+
+// countOutages returns how many outages of the vault the nodes have logged.
+func countOutages(cluster *clustertest.Cluster) (count int) {
+	paths, _ := filepath.Glob(filepath.Join(cluster.Dir, "logs", "*")) // the pattern is well formed
+	for _, path := range paths {
+		log, _ := os.ReadFile(path) // which then excuses nothing
+		count += bytes.Count(log, []byte("so an outage begins"))
+	}
+	return count
 }
 
 func each(ids []int, action func(id int)) {

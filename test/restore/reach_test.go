@@ -75,7 +75,7 @@ func TestARestoreEndsOverAVaultSoSlowThatEachWriteIsAnOutage(t *testing.T) {
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
 	cluster, w := start(t, clustertest.Options{Nodes: 1, Vault: vaulttest.URL(proxy.Address, "")})
 	w.mustAnswer(cluster, loaded, smallCost)
-	cluster.AwaitHealthy() // on a slow machine the answer may have left in an outage, and is safe only once that has ended
+	awaitShipped(t, cluster)
 	loseDisks(t, cluster, 1)
 	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.OutageAfter * 3 / 2})
 	cluster.Run("restore", "--config", cluster.ConfigDir(1), "--all", "--yes", "--wait", clustertest.Patience.String())
@@ -94,6 +94,9 @@ func TestSlicedJobsThatFitRunThroughAnOutage(t *testing.T) {
 		if reply, err := cluster.Admin.SubmitRaw(t.Context(), client.NewID(), request, time.Minute); reply.Status != http.StatusOK {
 			t.Fatalf("job %d got %s, %v", age, reply.Body, err)
 		}
+	}
+	if countOutages(cluster) == 0 {
+		t.Error("the log tells of no outage")
 	}
 }
 
@@ -126,6 +129,7 @@ func TestUpFillsANewVaultAndRestoresAFolderFromBeforeIt(t *testing.T) {
 		t.Errorf("the vault is %+v, %v", status.Vault, err)
 	}
 	w.mustAnswer(cluster, loaded, largeCost)
+	awaitShipped(t, cluster)
 	stop()
 
 	must(t, errors.Join(os.RemoveAll(cluster.Node(1).Dir), os.Remove(filepath.Join(cluster.ConfigDir(1), node.VaultFile))))
@@ -151,6 +155,7 @@ func TestUpOnABackupSaysThatItNeedsARestore(t *testing.T) {
 			}
 			stop := runUp(t, cluster, "--vault", url)
 			w.mustAnswer(cluster, loaded, largeCost)
+			awaitShipped(t, cluster)
 			if said := stop(); strings.Contains(said, "--restore") {
 				t.Errorf("on sound disks, up said %q", said)
 			}

@@ -35,6 +35,7 @@ func TestRolledBackMachinesSpendNothingTwice(t *testing.T) {
 			}
 			each(nodes, cluster.Restart)
 			w.spendAll(cluster)
+			awaitShipped(t, cluster)
 			each(nodes, cluster.Kill)
 			for _, step := range putBack {
 				step()
@@ -212,6 +213,7 @@ func TestOneRolledBackMachineSpendsNothingTwice(t *testing.T) {
 			cluster.Restart(2)
 			cluster.Run("user", "add", "newcomer", "--role", "analyst")
 			w.spendAll(cluster)
+			awaitShipped(t, cluster)
 			each([]int{1, 2}, cluster.Kill)
 			data()
 			config()
