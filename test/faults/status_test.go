@@ -25,7 +25,7 @@ func TestANodeThatMissedALoadIsNotHealthyWithoutItsBlocks(t *testing.T) {
 		heal()
 		clustertest.Await(t, func() error {
 			status, err := through.Status(t.Context())
-			if !status.Healthy {
+			if !clustertest.IsSound(status) {
 				return fmt.Errorf("%q, %w", status.Problems, err)
 			}
 			return nil

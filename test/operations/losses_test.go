@@ -197,7 +197,7 @@ func TestAChargeOnLostRowsIsAbandonedAndHoldsNothingUp(t *testing.T) {
 	clustertest.Await(t, func() error {
 		cluster.Run("abandon") // a node may have yet to find that the rows are lost
 		status, err := cluster.Admin.Status(t.Context())
-		if err != nil || !status.Healthy {
+		if !clustertest.IsSound(status) {
 			return fmt.Errorf("the problems are %q, %w", status.Problems, err)
 		}
 		return nil

@@ -327,7 +327,7 @@ func acknowledgeUntilHealthy(t *testing.T, cluster *clustertest.Cluster) {
 	clustertest.Await(t, func() error {
 		_, _ = cluster.Admin.AcknowledgeRollbacks(t.Context()) // which fails when nothing is left
 		status, err := cluster.Admin.Status(t.Context())
-		if !status.Healthy {
+		if !clustertest.IsSound(status) {
 			return fmt.Errorf("the problems are %q, %w", status.Problems, err)
 		}
 		return nil

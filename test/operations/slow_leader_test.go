@@ -56,7 +56,7 @@ func TestALeaderThatIsMostlyStoppedIsReplaced(t *testing.T) {
 	must(t, err)
 
 	// A preferred node that had not been slow would be given its group back in half this time.
-	cluster.AwaitHealthy()
+	cluster.Run("status", "--wait", clustertest.Patience.String()) // which fails unless it stops being slow
 	time.Sleep(3 * time.Second)
 	if leads(t, other, slow) == nil && time.Since(lastSlow) < 30*time.Second {
 		t.Error("the slow node took the shard straight back")

@@ -240,10 +240,10 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 		found.add(blocks, "node %d is fetching %d files of rows", node.ID, r.Node.BlocksMissing)
 	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):
 		found.add(blocks, "node %d has yet to check its rows since the last load or change of nodes", node.ID)
-	case r.Node.Slow:
-		found.add(replicas, "node %d is slow: it is losing much of its time to pauses or to its disk", node.ID)
 	case r.Scrubbing:
 		found.add(replicas, "node %d is checking its ledger's files", node.ID)
+	case r.Node.Slow:
+		found.add(replicas, "node %d is slow: it is losing much of its time to pauses or to its disk", node.ID)
 	}
 	return found
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -328,18 +329,6 @@ func (c *Cluster) AwaitServing(id int) {
 	Await(c.t, func() error { return c.processes[id].CheckServing(c.t.Context()) })
 }
 
-// AwaitHealthy waits until every replica and block is where it should be.
-func (c *Cluster) AwaitHealthy() (status client.Status) {
-	c.t.Helper()
-	Await(c.t, func() (err error) {
-		if status, err = c.Admin.Status(c.t.Context()); err == nil && !status.Healthy {
-			err = fmt.Errorf("%q", status.Problems)
-		}
-		return err
-	})
-	return status
-}
-
 // Command returns a ration command that is pointed at the cluster, as its admin.
 func (c *Cluster) Command(args ...string) *exec.Cmd {
 	var urls []string
@@ -356,13 +345,23 @@ func (c *Cluster) Command(args ...string) *exec.Cmd {
 func (c *Cluster) Run(args ...string) string {
 	c.t.Helper()
 	var complaints bytes.Buffer
-	command := c.Command(args...)
+	command := c.Command(c.patiently(args)...)
 	command.Stderr = &complaints
 	output, err := command.Output()
 	if err != nil {
 		c.t.Fatalf("ration %s: %v\n%s", strings.Join(args, " "), err, &complaints)
 	}
 	return string(output)
+}
+
+// patiently has a command that retries do so for as long as Admin does, unless it is told otherwise.
+func (c *Cluster) patiently(args []string) []string {
+	const flag = "--retry-for"
+	help, _ := c.Command(slices.Concat(args, []string{"--help"})...).Output() // the command itself then fails too
+	if slices.Contains(args, flag) || !bytes.Contains(help, []byte(flag+" duration")) {
+		return args
+	}
+	return slices.Concat(args, []string{flag, Patience.String()})
 }
 
 // LoadVisits creates a dataset, whose schema is synth.Schema or an altered copy,

@@ -20,6 +20,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/testing/clustertest"
 	"ration/test/faults/record"
 )
 
@@ -118,9 +119,10 @@ func (s *Session) Close() {
 }
 
 // AwaitHealthy waits until every replica and block is where it should be, and has been checked.
+// Traffic on a busy disk can keep the nodes slow for as long as it lasts, so only Settle waits for that to end.
 func (s *Session) AwaitHealthy(ctx context.Context) (status client.Status, err error) {
 	err = Persist(ctx, func() (err error) {
-		if status, err = s.Admin.Status(ctx); err == nil && !status.Healthy {
+		if status, err = s.Admin.Status(ctx); err == nil && !clustertest.IsSound(status) {
 			err = fmt.Errorf("the cluster is not healthy: %q", status.Problems)
 		}
 		if err == nil && slices.ContainsFunc(status.Nodes, func(node apitypes.NodeStatus) bool { return node.Checking }) {

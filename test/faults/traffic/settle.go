@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/client"
+	"ration/internal/testing/clustertest"
 	"ration/test/faults/record"
 )
 
@@ -64,7 +65,18 @@ func (s *Session) Settle(ctx context.Context) error {
 	if s.dashboard != nil {
 		err = errors.Join(err, s.dashboard.settle(ctx))
 	}
-	return err
+	return errors.Join(err, s.awaitNoneSlow(ctx))
+}
+
+func (s *Session) awaitNoneSlow(ctx context.Context) error {
+	return Persist(ctx, func() error {
+		status, err := s.Admin.Status(ctx)
+		if err == nil && !status.Healthy {
+			Sleep(ctx, clustertest.Rest)
+			err = fmt.Errorf("the cluster is not healthy at rest: %q", status.Problems)
+		}
+		return err
+	})
 }
 
 // askEach asks about each job until the reply is definite, and sorts the jobs by its status.
