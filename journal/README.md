@@ -66,6 +66,7 @@ before the work on 0.4.0.
 - [Erasing patients, days and datasets](erasure.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
 - [What a load makes cold](what-a-load-makes-cold.md)
+- [Reading only the days that a job pays for](reading-only-paid-days.md)
 
 ## Queries and scans
 

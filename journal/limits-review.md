@@ -19,8 +19,8 @@ The README and the pages for operators, stewards, auditors and the API were sear
 
 | Issue | Why |
 |---|---|
-| A segment's size in pages | The reserve could pay for it only with [about 900,000 spare rows in each segment](breaking-the-arguments.md#the-reserve-it-pays-for-what-it-lists-and-not-for-a-segments-pages). A layout by day would end it, and is a new format. |
-| Whether a load rewrote a segment | Rewriting every segment in a load's range would end it for loads. An erasure would have to rewrite the whole dataset. |
+| A segment's size in pages | The reserve could pay for it only with [about 900,000 spare rows in each segment](breaking-the-arguments.md#the-reserve-it-pays-for-what-it-lists-and-not-for-a-segments-pages). [A layout by day](reading-only-paid-days.md) would end it, and is a new format. |
+| Whether a load rewrote a segment | Rewriting every segment in a load's range would end it for loads. An erasure would have to rewrite the whole dataset. [Both now do.](what-a-load-makes-cold.md) |
 | A lost reclaim | See above. |
 | A misspelt value in an aggregate | The answer is right, and its note names the value. Refusing it takes one line, but release 0.3.0 promised that answer, and programs may rely on it. |
 

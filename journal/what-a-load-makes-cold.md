@@ -41,6 +41,23 @@ No format changes: the header already had those eight bytes, and they were alway
 | Warm the new files before they are used | The same, and it needs twice the memory. |
 | **Rewrite every segment** | Chosen. A day without the patients' rows is copied bit by bit. A list of a few thousand patients [rewrote most files anyway](erasure.md#what-is-rewritten). |
 
+## What it costs
+
+One node with four threads had ten years of three tables, with 60 million rows in 1.8 GB. The loads went to the largest table alone. Each figure covers the command and its merge.
+The machine's load was 170 to 830, so these are the node's processor seconds. Every run is given.
+
+| | Seconds before | After | MB written before | After |
+|---|---|---|---|---|
+| A night's append over three days | 0.5; 0.4 | 0.5; 0.3 | 7; 8 | 8; 7 |
+| One day's rows, in an append that covers a year | 0.6 | 1.1 | 7 | 91 |
+| Erasing one patient | 1.0; 1.4; 0.8 | 11.7; 11.7; 10.8 | 38; 90; 28 | 1,785; 1,780; 1,778 |
+| Erasing 100 | 13.7 | 16.3 | 1,303 | 1,778 |
+| Erasing 1,000 | 19.8 | 20.3 | 1,764 | 1,775 |
+
+The other holders and the vault copy what is written. A [rollback](regaining-loads.md) that loses a small erasure now has all segments to regain, as it had after a large one.
+
+No code of a scan changed. The four scans of the standard mix took 7.7, 7.1 and 9.8 ms on one warm bucket before, and 10.2, 7.4 and 9.8 after, in turn on that busy machine.
+
 ## The first job
 
 Until a load is merged, a job on its days can wait while a keeper applies the load and builds its segments in memory. That is not mended. These are medians of 300, in three runs of `BenchmarkFirstScanAfterALoad`, for one day of a bucket with 11,000 rows a day.
