@@ -71,6 +71,7 @@ type Catalog struct {
 	wokeAt      atomic.Pointer[time.Time] // when it started, or its last pause ended
 	heardAt     atomic.Pointer[time.Time] // when it last asked a peer that proved to have a recent copy
 	forked      atomic.Bool               // the copy has entries that the group has lost to a rollback
+	regaining   regaining
 
 	searches *errand[transport.NodeID]
 	barriers *errand[bool]

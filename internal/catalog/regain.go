@@ -3,16 +3,18 @@ package catalog
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
 )
 
 // After a rollback the catalog may name files that the nodes have deleted, since a checkpoint of the lost history
@@ -35,6 +37,7 @@ type lostPath struct {
 	end *Dataset
 	// steps has the change that followed each state.
 	steps map[rowsState]*catalogpb.Entry
+	loads lostLoads
 	// isBegun says that this node has reported the regaining. It then goes to the end, even past a state whose files are whole.
 	isBegun bool
 }
@@ -44,9 +47,36 @@ func (l *lostPath) stepFrom(dataset *Dataset) *catalogpb.Entry {
 	return l.steps[dataset.rowsState()]
 }
 
+// Evidence is what a regaining must ask of the rest of the cluster.
+type Evidence struct {
+	// FindsAllFiles reports whether some node has each file of a dataset's newest rows.
+	FindsAllFiles func(context.Context, *Dataset) bool
+	// Readings lists the jobs that are charged on any of some days. Any that it lacks reads the rows of a version, or later ones.
+	Readings func(ctx context.Context, dataset *Dataset, days day.Range, version uint64) ([]Reading, error)
+}
+
+// regaining is what a node has made of its salvaged copies.
+type regaining struct {
+	followed sync.Map // its keys are the files whose paths are in open, or settled
+	open     sync.Map // its keys are the *lostPath that are not settled
+}
+
+// MayRegain reports whether this node may yet bring back some rows of a dataset whose files nobody has. See Evidence for findsAllFiles.
+func (c *Catalog) MayRegain(ctx context.Context, dataset uint32, findsAllFiles func(context.Context, *Dataset) bool) bool {
+	isUnread := func(path string) bool { _, found := c.regaining.followed.Load(path); return !found }
+	if c.Healing(ctx) || slices.ContainsFunc(c.file.pathsWith(salvagedPrefix), isUnread) {
+		return true
+	}
+	for lost := range c.regaining.open.Range {
+		if end := lost.(*lostPath).end; end.ID == dataset && findsAllFiles(ctx, end) {
+			return true
+		}
+	}
+	return false
+}
+
 // RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.
-// findsAllFiles reports whether some node has each file of a dataset's newest rows.
-func (c *Catalog) RegainLoads(findsAllFiles func(context.Context, *Dataset) bool) {
+func (c *Catalog) RegainLoads(evidence Evidence) {
 	c.spawn(func() {
 		for len(c.file.setAsidePaths()) > 0 {
 			if !c.sleep(resendInterval) {
@@ -54,21 +84,32 @@ func (c *Catalog) RegainLoads(findsAllFiles func(context.Context, *Dataset) bool
 			}
 		}
 		for _, path := range c.file.pathsWith(salvagedPrefix) {
-			c.spawn(func() { c.regainFile(path, findsAllFiles) })
+			c.spawn(func() { c.regainFile(path, evidence) })
 		}
 	})
 }
 
 // regainFile deletes a salvaged copy once no dataset can need it. After an error it waits for the node's next start.
-func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *Dataset) bool) {
+func (c *Catalog) regainFile(path string, evidence Evidence) {
 	history, err := readHistory(path)
-	if err == nil {
-		isSettled := func(lost *lostPath) bool { return c.regain(lost, findsAllFiles) }
-		for open := lostPaths(c.FirstView(), history, c.View().Forks.Common); len(open) > 0; {
-			if open = slices.DeleteFunc(open, isSettled); !c.sleep(pollInterval) {
-				return
-			}
+	open := lostPaths(c.FirstView(), history, c.View().Forks.Common)
+	for _, lost := range open {
+		c.regaining.open.Store(lost, nil)
+	}
+	c.regaining.followed.Store(path, nil)
+	settle := func(lost *lostPath) bool {
+		isSettled := c.regain(lost, evidence)
+		if isSettled {
+			c.regaining.open.Delete(lost)
 		}
+		return isSettled
+	}
+	for len(open) > 0 {
+		if open = slices.DeleteFunc(open, settle); !c.sleep(pollInterval) {
+			return
+		}
+	}
+	if err == nil {
 		err = os.Remove(path)
 	}
 	if err != nil {
@@ -78,41 +119,54 @@ func (c *Catalog) regainFile(path string, findsAllFiles func(context.Context, *D
 
 // lostPaths follows a lost history from a view. Up to the version common, the catalog has the same entries.
 func lostPaths(view *View, history [][]byte, common uint64) (paths []*lostPath) {
-	steps := map[uint32]map[rowsState]*catalogpb.Entry{}
+	byDataset := map[uint32]*lostPath{}
 	for _, encoded := range history {
 		entry := decodeEntry(encoded)
 		next := view.replay(entry)
 		for _, before := range view.Datasets() {
-			switch after := next.DatasetByID(before.ID); {
-			case after == before || entry.Version <= common || after.rowsState() == before.rowsState():
-			case bucket.Kind(entry.GetCommitLoad().GetDelivery().GetKind()) == bucket.Reclaim:
-				delete(steps, before.ID) // it rested on the ledger, and a job may have read those days since
-			case steps[before.ID] == nil:
-				steps[before.ID] = map[rowsState]*catalogpb.Entry{before.rowsState(): entry}
-			default:
-				steps[before.ID][before.rowsState()] = entry
+			if byDataset[before.ID] == nil {
+				byDataset[before.ID] = &lostPath{steps: map[rowsState]*catalogpb.Entry{}, loads: lostLoads{common: common}}
+			}
+			lost, after := byDataset[before.ID], next.DatasetByID(before.ID)
+			lost.end = after
+			lost.loads.add(after.LoadsAfter(view.Version))
+			if after != before && entry.Version > common && after.rowsState() != before.rowsState() {
+				lost.steps[before.rowsState()] = entry
 			}
 		}
 		view = next
 	}
 	for _, dataset := range view.Datasets() {
 		if !dataset.KeepsBlocks() && len(dataset.Loads) > 0 {
-			paths = append(paths, &lostPath{end: dataset, steps: steps[dataset.ID]})
+			paths = append(paths, byDataset[dataset.ID])
 		}
 	}
 	return paths
 }
 
 // regain leads a dataset along a lost path if only the files at its end are whole. It returns false if it is to be called again.
-func (c *Catalog) regain(lost *lostPath, findsAllFiles func(context.Context, *Dataset) bool) (isSettled bool) {
+func (c *Catalog) regain(lost *lostPath, evidence Evidence) (isSettled bool) {
 	view := c.View()
 	dataset := view.DatasetByID(lost.end.ID)
 	// A vault must have a checkpoint's files before the catalog names them.
-	if dataset == nil || lost.stepFrom(dataset) == nil || view.Vault != nil || !lost.isBegun && findsAllFiles(c.ctx, dataset) {
+	if dataset == nil || lost.stepFrom(dataset) == nil || view.Vault != nil || !lost.isBegun && evidence.FindsAllFiles(c.ctx, dataset) {
 		return true
 	}
-	if !findsAllFiles(c.ctx, lost.end) {
+	if !evidence.FindsAllFiles(c.ctx, lost.end) {
 		return false
+	}
+	err := c.repeatSteps(lost, view, evidence)
+	if err != nil {
+		c.config.Logger.Warn("cannot repeat a lost load", "dataset", dataset.Schema.Name, "error", err)
+	}
+	return err == nil || errors.Is(err, errReclaimedDayRead)
+}
+
+// repeatSteps reports the regaining, and commits the rest of a lost path.
+func (c *Catalog) repeatSteps(lost *lostPath, view *View, evidence Evidence) error {
+	dataset := view.DatasetByID(lost.end.ID)
+	if err := lost.loads.checkReclaims(c.ctx, view, dataset, evidence); err != nil { // rather than stop half-way
+		return err
 	}
 	last := time.UnixMilli(lost.end.Loads[len(lost.end.Loads)-1].unixMillis).UTC()
 	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself, "+
@@ -124,12 +178,16 @@ func (c *Catalog) regain(lost *lostPath, findsAllFiles func(context.Context, *Da
 		dataset = view.DatasetByID(dataset.ID)
 		step := lost.stepFrom(dataset)
 		if step == nil {
-			return true
+			return nil
 		}
-		_, err = c.commit(c.ctx, step.Actor, repetition(step, dataset, view.Version))
+		if isReclaim(step) {
+			err = lost.loads.checkReclaims(c.ctx, view, dataset, evidence)
+		}
+		if err == nil {
+			_, err = c.commit(c.ctx, step.Actor, repetition(step, dataset, view.Version))
+		}
 	}
-	c.config.Logger.Warn("cannot yet repeat a lost load", "dataset", dataset.Schema.Name, "error", err)
-	return false
+	return err
 }
 
 // repetition returns a lost change with the present history's versions. The catalog refuses it if the dataset's rows have changed since version.

@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -58,13 +61,13 @@ func (l *line) load(id uint64, kind bucket.Kind) {
 	l.commit(StorageEntry(l.dataset(), Storage{Oldest: next, Newest: next}, version))
 }
 
-func TestALostPathIsFollowedOnlyFromItsOwnStatesAndNeverThroughAReclaim(t *testing.T) {
+func TestALostPathIsFollowedOnlyFromItsOwnStates(t *testing.T) {
 	for name, test := range map[string]struct {
 		lostKind              bucket.Kind
 		hasLoaded, isRegained bool
 	}{
 		"an erasure":          {lostKind: bucket.Erase, isRegained: true},
-		"a reclaim":           {lostKind: bucket.Reclaim},
+		"a reclaim":           {lostKind: bucket.Reclaim, isRegained: true},
 		"a load on each side": {lostKind: bucket.Append, hasLoaded: true},
 	} {
 		lost, kept := newLine(t), newLine(t)
@@ -86,5 +89,38 @@ func TestALostPathIsFollowedOnlyFromItsOwnStatesAndNeverThroughAReclaim(t *testi
 		if dataset.rowsState() != want || dataset.LoadedSince(dataset.Storage.Newest.Version) {
 			t.Errorf("%s: the dataset has %d loads, and the checkpoint %+v", name, len(dataset.Loads), dataset.Storage.Newest)
 		}
+	}
+}
+
+func TestALostReclaimIsRepeatedUnlessAJobReadTheRowsThatItForgets(t *testing.T) {
+	lost, kept := newLine(t), newLine(t)
+	for i, kind := range []bucket.Kind{bucket.Append, bucket.Delete, bucket.Append, bucket.Reclaim, bucket.Replace} {
+		lost.load(uint64(i+2), kind)
+	}
+	loads := lostPaths(new(View), lost.entries, kept.view.Version)[0].loads
+	after := func(id int) uint64 { return lost.dataset().Loads[id-1].History }
+	isRefused := func(view *View, readings ...Reading) bool {
+		list := func(context.Context, *Dataset, day.Range, uint64) ([]Reading, error) { return readings, nil }
+		return errors.Is(loads.checkReclaims(t.Context(), view, view.DatasetByID(1), Evidence{Readings: list}), errReclaimedDayRead)
+	}
+	for name, test := range map[string]struct {
+		read      Reading
+		isRefused bool
+	}{
+		"the rows of the snapshot":     {Reading{History: after(1)}, true},
+		"the rows before the deletion": {Reading{History: after(2)}, true},
+		"unknown rows":                 {Reading{}, true},
+		"the rows after the deletion":  {Reading{History: after(3)}, false},
+		"the rows after the reclaim":   {Reading{History: after(5)}, false},
+		"unknown rows of another day":  {Reading{Days: day.Range{First: 1, Last: 1}}, false},
+	} {
+		if got := isRefused(kept.view, test.read); got != test.isRefused {
+			t.Errorf("after a job on %s, the reclaim is refused: %t", name, got)
+		}
+	}
+	restarted := *kept.view
+	restarted.Restored = restarted.Version + 1
+	if !isRefused(&restarted) || isRefused(lost.view, Reading{}) {
+		t.Error("a shard's restart must stop a reclaim, and nothing can stop one that is repeated already")
 	}
 }

@@ -10,23 +10,26 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-// With nine nodes, the two that are left after the rollback don't hold every bucket.
-func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{Nodes: 9, Replicas: 3})
-	days := loadVisits(t, cluster)
-	awaitMerged := func() {
-		for id := 1; id <= 9; id++ {
-			cluster.AwaitMerged(id)
-		}
+// With so many nodes, the two that are left after the rollback don't hold every bucket.
+const regainingNodes = 9
+
+func awaitAllMerged(cluster *clustertest.Cluster) {
+	for id := 1; id <= regainingNodes; id++ {
+		cluster.AwaitMerged(id)
 	}
-	awaitMerged()
+}
+
+func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: regainingNodes, Replicas: 3})
+	days := loadVisits(t, cluster)
+	awaitAllMerged(cluster)
 	before, err := count(t.Context(), cluster.Admin, days)
 	must(t, err)
 	problems := forkCatalog(t, cluster, func() {
 		for seed := range uint64(2) {
 			cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 300, Seed: seed + 2})
 			days.Last++
-			awaitMerged()
+			awaitAllMerged(cluster)
 		}
 	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
 	if !strings.Contains(problems, "load visits") {
@@ -42,4 +45,25 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 	days.Last++
 	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 300, Seed: 4})
 	wantAbout(before + 900)
+}
+
+func TestARollbackThatLosesAReclaimLosesNoEarlierRow(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: regainingNodes, Replicas: 3})
+	days := loadVisits(t, cluster)
+	awaitAllMerged(cluster)
+	var want float64
+	problems := forkCatalog(t, cluster, func() {
+		reloaded := cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 2, Rows: 3000, Seed: 2})
+		must(t, cluster.Admin.ReclaimDays(t.Context(), "visits", reloaded))
+		var err error
+		want, err = count(t.Context(), cluster.Admin, days) // which reads no removed row
+		must(t, err)
+		awaitAllMerged(cluster)
+	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
+	if !strings.Contains(problems, "reclaim visits") {
+		t.Fatalf("no reclaim was rolled back: %s", problems)
+	}
+	if got, err := count(t.Context(), cluster.Admin, days); err != nil || math.Abs(got-want) > 50 {
+		t.Fatalf("the count is %v, want %v: %v", got, want, err)
+	}
 }

@@ -40,6 +40,7 @@ type cluster struct {
 	isFenced    atomic.Bool // as by a restore, so that nothing is shipped
 	spared      atomic.Uint32
 	lagging     atomic.Uint32 // a node that hears of no change to the catalog
+	regaining   atomic.Uint32 // a node that has a lost history with all of its files
 	scanCalls   atomic.Int64
 	running     sync.WaitGroup
 
@@ -371,6 +372,10 @@ func (n *simulatedNode) Age() time.Duration {
 		return standardLimits.lease
 	}
 	return 0
+}
+
+func (n *simulatedNode) MayRegain(context.Context, uint32, func(context.Context, *catalog.Dataset) bool) bool {
+	return uint32(n.id) == n.cluster.regaining.Load()
 }
 
 func (n *simulatedNode) ConfirmShipped(context.Context) (uint64, error) {

@@ -11,6 +11,7 @@ import (
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/store/segmentstore/segmentstorepb"
 )
 
 // A lost file may only be on a disk that is mounted late, so the store waits for it. Once a steward loads one of its days
@@ -63,6 +64,40 @@ func (s *Store) ConfirmFiles(ctx context.Context, id uint32) error {
 	})
 }
 
+var errMayRegain = errors.New("some of the dataset's files are out of reach, and are not known to be lost")
+
+// accountForFiles does for a bucket's next load or checkpoint what ConfirmFiles does for other changes.
+// But it also passes if every node says that it can't regain the files.
+func (s *Store) accountForFiles(ctx context.Context, dataset *catalog.Dataset, b bucketID, at point) error {
+	view := s.view()
+	if view.Vault != nil {
+		return nil
+	}
+	absent := s.allNeeds(dataset, b, at)
+	nodes := s.locate(ctx, s.placementOf(view, dataset), b, keysOf(absent))
+	if !slices.ContainsFunc(absent, func(file liveFile) bool { return nodes[file.key] == nil }) {
+		return nil
+	}
+	everyone := slices.Collect(maps.Keys(view.Peers()))
+	if len(s.askEach(ctx, everyone, &fileRequest{Verb: segmentstorepb.FileRequest_CONFIRM_LOSS, Dataset: dataset.ID})) < len(everyone) {
+		return errMayRegain
+	}
+	return nil
+}
+
+func (s *Store) confirmLoss(ctx context.Context, dataset uint32) error {
+	if s.config.Catalog.MayRegain(ctx, dataset, s.FindsAllFiles) {
+		return errMayRegain
+	}
+	return ctx.Err()
+}
+
+// allNeeds returns the files that a bucket's rows depend on, and that this node lacks.
+func (s *Store) allNeeds(dataset *catalog.Dataset, b bucketID, at point) []liveFile {
+	absent, _ := s.needs(dataset, b, at, day.Range{First: day.Undated, Last: dataset.Newest})
+	return absent
+}
+
 // lostDays returns the loaded days on which a new job could never be answered.
 func (s *Store) lostDays() (lost []LostDays) {
 	for _, dataset := range datasetsOf(s.view()) {
@@ -101,7 +136,7 @@ func (s *Store) lostFiles(dataset *catalog.Dataset) map[bucketID][]key {
 		if len(lost) == 0 {
 			continue
 		}
-		if absent, _ := s.needs(dataset, b, headOf(dataset), day.Range{First: day.Undated, Last: dataset.Newest}); slices.ContainsFunc(absent, func(file liveFile) bool { return lost[file.key] }) {
+		if slices.ContainsFunc(s.allNeeds(dataset, b, headOf(dataset)), func(file liveFile) bool { return lost[file.key] }) {
 			files[b] = slices.Collect(maps.Keys(lost))
 		}
 	}
@@ -144,6 +179,9 @@ func (s *Store) stateWithout(ctx context.Context, dataset *catalog.Dataset, b bu
 		if base, err = s.manifestOf(ctx, dataset, at.base, b); err != nil {
 			return nil, nil, err
 		}
+	}
+	if err := s.accountForFiles(ctx, dataset, b, at); err != nil {
+		return nil, nil, err
 	}
 	if len(lost) > 0 {
 		state, err = s.withoutLost(s.filesOf(ctx, dataset, b, base), at, setOf(lost))

@@ -62,6 +62,7 @@ type Catalog interface {
 	Watch(func(*catalog.View))
 	Await(ctx context.Context, version uint64) error
 	Age() time.Duration
+	MayRegain(ctx context.Context, dataset uint32, findsAllFiles func(context.Context, *catalog.Dataset) bool) bool
 	ConfirmShipped(ctx context.Context) (uint64, error)
 	CommitStorage(ctx context.Context, dataset *catalog.Dataset, next catalog.Storage, counted uint64) error
 	RefuseLoad(ctx context.Context, actor, dataset string, load catalog.Load, why *catalog.Error) (uint64, error)

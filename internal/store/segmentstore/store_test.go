@@ -262,6 +262,34 @@ func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
 	}
 }
 
+func TestNoLoadGoesOnWithoutAFileThatMayYetBeRegained(t *testing.T) {
+	simulate(t, 4, 3, func(c *cluster) {
+		c.fill()
+		files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
+		oldest := those(files, func(file liveFile) bool { return file.isSegment })[0]
+		disks, path := map[transport.NodeID]*vfs.MemFS{}, c.node(1).store.shelf.path(oldest.key)
+		for _, id := range c.ids() {
+			disks[id] = c.stop(id)
+			c.must(disks[id].RemoveAll(path))
+		}
+		for _, id := range c.ids() {
+			c.start(id, disks[id], c.view())
+		}
+		mustWait := func(why string) {
+			if err := c.load(2, newDays, bucket.ReplaceAll); !errors.Is(err, ErrUnavailable) {
+				c.t.Errorf("while a node %s, a load of other days gave %v", why, err)
+			}
+		}
+		c.cutOff(4, true)
+		mustWait("is silent")
+		c.regaining.Store(4)
+		c.cutOff(4, false)
+		mustWait("may regain the file")
+		c.regaining.Store(0)
+		c.must(c.load(2, newDays, bucket.ReplaceAll))
+	})
+}
+
 func TestALoadIsNotConfirmedWithoutEnoughCopies(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		load := must(c.put(1, oldDays, bucket.Replace))

@@ -33,7 +33,7 @@ func timeoutOf(verb segmentstorepb.FileRequest_Verb) time.Duration {
 	switch verb {
 	case segmentstorepb.FileRequest_SEEK, segmentstorepb.FileRequest_SUSPECT, segmentstorepb.FileRequest_DISCARD, segmentstorepb.FileRequest_CONFIRM_PURGE:
 		return seekTimeout
-	case segmentstorepb.FileRequest_SEEK_ONWARD, segmentstorepb.FileRequest_VOUCH:
+	case segmentstorepb.FileRequest_SEEK_ONWARD, segmentstorepb.FileRequest_VOUCH, segmentstorepb.FileRequest_CONFIRM_LOSS:
 		return askTimeout
 	case segmentstorepb.FileRequest_TRY, segmentstorepb.FileRequest_SEAL, segmentstorepb.FileRequest_SHIP:
 		return workTimeout
@@ -170,6 +170,8 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 		err = s.serveShip(ctx, keys)
 	case verb == segmentstorepb.FileRequest_CONFIRM_PURGE:
 		err = s.confirmPurge(request.Dataset, request.CatalogVersion)
+	case verb == segmentstorepb.FileRequest_CONFIRM_LOSS:
+		err = s.confirmLoss(ctx, request.Dataset)
 	default:
 		err = fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 	}
