@@ -39,7 +39,7 @@ func (c *Client) appendReadings(ctx context.Context, readings []catalog.Reading,
 		// After a rollback an ID can have two charges, and its record is of only one.
 		reading, key := catalog.Reading{Days: charge.Days}, pb.Key{Analyst: charge.Analyst, ID: charge.ID}
 		if job := jobIn(reply, nil); job != nil && job.State == Charged && job.Claim.Days == charge.Days && !isCharged[key] {
-			reading.History = job.Release.Data.History
+			reading.History = job.Draw.Data.History
 		}
 		readings, isCharged[key] = append(readings, reading), true
 	}

@@ -161,13 +161,18 @@ func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passe
 // Reachable reports whether a scan of some days can be expected to work now. It is false from when a bucket's holders
 // are all down, or a scan has found no copy, until a search finds the files. It sends no message.
 func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
-	return !s.anyNeed(dataset, days, func(d doubt, k key) bool { return d.alarms > 0 || d.unfound[k] })
+	return !s.anyNeed(dataset, days, doubt.isOutOfReach)
+}
+
+// isOutOfReach is for a file that this node lacks. A manifest that is newer than the search may name the unfound files, or be gone like them.
+func (d doubt) isOutOfReach(k key) bool {
+	return d.alarms > 0 || d.unfound[k] || len(d.unfound) > 0 && k.kind == manifestFile
 }
 
 // ReachableByAny is also true if only this node's own links are at fault, so that another can scan the days.
 func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
 	return !s.anyNeed(dataset, days, func(d doubt, k key) bool {
-		return (d.alarms > 0 || d.unfound[k]) && (d.via == 0 || !s.config.Network.Up(d.via))
+		return d.isOutOfReach(k) && (d.via == 0 || !s.config.Network.Up(d.via))
 	})
 }
 
