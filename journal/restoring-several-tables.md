@@ -37,6 +37,6 @@ A table of patients uses none of a patient's days, so it needs no preparation.
 | One load with all tables' files | Tickets, parcels, guards, reports and the catalog's entry all have one table. |
 | Store each table's rows at once, and drop what doesn't fit when the last has come | One pass would do, but rows would be dropped after their load's report, and outside its bound on losses. |
 | Let each table keep what fits so far | A later file can add days to *D*, and the earlier rows then pass the limit. |
-| Take the steward's word that all tables are prepared | A forgotten table would expose patients. The notes cost four bytes for each table, during a restore only. |
+| Take the steward's word that all tables are prepared | A forgotten table would expose patients. The notes cost eight bytes for each table, during a restore only. |
 
 The price is that all files but one are sent twice.

@@ -132,6 +132,8 @@ type Restore = bucket.Restore
 const (
 	RestoreAll  = bucket.RestoreAll  // so a lost day counts only against the file's patients on it
 	RestoreSome = bucket.RestoreSome // so it counts against every patient, for good
+	// RestorePrepare says what RestoreAll does, and stores no rows. A dataset's other tables need it before one can be restored.
+	RestorePrepare = bucket.RestorePrepare
 )
 
 // Repeats is a way to take appended rows that equal stored ones.

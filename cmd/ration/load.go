@@ -60,7 +60,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file remove stored rows that it lacks, whoever loaded them")
 	flags.StringVar(&maxLoss, "max-loss", "", "`percent` of a year's rows that may be dropped or clamped from now on; answers quote it (at first 2%)")
 	flags.BoolVar(&options.AllowEmptyDays, "allow-empty-days", false, "let the load create over 1,200 days before the file's first row")
-	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file")
+	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file; or prepare, which counts all of one table's and stores none")
 	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")
 	flags.BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")
 	flags.StringVar((*string)(&options.Quotes), "quotes", "", "`backslash` for a file that writes \\\" in a field, or none for one that quotes nothing")
@@ -94,8 +94,8 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		if options.Repeats != "" && options.Repeats != load.KeepRepeats && options.Repeats != load.SkipRepeats {
 			return errors.New("--repeats is skip or keep")
 		}
-		if options.Restore != "" && options.Restore != load.RestoreAll && options.Restore != load.RestoreSome {
-			return errors.New("--restore is all or some")
+		if !slices.Contains([]load.Restore{"", load.RestoreAll, load.RestoreSome, load.RestorePrepare}, options.Restore) {
+			return errors.New("--restore is all, some or prepare")
 		}
 		if maxLoss != "" {
 			options.MaxLossPercent, _ = strconv.Atoi(strings.TrimSuffix(maxLoss, "%"))
@@ -114,8 +114,16 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 		if report == nil {
 			return err
 		}
-		return cmp.Or(printResult(command, report, func(w io.Writer) { printLoadReport(w, report, options.DryRun) }), err)
+		describe := printLoadReport
+		if options.Restore == load.RestorePrepare && !options.DryRun {
+			describe = printPreparation
+		}
+		return cmp.Or(printResult(command, report, func(w io.Writer) { describe(w, report, options.DryRun) }), err)
 	})
+}
+
+func printPreparation(w io.Writer, report *load.Report, _ bool) {
+	fmt.Fprintf(w, "Prepared %s for a restore, and stored no rows. Once every table with days is prepared, load each with --restore all.\n", cmp.Or(report.Table, report.Dataset))
 }
 
 // stagedProgress shows a bar for each stage of a load in turn.

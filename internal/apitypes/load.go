@@ -92,7 +92,7 @@ type CommitRequest struct {
 	Clamps      []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
 	AllowFewer  bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
 	SkipRepeats bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
-	Restore     string          `json:"restore,omitempty" enum:"all,some" doc:"Which of the rows that lost days were ever given are in this load."`
+	Restore     string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	MaxLoss     trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 }
 

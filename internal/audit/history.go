@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/budget"
@@ -88,7 +89,7 @@ func (v *verifier) change(text []byte) error {
 		v.schema, v.loads, v.loaded = nil, map[uint64]day.Range{}, day.Range{First: 1}
 	case ours && change.Kind == "load_patients": // which any job on the loaded days may read
 		v.loads[change.Version] = v.loaded
-	case ours && (change.Kind == "load" || change.Kind == "append" || change.Kind == "erase" || change.Kind == "retire" || change.Kind == "reclaim"):
+	case ours && slices.Contains([]string{"load", "append", "erase", "retire", "reclaim", "prepare_restore"}, change.Kind):
 		if change.From == nil || change.To == nil {
 			return fmt.Errorf("it loads no days")
 		}
@@ -96,7 +97,7 @@ func (v *verifier) change(text []byte) error {
 		if v.loads[change.Version] = days; change.Kind == "load" {
 			v.folds.add(change.Version, days, change.Spares...)
 		}
-		if change.Kind == "erase" || change.Kind == "reclaim" { // which create no day
+		if change.Kind == "erase" || change.Kind == "reclaim" || change.Kind == "prepare_restore" { // which create no day
 			return nil
 		}
 		if v.loaded.Len() == 0 {

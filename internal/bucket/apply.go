@@ -26,6 +26,9 @@ func (s *State) Apply(load Load, files Files) (*State, error) {
 // Try returns a Tally for each of a load's days. The tallies don't depend on the seed.
 // It also returns the State that Apply would, or nil if it could not read rows that the load replaces. Like Apply, it may write files.
 func (s *State) Try(load Load, files Files) (*State, []Tally, error) {
+	if load.Kind == Prepare {
+		return s.tryPreparing(load, files)
+	}
 	if load.Kind.Withdraws() { // nobody may learn what it removes
 		next, err := s.withdraw(load, files)
 		return next, nil, err
@@ -67,7 +70,7 @@ type applier struct {
 // start makes the next State, as it is before the load's first run.
 func (a *applier) start(before *State) (err error) {
 	load, table := a.load, a.load.Table.Position
-	if load.Kind > Adopt {
+	if load.Kind > Adopt && load.Kind != Prepare {
 		return fmt.Errorf("this release doesn't know loads of kind %d", load.Kind)
 	}
 	if a.state, err = before.readPatients(a.files); err != nil {

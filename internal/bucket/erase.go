@@ -70,6 +70,8 @@ func (s *State) withdraw(load Load, files Files) (*State, error) {
 		return s.Retire(load.Revisions[0], load.Days.Last+1, load.Stamp, files)
 	case Reclaim:
 		return s.reclaim(load.Revisions[0], load.Days, files)
+	case Prepare:
+		return s.prepare(load, files)
 	}
 	var patients []uint64
 	for _, parcel := range load.Parcels {

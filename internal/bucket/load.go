@@ -32,10 +32,12 @@ const (
 	Retire
 	// Reclaim removes no row. It takes out of the record of its days the patients who have no row there. It has no parcels.
 	Reclaim
+	// Prepare changes no row. It counts the days that have lost their record against its patients, so that another table can be restored.
+	Prepare
 )
 
-// Withdraws reports whether a load only takes rows or kept days away. Such a load is of no table or source, and creates no day.
-func (k Kind) Withdraws() bool { return k == Erase || k == Retire || k == Reclaim }
+// Withdraws reports whether a load only takes rows away, or changes which days count. Such a load is of no source, and creates no day.
+func (k Kind) Withdraws() bool { return k == Erase || k == Retire || k == Reclaim || k == Prepare }
 
 // Folds reports whether a load may free a patient's place on a day. The ledger must then fold all of the load's days.
 func (k Kind) Folds() bool { return k != Append && k != AppendRepeats && !k.Withdraws() }
@@ -53,6 +55,8 @@ type Restore string
 const (
 	RestoreAll  Restore = "all"
 	RestoreSome Restore = "some"
+	// RestorePrepare says what RestoreAll does, and makes the load one of the kind Prepare.
+	RestorePrepare Restore = "prepare"
 )
 
 // A Load is what a bucket must know of one entry in the catalog's order.

@@ -66,7 +66,7 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 	later = slices.DeleteFunc(slices.Clone(later), func(load Load) bool {
 		isUnknown := load.Kind == Erase && slices.ContainsFunc(load.Parcels, func(parcel Parcel) bool { return isLost(parcel.Name) })
 		lacksErased = lacksErased || isUnknown
-		return isUnknown
+		return isUnknown || load.Kind == Prepare
 	})
 	if len(s.firstNulls) == 0 || slices.ContainsFunc(s.numbers.areas, func(a area) bool { return lacks(a.file) }) {
 		// Nobody can tell whose any row is.
@@ -118,6 +118,7 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 	if err != nil {
 		return nil, err
 	}
+	next.prepared = nil
 	next.erased.isPartial = next.erased.isPartial || lacksErased
 	return next, nil
 }
@@ -167,7 +168,7 @@ func (a *applier) settleLostDays() error {
 		return fmt.Errorf(`%w, and so is the list of erased patients; mount any disk that is late, or else have a steward `+
 			`run "ration erase --restore" with a file of all patients who were ever erased, and then load again`, ErrLostDays)
 	}
-	replaces := load.Kind == ReplaceAll || load.Kind == Replace && load.Source == 0
+	replaces := load.Kind == ReplaceAll || load.Kind == Prepare || load.Kind == Replace && load.Source == 0
 	if _, err := a.state.Segments(load.Table.Position, load.Days); err != nil && !replaces {
 		return fmt.Errorf("%w; first replace it, in a load that names no source", err)
 	}
@@ -179,14 +180,21 @@ func (a *applier) settleLostDays() error {
 	case !replaces || all.Intersect(load.Days) != all:
 		return fmt.Errorf("%w, and days_per_year needs to know who was kept on it; first replace all of %s, "+
 			`together with any other days that "ration status" calls lost, in one load that names no source`, ErrLostDays, all)
-	case load.Restore == RestoreAll && len(a.state.firstNulls) > 1:
-		return fmt.Errorf("%w within %s, and one table's file can't show who was kept there in the other tables; give --restore some", ErrLostDays, all)
+	case load.Kind == Prepare:
+		a.state.notePrepared(load.Table.Position)
+		return a.eachRun(a.doubt)
+	case load.Restore == RestoreAll && !a.state.isPreparedFor(load.Table.Position):
+		return fmt.Errorf("%w within %s, and one table's file can't show who was kept there in the other tables; "+
+			"first load those days of each other table with --restore prepare", ErrLostDays, all)
 	case load.Restore != RestoreAll && load.Restore != RestoreSome:
 		return fmt.Errorf("%w within %s, and days_per_year needs to know who was kept on it; give --restore all if the file "+
 			"has every row that the lost days were ever given, or else --restore some, which counts those days against every patient "+
 			"for good, and so can drop all rows on them and near them (see --dry-run)", ErrLostDays, all)
 	}
-	return a.eachRun(a.doubt)
+	err := a.eachRun(a.doubt)
+	clear(a.state.unrecorded)
+	a.state.prepared = nil
+	return err
 }
 
 // doubt counts a run's unrecorded days against the patients whom the load's Restore says.
@@ -200,7 +208,6 @@ func (a *applier) doubt(run day.Run, _ day.Range, sent []DayRows) error {
 			sent[i].Doubted = []uint64{column.Everybody}
 		}
 	}
-	delete(a.state.unrecorded, run)
 	_, err := a.admit(run, sent, a.callRoll(sent))
 	return err
 }

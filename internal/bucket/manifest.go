@@ -12,6 +12,7 @@ import (
 // ManifestFormat holds the bucket's range, its first day, its last seed, the file of its erased patients and whether that is partial.
 // Five lists follow, each after its length: the areas of numbers, the runs of kept days, the unrecorded days,
 // each table's first codes of NULL, and the segments. A file is its name and its size.
+// Only while some tables are prepared for a restore, a list of those comes last.
 const ManifestFormat = 1
 
 // Encode returns the manifest of a State that Merge, Split or Decode returned. It is secret.
@@ -49,6 +50,9 @@ func (s *State) Encode() ([]byte, error) {
 		data = appendUint32s(data, uint32(key.table), uint32(key.run), uint32(part.withRows), uint32(part.lost))
 		data = part.file.appendTo(appendUint64s(data, uint64(part.rows), part.shape))
 		merged = merged && part.changed == nil
+	}
+	if len(s.prepared) > 0 {
+		data = appendList(data, s.prepared)
 	}
 	if !merged {
 		return nil, errors.New("a bucket must be merged before it has a manifest")
@@ -91,6 +95,9 @@ func Decode(manifest []byte) (*State, error) {
 			rows: int(d.uint64()), shape: d.uint64(), file: d.stored(),
 		}
 		s.parts[part.partKey] = part
+	}
+	if len(d.rest) > 0 {
+		s.prepared = d.list()
 	}
 	if err := d.finish(); err != nil {
 		return nil, err

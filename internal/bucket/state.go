@@ -34,6 +34,8 @@ type State struct {
 	parts   map[partKey]*Part
 	// unrecorded has the days of which kept may lack some patients, since files were lost. It has no empty mask.
 	unrecorded map[day.Run]dayMask
+	// prepared has, in order, the tables whose patients on all unrecorded days have been counted.
+	prepared []uint64
 	// firstNulls has, for each table, the codes that NULL had at its first load: see rank.
 	firstNulls map[int][]uint32
 	erased     erasedPatients

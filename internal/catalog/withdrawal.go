@@ -8,11 +8,11 @@ import (
 	"ration/internal/schema"
 )
 
-// A withdrawal is a load that only takes rows away: an erasure of patients, or a retirement of days. A reclaim of kept days is committed like one.
+// A withdrawal is a load that only takes rows away: an erasure of patients, or a retirement of days. Reclaims, and preparations for a restore, are committed like one.
 // It gives its loaded days a new version, and changes nothing else about them. journal/erasure.md has the argument.
 
 // withdrawalNames has the kinds under which auditors see withdrawals.
-var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retire: "retire", bucket.Reclaim: "reclaim"}
+var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retire: "retire", bucket.Reclaim: "reclaim", bucket.Prepare: "prepare_restore"}
 
 func (d *Dataset) noteWithdrawal(load Load) {
 	switch load.Kind {

@@ -140,9 +140,13 @@ func (s *Service) isCommittedAs(c *candidate, version uint64) bool {
 
 // assemble checks a candidate's request, and fills in its load.
 func (s *Service) assemble(c *candidate) (err error) {
+	kind := c.Kind
+	if c.prepares() {
+		kind = bucket.Prepare
+	}
 	c.load = catalog.Load{
-		ID: c.loadID(), Days: c.Days, Appends: !c.Kind.Folds(), Resumes: c.Resumes,
-		Delivery: catalog.Delivery{Table: int(c.Table), Kind: c.Kind, Restore: bucket.Restore(c.request.Restore)},
+		ID: c.loadID(), Days: c.Days, Appends: !kind.Folds(), Resumes: c.Resumes,
+		Delivery: catalog.Delivery{Table: int(c.Table), Kind: kind, Restore: bucket.Restore(c.request.Restore)},
 	}
 	rand.Read(c.load.Seed[:])
 	if c.load.Parcels, err = s.unseal(c.ticket, c.request.Parts); err != nil {

@@ -21,6 +21,8 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeStewardOnly, "--max-loss and --restore concern the whole dataset, so only a steward may give them")
 	case !seesCounts(c.user) && c.Days.Last > max(dataset.Newest, c.table(dataset).Day.Today()+mostDaysAhead):
 		return stop(apitypes.CodeStewardOnly, "a new day unlocks the budget of earlier ones, so only a steward may create one over %d days after today; check --to", mostDaysAhead)
+	case c.prepares() && (c.Kind != bucket.ReplaceAll || c.Days.Intersect(dataset.UnretiredDays()) != c.Days):
+		return stop(apitypes.CodeDayLost, "--restore prepare is for a file that will replace loaded days, and that names no source; check --from and --to")
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
 	case len(r.Clamps) != c.Days.Len():
@@ -105,8 +107,10 @@ func (t *trial) checkLostDays() error {
 	}
 	const advice = "; mount any disk that is late, or give --allow-fewer to give those rows up for good"
 	for _, found := range t.byBucket {
-		if len(found.StillLost) > 0 {
-			return stop(apitypes.CodeFewerRows, "the lost files also have rows that this load doesn't replace, as on %s%s", found.StillLost[0].First, advice)
+		for _, lost := range found.StillLost {
+			if isForLater := t.prepares() && (lost == day.UndatedRange || lost.Intersect(t.Days) == lost); !isForLater {
+				return stop(apitypes.CodeFewerRows, "the lost files also have rows that this load doesn't replace, as on %s%s", lost.First, advice)
+			}
 		}
 	}
 	for i, tally := range t.days {

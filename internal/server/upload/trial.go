@@ -22,6 +22,11 @@ type candidate struct {
 	counted uint64 // see catalog.Trial
 }
 
+// prepares reports whether the load stores no rows. The guards still judge it as the load that will.
+func (c *candidate) prepares() bool {
+	return bucket.Restore(c.request.Restore) == bucket.RestorePrepare
+}
+
 // A trial is what a candidate would do to a dataset, as the holders of the rows report it.
 type trial struct {
 	*candidate

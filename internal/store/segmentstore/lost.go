@@ -148,7 +148,7 @@ func (s *Store) replacesLostFiles(dataset *catalog.Dataset, load catalog.Load) b
 	if load.Kind == bucket.Erase {
 		return load.Restore == bucket.RestoreAll
 	}
-	return load.Kind == bucket.ReplaceAll && slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {
+	return (load.Kind == bucket.ReplaceAll || load.Kind == bucket.Prepare) && slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {
 		return overlap(span.Days(), load.Days) && s.needsLostFile(dataset, span.Days().Intersect(load.Days))
 	})
 }

@@ -117,7 +117,8 @@ func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.R
 	for _, lost := range m.givenUp {
 		for of := max(lost.First, days.First); of <= min(lost.Last, days.Last); of++ {
 			isGivenUp = isGivenUp || !slices.ContainsFunc(loads, func(load catalog.Load) bool {
-				return (!load.Kind.Withdraws() || load.Retires()) && load.Days.Contains(of)
+				// Of several tables, only the next manifest can say whether this was the last that lacked the day.
+				return (!load.Kind.Withdraws() && len(dataset.Schema.Tables) == 1 || load.Retires()) && load.Days.Contains(of)
 			})
 		}
 	}
