@@ -75,6 +75,13 @@ So a load between the two removed it, and the rule has found that job. An erasur
 **No charge slips past.** Just before it repeats a reclaim, the node waits until every possible home of a job on those days has logged the catalog's present state, and then reads those homes' charges. A later charge pins that state or a later one,
 with no load between it and the reclaim. A shard that was restarted since the fork has forgotten its charges, so then nothing is repeated. The node also asks before the first step, so as not to stop half-way if it can know better.
 
+**The first trial under load stopped half-way.** With some 2,000 jobs waiting, ten were charged on a checkpoint in the middle of the path. Its manifests were long deleted, but no search had yet missed them. Those jobs could never be answered, and they barred the reclaim.
+Now a manifest that a node lacks is out of reach while any file of its bucket is.
+
+**The second trial was rightly refused.** Three jobs read the removed rows between the report of the rollback and the regaining. Their segments were all there, and only lists of patients were gone.
+Now, from that report until the dataset's next checkpoint, all of its jobs wait while any of its files is out of reach. A shard that kept the lost history charges nothing on the old rows before the report, since their pin differs from its own.
+So a job bars a reclaim only if its home has not kept that history either, and it comes before the report.
+
 The check reads the ledger as it is. If the shard was rolled back too and [has lost a charge](rollback-or-reboot.md#with-the-machines-memory), or has yet to put one back, the check misses that job, as the cap does.
 
 | Option | Why not |
@@ -90,7 +97,7 @@ Once a reclaim and later loads are merged, the nodes that know of them store the
 
 **Claim.** If a job has read the removed rows after the rollback, no rule keeps both the limit on days and every row from before the snapshot.
 
-**Proof.** Nodes B and C will be the catalog's majority after the rollback. B has the rows of day 1, as any node has those of recent days. It has no other file of the bucket of patients *p* and *q*, and C has none. Take two runs.
+**Proof.** Nodes B and C will be a majority of the catalog and of the shard after the rollback. B has the rows of day 1, as any node has those of recent days. It has no other file of the bucket of patients *p* and *q*, and C has none. Take two runs.
 
 | | Day 1 at B's snapshot | Day 2 at B's snapshot |
 |---|---|---|

@@ -45,7 +45,7 @@ a restoring load asked for `erase --restore`, and that worked. Later loads left 
 **But none of the 368 days came back.** Several tables allow only `--restore some`, which counts every lost day against
 every patient, and so dropped all 65,843 rows. The next new day lost all of its rows too. The manual had put the cost at
 "a new load", and the load advised a new dataset, which would be a second cap. Both are corrected, and the loss is a
-known issue. A fix needs a restore that takes all tables' files at once.
+known issue. A fix needs a restore that takes all tables' files at once. [It came later](restoring-several-tables.md).
 
 Also open: the status called the days lost until a table that never had rows was loaded on them. While the files were
 lost, an update blamed "too few data nodes" after 20 seconds, though all were up.

@@ -1,10 +1,6 @@
 package bucket
 
-import (
-	"testing"
-
-	"ration/internal/day"
-)
+import "testing"
 
 func TestKnownOnePatientDecidesHowMuchTheFirstJobAfterALoadWaitsFor(t *testing.T) {
 	t.Parallel()
@@ -17,18 +13,4 @@ func TestKnownOnePatientDecidesHowMuchTheFirstJobAfterALoadWaitsFor(t *testing.T
 		t.Fatal("the bug has gone, so take it out of docs/known-issues.md")
 	}
 	t.Skip("KNOWN BUG: until the load is merged, a job must wait while the days that it changed are sorted")
-}
-
-func TestKnownLostDaysOfSeveralTablesStayEmpty(t *testing.T) {
-	t.Parallel()
-	files, dataset := newFiles(), newDataset(24, 2)
-	load := loadOf(dataset.Tables[0], ReplaceAll, files, visitsOf(26, 7), visitsOf(29, 7))
-	lost := restarted(must(Empty(allHashes).Lose(dataset, []day.Range{load.Days}, nil, func(name Name) bool { return files.files[name] == nil }, files)), files)
-	load.Restore = RestoreAll
-	_, _, err := lost.Try(load, files)
-	load.Restore = RestoreSome
-	if err == nil || must(lost.Apply(load, files)).Rows() > 0 {
-		t.Fatal("the bug has gone, so take it out of docs/known-issues.md")
-	}
-	t.Skip("KNOWN BUG: the file has every row that the days had, and no load can bring one back")
 }

@@ -41,11 +41,16 @@ type memberPlan struct {
 func startMemberPlan(t *testing.T, nodes int) *memberPlan {
 	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: nodes}), t: t, folder: t.TempDir()}
 	p.Run("dataset", "create", p.file(membersSchema))
-	p.load("patients", "patient_id,sex\n1,F\n2,M\n3,F\n4,M\n5,F\n") // before any day exists
-	p.load("visits", "patient_id,day,urgent\n1,2025-01-02,t\n1,2025-12-31,t\n2,2026-03-01,f\n6,2026-03-01,f\n", bothYears...)
+	p.load("patients", members) // before any day exists
+	p.load("visits", membersVisits, bothYears...)
 	p.load("enrolment", spans, bothYears...)
 	return p
 }
+
+const (
+	members       = "patient_id,sex\n1,F\n2,M\n3,F\n4,M\n5,F\n"
+	membersVisits = "patient_id,day,urgent\n1,2025-01-02,t\n1,2025-12-31,t\n2,2026-03-01,f\n6,2026-03-01,f\n"
+)
 
 const spans = "patient_id,first_day,last_day\n1,2021-05-01,9999-12-31\n2,2025-03-01,2025-06-30\n2,2026-02-01,\n3,2025-07-01,2026-06-30\n4,2020-01-01,2024-12-31\n4,2026-12-01,2026-12-31\n"
 

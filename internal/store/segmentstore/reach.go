@@ -162,7 +162,20 @@ func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passe
 // Reachable reports whether a scan of some days can be expected to work now. It is false from when a bucket's holders
 // are all down, or a scan has found no copy, until a search finds the files. It sends no message.
 func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
-	return !s.anyNeed(dataset, days, doubt.isOutOfReach)
+	return !s.mayAwaitRegaining(dataset.ID) && !s.anyNeed(dataset, days, doubt.isOutOfReach)
+}
+
+// mayAwaitRegaining reports whether a dataset lacks some file after a rollback. A job on its old rows could then keep the catalog from regaining the others.
+func (s *Store) mayAwaitRegaining(id uint32) bool {
+	view := s.view()
+	if view.Forks.Healed == 0 {
+		return false
+	}
+	dataset := view.DatasetByID(id)
+	return dataset.OnSegments() && view.Forks.Healed > dataset.Storage.Changed && slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
+		d := s.doubts.of(bucketKey{id, b})
+		return d.alarms > 0 || len(d.unfound) > 0
+	})
 }
 
 // isOutOfReach is for a file that this node lacks. A manifest that is newer than the search may name the unfound files, or be gone like them.
@@ -172,7 +185,7 @@ func (d doubt) isOutOfReach(k key) bool {
 
 // ReachableByAny is also true if only this node's own links are at fault, so that another can scan the days.
 func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
-	return !s.anyNeed(dataset, days, func(d doubt, k key) bool {
+	return !s.mayAwaitRegaining(dataset.ID) && !s.anyNeed(dataset, days, func(d doubt, k key) bool {
 		return d.isOutOfReach(k) && (d.via == 0 || !s.config.Network.Up(d.via))
 	})
 }

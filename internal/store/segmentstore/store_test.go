@@ -13,6 +13,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
 	"ration/internal/day"
@@ -262,19 +263,46 @@ func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
 	}
 }
 
+// restartWithout deletes, on all nodes, the first file of a bucket that passes a test.
+func (c *cluster) restartWithout(passes func(liveFile) bool) {
+	files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
+	disks, path := map[transport.NodeID]*vfs.MemFS{}, c.node(1).store.shelf.path(those(files, passes)[0].key)
+	for _, id := range c.ids() {
+		disks[id] = c.stop(id)
+		c.must(disks[id].RemoveAll(path))
+	}
+	for _, id := range c.ids() {
+		c.start(id, disks[id], c.view())
+	}
+}
+
+func TestNoJobIsChargedOnRowsThatARegainingWillReplace(t *testing.T) {
+	simulate(t, 4, 3, func(c *cluster) {
+		c.fill()
+		c.restartWithout(func(file liveFile) bool { return !file.isSegment && file.kind != manifestFile })
+		c.cutOff(4, true)
+		isReachable := func() bool {
+			c.node(2).view.Store(c.view()) // before any search can hear of it
+			return c.node(2).store.Reachable(c.dataset(), newDays)
+		}
+		c.eventually("a job can do without that file", isReachable)
+		gone := *c.dataset().Storage.Newest
+		gone.Number++
+		for _, step := range []*catalogpb.Entry{
+			{Change: &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Fork: &catalogpb.Fork{Common: 1}}}},
+			catalog.StorageEntry(c.dataset(), catalog.Storage{Oldest: &gone, Newest: &gone}, c.view().Version),
+		} {
+			if c.must(c.commit(step)); isReachable() {
+				c.t.Errorf("a job can be charged after a %T", step.Change)
+			}
+		}
+	})
+}
+
 func TestNoLoadGoesOnWithoutAFileThatMayYetBeRegained(t *testing.T) {
 	simulate(t, 4, 3, func(c *cluster) {
 		c.fill()
-		files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
-		oldest := those(files, func(file liveFile) bool { return file.isSegment })[0]
-		disks, path := map[transport.NodeID]*vfs.MemFS{}, c.node(1).store.shelf.path(oldest.key)
-		for _, id := range c.ids() {
-			disks[id] = c.stop(id)
-			c.must(disks[id].RemoveAll(path))
-		}
-		for _, id := range c.ids() {
-			c.start(id, disks[id], c.view())
-		}
+		c.restartWithout(func(file liveFile) bool { return file.isSegment })
 		mustWait := func(why string) {
 			if err := c.load(2, newDays, bucket.ReplaceAll); !errors.Is(err, ErrUnavailable) {
 				c.t.Errorf("while a node %s, a load of other days gave %v", why, err)
