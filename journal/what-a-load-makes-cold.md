@@ -33,6 +33,9 @@ The segment's header holds a *stamp*, which is made from the entry's random ID a
 An earlier file's name could come back only with the same stamp, which has 64 random bits. Every keeper has the stamp, also in the trial, so all still compute the same bytes.
 No format changes: the header already had those eight bytes, and they were always 0.
 
+**What is left.** A load can also make a file warmer, in the system's cache, by reading it. A search for keys, a reclaim and a dry run read segments that they don't rewrite, and skip one whose days have no row in the bucket.
+That can show an empty segment, which is a case of [the leak of sizes](reading-only-paid-days.md). The time of a commit or a checkpoint also follows the work before it, and is taken to be public.
+
 ## Options for an erasure
 
 | Option | Verdict |
@@ -55,6 +58,10 @@ The machine's load was 170 to 830, so these are the node's processor seconds. Ev
 | Erasing 1,000 | 19.8 | 20.3 | 1,764 | 1,775 |
 
 The other holders and the vault copy what is written. A [rollback](regaining-loads.md) that loses a small erasure now has all segments to regain, as it had after a large one.
+
+**I overlooked one cost at first.** An erasure does its rewriting in its trial, while jobs go on. But a checkpoint of earlier loads discards a trial's state. So an erasure just after a night's load was applied again after its commit,
+and every job waited for that. Such an erasure is now tried once more before its commit. With 0.8 GB of rows, the slowest job beside it took 3.5 and 11 s before that change, and 0.15 and 0.16 s after.
+Jobs still wait if that checkpoint comes only after the trial, or if their keeper is slower than the first to finish.
 
 No code of a scan changed. The four scans of the standard mix took 7.7, 7.1 and 9.8 ms on one warm bucket before, and 10.2, 7.4 and 9.8 after, in turn on that busy machine.
 

@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/day"
 )
 
 func TestASlowKeeperSkipsTheTrialsOfLoadsThatAreCommitted(t *testing.T) {
@@ -107,5 +108,29 @@ func TestAnOvertakenErasureIsNotTakenForTheOneThatOvertookIt(t *testing.T) {
 		release, err := s.awaitTurnToTry(s.ctx, l, 1, second, headOf(before).version)
 		c.must(err)
 		release()
+	})
+}
+
+func TestAnErasureIsTriedAgainIfACheckpointPassesItsTrial(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		s := c.node(1).store
+		release := must(hold(s.ctx, s.states.line(1, firstBucket, c.dataset().Storage.Newest).trying))
+		c.must(c.load(1, day.Range{First: allDays.Last, Last: allDays.Last}, bucket.Replace))
+		c.must(c.node(1).Await(s.ctx, c.view().Version))
+		before, erasure, ended := c.dataset(), must(c.put(1, allDays, bucket.Erase)), make(chan error)
+		go func() {
+			_, err := s.Try(s.ctx, before, erasure)
+			ended <- err
+		}()
+		c.eventually("the load was merged", func() bool { return !headOf(s.view().DatasetByID(1)).isDerived() })
+		release()
+		c.must(<-ended)
+		l := s.states.line(1, firstBucket, c.dataset().Storage.Newest)
+		s.states.mutex.Lock()
+		defer s.states.mutex.Unlock()
+		if l.tried == nil {
+			c.t.Error("the erasure would be applied afresh after its commit")
+		}
 	})
 }
