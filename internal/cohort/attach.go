@@ -139,7 +139,7 @@ func (c *compiler) attachPairs(left *step, x *matcher, test *Expr, list []Aggreg
 				copy(results[i][first:], v)
 			}
 			m.release(mark)
-			w.pause()
+			w.Pause()
 		}
 		return lefts.with(results...)
 	}}

@@ -1,6 +1,10 @@
 package cohort
 
-import "slices"
+import (
+	"slices"
+
+	"ration/internal/column"
+)
 
 // The engine works on a batch at a time: all the rows of a few patients, as vectors that fit the core's cache.
 
@@ -21,7 +25,7 @@ func (r relation) with(columns ...vector) relation {
 }
 
 // arena hands out slices, and takes them back all at once. What it hands out is not zeroed.
-type arena[Item any] struct {
+type arena[Item column.Plain] struct {
 	pacer *pacer
 	slabs [][]Item
 	place
@@ -41,7 +45,7 @@ func (a *arena[Item]) take(count int) []Item {
 		a.slabs = append(a.slabs, nil)
 	}
 	if len(a.slabs[a.slab]) < max(count, slabItems) {
-		a.slabs[a.slab] = make([]Item, max(count, slabItems))
+		a.slabs[a.slab] = column.Uncleared[Item](max(count, slabItems))
 	}
 	a.used += count
 	return a.slabs[a.slab][a.used-count : a.used : a.used]
@@ -56,7 +60,7 @@ func (a *arena[Item]) emptied() arena[Item] {
 
 func (a *arena[Item]) filled(count int, item Item) []Item {
 	items := a.take(count)
-	for from, to := range a.pacer.parts(count, loopTime) {
+	for from, to := range a.pacer.Parts(count, loopTime) {
 		part := items[from:to]
 		for done := copy(part, []Item{item}); done < len(part); done *= 2 {
 			copy(part[done:], part[:done])
@@ -65,15 +69,7 @@ func (a *arena[Item]) filled(count int, item Item) []Item {
 	return items
 }
 
-func (a *arena[Item]) zeros(count int) []Item { return cleared(a.pacer, a.take(count)) }
-
-// cleared writes zeros to some items. Even new memory needs that, or else the first row to reach one of its pages would wait microseconds for the kernel.
-func cleared[Item any](p *pacer, items []Item) []Item {
-	for from, to := range p.parts(len(items), loopTime) {
-		clear(items[from:to])
-	}
-	return items
-}
+func (a *arena[Item]) zeros(count int) []Item { return column.Cleared(a.pacer, a.take(count)) }
 
 // memory has an arena for values, one for positions of rows, and one for flags of patients.
 type memory struct {
@@ -92,7 +88,7 @@ func (m *memory) mark() [2]place { return [2]place{m.values.place, m.positions.p
 // release takes back all that was handed out since a mark.
 func (m *memory) release(mark [2]place) { m.values.place, m.positions.place = mark[0], mark[1] }
 
-func pick[Item any](a *arena[Item], items []Item, rows []uint32) []Item {
+func pick[Item column.Plain](a *arena[Item], items []Item, rows []uint32) []Item {
 	picked := a.take(len(rows))
 	for i, row := range paced(a.pacer, rows, loopTime) {
 		picked[i] = items[row]

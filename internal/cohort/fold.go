@@ -90,6 +90,7 @@ func (c *compiler) chunkStep(f *fold, n *Node) *step {
 	return &step{out, [][]*Reading{{f.reading}}, func(w *worker) relation {
 		r := relation{w.chunk.Patients, make([]vector, len(places))}
 		for i, place := range places {
+			w.Worked(r.len() * loopTime)
 			v, size := w.values.take(r.len()), out.columns[i].most
 			if r.columns[i] = v; place == column.DayColumn {
 				for row, d := range w.chunk.Days {
@@ -138,28 +139,35 @@ func (f *fold) add(w *worker) {
 		default:
 			accumulate(part, places[int32]{words, uint(f.stride)}, r.patients, values)
 		}
+		w.Worked(r.len() * loopTime)
 	}
 }
 
 // results returns the aggregates of some of the shelf's patients.
 func (f *fold) results(w *worker, patients []uint32) []vector {
-	state, results := w.folded[f.index], make([]vector, len(f.parts))
+	results := make([]vector, len(f.parts))
 	for i := range f.parts {
-		part, out := &f.parts[i], w.values.take(len(patients))
-		switch words := state.totals[w.firstPatient*f.stride+part.word:]; {
-		case !part.hasTotal():
-			seen := state.seen[w.firstPatient:]
-			for row, patient := range patients {
-				out[row] = int64(seen[patient])
-			}
-		case part.isWide():
-			fetch(out, part, places[int64]{words, uint(f.stride)}, patients)
-		default:
-			fetch(out, part, places[int32]{words, uint(f.stride)}, patients)
+		results[i] = w.values.take(len(patients))
+		for from, to := range w.Parts(len(patients), loopTime) {
+			f.result(w, results[i][from:to], &f.parts[i], patients[from:to])
 		}
-		results[i] = out
 	}
 	return results
+}
+
+func (f *fold) result(w *worker, out vector, part *foldPart, patients []uint32) {
+	state := &w.folded[f.index]
+	switch words := state.totals[w.firstPatient*f.stride+part.word:]; {
+	case !part.hasTotal():
+		seen := state.seen[w.firstPatient:]
+		for row, patient := range patients {
+			out[row] = int64(seen[patient])
+		}
+	case part.isWide():
+		fetch(out, part, places[int64]{words, uint(f.stride)}, patients)
+	default:
+		fetch(out, part, places[int32]{words, uint(f.stride)}, patients)
+	}
 }
 
 func (c *compiler) priceResults(f *fold, rows amount) []facts {

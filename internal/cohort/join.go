@@ -41,7 +41,7 @@ func (m *memory) pairUp(s stretches) (lefts, rights []uint32, pairs stretches) {
 		for at := edges[i]; at < edges[i+1]; at++ {
 			lefts[at], rights[at] = uint32(i), from+at-edges[i]
 		}
-		m.count(branchTime + int(s.to[i]-from)*loopTime)
+		m.Worked(branchTime + int(s.to[i]-from)*loopTime)
 	}
 	return lefts, rights, stretches{edges[:len(s.from)], edges[1:]}
 }
@@ -62,7 +62,7 @@ func (m *memory) outerRows(left relation, right []vector, lefts, rights []uint32
 		for ; pair < len(lefts) && lefts[pair] == row; pair++ {
 			places[pair], all = uint32(len(all)), append(all, row)
 		}
-		m.count(branchTime + (len(all)-before)*loopTime)
+		m.Worked(branchTime + (len(all)-before)*loopTime)
 	}
 	return m.pickRows(left, all).with(each(right, func(v vector) vector {
 		out := m.values.filled(len(all), Null)

@@ -174,7 +174,7 @@ func (m *memory) walk(ends []uint32, s stretches, patients []uint32, bounds, key
 		to := s.to[i]
 		for at < to && keys[at] < bound+past {
 			if at++; at%pauseTime == 0 {
-				m.pause()
+				m.Pause()
 			}
 		}
 		ends[i], current = min(at, to), patients[i]

@@ -127,7 +127,7 @@ func (o *output) start(state *memory, partial *column.Partial) func(w *worker, r
 			if m.code.of != nil {
 				codes = m.code.of(&w.memory, r)
 			}
-			for from, to := range w.parts(len(at), sharedCacheTime) {
+			for from, to := range w.Parts(len(at), sharedCacheTime) {
 				switch m.kind {
 				case column.Distinct:
 					addPatients(cells[i], at[from:to], r.patients[from:to], lastPatients[i], stamp)

@@ -161,9 +161,9 @@ func (w *worker) makeRoomToUnshelve() {
 			rows = max(rows, (len(s.full)+1)*pageRows)
 		}
 		rows += 1 + rand.IntN(shelfPatients+rows/4)
-		room := relation{cleared(w.pacer, make([]uint32, rows)), make([]vector, width)}
+		room := relation{column.Fresh[uint32](w.pacer, rows), make([]vector, width)}
 		for c := range room.columns {
-			room.columns[c] = cleared(w.pacer, make(vector, rows))
+			room.columns[c] = column.Fresh[int64](w.pacer, rows)
 		}
 		return room
 	})

@@ -67,13 +67,14 @@ func (c *Checked) Add(partial *column.Partial, bucket Bucket, proceed func() boo
 func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds int, proceed func() bool) error {
 	w := newWorker(c.roomBits(), proceed)
 	defer w.retire()
-	if !c.Prepare(w.pause) {
+	if !c.buildTables(w.Pause) {
 		return column.ErrStopped
 	}
 	w.Checked, w.narrowed = c, rounds > 1
 	w.wanted = w.state.flags.filled(wholeShelves(bucket.Patients()), uint8(truth(rounds == 1)))
 	for patient := round; rounds > 1 && patient < len(w.wanted); patient += rounds {
 		w.wanted[patient] = 1
+		w.Worked(loopTime)
 	}
 	readings := len(c.readings)
 	w.seen, w.shelves, w.unshelved = make([][]uint8, readings), make([][]shelf, readings), make([]relation, readings)
@@ -84,17 +85,17 @@ func (c *Checked) AddRound(partial *column.Partial, bucket Bucket, round, rounds
 	}
 	w.makeRoomToUnshelve()
 	tally := c.output.start(&w.state, partial)
-	for w.firstPatient = 0; w.firstPatient < len(w.wanted) && !w.stopped; w.firstPatient += shelfPatients {
+	for w.firstPatient = 0; w.firstPatient < len(w.wanted) && !w.Stopped(); w.firstPatient += shelfPatients {
 		w.runShelf(tally)
 	}
-	if w.stopped {
+	if w.Stopped() {
 		return column.ErrStopped
 	}
 	return nil
 }
 
-// Prepare builds the program's tables, unless proceed stops it. They are built once, and from no row.
-func (c *Checked) Prepare(proceed func() bool) bool {
+// buildTables builds the program's tables, unless proceed stops it. They are built once, and from no row.
+func (c *Checked) buildTables(proceed func() bool) bool {
 	for _, prepare := range c.preparations {
 		if prepare(); !proceed() {
 			return false
@@ -107,7 +108,7 @@ func wholeShelves(patients int) int {
 	return (patients + shelfPatients - 1) / shelfPatients * shelfPatients
 }
 
-// Getting fresh memory takes long, cannot pause and may start a collection. So a worker has room for the largest
+// Getting fresh memory takes long, and may start a collection. So a worker has room for the largest
 // batch before it reads a row. Only a program that is too slow for any real cap needs more than 1<<mostRoomBits words.
 const leastRoomBits, mostRoomBits = 16, 23
 
@@ -116,10 +117,11 @@ var spareWorkers [mostRoomBits + 1]sync.Pool
 
 func newWorker(bits int64, proceed func() bool) *worker {
 	if w, found := spareWorkers[bits].Get().(*worker); found {
-		w.proceed = proceed
+		w.Restart(proceed)
 		return w
 	}
-	p := &pacer{proceed: proceed}
+	p := new(pacer)
+	p.Restart(proceed)
 	w := &worker{memory: newMemory(p), state: newMemory(p), days: new([mostChunkRows]day.Day), home: &spareWorkers[bits]}
 	clear(w.days[:])
 	w.values.zeros(1 << bits)
@@ -148,14 +150,14 @@ func (w *worker) readAll(bucket Bucket) error {
 		if hasDays(pass.readings[0].Table) {
 			err = bucket.Read(pass, func(chunk *Chunk) bool {
 				w.take(pass.readings[chunk.Choice], chunk)
-				return w.pause()
+				return w.Pause()
 			})
 		} else {
 			for _, r := range pass.readings {
 				err = cmp.Or(err, w.lookUp(r, bucket))
 			}
 		}
-		if w.stopped {
+		if w.Stopped() {
 			return column.ErrStopped
 		} else if err != nil {
 			return err
@@ -194,7 +196,7 @@ func (w *worker) meet(set []*Reading) bool {
 	if len(set) > 1 {
 		found = asWords(w.state.flags.zeros(len(w.wanted)))
 		for _, r := range set {
-			for at, word := range asWords(w.seen[r.index]) {
+			for at, word := range paced(w.pacer, asWords(w.seen[r.index]), loopTime) {
 				found[at] |= word
 			}
 		}
@@ -205,11 +207,12 @@ func (w *worker) meet(set []*Reading) bool {
 
 // keepWanted stops wanting the patients whose flag, once flipped, is 0.
 func (w *worker) keepWanted(flags []uint64, flip uint64) {
-	wanted := asWords(w.wanted)[:len(flags)]
-	for at, word := range flags {
-		wanted[at] &= word ^ flip
+	for from, to := range w.Parts(len(flags), loopTime) {
+		wanted := asWords(w.wanted)[from:to]
+		for at, word := range flags[from:to] {
+			wanted[at] &= word ^ flip
+		}
 	}
-	w.pause()
 }
 
 // asWords returns whole shelves of flags, eight patients at a time.
@@ -242,7 +245,7 @@ func (w *worker) runShelf(tally func(*worker, relation)) {
 	}
 	taken := int64(0)
 	w.to = 0
-	for full := 1 + rand.Int64N(w.batchRows); w.to < shelfPatients && w.pause(); full += ((taken-full)/w.batchRows + 1) * w.batchRows {
+	for full := 1 + rand.Int64N(w.batchRows); w.to < shelfPatients && w.Pause(); full += ((taken-full)/w.batchRows + 1) * w.batchRows {
 		if w.from = w.to; rows < full {
 			w.to = shelfPatients
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"ration/internal/column"
 	"ration/internal/schema"
 	"ration/internal/segment"
 )
@@ -21,6 +22,35 @@ func (tables Segments) Patients() (count int) {
 		}
 	}
 	return count
+}
+
+// Prepare does the steps of a run on a bucket that cannot pause: see [column.Scanner.Prepare]. It is for every bucket before any is added.
+func (c *Checked) Prepare(tables Segments, proceed func() bool) error {
+	if !c.buildTables(proceed) {
+		return column.ErrStopped
+	}
+	for _, p := range c.passes {
+		if position := p.readings[0].position; position < len(tables) {
+			if err := segment.Each(tables[position], func(s *segment.Segment) error { return p.prepare(s, proceed) }, proceed); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Pass) prepare(s *segment.Segment, proceed func() bool) error {
+	if hasDays(p.readings[0].Table) {
+		return p.reader.Prepare(s)
+	}
+	for _, r := range p.readings {
+		for _, position := range append([]int{segment.Presence}, r.Columns...) {
+			if _, err := s.ByPatient(r.Table, position, proceed); err != nil {
+				return column.UnlessNoRoom(err)
+			}
+		}
+	}
+	return nil
 }
 
 // Read implements Bucket.

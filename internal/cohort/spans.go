@@ -36,7 +36,7 @@ func (c *compiler) lookUp(e *Expr, arg value, rows amount) value {
 	c.time(rows, rowTime+c.accesses(truth(len(spans) > fewSpans), 8*int64(len(results))))
 	return value{f, func(m *memory, r relation) vector {
 		in, out, found := arg.of(m, r), m.values.take(r.len()), m.positions.zeros(r.len())
-		for from, to := range m.parts(len(in), loopTime+int(rowTime)) {
+		for from, to := range m.Parts(len(in), loopTime+int(rowTime)) {
 			find(found[from:to], in[from:to])
 		}
 		for i, x := range paced(m.pacer, in, loopTime) {

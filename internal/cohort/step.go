@@ -144,7 +144,7 @@ func (c *compiler) union(arms []*step) *step {
 func (m *memory) interleave(parts []relation) relation {
 	var next [shelfPatients]uint32
 	for _, part := range parts {
-		for _, patient := range part.patients {
+		for _, patient := range paced(m.pacer, part.patients, loopTime) {
 			next[patient]++
 		}
 	}
@@ -155,12 +155,12 @@ func (m *memory) interleave(parts []relation) relation {
 	all := relation{m.positions.take(rows), each(parts[0].columns, func(vector) vector { return m.values.take(rows) })}
 	for _, part := range parts {
 		places := m.positions.take(part.len())
-		for i, patient := range part.patients {
+		for i, patient := range paced(m.pacer, part.patients, loopTime) {
 			places[i], all.patients[next[patient]] = next[patient], patient
 			next[patient]++
 		}
 		for c, v := range part.columns {
-			for i, at := range places {
+			for i, at := range paced(m.pacer, places, loopTime) {
 				all.columns[c][at] = v[i]
 			}
 		}

@@ -164,7 +164,7 @@ func (c *compiler) binary(kind Kind, a, b value, rows amount) value {
 	}
 	return value{f, func(m *memory, r relation) vector {
 		out, x, y := m.values.take(r.len()), a.of(m, r), b.of(m, r)
-		for from, to := range m.parts(len(out), rowTime) {
+		for from, to := range m.Parts(len(out), rowTime) {
 			loop(kind, out[from:to], x[from:to], y[from:to])
 		}
 		return out

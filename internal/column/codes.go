@@ -48,5 +48,6 @@ func (c codeCounter) flush(t *totals) {
 			count, sum, squares = count+uint64(rows), sum+weight, squares+weight*uint64(code)
 		}
 		t.creditAll(cell, count, sum, squares)
+		t.Worked(1 << c.codeBits)
 	}
 }

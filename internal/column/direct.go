@@ -22,6 +22,7 @@ func (c *compiler) newDirect(t *tally, s slots) counter {
 
 func (d *directCounter) add(w *worker, t *totals) {
 	w.decodeSteps(d.slots, w.present, func(firstRow int, lanes []uint32) {
+		t.workedStep(wholeCellBytes * len(d.cells))
 		w.kernels.prefetch(w.takeAhead(stepRows / fetchRows))
 		lanes = lanes[:w.rowsOf(firstRow, lanes)]
 		if t.patients == nil {

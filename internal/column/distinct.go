@@ -22,8 +22,10 @@ type distinctState interface {
 	add(patients, lanes []uint32, cells []int32, offset uint32)
 	// keepWarm is called for each tile.
 	keepWarm()
-	// finish adds each group's number of patients to its cell, unless proceed stops it.
-	finish(cells []Cell, proceed func() bool) bool
+	// finish adds each group's number of patients to its cell, unless the pacer has stopped.
+	finish(cells []Cell)
+	// scatteredBytes returns the size of the memory that add reaches at random.
+	scatteredBytes() int
 }
 
 const (
@@ -33,11 +35,11 @@ const (
 	mostWarmGroups = 2
 )
 
-func newDistinctState(groups int, patients uint32) distinctState {
+func newDistinctState(groups int, patients uint32, pacer *Pacer) distinctState {
 	if groups > mostMarkedGroups {
-		return newPatientLists(groups, patients)
+		return newPatientLists(groups, patients, pacer)
 	}
-	return newPatientMarks(groups, patients)
+	return newPatientMarks(groups, patients, pacer)
 }
 
 func distinctBytes(groups int, patients uint32, rows int64) int64 {
@@ -75,6 +77,7 @@ func (d *distinctCounter) add(w *worker, t *totals) {
 		w.whileFetching(first, len(lanes), func(row int) {
 			state.add(patients[row:row+fetchRows], lanes[row:row+fetchRows], d.cells, uint32(t.offset))
 		})
+		t.workedStep(4*len(d.cells) + state.scatteredBytes())
 	}
 }
 

@@ -2,6 +2,7 @@ package column
 
 import (
 	"math"
+	"slices"
 	"sync"
 )
 
@@ -76,7 +77,8 @@ const (
 // machine is a circuit made ready to run. Gates that no output needs are gone.
 type machine struct {
 	code     []instruction
-	operands int // constants included
+	operands int             // constants included
+	parts    [][]instruction // do what the code does, with a pause after each
 }
 
 // assembler turns a circuit into a machine.
@@ -200,7 +202,29 @@ func (a *assembler) assemble() machine {
 		}
 		a.emit(opStore, n.operand)
 	}
+	a.machine.parts = cut(a.machine.code, operand(a.machine.operands))
 	return a.machine
+}
+
+// partInstructions take a few microseconds.
+const partInstructions = 256
+
+// cut divides long code into parts, which pass the held vector on in a spare operand.
+func cut(code []instruction, spare operand) (parts [][]instruction) {
+	if len(code) <= partInstructions {
+		return [][]instruction{code}
+	}
+	load, store := []instruction{instruction(spare)<<opcodeBits | opLoad}, []instruction{instruction(spare)<<opcodeBits | opStore}
+	for len(code) > 0 {
+		end := 0
+		for ; end < min(len(code), partInstructions-1); end++ {
+			if code[end].opcode() == opChoose {
+				end++
+			}
+		}
+		parts, code = append(parts, slices.Concat(load, code[:end], store)), code[end:]
+	}
+	return parts
 }
 
 func (a *assembler) reads(gate, index int) bool {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestARowThatCountsIsMarkedAmongOtherReads(t *testing.T) {
-	marks, lanes := newPatientMarks(64, 1<<16), make([]uint32, fetchRows)
+	marks, lanes := newPatientMarks(64, 1<<16, steady()), make([]uint32, fetchRows)
 	marked := func() (count int) {
 		for _, word := range marks.seen {
 			count += bits.OnesCount64(word)
@@ -36,7 +36,7 @@ func BenchmarkAQueuedMark(b *testing.B) {
 	const batches = 100 // in each timing
 	for _, groups := range []int{64, mostMarkedGroups} {
 		b.Run(fmt.Sprint(groups, "groups"), func(b *testing.B) {
-			marks, lanes := newPatientMarks(groups, 1<<20), make([]uint32, fetchRows)
+			marks, lanes := newPatientMarks(groups, 1<<20, steady()), make([]uint32, fetchRows)
 			var added []time.Duration
 			for b.Loop() {
 				var took [2]time.Duration

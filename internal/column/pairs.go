@@ -168,6 +168,7 @@ func (p *pairCounter) size() counterSize {
 
 func (p *pairCounter) add(w *worker, t *totals) {
 	w.kernels.countPairs(p.quads, w.operands, w.chunks, t.words, w.takeAhead(len(p.quads)))
+	w.Worked(len(p.quads) * (w.kernels.costs.quad + w.kernels.costs.quadRow))
 }
 
 func (p *pairCounter) flush(t *totals) {
@@ -177,4 +178,5 @@ func (p *pairCounter) flush(t *totals) {
 			t.credit(to, w[0]+w[1]+w[2]+w[3]+w[4]+w[5]+w[6]+w[7])
 		}
 	}
+	t.Worked(len(p.targets))
 }

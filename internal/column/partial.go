@@ -36,11 +36,13 @@ type Partial struct {
 }
 
 // NewPartial returns the result over no blocks.
-func (c *Checked) NewPartial() *Partial {
+func (c *Checked) NewPartial() *Partial { return c.newPartial(resident[Cell]) }
+
+func (c *Checked) newPartial(zeros func(length int) []Cell) *Partial {
 	measures := c.scan.Measures
 	partial := &Partial{checked: c, cells: make([][]Cell, len(measures)), patients: make([]*patientSet, len(measures))}
 	for m := range measures {
-		partial.cells[m] = resident[Cell](c.groups * measures[m].BinCount())
+		partial.cells[m] = zeros(c.groups * measures[m].BinCount())
 		if measures[m].Kind == Distinct {
 			partial.patients[m] = &patientSet{groups: c.groups, portion: c.scan.Portion}
 		}

@@ -9,6 +9,7 @@ import "math/bits"
 // that fit beside a tag. Entries are sorted by family as they come, a batch at a time. At the end, each
 // family's entries are sorted by patient, so that a group need only remember its last patient.
 type patientLists struct {
+	*Pacer
 	groups, families int
 	tagBits          int
 	staged           []uint64 // a patient above a tag. Its capacity is drawn for each batch.
@@ -25,6 +26,9 @@ const (
 	leastTagBits = 24
 
 	leastBatchEntries = 1 << 16
+
+	// scatteredTime is the nanoseconds of an entry that goes to a place of its own.
+	scatteredTime = 2
 )
 
 // tagBits has room for a group, above the bit that says whether the row counts.
@@ -41,15 +45,17 @@ func listBytes(groups int, patients uint32, rows int64) int64 {
 	return 5*rows + 8*int64(groups) + 16*int64(batchSize(families(groups, patients)))
 }
 
-func newPatientLists(groups int, patients uint32) *patientLists {
-	l := &patientLists{groups: groups, families: families(groups, patients), tagBits: tagBits(groups)}
-	l.room = resident[uint64](2 * batchSize(l.families))
+func newPatientLists(groups int, patients uint32, pacer *Pacer) *patientLists {
+	l := &patientLists{Pacer: pacer, groups: groups, families: families(groups, patients), tagBits: tagBits(groups)}
+	l.room = Fresh[uint64](pacer, 2*batchSize(l.families))
 	// Entries that count for nothing keep one row from deciding which size of memory the last batch takes.
 	l.staged = l.room[: dithered(tileRows)-tileRows : dithered(batchSize(l.families))]
 	return l
 }
 
 func (l *patientLists) keepWarm() {}
+
+func (l *patientLists) scatteredBytes() int { return 0 }
 
 func (l *patientLists) add(patients, lanes []uint32, cells []int32, offset uint32) {
 	if len(l.staged)+len(lanes) > cap(l.staged) {
@@ -64,15 +70,19 @@ func (l *patientLists) add(patients, lanes []uint32, cells []int32, offset uint3
 
 // seal turns the staged entries into a batch.
 func (l *patientLists) seal() {
-	next, entries := make([]uint32, l.families+2), make([]uint32, len(l.staged))
-	for _, entry := range l.staged {
-		next[entry>>32+2]++
+	next, entries := Fresh[uint32](l.Pacer, l.families+2), Fresh[uint32](l.Pacer, len(l.staged))
+	for from, to := range l.Parts(len(l.staged), 1) {
+		for _, entry := range l.staged[from:to] {
+			next[entry>>32+2]++
+		}
 	}
 	accumulate(next)
-	for _, entry := range l.staged {
-		at := &next[entry>>32+1]
-		entries[*at] = uint32(entry)
-		*at++
+	for from, to := range l.Parts(len(l.staged), scatteredTime) {
+		for _, entry := range l.staged[from:to] {
+			at := &next[entry>>32+1]
+			entries[*at] = uint32(entry)
+			*at++
+		}
 	}
 	l.batches, l.staged = append(l.batches, listBatch{next, entries}), l.room[:0:dithered(batchSize(l.families))]
 }
@@ -86,47 +96,69 @@ func accumulate(counts []uint32) {
 	}
 }
 
-func (l *patientLists) finish(cells []Cell, proceed func() bool) bool {
+type listedGroup struct{ lastPatient, patients uint32 } // the last patient's number plus 1
+
+func (l *patientLists) finish(cells []Cell) {
 	l.seal()
-	type group struct{ lastPatient, patients uint32 } // the last patient's number plus 1
-	groups := resident[group](l.groups)
+	groups := Fresh[listedGroup](l.Pacer, l.groups)
 	var sorted []uint32
-	tagBits := l.tagBits & 31
-	for family := range l.families {
-		if !proceed() {
-			return false
-		}
+	for family := 0; family < l.families && !l.stopped; family++ {
 		sorted = l.sortFamily(sorted, family)
-		first := uint32(family) << (32 - tagBits)
-		for _, entry := range sorted {
-			g := &groups[entry&(1<<tagBits-1)>>1]
-			change := ((first + entry>>tagBits + 1) ^ g.lastPatient) & -(entry & 1)
-			g.lastPatient ^= change
-			g.patients += 1 - uint32(isZero(uint64(change)))
+		for from, to := range l.Parts(len(sorted), scatteredTime) {
+			l.countSorted(groups, sorted[from:to], family)
 		}
 	}
-	for i, g := range groups {
-		cells[i].Low += uint64(g.patients)
+	for from, to := range l.Parts(len(groups), 1) {
+		for i, g := range groups[from:to] {
+			cells[from+i].Low += uint64(g.patients)
+		}
 	}
-	return true
+}
+
+func (l *patientLists) countSorted(groups []listedGroup, sorted []uint32, family int) {
+	tagBits := l.tagBits & 31
+	first := uint32(family) << (32 - tagBits)
+	for _, entry := range sorted {
+		g := &groups[entry&(1<<tagBits-1)>>1]
+		change := ((first + entry>>tagBits + 1) ^ g.lastPatient) & -(entry & 1)
+		g.lastPatient ^= change
+		g.patients += 1 - uint32(isZero(uint64(change)))
+	}
 }
 
 // sortFamily returns a family's entries in order of their patients. It reuses the memory of sorted.
 func (l *patientLists) sortFamily(sorted []uint32, family int) []uint32 {
 	var next [1<<(32-leastTagBits) + 1]uint32
-	tagBits := l.tagBits & 31
-	for _, b := range l.batches {
-		for _, entry := range b.entries[b.starts[family]:b.starts[family+1]] {
+	l.eachPart(family, func(entries []uint32) {
+		tagBits := l.tagBits & 31
+		for _, entry := range entries {
 			next[entry>>tagBits+1]++
 		}
-	}
+	})
 	accumulate(next[:])
-	sorted = resized(sorted, int(next[len(next)-1]))
-	for _, b := range l.batches {
-		for _, entry := range b.entries[b.starts[family]:b.starts[family+1]] {
-			sorted[next[entry>>tagBits]] = entry
+	l.Worked(len(next))
+	count := int(next[len(next)-1])
+	if cap(sorted) < count {
+		sorted = Fresh[uint32](l.Pacer, dithered(count))
+	}
+	room := sorted[:count]
+	l.eachPart(family, func(entries []uint32) {
+		tagBits := l.tagBits & 31
+		for _, entry := range entries {
+			room[next[entry>>tagBits]] = entry
 			next[entry>>tagBits]++
 		}
+	})
+	return room
+}
+
+// eachPart gives out a family's entries, with pauses.
+func (l *patientLists) eachPart(family int, use func(entries []uint32)) {
+	for _, b := range l.batches {
+		for from, end := b.starts[family], b.starts[family+1]; from < end; from += PauseTime {
+			part := b.entries[from:min(end, from+PauseTime)]
+			use(part)
+			l.Worked(len(part))
+		}
 	}
-	return sorted
 }

@@ -8,7 +8,7 @@ import (
 func TestPatientListsKeepTheLastGroupsApartFromThePatients(t *testing.T) {
 	const groups, patients = MaxCells/2 + 4, 1000
 	chosen, random := []int32{0, 3, MaxCells / 2, groups - 1}, rand.New(rand.NewPCG(1, 2))
-	lists, seen, want := newPatientLists(groups, patients), map[[2]uint32]bool{}, make([]uint64, len(chosen))
+	lists, seen, want := newPatientLists(groups, patients, steady()), map[[2]uint32]bool{}, make([]uint64, len(chosen))
 	for range 5 * patients {
 		patient, lane := random.Uint32N(patients), random.Uint32N(2*uint32(len(chosen)))
 		lists.add([]uint32{patient}, []uint32{lane}, chosen, 0)
@@ -17,7 +17,7 @@ func TestPatientListsKeepTheLastGroupsApartFromThePatients(t *testing.T) {
 		}
 	}
 	cells := make([]Cell, groups)
-	lists.finish(cells, func() bool { return true })
+	lists.finish(cells)
 	for i, group := range chosen {
 		if cells[group].Low != want[i] {
 			t.Errorf("group %d has %d patients, want %d", group, cells[group].Low, want[i])

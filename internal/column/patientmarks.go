@@ -15,23 +15,24 @@ type patientMarks struct {
 	used      int       // the words of seen in which a patient can have a bit
 	groupBits uint
 	warmer    warmer
+	pacer     *Pacer
 	queue     *markQueue // nil if the marks are few enough to be kept in the cache
 }
 
 // spareMarks keeps marks that are all zeros, by the bits of their length.
 var spareMarks [64]sync.Pool
 
-func newPatientMarks(groups int, patients uint32) *patientMarks {
+func newPatientMarks(groups int, patients uint32, pacer *Pacer) *patientMarks {
 	words := markWords(groups, patients)
 	kept, _ := spareMarks[bits.Len(uint(words))].Get().(*[]uint64)
 	if kept == nil || len(*kept) != words {
-		kept = new(resident[uint64](words))
+		kept = new(Fresh[uint64](pacer, words))
 	}
-	m := &patientMarks{seen: *kept, kept: kept, groupBits: uint(bits.Len(uint(groups - 1)))}
+	m := &patientMarks{seen: *kept, kept: kept, pacer: pacer, groupBits: uint(bits.Len(uint(groups - 1)))}
 	if m.used = ceilingDivide(int(patients)<<m.groupBits, 64*markBlockWords) * markBlockWords; groups > mostWarmGroups {
 		m.queue = newMarkQueue(m.seen)
 	} else {
-		clear(m.seen) // which brings spare marks into the cache
+		Cleared(pacer, m.seen) // which brings spare marks into the cache
 	}
 	return m
 }
@@ -67,15 +68,17 @@ func (m *patientMarks) keepWarm() {
 	}
 }
 
+func (m *patientMarks) scatteredBytes() int { return 8 * len(m.seen) }
+
 // finish counts the set bits at each of a cache line's 512 positions. It clears the marks meanwhile, and keeps them for another pass.
-func (m *patientMarks) finish(cells []Cell, proceed func() bool) bool {
+func (m *patientMarks) finish(cells []Cell) {
 	if m.queue != nil {
 		m.queue.flush()
 	}
 	var counts [mostMarkedGroups]uint64
 	for round := range slices.Chunk(m.seen[:m.used], markRoundWords) {
-		if !proceed() {
-			return false
+		if !m.pacer.Pause() {
+			return
 		}
 		countPositions(&counts, round)
 	}
@@ -85,7 +88,6 @@ func (m *patientMarks) finish(cells []Cell, proceed func() bool) bool {
 			cells[group].Low += count
 		}
 	}
-	return true
 }
 
 const (
@@ -158,6 +160,7 @@ func (m *markCounter) add(w *worker, t *totals) {
 		lanes := w.lanes[:min(stepRows, w.chunks*chunkRows-first)]
 		w.kernels.deal(&w.dealt[0], first/chunkRows, lanes)
 		w.whileFetching(first, len(lanes), func(row int) { marks.set(lanes[row:row+fetchRows], uint64(t.offset)) })
+		t.workedStep(marks.scatteredBytes())
 	}
 }
 

@@ -41,6 +41,17 @@ type PlaneSections interface {
 // ErrStopped says that the caller's function ended a scan early.
 var ErrStopped = errors.New("the scan was stopped")
 
+// ErrNoRoom is how Sections decline to fetch one ahead of its scan, because they could not keep it.
+var ErrNoRoom = errors.New("there is no room to keep the section")
+
+// UnlessNoRoom returns any error but ErrNoRoom.
+func UnlessNoRoom(err error) error {
+	if errors.Is(err, ErrNoRoom) {
+		return nil
+	}
+	return err
+}
+
 // Shape is all that a stored period needs to know of its table's columns.
 type Shape []ColumnShape
 

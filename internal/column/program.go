@@ -28,6 +28,7 @@ type Program struct {
 	lastRun   uint32              // of each day
 	readsRuns bool                // whether it needs to know where runs start
 	bytes     int64               // that it took to make
+	keptBytes int64               // of those, about how many it still has
 }
 
 // MaxProgramBytes bounds Program.Bytes, so that no scan can run a node out of memory. With more groups
@@ -150,6 +151,8 @@ func (c *compiler) program(tallies []tally) *Program {
 	p.computed = slices.Clone(slices.DeleteFunc(c.needed, func(in input) bool { return in.kind == inputPlane && in.column != DayColumn }))
 	p.readsRuns = slices.ContainsFunc(p.computed, func(in input) bool { return in.kind == inputRuns || in.kind == inputRunBit }) ||
 		slices.ContainsFunc(tallies, func(t tally) bool { _, byRuns := t.counter.(*runCounter); return byRuns })
+	const keptNodeBytes, keptInputBytes, keptSlotBytes = 24, 96, 4
+	p.keptBytes = int64(len(c.nodes)*keptNodeBytes + len(p.computed)*keptInputBytes + c.lookupBytes + c.slotCount*keptSlotBytes)
 	p.lastRun = uint32(c.sorting.Runs() - 1)
 	c.recycle()
 	return p

@@ -19,8 +19,8 @@ type remnant struct {
 	stride    int
 
 	ahead     [1]*vector
-	proceed   func() bool
-	untilRest int  // the rows before the next call of proceed
+	pacer     *Pacer
+	untilRest int  // the rows before the next pause
 	touched   byte // so that the compiler keeps the reads
 }
 
@@ -43,12 +43,18 @@ func (c *Checked) remnantBytes(rows int64) int64 {
 	return rowBytes * (rows*int64(min(c.days, twoPeriods))/int64(c.days) + spareRows)
 }
 
-// addStored adds a period, by way of its index if it can. A bin mixes the period's days, so all of them must have paid.
+// usesIndex reports whether a period is read by way of its index. A bin mixes the period's days, so all of them must have paid.
 // An earlier revision may have had narrower bins, of which a patient-day could reach more than it pays for.
-func (w *worker) addStored(p *Period, sections Sections, proceed func() bool) error {
-	if w.narrowing == nil || p.Index == nil || p.Index.column != w.narrowing.column || !p.Index.holds(w.stored) ||
-		p.Days.Intersect(w.scan.Days) != p.Days || p.Index.shift < w.narrowing.binShift {
-		return w.addPeriod(p, sections, proceed)
+func (p *Program) usesIndex(period *Period) bool {
+	x := period.Index
+	return p.narrowing != nil && x != nil && x.column == p.narrowing.column && x.holds(p.stored) &&
+		period.Days.Intersect(p.scan.Days) == period.Days && x.shift >= p.narrowing.binShift
+}
+
+// addStored adds a period.
+func (w *worker) addStored(p *Period, sections Sections) error {
+	if !w.usesIndex(p) {
+		return w.addPeriod(p, sections)
 	}
 	data, err := sections.Index()
 	if err != nil {
@@ -56,18 +62,18 @@ func (w *worker) addStored(p *Period, sections Sections, proceed func() bool) er
 	}
 	e := remnants.Get().(*remnant)
 	defer remnants.Put(e)
-	if !e.take(w.Program, p, data, proceed) {
+	if !e.take(w.Program, p, data, w.Pacer) {
 		return ErrStopped
 	}
-	return w.addPeriod(&e.Period, e, proceed)
+	return w.addPeriod(&e.Period, e)
 }
 
-// take makes the planes, unless proceed stops it.
-func (e *remnant) take(program *Program, p *Period, data []byte, proceed func() bool) bool {
+// take makes the planes, unless the pacer stops.
+func (e *remnant) take(program *Program, p *Period, data []byte, pacer *Pacer) bool {
 	x, starts := p.Index, resized(e.DayStarts, 1<<p.Index.dayBits+1)
-	e.Period, e.index, e.data, e.proceed, e.untilRest = *p, x, data, proceed, 1+program.dither(remnantRows)
+	e.Period, e.index, e.data, e.pacer, e.untilRest = *p, x, data, pacer, 1+program.dither(remnantRows)
 	e.DayStarts = starts
-	defer func() { e.data, e.proceed = nil, nil }()
+	defer func() { e.data, e.pacer = nil, nil }()
 	e.makeRoom(x.room(data))
 	e.findBins(program.narrowing.spans, program.dither(chunkBytes))
 
@@ -100,8 +106,8 @@ func (e *remnant) take(program *Program, p *Period, data []byte, proceed func() 
 // makeRoom follows the room in the index, and not its rows.
 func (e *remnant) makeRoom(records int) {
 	if records += 2 * encodeRows; len(e.low) < records {
-		e.low, e.high, e.stride = resident[uint32](records), resident[uint32](records), ScanStride(records)
-		e.newBins, e.planes = resident[uint16](records), resident[byte](64*e.stride)
+		e.low, e.high, e.stride = Fresh[uint32](e.pacer, records), Fresh[uint32](e.pacer, records), ScanStride(records)
+		e.newBins, e.planes = Fresh[uint16](e.pacer, records), Fresh[byte](e.pacer, 64*e.stride)
 	}
 }
 
@@ -159,7 +165,7 @@ func (e *remnant) worked(rows int) bool {
 		return true
 	}
 	e.untilRest += remnantRows
-	return e.proceed()
+	return e.pacer.Pause()
 }
 
 // bitsFrom returns at least 57 bits. A sound directory keeps them within the index.

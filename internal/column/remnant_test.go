@@ -24,7 +24,7 @@ func (s indexedPlanes) Index() ([]byte, error) {
 func TestAPassReservesMemoryForItsRemnant(t *testing.T) {
 	const rows = 600_000 // of each period
 	scanner := NewScanner(must(Check(tableOf(-2000), &Scan{Days: day.Range{Last: 279}, Where: In(0, Span{}), Measures: []Measure{{Kind: Distinct}}})))
-	var e remnant
+	e := remnant{pacer: steady()}
 	e.makeRoom(rows + 160_000)
 	if took, reserved := 10*len(e.low)+len(e.planes), scanner.PassBytes(1, 1, 10*rows); reserved < int64(took) {
 		t.Errorf("a remnant takes %d bytes, and %d were reserved", took, reserved)

@@ -123,8 +123,10 @@ func (r *runCounter) add(w *worker, t *totals) {
 	w.lastRows, w.weights = lastRows, w.weights[:len(lastRows)]
 
 	for i, pass := range r.passes {
-		ahead := w.takeAhead(len(lastRows))
-		w.kernels.weighRows(w.vectors(0, pass.planes), w.operands[pass.mask], lastRows, w.weights, ahead)
+		planes := w.vectors(0, pass.planes)
+		for from, to := range w.Parts(len(lastRows), 1+len(planes)) {
+			w.kernels.weighRows(planes, w.operands[pass.mask], lastRows[from:to], w.weights[from:to], w.takeAhead(to-from))
+		}
 		var before [tileChunks + 1]uint64 // the total of earlier chunks
 		for chunk, weight := range w.weights[:tileChunks] {
 			before[chunk+1] = before[chunk] + weight
@@ -158,6 +160,7 @@ func (r *runCounter) addLengths(w *worker, t *totals) {
 			sums[stretch] += uint64(end - start)
 			start = end
 		}
+		w.Worked(len(ends))
 	}
 }
 
@@ -187,6 +190,7 @@ func (r *runCounter) square(w *worker, pass runPass, moments []uint64, stretch i
 			}
 		}
 		add(lanes[start:])
+		w.Worked(w.kernels.costs.laneByte / 2)
 	})
 }
 
@@ -204,6 +208,7 @@ func (r *runCounter) flush(t *totals) {
 			moments := r.moments(t, i)[2*stretch:]
 			t.creditAll(pass.target.cell+offset, 0, moments[0], moments[1])
 		}
+		t.Worked(len(r.passes) + len(r.squaring))
 	}
 }
 

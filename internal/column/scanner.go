@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Scanner runs a scan on periods, whichever revisions they were written under. It is safe for concurrent use.
@@ -13,9 +14,14 @@ type Scanner struct {
 	kernels *kernels
 	compile func(layout) (*Program, error)
 
-	mutex sync.Mutex
-	last  compiled // only one program is kept, as a node reserves memory for one
+	mutex     sync.Mutex
+	kept      []compiled
+	keptBytes int64       // of all the programs that it has compiled
+	forgets   atomic.Bool // whether it has dropped programs, because they were over mostKeptBytes
 }
+
+// mostKeptBytes is small, since a node reserves memory for one program.
+const mostKeptBytes = 32 << 20
 
 // compiled is a program, and the periods that it suits.
 type compiled struct {
@@ -41,39 +47,63 @@ func (s *Scanner) compileScan(l layout) (*Program, error) {
 	return program, err
 }
 
-func (s *Scanner) latest() compiled {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.last
-}
-
 // suit returns a program for a period. That is the caller's own, if it will do.
 func (s *Scanner) suit(own compiled, p *Period) (compiled, error) {
-	if own.program == nil {
-		own = s.latest()
+	suits := func(c compiled) bool {
+		return c.program != nil && slices.Equal(c.shape, p.Shape) && c.layout.patients == s.checked.patientPlanesOf(p)
 	}
-	if own.program != nil && slices.Equal(own.shape, p.Shape) && own.layout.patients == s.checked.patientPlanesOf(p) {
+	if suits(own) {
 		return own, nil
-	}
-	l, err := s.checked.layoutOf(p)
-	if err != nil || reflect.DeepEqual(l, own.layout) {
-		return compiled{p.Shape, l, own.program}, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !reflect.DeepEqual(l, s.last.layout) {
-		program, err := s.compile(l)
-		if err != nil {
-			return own, err
-		}
-		s.last.program = program
+	if at := slices.IndexFunc(s.kept, suits); at >= 0 {
+		return s.kept[at], nil
 	}
-	s.last.shape, s.last.layout = p.Shape, l
-	return s.last, nil
+	l, err := s.checked.layoutOf(p)
+	if err != nil {
+		return own, err
+	}
+	program, err := s.programFor(l)
+	if err != nil {
+		return own, err
+	}
+	s.kept = append(s.kept, compiled{p.Shape, l, program})
+	return s.kept[len(s.kept)-1], nil
 }
 
-// Prepare compiles the scan for a period ahead of a pass, which reports any error. It reads no row.
-func (s *Scanner) Prepare(period *Period) { _, _ = s.suit(compiled{}, period) }
+// programFor needs the mutex.
+func (s *Scanner) programFor(l layout) (*Program, error) {
+	if at := slices.IndexFunc(s.kept, func(c compiled) bool { return reflect.DeepEqual(c.layout, l) }); at >= 0 {
+		return s.kept[at].program, nil
+	}
+	if s.keptBytes > mostKeptBytes {
+		s.kept = nil
+		s.forgets.Store(true)
+	}
+	program, err := s.compile(l)
+	if err == nil {
+		s.keptBytes += program.keptBytes
+	}
+	return program, err
+}
+
+// Prepare does the steps of adding a period that cannot pause: it compiles the scan, and asks for each section that it will read.
+// It reads no row, and is for every period before a pass begins.
+func (s *Scanner) Prepare(period *Period, sections Sections) error {
+	if period.Days.Intersect(s.checked.scan.Days).Len() == 0 || s.forgets.Load() {
+		return nil
+	}
+	suited, err := s.suit(compiled{}, period)
+	switch {
+	case err != nil:
+	case suited.program.usesIndex(period):
+		_, err = sections.Index()
+	default:
+		_, err = new(window).fetch(suited.program, sections)
+	}
+	return UnlessNoRoom(err)
+}
 
 // Pass adds periods of one bucket to a partial result. It is not safe for concurrent use.
 // After any error, the partial result is useless.
@@ -84,11 +114,11 @@ type Pass struct {
 	partial  *Partial // which gets the others. After round 0 it is thrown away.
 	patients uint32
 	distinct []distinctState // by measure
-	proceed  func() bool
+	pacer    Pacer
 }
 
 // Start begins a pass over periods whose patients' numbers are below patients. The pass calls
-// proceed about every 20 µs to 300 µs of work, and stops with ErrStopped if that returns false.
+// proceed after every few microseconds of work, and stops with ErrStopped if that returns false.
 //
 // A pass counts each of its patients once. So if the scan has a Distinct measure, one pass must
 // take all periods of a bucket, and no others. A partial result can take many passes in turn.
@@ -102,13 +132,14 @@ func (s *Scanner) StartRound(partial *Partial, patients uint32, round, rounds in
 	partial.Settle()
 	clear(partial.patients)
 	measures := s.checked.scan.Measures
-	pass := &Pass{scanner: s, result: partial, partial: partial, patients: patients, distinct: make([]distinctState, len(measures)), proceed: proceed}
+	pass := &Pass{scanner: s, result: partial, partial: partial, patients: patients, distinct: make([]distinctState, len(measures))}
+	pass.pacer.Restart(proceed)
 	if round > 0 {
-		pass.partial = s.checked.NewPartial()
+		pass.partial = s.checked.newPartial(func(length int) []Cell { return Fresh[Cell](&pass.pacer, length) })
 	}
 	for i, m := range s.distinctMeasures() {
 		if i%rounds == round {
-			pass.distinct[m] = newDistinctState(s.checked.groups, patients)
+			pass.distinct[m] = newDistinctState(s.checked.groups, patients, &pass.pacer)
 		}
 	}
 	return pass
@@ -128,6 +159,11 @@ func (s *Scanner) PassBytes(patients uint32, rounds int, rows int64) int64 {
 	return int64(ceilingDivide(len(s.distinctMeasures()), rounds))*distinctBytes(s.checked.groups, patients, rows) + s.checked.remnantBytes(rows)
 }
 
+// Prepare is that of the pass's Scanner.
+func (p *Pass) Prepare(period *Period, sections Sections) error {
+	return p.scanner.Prepare(period, sections)
+}
+
 // Add adds a period's rows. Days outside the scan's range add nothing. The sections are not read once Add has returned.
 func (p *Pass) Add(period *Period, sections Sections) error {
 	if period.Days.Intersect(p.scanner.checked.scan.Days).Len() == 0 {
@@ -143,20 +179,22 @@ func (p *Pass) Add(period *Period, sections Sections) error {
 	p.current = next
 	if w := p.partial.worker; w == nil || w.Program != next.program {
 		p.partial.Settle()
-		p.partial.worker = next.program.newWorker(p.partial)
-		p.partial.worker.distinct, p.partial.worker.steps = p.distinct, next.program.dither(stepsPerPause)
+		p.partial.worker = next.program.newWorker(p.partial, &p.pacer)
+		p.partial.worker.distinct = p.distinct
 	}
-	return p.partial.worker.addStored(period, sections, p.proceed)
+	return p.partial.worker.addStored(period, sections)
 }
 
 // Finish brings the partial result up to date. That work grows with the rows, so it comes before the scan's delay.
 func (p *Pass) Finish() error {
 	p.partial.Settle()
 	for m, state := range p.distinct {
-		if state != nil && !state.finish(p.result.cells[m], p.proceed) {
-			return ErrStopped
+		if state != nil && !p.pacer.stopped {
+			state.finish(p.result.cells[m])
 		}
 	}
-	p.distinct = nil
+	if p.distinct = nil; p.pacer.stopped {
+		return ErrStopped
+	}
 	return nil
 }

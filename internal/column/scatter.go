@@ -144,6 +144,7 @@ func (s *scatterCounter) add(w *worker, t *totals) {
 			w.kernels.deal(&w.dealt[1], first/chunkRows, values)
 		}
 		s.scatter(t, slots, values, w.takeShare(first))
+		t.workedStep(8 * len(t.words))
 	}
 }
 
@@ -186,18 +187,25 @@ func (s *scatterCounter) collect(t *totals) {
 
 func (s *scatterCounter) flush(t *totals) {
 	s.collect(t)
+	for from, to := range t.Parts(len(s.cells), s.entries) {
+		s.flushSlots(t, from, to)
+	}
+}
+
+func (s *scatterCounter) flushSlots(t *totals, from, to int) {
 	if s.onlyCounts() {
-		cells, counts := t.cells[Count][t.offset:], halfWords(t.words)[:len(s.cells)]
-		for slot, cell := range s.cells {
+		cells, counts := t.cells[Count][t.offset:], halfWords(t.words)[from:to]
+		for slot, cell := range s.cells[from:to] {
 			if cell != noCell {
 				cells[cell].Low += uint64(counts[slot])
 			}
 		}
 		return
 	}
-	for slot, cell := range s.cells {
+	words := t.words[from*s.entries:]
+	for slot, cell := range s.cells[from:to] {
 		if cell != noCell {
-			packed, squares := t.words[slot*s.entries], t.words[(slot+1)*s.entries-1]
+			packed, squares := words[slot*s.entries], words[(slot+1)*s.entries-1]
 			t.creditAll(cell, packed>>s.packing.countShift, packed&(1<<s.packing.countShift-1), squares)
 		}
 	}

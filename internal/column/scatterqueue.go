@@ -34,6 +34,7 @@ func (s *scatterCounter) addQueued(w *worker, t *totals) {
 		for _, queue := range queues {
 			copy(queue, queue[whole:][:fetchRows])
 		}
+		t.workedStep(8 * len(t.words))
 	}
 	for i, queue := range queues {
 		copy(waiting(t, i), queue[:fetchRows])

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"sync"
 	"testing"
+	"time"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -86,6 +87,30 @@ func BenchmarkSegments(b *testing.B) {
 				b.ReportMetric(best[1]*1e3, "blocks-ms")
 			})
 		}
+	}
+}
+
+// BenchmarkLongestStep reports each shape's longest time between two pauses, in the run where that is least.
+func BenchmarkLongestStep(b *testing.B) {
+	for _, shape := range shapes {
+		b.Run(shape.name, func(b *testing.B) {
+			checked, segments, best := must(column.Check(visits, plan(shape.sql, threeYears))), buckets()[0], time.Hour
+			for scanner := segment.NewScanner(checked); b.Loop(); {
+				partial, resumed, longest := checked.NewPartial(), time.Now(), time.Duration(0)
+				pause := func() bool {
+					longest, resumed = max(longest, time.Since(resumed)), time.Now()
+					return true
+				}
+				pass := scanner.Start(partial, bucketPatients, pause)
+				for _, s := range segments {
+					must(0, pass.Add(s))
+				}
+				must(0, pass.Finish())
+				pause()
+				best = min(best, longest)
+			}
+			b.ReportMetric(float64(best)/1e3, "longest-µs")
+		})
 	}
 }
 

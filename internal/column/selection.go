@@ -84,18 +84,24 @@ func (s *Selection) compile(l layout) (*Program, error) {
 // Bytes estimates the memory that Read takes for an index, if the selection's days have so many rows.
 func (s *Selection) Bytes(rows int64) int64 { return s.scanner.checked.remnantBytes(rows) }
 
+// Prepare is as for a Scanner.
+func (s *Selection) Prepare(period *Period, sections Sections) error {
+	return s.scanner.Prepare(period, sections)
+}
+
 // Read calls use for each tile of a period and each choice, even if no row passes. The batch is valid only
 // during the call. If use returns false, Read stops with ErrStopped.
 func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) bool) error {
 	if period.Days.Intersect(s.scanner.checked.scan.Days).Len() == 0 {
 		return nil
 	}
-	suited, err := s.scanner.suit(s.scanner.latest(), period)
+	suited, err := s.scanner.suit(compiled{}, period)
 	if err != nil {
 		return err
 	}
 	g := gatherings.Get().(*gathering)
 	g.use, g.shapes = use, g.shapes[:0]
+	g.pacer.Restart(func() bool { return use(&s.none) })
 	for _, column := range s.columns {
 		shape := ColumnShape{Category: true}
 		if column < len(period.Shape) {
@@ -107,11 +113,11 @@ func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) boo
 		if g.worker != nil {
 			g.worker.release()
 		}
-		g.worker = suited.program.newWorker(nil)
+		g.worker = suited.program.newWorker(nil, &g.pacer)
 		g.worker.gathering = g
 	}
-	err = g.worker.addStored(period, sections, func() bool { return use(&s.none) })
-	g.use, g.worker.stopped = nil, false
+	err = g.worker.addStored(period, sections)
+	g.use, g.pacer = nil, Pacer{}
 	gatherings.Put(g)
 	return err
 }
@@ -120,6 +126,7 @@ func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) boo
 type gathering struct {
 	worker *worker // of the last call, which usually read the period before for the same selection
 	use    func(*Batch) bool
+	pacer  Pacer
 	shapes Shape // of the selection's columns
 
 	mask     vector // the tile's rows that pass any filter
@@ -159,12 +166,13 @@ func (r *gatherer) add(w *worker, _ *totals) {
 	for i, planes := range r.planes {
 		g.all.Values = append(g.all.Values, g.gather(w, planes, g.room(1+i)))
 		g.shapes[i].ToValues(g.all.Values[i])
+		w.Worked(w.kernels.costs.laneByte)
 	}
 	if r.days {
 		g.all.Days = g.passingDays(w)
 	}
 	for choice := 0; choice < len(r.choices) && !w.stopped; choice++ {
-		w.stopped = !g.use(r.batchOf(w, choice))
+		w.worked, w.stopped = 0, !g.use(r.batchOf(w, choice)) // which is a pause too
 	}
 }
 

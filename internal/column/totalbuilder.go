@@ -20,8 +20,8 @@ func (t *Totals) BuildJitter() time.Duration {
 	return time.Duration(math.Ceil(float64(scan.Jitter) * max(1, float64(shift)/float64(scan.Shift(table)))))
 }
 
-// wordsPerPause takes about 50 µs to clear or add up.
-const wordsPerPause = 1 << 16
+// wordsPerPause takes a few microseconds to clear or add up.
+const wordsPerPause = 2 * PauseTime
 
 // StartBuilding returns a pass that adds the rows of some days to words, of which there must be Words.
 // Once it has finished, Accumulate makes them a total. If proceed ever fails, they are useless.
@@ -119,6 +119,7 @@ func (c *totalCounter) add(w *worker, _ *totals) {
 			for limb := range value.limbs {
 				addLimbs(words, c.cellWords, cells, codes, value.squared, uint(limb*limbBits))
 				words = words[1:]
+				w.Worked(stepRows)
 			}
 		}
 	}

@@ -69,8 +69,8 @@ func (w *window) runRows(rows, runs []uint32) []uint32 {
 }
 
 // addPeriod adds the days of a period that the scan asks for. It fetches all its sections before it reads a row.
-func (w *worker) addPeriod(p *Period, sections PlaneSections, proceed func() bool) error {
-	runStarts, err := w.fetch(sections)
+func (w *worker) addPeriod(p *Period, sections PlaneSections) error {
+	runStarts, err := w.fetch(w.Program, sections)
 	defer w.leaveWindow()
 	if err != nil {
 		return err
@@ -86,32 +86,32 @@ func (w *worker) addPeriod(p *Period, sections PlaneSections, proceed func() boo
 		}
 		skipped := int(left.First - p.Days.First)
 		w.dayStarts, w.runStarts = p.DayStarts[skipped:], runStarts[min(len(runStarts), skipped*w.runs):]
-		if !w.addTiles(w.enterDays(skipped), proceed) {
+		if !w.addTiles(w.enterDays(skipped)) {
 			return ErrStopped
 		}
 	}
 	return nil
 }
 
-// fetch puts the planes that the program reads in the window.
-func (w *worker) fetch(sections PlaneSections) (runStarts []uint32, err error) {
-	w.window = window{columns: resized(w.columns, len(w.reads))}
-	for _, plane := range w.stored {
+// fetch puts the planes that a program reads in the window.
+func (w *window) fetch(p *Program, sections PlaneSections) (runStarts []uint32, err error) {
+	*w = window{columns: resized(w.columns, len(p.reads))}
+	for _, plane := range p.stored {
 		switch {
 		case w.column(plane.column).Data != nil:
 		case plane.column == patientColumn:
 			w.patients, err = sections.Patients()
 		default:
-			w.columns[plane.column], err = sections.Column(w.order, plane.column)
+			w.columns[plane.column], err = sections.Column(p.order, plane.column)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if !w.readsRuns || w.lastRun == 0 {
+	if !p.readsRuns || p.lastRun == 0 {
 		return nil, nil
 	}
-	return sections.RunStarts(w.order)
+	return sections.RunStarts(p.order)
 }
 
 // leaveWindow lets go of the period's sections, and keeps the list for the next.

@@ -9,6 +9,7 @@ import (
 // worker holds what a Partial needs only while blocks are being added.
 type worker struct {
 	*Program
+	*Pacer
 	memory   *[]uint64
 	operands []*vector
 	fillers  []runFiller // by computed input
@@ -24,8 +25,6 @@ type worker struct {
 	gathering *gathering      // in a Selection
 
 	window
-	steps      int // since the last pause
-	stopped    bool
 	tile, rows int     // rows of the tile
 	chunks     int     // of the tile that are worked on, which may be more than its rows fill
 	owedRows   int     // for which no empty tile has been run yet
@@ -38,8 +37,10 @@ type worker struct {
 
 // totals are a tally's running totals, and the cells that they are bound for.
 type totals struct {
-	words []uint64
-	used  bool // whether the words hold anything
+	*Pacer
+	stepTime int // half a step's cost, which keeps the quickest scatters from pausing for each tile
+	words    []uint64
+	used     bool // whether the words hold anything
 	// The words are flushed whenever rows reaches flushRows. It starts at a random number.
 	rows, flushRows int
 	stretch         int                      // for a runCounter: the first that has not ended in the window
@@ -88,18 +89,19 @@ func (p *Program) workerWords() int {
 // WorkerBytes returns the memory that a Partial has beside its cells while blocks are added to it.
 func (p *Program) WorkerBytes() int64 { return 8 * int64(max(p.workerWords(), leastWorkerWords)) }
 
-func (p *Program) newWorker(partial *Partial) *worker {
+func (p *Program) newWorker(partial *Partial, pacer *Pacer) *worker {
 	w := &worker{
 		Program:  p,
+		Pacer:    pacer,
 		memory:   workerMemory.Get().(*[]uint64),
-		operands: make([]*vector, p.machine.operands),
+		operands: make([]*vector, p.machine.operands, p.machine.operands+1),
 		fillers:  make([]runFiller, len(p.computed)),
 		warmers:  make([]warmer, len(p.computed)),
 		totals:   make([]totals, len(p.tallies)),
 	}
 	w.owedRows = p.dither(tileRows) + p.dither(tileRows)
 	if words := p.workerWords(); len(*w.memory) < words {
-		*w.memory = make([]uint64, max(words, leastWorkerWords))
+		*w.memory = Uncleared[uint64](max(words, leastWorkerWords))
 	}
 	free := *w.memory
 	take := func(words int) (taken []uint64) {
@@ -113,6 +115,9 @@ func (p *Program) newWorker(partial *Partial) *worker {
 			*w.operands[i] = constants[i]
 		}
 	}
+	if len(p.machine.parts) > 1 {
+		w.operands = append(w.operands, new(vector)) // see cut
+	}
 	for i, in := range p.computed {
 		if in.kind == inputRuns || in.kind == inputRunBit {
 			w.fillers[i] = newRunFiller(in, p.lastRun)
@@ -121,9 +126,8 @@ func (p *Program) newWorker(partial *Partial) *worker {
 	w.upcoming = make([]*vector, len(p.stored))
 	for i := range p.tallies {
 		tally, t, size := &p.tallies[i], &w.totals[i], p.tallies[i].counter.size()
-		t.words, t.flushRows = take(size.words), size.rows-tileRows
-		t.rows = p.dither(t.flushRows)
-		clear(t.words)
+		t.Pacer, t.words, t.flushRows = pacer, Cleared(pacer, take(size.words)), size.rows-tileRows
+		t.rows, t.stepTime = p.dither(t.flushRows), tally.cost/(2*tileRows/stepRows)
 		for kind, measure := range tally.measures {
 			if measure != noMeasure {
 				t.cells[kind], t.patients = partial.cells[measure], partial.patients[measure]
@@ -142,48 +146,51 @@ func (p *Program) Add(partial *Partial, d day.Day, block *DayBlock) {
 	p.AddWhile(partial, d, block, func() bool { return true })
 }
 
-// A step is one tally of one tile, or instructionsPerStep. Few take over 20 µs.
-const stepsPerPause, instructionsPerStep = 16, 2048
-
-// AddWhile is Add, but calls proceed between steps of a long block, at places that
-// depend only on the number of rows. If that fails, so does AddWhile, and the partial
-// result is useless.
+// AddWhile is Add, but calls proceed between short steps. If that fails, so does AddWhile, and the
+// partial result is useless. The first block's proceed serves until the partial result has settled.
 func (p *Program) AddWhile(partial *Partial, d day.Day, block *DayBlock, proceed func() bool) bool {
 	if !p.scan.Days.Contains(d) {
 		return true
 	}
 	if partial.worker == nil {
-		partial.worker = p.newWorker(partial)
+		pacer := new(Pacer)
+		pacer.Restart(proceed)
+		partial.worker = p.newWorker(partial, pacer)
 	}
 	w, v := partial.worker, &block.views[p.order]
 	w.window = window{block: v, end: block.rows, length: block.rows, firstDay: uint32(d - p.scan.Days.First), days: 1, runStarts: v.runStarts}
 	w.moveCells(w.firstDay)
-	w.steps = 0
-	return w.addTiles(w.tilesFor(block), proceed)
+	return w.addTiles(w.tilesFor(block))
 }
 
-// addTiles adds the window's rows.
-func (w *worker) addTiles(tiles int, proceed func() bool) bool {
+// vectorTime is the nanoseconds to fetch or to fill a vector.
+const vectorTime = 32
+
+// workedStep counts a step's rows, each of which has reached a place in a table of so many bytes.
+func (t *totals) workedStep(tableBytes int) {
+	const uncachedBytes = 16 << 20
+	t.Worked(t.stepTime + tableBytes/(uncachedBytes/PauseTime))
+}
+
+// addTiles adds the window's rows, and reports whether to go on.
+func (w *worker) addTiles(tiles int) bool {
 	w.find(w.upcoming, &w.window, 0)
 	w.kernels.prefetch(w.upcoming)
-	for w.tile = 0; w.tile < tiles; w.tile++ {
+	for w.tile = 0; w.tile < tiles && !w.stopped; w.tile++ {
 		w.enterTile()
 		w.takeUpcoming(tiles)
 		w.computeInputs()
-		w.kernels.execute(w.machine.code, w.operands, w.takeAhead(w.inMachine))
-		w.steps += len(w.machine.code) / instructionsPerStep
+		for _, code := range w.machine.parts {
+			w.kernels.execute(code, w.operands, w.takeAhead(min(w.inMachine, len(code)/2)))
+			w.Worked(len(code) * w.kernels.costs.gate)
+		}
 		for i := range w.totals {
 			w.count(i)
-			if w.steps++; w.steps >= stepsPerPause {
-				w.steps, w.stopped = 0, w.stopped || !proceed()
-			}
-			if w.stopped {
-				return false
-			}
 		}
 		w.kernels.prefetch(w.takeAhead(len(w.ahead)))
+		w.Worked((1 + len(w.stored)) * vectorTime)
 	}
-	return true
+	return !w.stopped
 }
 
 // count adds the tile to a tally.
@@ -224,13 +231,17 @@ func (w *worker) computeInputs() {
 				w.warmers[i].keepWarm(in.members)
 			}
 			w.lookUp(w.operands[in.operand], in.column, in.members)
+			w.Worked(w.kernels.costs.scatterCounts)
 		case inputPage:
 			w.lookUpPage(in)
+			w.Worked(w.kernels.costs.page)
 		case inputRuns, inputRunBit, inputDays, inputDayBit:
 			if w.tile == 0 {
 				w.fillers[i].enter(in, &w.window)
+				w.Worked(len(w.fillers[i].rows))
 			}
 			w.fillers[i].fill(w.operands[in.operand], w.tile)
+			w.Worked(vectorTime)
 		case inputPlane: // of the day
 			w.operands[in.operand] = w.operands[w.firstDay>>in.bit&1]
 		}
@@ -273,7 +284,7 @@ func (w *worker) rowsOf(first int, lanes []uint32) int { return min(len(lanes), 
 func (w *worker) flush(tally int) {
 	if t := &w.totals[tally]; t.used {
 		w.tallies[tally].counter.flush(t)
-		clear(t.words)
+		Cleared(w.Pacer, t.words)
 		t.used = false
 	}
 }

@@ -13,8 +13,21 @@ type Scanner struct{ *column.Scanner }
 // for a segment that another revision of the table laid out differently.
 func NewScanner(checked *column.Checked) *Scanner { return &Scanner{column.NewScanner(checked)} }
 
-// Prepare compiles the scan for a segment: see [column.Scanner.Prepare].
-func (s *Scanner) Prepare(first *Segment) { s.Scanner.Prepare(&first.period) }
+// Prepare gets ready to scan a segment: see [column.Scanner.Prepare].
+func (s *Scanner) Prepare(one *Segment) error { return s.Scanner.Prepare(&one.period, scanned{one}) }
+
+// Each calls do for each segment, until that fails. It stops with column.ErrStopped if proceed does.
+func Each(segments []*Segment, do func(*Segment) error, proceed func() bool) error {
+	for _, s := range segments {
+		if !proceed() {
+			return column.ErrStopped
+		}
+		if err := do(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Pass adds segments of one bucket to a partial result: see [column.Scanner.Start].
 type Pass struct{ *column.Pass }
@@ -28,6 +41,9 @@ func (s *Scanner) Start(partial *column.Partial, patients uint32, proceed func()
 func (s *Scanner) StartRound(partial *column.Partial, patients uint32, round, rounds int, proceed func() bool) *Pass {
 	return &Pass{s.Scanner.StartRound(partial, patients, round, rounds, proceed)}
 }
+
+// Prepare is as for a Scanner.
+func (p *Pass) Prepare(s *Segment) error { return p.Pass.Prepare(&s.period, scanned{s}) }
 
 // Add adds a segment's rows on the scan's days. It fetches all the sections that it needs before it reads a row.
 func (p *Pass) Add(s *Segment) error { return p.Pass.Add(&s.period, scanned{s}) }
@@ -49,6 +65,9 @@ func NewReader(table *schema.Schema, days day.Range, choices ...column.Choice) (
 
 // Bytes is as for a [column.Selection].
 func (r *Reader) Bytes(rows int64) int64 { return r.selection.Bytes(rows) }
+
+// Prepare is as for a Scanner.
+func (r *Reader) Prepare(s *Segment) error { return r.selection.Prepare(&s.period, scanned{s}) }
 
 // Read calls use for each tile of a segment and each choice, even if no row passes. The batch is valid only
 // during the call. If use returns false, Read stops with column.ErrStopped.

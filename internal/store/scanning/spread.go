@@ -33,10 +33,10 @@ type Spread[Total any] struct {
 	KeepsCore bool
 	NewTotal  func() Total // is called for each core
 	Rest      func(Total)  // is called when a core stops adding to its total
-	// Prepare, if set, is called in a convoy before any of its scans reads a row. It does the long
-	// steps that the first Do would begin with, since those would show when the scan before had ended.
-	Prepare func(proceed func() bool)
-	// Do does one piece. A long one should call proceed now and then, and may stop if that fails.
+	// Prepare, if set, is called with the first total, before this scan or any other of its convoy reads
+	// a row. It does all steps that cannot pause, since those would show when the rows before them had ended.
+	Prepare func(total Total, proceed func() bool)
+	// Do does one piece. It should call proceed every few microseconds, and may stop if that fails.
 	Do func(total Total, piece int, proceed func() bool)
 
 	Worked time.Duration // by the caller's goroutine, leaving out its waits for a core, or its part of a convoy's time
@@ -57,6 +57,9 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	if err := turns[0].Yield(queuesAs); err != nil {
 		return nil, err
 	}
+	defer turns[0].End()
+	own := s.pace(ctx, turns[0], work+delay)
+	first := s.prepare(own.proceed)
 	for len(turns) < min(int(work/(workPerCore+delay)), s.Pieces, s.MostTotals) {
 		turn := s.Cores.Borrow(ctx)
 		if turn == nil {
@@ -68,9 +71,14 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	totals, expected := make([]Total, len(turns)), work/time.Duration(len(turns))+delay
 	var helpers sync.WaitGroup
 	for i := 1; i < len(turns); i++ {
-		helpers.Go(func() { totals[i], _ = s.runCore(ctx, turns[i], expected) })
+		helpers.Go(func() {
+			pace := s.pace(ctx, turns[i], expected)
+			totals[i] = s.NewTotal()
+			s.runCore(turns[i], pace, totals[i])
+		})
 	}
-	totals[0], s.Worked = s.runCore(ctx, turns[0], expected)
+	own.expected = expected
+	totals[0], s.Worked = first, s.runCore(turns[0], own, first)
 	helpers.Wait()
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -78,17 +86,28 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	return totals, nil
 }
 
-// runCore takes pieces, adds the delay, and ends the turn.
-func (s *Spread[Total]) runCore(ctx context.Context, turn *admission.Turn, expected time.Duration) (total Total, worked time.Duration) {
-	defer turn.End()
+func (s *Spread[Total]) pace(ctx context.Context, turn *admission.Turn, expected time.Duration) *pace {
 	pause := turn.Yield
 	if s.KeepsCore {
 		pause = func(time.Duration) error { return ctx.Err() }
 	}
-	pace := startPace(s.Progress, expected, pause)
-	total = s.NewTotal()
+	return startPace(s.Progress, expected, pause)
+}
+
+// prepare returns the first total.
+func (s *Spread[Total]) prepare(proceed func() bool) Total {
+	total := s.NewTotal()
+	if proceed() && s.Prepare != nil {
+		s.Prepare(total, proceed)
+	}
+	return total
+}
+
+// runCore takes pieces, adds the delay, and ends the turn. It returns the time of all the core's slices.
+func (s *Spread[Total]) runCore(turn *admission.Turn, pace *pace, total Total) time.Duration {
+	defer turn.End()
 	s.takePieces(total, pace.proceed)
-	return total, pace.finish(privacy.Delay(s.Jitter))
+	return pace.finish(privacy.Delay(s.Jitter))
 }
 
 // takePieces adds pieces to a total until none is left.

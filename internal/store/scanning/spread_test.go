@@ -64,3 +64,20 @@ func TestWorkThatKeepsItsCoreLetsNobodyPassAndCanBeCancelled(t *testing.T) {
 		t.Errorf("the work ended with %v", err)
 	}
 }
+
+func TestAScanAloneIsPreparedOnceBeforeAnyCoreReadsARow(t *testing.T) {
+	const count = 4
+	preparations := 0
+	work := Spread[int]{
+		Progress: new(Progress), Cores: admission.NewCores(count), Pieces: count, Typical: time.Second, MostTotals: count,
+		NewTotal: func() int { return 0 }, Rest: func(int) {}, Prepare: func(int, func() bool) { preparations++ },
+		Do: func(int, int, func() bool) {
+			if preparations != 1 {
+				t.Errorf("a piece came after %d preparations", preparations)
+			}
+		},
+	}
+	if _, err := work.Run(t.Context()); err != nil || preparations != 1 {
+		t.Errorf("the work was prepared %d times, and ended with %v", preparations, err)
+	}
+}

@@ -38,6 +38,7 @@ type section struct {
 type reading struct {
 	shelf      *shelf
 	mostChecks int64 // see scanning.Reader.Read
+	isEarly    bool  // whether the scan is only preparing, and so reads nothing that the cache won't keep
 	current    *fileCopy
 	held       []*section // of the current file
 }
@@ -78,6 +79,9 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 		}
 		read := r.shelf.keptSection(span{c, offset, length})
 		if read == nil {
+			if r.isEarly && !r.shelf.memory.HasRoom(length) {
+				return nil, column.ErrNoRoom
+			}
 			r.shelf.readAhead(here, offset)
 			if read, err = r.shelf.readSection(span{c, offset, length}, r.mostChecks, check); err != nil {
 				return nil, err

@@ -23,7 +23,7 @@ const (
 	helpersBytes = 16 << 20
 	// partialCopies is how many results a scan is expected to have at once beside those: its total, and other nodes'.
 	partialCopies = 3
-	// A scan cannot pause while it clears its table. With more cells, that would show where it starts in a convoy.
+	// Estimates leave out the work on a scan's cells. With more of them, that would hold up a convoy.
 	mostConvoyCells = 1 << 18
 )
 
@@ -145,7 +145,6 @@ func (g *gather) newLocalScan(base *catalog.Checkpoint) *localScan {
 }
 
 // A piece is what one core takes at a time: a whole bucket if the question follows patients, and otherwise one segment.
-// The zero piece is all of the scan's totals.
 type piece struct {
 	tables  cohort.Segments
 	reading *reading
@@ -239,17 +238,14 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 			return nil, 0, err
 		}
 	}
-	if len(l.kept) > 0 {
-		l.pieces = append(l.pieces, piece{})
-	}
 	s, shared := l.store, l.store.config.Admission
 	work := scanning.Spread[*worker]{
 		Cores: shared.Cores, Progress: &s.progress, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
 		Jitter: l.rowsJitter(l.question), MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
-		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Do: l.do, Rest: (*worker).finish,
+		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Prepare: l.prepare, Do: l.do, Rest: (*worker).finish,
 	}
 	if l.cost.Cells <= mostConvoyCells {
-		work.Convoys, work.Prepare = s.convoys, l.prepare
+		work.Convoys = s.convoys
 	}
 	if l.followsPatients() {
 		each := l.fitMemory(shared.MostScanBytes())
@@ -283,20 +279,31 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 	return workers[0].partial, work.Worked, nil
 }
 
-func (l *localScan) prepare(proceed func() bool) {
-	if l.program != nil {
-		l.cohort.Prepare(proceed)
-	} else if len(l.pieces) > 0 && l.pieces[0].tables != nil {
-		l.scanner.Prepare(l.pieces[0].tables[l.table][0])
+func (l *localScan) prepare(w *worker, proceed func() bool) {
+	if len(l.kept) > 0 {
+		l.addTotals(w.partial, proceed)
+	}
+	w.prepare(l.pieces, func(tables cohort.Segments) error {
+		if l.program != nil {
+			return l.cohort.Prepare(tables, proceed)
+		}
+		return segment.Each(tables[l.table], l.scanner.Prepare, proceed)
+	})
+}
+
+// prepare brings into memory the sections that ask wants of each piece, as far as there is room to keep them.
+func (w *worker) prepare(pieces []piece, ask func(cohort.Segments) error) {
+	for i := 0; i < len(pieces) && w.err == nil; i++ {
+		r := pieces[i].reading
+		r.isEarly = true
+		w.err = ask(pieces[i].tables)
+		r.isEarly = false
+		r.release()
 	}
 }
 
 func (l *localScan) do(w *worker, index int, proceed func() bool) {
 	p := l.pieces[index]
-	if p.tables == nil {
-		l.addTotals(w.partial, proceed)
-		return
-	}
 	defer p.reading.release()
 	for round := 0; round < l.rounds && w.err == nil; round++ {
 		if l.program != nil {

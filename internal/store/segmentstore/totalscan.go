@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"unsafe"
 
+	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
@@ -26,6 +27,7 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 		NewTotal: func() *worker { return new(worker) }, Rest: func(*worker) {},
 		Do: func(w *worker, _ int, proceed func() bool) {
 			w.pass = &segment.Pass{Pass: d.plan.StartBuilding(d.building.days, words, proceed)}
+			w.prepare(l.toBuild, func(tables cohort.Segments) error { return segment.Each(tables[l.table], w.pass.Prepare, proceed) })
 			for _, p := range l.toBuild {
 				if w.err == nil {
 					w.err = w.pass.Add(p.tables[l.table][0])
