@@ -31,8 +31,8 @@ In a convoy, that is the first row of any of its scans.
 
 1. **Before the first row, no moment depends on the rows that the job pays for.** Compiling follows from the query and the segments' layouts. Reading follows from the sections' sizes and from what is in memory, and adding up totals from which exist.
    None of those was ever hidden by the delay. The arrays of patients were unpaid work before too, and that work still pauses.
-2. **After it, a waiting request sees only slices.** A slice has a random length of 125 to 375 µs, and ends at the next offer. The next slice makes up for the overrun. So the slices of rows, of tables and of the delay look alike
-   as far as the parts are short beside a slice. That is a measured claim, like the prices, and not a proof.
+2. **After it, a waiting request sees only quanta.** A quantum has a random length of 125 to 375 µs, and ends at the next offer. The next quantum makes up for the overrun. So the quanta of rows, of tables and of the delay look alike
+   as far as the parts are short beside a quantum. That is a measured claim, like the prices, and not a proof.
 3. **Pacing adds no step that one row decides.** An offer reads the clock, in about 30 ns, after 4,096 ns of counted work. A pacer's count starts at a random number. What it counts is work that was priced already, so that grows by under 1%.
    The core really changes hands no more often than before, so caches stay as warm as the prices assume.
 4. **Cores are borrowed after the preparation,** and so still at a moment that those rows don't decide. A borrowed core makes its result before its own first row.
@@ -44,6 +44,7 @@ In a convoy, that is the first row of any of its scans.
   A request for the same column would also share the read, and one for another would find the disk busy. A delay before each read would be sound, and would take √40 times as long for three years of one bucket, on nodes that are already the slowest.
 - **Compiled programs are kept up to 32 MB beside the latest,** since a scan reserves memory for one. A larger one is compiled again when the layout changes. That takes millions of groups or gates, and segments of two layouts.
 - **Go's collector** can start, or ask for help, when a scan takes memory. Lists and shelves grow with the rows, so their memory cannot all be taken beforehand without taking the noisy bound in full.
+- **Day blocks** share the paced tiles and tables. I left their reads and their sets of patients as they were, since a migration ends both.
 
 ## Options not taken
 
