@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -292,16 +294,29 @@ func TestAResumeThatAnotherOvertakesDuringItsUploadSucceeds(t *testing.T) {
 	c := newCluster(t)
 	c.options.Repeats = load.KeepRepeats
 	c.loseCommit(false, true, "a,2020-12-01,1")
-	c.intercept.Store(new(func(r *http.Request, serve func()) {
-		if r.Method == http.MethodPut {
-			c.intercept.Store(nil)
-			if _, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil {
-				t.Error(err)
-			}
+	// Every upload through these proxies waits for the other load, however often it is sent.
+	overtake := sync.OnceFunc(func() {
+		if report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil || report.Resumed {
+			t.Errorf("the other load gave %+v, %v", report, err)
 		}
-		serve()
-	}))
-	report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1")
+	})
+	config := client.Config{Token: c.catalogs.AdminToken}
+	for _, address := range c.urls {
+		node, err := url.Parse(address)
+		c.check(err)
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Transport: new(http.Transport), Rewrite: func(r *httputil.ProxyRequest) {
+			if r.SetURL(node); r.In.Method == http.MethodPut {
+				overtake()
+			}
+		}})
+		defer proxy.Close()
+		config.URLs = append(config.URLs, proxy.URL)
+	}
+	proxied, err := client.New(config)
+	c.check(err)
+	options := c.options
+	options.From, options.To, options.Append = first, first, true
+	report, err := load.File(t.Context(), proxied, "visits", c.write([]string{"a,2020-12-01,1"}), options)
 	if c.check(err); !report.Resumed {
 		t.Error("the report claims the other's rows")
 	}
