@@ -254,7 +254,7 @@ func TestWithNoVaultADatasetWhoseRowsAreOutOfReachGainsNoColumnOrSource(t *testi
 	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
 	c.AwaitMerged(1)
 	c.loseFiles("*.segment", 4096, 1<<30)
-	const refusal = "all of the dataset's rows"
+	const refusal = "some of the dataset's rows are lost"
 	c.fails(refusal, "source", "expect", "clinic", "north", "--retry-for", "1s")
 	c.fails(refusal, "dataset", "update", c.file(schemaOf("immediate", "code: {type: category, values: [A, B, C], nullable: true}")), "--retry-for", "1s")
 }
