@@ -11,7 +11,7 @@ import (
 )
 
 func (n *node) newMigrator() *migration.Migrator {
-	return migration.New(migration.Config{Catalog: n.catalog, Blocks: n.store, Parcels: n.segments, OldestPin: n.lastingPin})
+	return migration.New(migration.Config{Catalog: n.catalog, DayBlocks: n.store, Parcels: n.segments, OldestPin: n.lastingPin})
 }
 
 // migrateDatasets moves the datasets of earlier releases to segments, while this node leads the catalog.

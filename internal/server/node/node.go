@@ -223,7 +223,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.answerChecker = n.answers.NewChecker()
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
-		Catalog:   n.catalog, Blocks: rows{n.store, n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
+		Catalog:   n.catalog, Rows: rows{n.store, n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
 		Registry: n.metrics.registry, Logger: n.logger,
 	})
 	defer n.jobs.Close()

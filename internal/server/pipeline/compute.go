@@ -116,9 +116,9 @@ func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer 
 	exact := make([]*column.Partial, len(plan.Parts()))
 	for i, part := range plan.Parts() {
 		if part.Program != nil {
-			exact[i], err = s.Blocks.Run(t.ctx, dataset, part.Program)
+			exact[i], err = s.Rows.Run(t.ctx, dataset, part.Program)
 		} else {
-			exact[i], err = s.Blocks.Scan(t.ctx, dataset, part.Reads()[0].Table, part.Scan)
+			exact[i], err = s.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, part.Scan)
 		}
 		if err != nil {
 			return answer, err

@@ -63,7 +63,7 @@ func (s *Service) quoteBudget(
 		quote.Reason = explain(client.Obstacle{Verdict: budget.NotFree()}, claim, 0, p.dataset.Settings)
 		return quote, nil
 	}
-	if !quote.Reused && prospect.Verdict == nil && !s.Blocks.ReachableByAny(p.dataset, p.Days) {
+	if !quote.Reused && prospect.Verdict == nil && !s.Rows.ReachableByAny(p.dataset, p.Days) {
 		quote.Reason = explain(client.Obstacle{NoData: true}, claim, request.PatienceOrDefault(), p.dataset.Settings)
 		return quote, nil
 	}

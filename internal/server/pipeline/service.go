@@ -25,8 +25,8 @@ import (
 	"ration/internal/store/answerstore"
 )
 
-// Blocks computes exact results, which must never leave the cluster.
-type Blocks interface {
+// Rows computes exact results, which must never leave the cluster.
+type Rows interface {
 	Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error)
 	Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error)
 	ScanBytes(cost column.Cost) int64
@@ -51,7 +51,7 @@ type Answers interface {
 type Config struct {
 	Admission *admission.Controller
 	Catalog   *catalog.Catalog
-	Blocks    Blocks
+	Rows      Rows
 	Answers   Answers
 	Ledger    *client.Client
 	Accounts  *account.Service

@@ -68,7 +68,7 @@ func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
 	f.ledger = clienttest.New(t, f.catalog.View, 3)
 	for node := 1; node <= 3; node++ {
 		service := New(Config{
-			Admission: admissiontest.New(2), Catalog: f.catalog, Blocks: f, Answers: f, Ledger: f.ledger.Client(node),
+			Admission: admissiontest.New(2), Catalog: f.catalog, Rows: f, Answers: f, Ledger: f.ledger.Client(node),
 			Accounts: account.New(f.catalog, f.ledger.Client(node)), Logger: slog.New(slog.DiscardHandler),
 		})
 		t.Cleanup(service.Close)

@@ -168,7 +168,7 @@ func (r *round) buy(ctx context.Context, of day.Day, lack sharedtable.Lack, earl
 }
 
 func (r *round) runPurchase(ctx context.Context, plan *query.Plan, request *client.Request) error {
-	if !r.Blocks.Reachable(r.dataset, plan.Days) {
+	if !r.Rows.Reachable(r.dataset, plan.Days) {
 		return errNoData
 	}
 	t := &turn{ctx: ctx}

@@ -39,7 +39,7 @@ func (s *Service) stranded(ctx context.Context) ([]client.Stuck, error) {
 			return true // this node is behind, and cannot tell
 		}
 		dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data)
-		return err == nil && !s.Blocks.Lost(dataset, job.Claim.Days)
+		return err == nil && !s.Rows.Lost(dataset, job.Claim.Days)
 	}), err
 }
 

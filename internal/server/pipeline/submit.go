@@ -106,7 +106,7 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 		return s.Ledger.Earlier(ctx, user, request, err)
 	}
 	submit := s.Ledger.Submit
-	if !request.ReuseOnly && request.Derived == nil && !s.Blocks.Reachable(p.dataset, p.Days) {
+	if !request.ReuseOnly && request.Derived == nil && !s.Rows.Reachable(p.dataset, p.Days) {
 		if request.Patience < leastPatienceForData {
 			return s.Ledger.Earlier(ctx, user, request, errNoData)
 		}

@@ -18,7 +18,7 @@ type turn struct {
 }
 
 func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {
-	bytes := s.Blocks.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes
+	bytes := s.Rows.ScanBytes(plan.Work.Scan) + plan.Work.ReleaseBytes
 	if t.giant, err = s.Admission.TakeGiant(ctx, admission.Answering, bytes); err == nil {
 		t.memory, err = s.Admission.Memory.Take(ctx, bytes)
 	}

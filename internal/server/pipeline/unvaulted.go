@@ -59,11 +59,11 @@ func (s *Service) computeAgain(draw *client.Draw) (answer client.Answer, err err
 	defer t.end()
 	dataset, err := s.pinnedData(t.ctx, draw)
 	switch days := draw.Request.Claim.Days; {
-	case errors.Is(err, client.ErrOtherData), err == nil && s.Blocks.Lost(dataset, days):
+	case errors.Is(err, client.ErrOtherData), err == nil && s.Rows.Lost(dataset, days):
 		return answer, errors.Join(client.ErrHopeless, errors.New("its rows are lost"))
 	case err != nil:
 		return answer, err
-	case !s.Blocks.Reachable(dataset, days): // a scan that fails would still take its time
+	case !s.Rows.Reachable(dataset, days): // a scan that fails would still take its time
 		return answer, client.ErrFinishing
 	}
 	plan, err := s.prepareCharged(draw, t)

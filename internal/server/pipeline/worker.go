@@ -20,7 +20,7 @@ type worker struct{ *Service }
 func (w worker) WorkOn(draw *client.Draw) client.Work { return w.backgroundWork(draw) }
 
 func (w worker) CanScan(dataset *catalog.Dataset, days day.Range) bool {
-	return w.Blocks.ReachableByAny(dataset, days)
+	return w.Rows.ReachableByAny(dataset, days)
 }
 
 func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
@@ -35,7 +35,7 @@ func (w worker) CanRead(answer client.StoredAnswer) (bool, error) {
 	return err == nil, ctx.Err()
 }
 
-func (w worker) Advanced() bool { return w.Blocks.Advanced() }
+func (w worker) Advanced() bool { return w.Rows.Advanced() }
 
 func (w worker) Hurry() { w.Answers.Hurry() }
 

@@ -30,11 +30,11 @@ type copier struct {
 func (c *copier) copy(ctx context.Context, days []day.Day) error {
 	asLoaded, rows := c.dataset.AsOf(c.load.Version), 0
 	for _, of := range days {
-		block, err := c.Blocks.Get(ctx, asLoaded, of)
+		block, err := c.DayBlocks.Get(ctx, asLoaded, of)
 		if err != nil {
 			only := day.Range{First: of, Last: of}
 			current, _ := c.dataset.Version(only)
-			if isReplaced := current != c.load.Version; c.Blocks.Lost(asLoaded, only) && (isReplaced || c.givesUpLostDays) {
+			if isReplaced := current != c.load.Version; c.DayBlocks.Lost(asLoaded, only) && (isReplaced || c.givesUpLostDays) {
 				continue
 			}
 			return err

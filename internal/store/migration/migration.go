@@ -23,8 +23,8 @@ type Catalog interface {
 	CommitMigration(ctx context.Context, dataset *catalog.Dataset, parcels map[uint64][]catalog.Parcel, counted uint64) error
 }
 
-// Blocks is the store that a migration reads. A Dataset value that it is given may be an earlier one.
-type Blocks interface {
+// DayBlocks is the store that a migration reads. A Dataset value that it is given may be an earlier one.
+type DayBlocks interface {
 	Get(ctx context.Context, dataset *catalog.Dataset, of day.Day) (*column.DayBlock, error)
 	// Lost reports whether every node lacks the block of one of some days.
 	Lost(dataset *catalog.Dataset, days day.Range) bool
@@ -39,9 +39,9 @@ type Parcels interface {
 
 // Config is what a Migrator needs.
 type Config struct {
-	Catalog Catalog
-	Blocks  Blocks
-	Parcels Parcels
+	Catalog   Catalog
+	DayBlocks DayBlocks
+	Parcels   Parcels
 	// OldestPin returns a catalog version such that no job on some days needs a block that was replaced by then.
 	// With a vault, that must hold after a restore too.
 	OldestPin func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error)
@@ -75,9 +75,9 @@ func (m *Migrator) MigrateAll(ctx context.Context) (err error) {
 // who replaces a lost day has given up its block, so in that case BeforeLoad migrates the dataset without the lost blocks.
 func (m *Migrator) BeforeLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, replaces bool) error {
 	switch {
-	case dataset.OnSegments() || !m.Blocks.Lost(dataset, dataset.LoadedDays()):
+	case dataset.OnSegments() || !m.DayBlocks.Lost(dataset, dataset.LoadedDays()):
 		return nil
-	case replaces && m.Blocks.Lost(dataset, days):
+	case replaces && m.DayBlocks.Lost(dataset, days):
 		// It goes on if the client gives up, or else a large dataset would never get through.
 		if err := m.migrate(context.WithoutCancel(ctx), dataset.ID, true); err != nil {
 			return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading, "%s can't yet move to this release's format: %v", dataset.Schema.Name, err)
