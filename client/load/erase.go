@@ -34,7 +34,7 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 	if err != nil {
 		return none, err
 	}
-	reading := ingest.Options{Encoding: options.Encoding, NewIDForm: options.IDForm, TrustIDs: options.TrustIDs, Multiline: options.Multiline, Quotes: options.Quotes}
+	reading := ingest.Options{Encoding: options.Encoding, NewIDForm: options.IDForm, TrustIDs: options.TrustIDs, Multiline: options.Multiline, Quoting: options.Quotes}
 	if reading.IDForm, err = storedForm(ticket); err != nil {
 		return none, err
 	}

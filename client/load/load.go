@@ -107,7 +107,7 @@ const (
 )
 
 // Quotes names a way of quoting fields other than RFC 4180's.
-type Quotes = table.Quotes
+type Quotes = table.Quoting
 
 // The ways.
 const (
@@ -231,7 +231,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 	reading := ingest.Options{
 		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat, PatientsDateFormat: o.PatientsDateFormat,
 		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
-		INT96: o.INT96, Quotes: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
+		INT96: o.INT96, Quoting: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
 		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs,
 		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, NeedsKeys: o.Correct || o.Delete, OnlyKeys: o.Delete,
 	}

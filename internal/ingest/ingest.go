@@ -25,7 +25,7 @@ type Options struct {
 	DecimalMark byte        // '.' or ','; with 0, a number that could be read either way is an error
 	Encoding    string      // of CSV, such as windows-1252; empty for UTF-8, or for UTF-16 with its byte-order mark
 	INT96       table.Clock // what Parquet's timestamps of that type mean, if the file doesn't say
-	Quotes      table.Quotes
+	Quoting     table.Quoting
 	Multiline   bool     // quoted fields may hold line breaks
 	Midnight    Midnight // needed if most of a column's timestamps are at midnight in another zone
 

@@ -30,7 +30,7 @@ func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey
 	}
 	list := &layout{key: s.Unit.Column, encoding: p.visits.encoding}
 	reading := table.Options{Wanted: []string{list.key}, Key: list.key, Encoding: list.encoding, IsRecord: func([][]byte) bool { return true }}
-	reading.Multiline, reading.Quotes = options.Multiline, options.Quotes
+	reading.Multiline, reading.Quoting = options.Multiline, options.Quoting
 	if p.visits.key != list.key {
 		reading.StandIns = map[string]string{list.key: p.visits.key}
 	}

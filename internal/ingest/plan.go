@@ -83,8 +83,8 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		return nil, fmt.Errorf("%s was created by a newer release, with other rules for IDs; load it with that", s.Name)
 	case options.INT96 != "" && options.INT96 != table.UTC && options.INT96 != table.Local:
 		return nil, fmt.Errorf("--int96 is utc or local, not %q", options.INT96)
-	case options.Quotes != "" && options.Quotes != table.BackslashQuotes && options.Quotes != table.NoQuotes:
-		return nil, fmt.Errorf("--quotes is backslash or none, not %q", options.Quotes)
+	case options.Quoting != "" && options.Quoting != table.BackslashQuotes && options.Quoting != table.NoQuotes:
+		return nil, fmt.Errorf("--quotes is backslash or none, not %q", options.Quoting)
 	case s.PatientKey != "" && options.PatientFile == "" && !options.OnlyKeys:
 		return nil, fmt.Errorf("%s takes columns from a patient file; name it with --patients", s.Name)
 	case s.PatientKey == "" && options.PatientFile != "":
@@ -205,7 +205,7 @@ func findEncoding(name string) (encoding.Encoding, error) {
 // open opens a layout's file, whose batches hold the fields in order, and then the key.
 func (p *plan) open(l *layout, path string) (err error) {
 	options := table.Options{
-		Encoding: l.encoding, INT96: p.options.INT96, Quotes: p.options.Quotes, Multiline: p.options.Multiline, Key: l.key,
+		Encoding: l.encoding, INT96: p.options.INT96, Quoting: p.options.Quoting, Multiline: p.options.Multiline, Key: l.key,
 		StandIns: l.standIns, IsRecord: func(values [][]byte) bool { return p.isRecord(l, values) },
 	}
 	if !l.ofPatients && !p.schema.IsUndated() && !p.options.AllowBadValues {

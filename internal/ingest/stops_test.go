@@ -57,8 +57,8 @@ func TestAFlagNamesWhatTheFileMeans(t *testing.T) {
 	for text, options := range map[string]Options{
 		"1,2026-12-02T00:00:00Z,5,":            {Midnight: MidnightIsDate},
 		"1,2026-12-03T00:00:00Z,5,":            {Midnight: MidnightIsInstant},
-		`1,2026-12-02,5,"cut of 2\", deep \\"`: {Quotes: table.BackslashQuotes},
-		`1,2026-12-02,5,"dizzy`:                {Quotes: table.NoQuotes},
+		`1,2026-12-02,5,"cut of 2\", deep \\"`: {Quoting: table.BackslashQuotes},
+		`1,2026-12-02,5,"dizzy`:                {Quoting: table.NoQuotes},
 		"1,2026-12-02,5,Malm\x94":              {Encoding: "cp850"},
 	} {
 		expectTwin(t, s, write(t, "id,date,x,note\n"+text), options, "id,date,x\n1,2026-12-02,5\n")

@@ -27,7 +27,7 @@ var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 func (p *part) openCSV(raw io.Reader) error {
 	named := cmp.Or(p.options.Encoding, encoding.Nop)
 	text := transform.NewReader(raw, unicode.BOMOverride(named.NewDecoder()))
-	if p.options.Quotes == BackslashQuotes {
+	if p.options.Quoting == BackslashQuotes {
 		text = transform.NewReader(text, unescaper{})
 	}
 	chunk := chunks.Get().(*[chunkBytes]byte)

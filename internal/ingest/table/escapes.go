@@ -2,13 +2,13 @@ package table
 
 import "golang.org/x/text/transform"
 
-// Quotes names a way of quoting the fields of CSV.
-type Quotes string
+// Quoting names a way of quoting the fields of CSV.
+type Quoting string
 
-// The ways. The zero Quotes is RFC 4180's, which writes a mark inside a field twice.
+// The ways. The zero Quoting is RFC 4180's, which writes a mark inside a field twice.
 const (
-	BackslashQuotes Quotes = "backslash" // \" and \\ inside a field, as Spark and MySQL write
-	NoQuotes        Quotes = "none"      // the mark is an ordinary character
+	BackslashQuotes Quoting = "backslash" // \" and \\ inside a field, as Spark and MySQL write
+	NoQuotes        Quoting = "none"      // the mark is an ordinary character
 )
 
 // unescaper rewrites BackslashQuotes as RFC 4180's. It leaves other escapes, such as \N, alone.

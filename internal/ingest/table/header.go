@@ -29,7 +29,7 @@ type header struct {
 // findHeader tries each delimiter and line end on the first rows of a file. The first row that
 // has two of the wanted names decides which are right, so no text in a later row has a say.
 func (p *part) findHeader(head []byte) (header, error) {
-	rows, wanted := firstRows(head, p.options.Quotes), p.options.Wanted
+	rows, wanted := firstRows(head, p.options.Quoting), p.options.Wanted
 	if len(rows) == 0 {
 		return header{}, errors.New("the file is empty; it needs at least a header, so copy or export it again")
 	}
@@ -123,7 +123,7 @@ func (p *part) isRecord(fields []string, under header) bool {
 }
 
 // firstRows returns the first rows as every dialect reads them, in the order of their ends.
-func firstRows(head []byte, quotes Quotes) (rows []header) {
+func firstRows(head []byte, quotes Quoting) (rows []header) {
 	for _, newline := range []byte("\n\r") {
 		if newline == '\r' && bytes.Count(head, []byte("\r")) == bytes.Count(head, []byte("\r\n")) {
 			break

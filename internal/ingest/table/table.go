@@ -29,8 +29,8 @@ type Options struct {
 	Encoding encoding.Encoding
 	// INT96, if set, overrides what a Parquet file says of such timestamps.
 	INT96 Clock
-	// Quotes is how CSV quotes its fields.
-	Quotes Quotes
+	// Quoting is how CSV quotes its fields.
+	Quoting Quoting
 	// Multiline lets quoted fields hold line breaks. Two stray quotation marks look just like
 	// such a field, and would swallow the rows between them.
 	Multiline bool
