@@ -30,15 +30,15 @@ type PurchasePlace struct {
 
 // Blend is a way to answer a question from purchases. Its weights follow from the sizes of their noises, and from no cell.
 type Blend struct {
-	// Sources are in order of day.
-	Sources []PurchasePlace
+	// Places are in order of day.
+	Places []PurchasePlace
 	// Time estimates the work of Release.
 	Time time.Duration
 
 	question  *Question
 	variances []float64       // by statistic; no group has more
 	noises    []privacy.Noise // likewise
-	// addUp writes each statistic of each group, given the totals of each of Sources.
+	// addUp writes each statistic of each group, given the totals of each of Places.
 	addUp func(totals []Totals, results [][]float64)
 }
 
@@ -49,7 +49,7 @@ func (q *Question) Blend(held [][]Purchase) *Blend {
 	if q.box != nil {
 		blend = b.blendByLeastSquares
 	}
-	if !blend(held) || len(b.Sources) == 0 {
+	if !blend(held) || len(b.Places) == 0 {
 		return nil
 	}
 	for _, variance := range b.variances {
@@ -58,8 +58,8 @@ func (q *Question) Blend(held [][]Purchase) *Blend {
 	return b
 }
 
-func (b *Blend) addSource(day, index, addends int) {
-	b.Sources, b.Time = append(b.Sources, PurchasePlace{day, index}), b.Time+addendTime*time.Duration(addends)
+func (b *Blend) addPlace(day, index, addends int) {
+	b.Places, b.Time = append(b.Places, PurchasePlace{day, index}), b.Time+addendTime*time.Duration(addends)
 }
 
 // Suffices reports whether every statistic is at least as accurate as the job would have paid for.
@@ -90,7 +90,7 @@ func (b *Blend) Errors() []ColumnError {
 	return plan.Errors()
 }
 
-// Release returns the answer, as Plan.Release does, from the totals of each of Sources.
+// Release returns the answer, as Plan.Release does, from the totals of each of Places.
 // It reads nothing but what was released before, and draws no noise.
 func (b *Blend) Release(totals []Totals, notes ...string) []byte {
 	plan := *b.question.plan

@@ -28,8 +28,8 @@ type addend struct {
 func (b *Blend) blendCells(held [][]Purchase) bool {
 	q, statistics := b.question, len(b.question.plan.statistics)
 	known := map[*SharedTable]*cellSum{}
-	var sums []*cellSum               // by source
-	var weights []float64             // by source and statistic
+	var sums []*cellSum               // by place
+	var weights []float64             // by place and statistic
 	variances := map[[2]int]float64{} // by offset and statistic
 	for d, offset := range q.offsets {
 		if offset < 0 {
@@ -45,7 +45,7 @@ func (b *Blend) blendCells(held [][]Purchase) bool {
 			if sum == nil {
 				continue
 			}
-			b.addSource(d, index, len(sum.addends))
+			b.addPlace(d, index, len(sum.addends))
 			sums = append(sums, sum)
 			for _, spread := range sum.spread {
 				weights = append(weights, 1/(purchase.Variance*spread))
@@ -60,10 +60,10 @@ func (b *Blend) blendCells(held [][]Purchase) bool {
 		}
 	}
 	b.addUp = func(totals []Totals, results [][]float64) {
-		for source, sum := range sums {
-			offset, weights := q.offsets[b.Sources[source].Day], weights[source*statistics:]
+		for place, sum := range sums {
+			offset, weights := q.offsets[b.Places[place].Day], weights[place*statistics:]
 			for _, a := range sum.addends {
-				results[a.statistic][offset+int(a.group)] += float64(weights[a.statistic] * a.weight * totals[source][a.measure][a.cell])
+				results[a.statistic][offset+int(a.group)] += float64(weights[a.statistic] * a.weight * totals[place][a.measure][a.cell])
 			}
 		}
 	}

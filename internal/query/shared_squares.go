@@ -54,7 +54,7 @@ func (b *Blend) blendByLeastSquares(held [][]Purchase) bool {
 			return false
 		}
 		for i := range s.days[d] {
-			b.addSource(d, s.days[d][i].index, s.days[d][i].shared.Cells+s.box.cells*len(s.box.sides))
+			b.addPlace(d, s.days[d][i].index, s.days[d][i].shared.Cells+s.box.cells*len(s.box.sides))
 		}
 	}
 	if s.used == nil {
@@ -62,7 +62,7 @@ func (b *Blend) blendByLeastSquares(held [][]Purchase) bool {
 	}
 	kinds := s.groupKinds()
 	if kinds == nil {
-		b.Sources = nil
+		b.Places = nil
 		return b.blendCells(held)
 	}
 	for _, group := range kinds {

@@ -82,8 +82,8 @@ func (d *dataset) fromTables(plan *Plan, seed int, tables ...bought) (answer, *B
 	}
 	blend := questionOf(plan).Blend(held)
 	var totals []Totals
-	for _, source := range blend.Sources {
-		table, at := tables[source.Index], int(plan.Days.First-d.days.First)+source.Day
+	for _, place := range blend.Places {
+		table, at := tables[place.Index], int(plan.Days.First-d.days.First)+place.Day
 		buying := table.plans[at]
 		if seed == 0 {
 			buying = silenced(buying)
@@ -194,18 +194,18 @@ func TestLeastSquaresStatesItsExactVariance(t *testing.T) {
 		held = append(held, Purchase{Shared: must(ParseSharedTable(name, onlyOf(plan.table))), Variance: float64(10 + i)})
 	}
 	blend := questionOf(plan).Blend([][]Purchase{held})
-	totals, variances := make([]Totals, len(blend.Sources)), make([]float64, plan.Scan.Groups())
-	for i, source := range blend.Sources {
-		totals[i] = Totals{make([]float64, held[source.Index].Shared.Cells)}
+	totals, variances := make([]Totals, len(blend.Places)), make([]float64, plan.Scan.Groups())
+	for i, place := range blend.Places {
+		totals[i] = Totals{make([]float64, held[place.Index].Shared.Cells)}
 	}
-	for i, source := range blend.Sources {
+	for i, place := range blend.Places {
 		for cell := range totals[i][0] {
 			weights := make([]float64, len(variances))
 			totals[i][0][cell] = 1
 			blend.addUp(totals, [][]float64{weights})
 			totals[i][0][cell] = 0
 			for group, weight := range weights {
-				variances[group] += weight * weight * held[source.Index].Variance
+				variances[group] += weight * weight * held[place.Index].Variance
 			}
 		}
 	}
@@ -276,7 +276,7 @@ func TestAQuestionPassesOverTheSharedTablesOfAnotherTable(t *testing.T) {
 	for own, table := range []string{"labs", "visits"} {
 		for _, sql := range []string{"SELECT COUNT(*) FROM t", "SELECT code, COUNT(*) FROM t GROUP BY code", "SELECT SUM(code) FROM t"} {
 			plan := must(Prepare(must(Parse(strings.Replace(sql, "FROM t", "FROM "+table, 1))), health, day.Range{}, privacy.Ask{Rho: "1"}))
-			if got := plan.Question(health).Blend([][]Purchase{held}).Sources; !slices.Equal(got, []PurchasePlace{{Index: own}}) {
+			if got := plan.Question(health).Blend([][]Purchase{held}).Places; !slices.Equal(got, []PurchasePlace{{Index: own}}) {
 				t.Errorf("%s on %s reads %v", sql, table, got)
 			}
 		}

@@ -31,7 +31,7 @@ type cells struct {
 type Match struct {
 	*query.Blend
 	dataset *catalog.Dataset
-	// Each of these has one entry for each of Sources.
+	// Each of these has one entry for each of Places.
 	purchases []*purchase
 	shared    []*query.SharedTable
 }
@@ -50,9 +50,9 @@ func (s *Stock) Match(dataset *catalog.Dataset, days day.Range, question *query.
 	if m.Blend == nil {
 		return nil
 	}
-	for _, source := range m.Sources {
-		shared := usable[source.Day][source.Index].Shared
-		m.purchases, m.shared = append(m.purchases, known[source.Day].usable[source.Index]), append(m.shared, shared)
+	for _, place := range m.Places {
+		shared := usable[place.Day][place.Index].Shared
+		m.purchases, m.shared = append(m.purchases, known[place.Day].usable[place.Index]), append(m.shared, shared)
 		size += cellBytes * shared.Cells
 	}
 	if size > mostCellBytes/2 {
@@ -92,7 +92,7 @@ func (m *Match) Names() (purchases []byte, keys []uint64) {
 	return receipt.AppendPurchases(nil, named), keys
 }
 
-// Totals returns the cells of each of a match's sources. After an error, the next Match does without those that could not be read.
+// Totals returns the cells of each of a match's places. After an error, the next Match does without those that could not be read.
 func (s *Stock) Totals(ctx context.Context, m *Match) ([]query.Totals, error) {
 	totals := make([]query.Totals, len(m.purchases))
 	reads, unfailed := errgroup.WithContext(context.WithoutCancel(ctx))
