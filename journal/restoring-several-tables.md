@@ -40,3 +40,12 @@ A table of patients uses none of a patient's days, so it needs no preparation.
 | Take the steward's word that all tables are prepared | A forgotten table would expose patients. The notes cost eight bytes for each table, during a restore only. |
 
 The price is that all files but one are sent twice.
+
+## A trial
+
+Four nodes had three tables of a year, each with about 3,000 rows of 3,000 patients, under 12 days a year and a burst of 3. Every file of rows was deleted, and all nodes were killed between two preparations.
+
+Of about 8,850 rows, 8,439 came back. The rest were of patients whose lost days don't all fit, as with one table. No patient had over 12 days in the three tables together.
+
+A job on each table waited throughout, and then gave the count that its table's load had reported. For that, a lost day of several tables now stays out of reach until a manifest shows it whole.
+A load of any one table used to end the wait, so a job on another could have been charged and never answered.

@@ -285,7 +285,9 @@ func TestNoJobIsChargedOnRowsThatARegainingWillReplace(t *testing.T) {
 			c.node(2).view.Store(c.view()) // before any search can hear of it
 			return c.node(2).store.Reachable(c.dataset(), newDays)
 		}
-		c.eventually("a job can do without that file", isReachable)
+		c.eventually("the first search ended, and a job can do without that file", func() bool {
+			return c.node(2).store.doubts.of(bucketKey{1, firstBucket}).alarms == 0 && c.node(2).store.doubts.count.Load() == 1 && isReachable()
+		})
 		gone := *c.dataset().Storage.Newest
 		gone.Number++
 		for _, step := range []*catalogpb.Entry{
