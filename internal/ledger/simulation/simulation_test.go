@@ -25,7 +25,7 @@ var (
 	siteSeedCount   = flag.Uint64("site-seeds", 12, "how many seeds to run with a lost site")
 	aimedSeedCount  = flag.Uint64("aimed-seeds", 12, "how many seeds to run that aim at rare moments")
 	failures        = flag.Int("failures", 1, "how many seeds may fail before the run stops")
-	traced          = flag.Bool("trace", false, "print what happens; for one seed")
+	traced          = flag.Bool("events", false, "print what happens; for one seed") // go test keeps -trace for itself
 )
 
 // total sums the reports of many seeds.
