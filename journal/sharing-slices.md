@@ -37,7 +37,7 @@ questions, and one analyst cannot cast two.
 
 ## Checks
 
-[The manual](../docs/scheduler.md#jobs-with-a-slice) has the figures for a new seed. `exploring` at 30,000 jobs a day misses its target of 10%, and `reporting` is 2 and 4 points under the model.
+[The manual](../docs/scheduler.md#how-many-jobs-a-cap-answers) has the figures for a new seed. `exploring` at 30,000 jobs a day misses its target of 10%, and `reporting` is 2 and 4 points under the model.
 The bound on the counters' size is not the cause: `exploring` answers 8.1% on seed 1 with it and without.
 
 Few jobs in these traces are modest after the warm-up. So I added 120 newcomers to five of them, each with one modest job on a whole year, and all that were scored ran within 5 minutes.
