@@ -212,8 +212,8 @@ func (r *Request) Leave() {
 	r.allotments = nil
 }
 
-// keep hands a hold to the context's request, which has it until it replies. If
-// none is open, the hold is released.
+// keep hands an allotment to the context's request, which has it until it replies. If
+// none is open, the allotment is released.
 func keep(ctx context.Context, allotment *Allotment) {
 	r := callerOf(ctx).request
 	if r == nil {

@@ -22,7 +22,7 @@ type shardCalls struct {
 	// epoch changes when what was sent before may have been lost.
 	epoch   atomic.Uint64
 	heardAt atomic.Int64
-	// load is that of this node's replica, while it leads.
+	// backlog is that of this node's replica, while it leads.
 	backlog atomic.Pointer[ledger.Backlog]
 
 	mutex sync.Mutex

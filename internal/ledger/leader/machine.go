@@ -40,7 +40,7 @@ type Env interface {
 	Pin(claim *pb.Claim, version uint64) *pb.Pin
 	// Alarm reports that two nodes have computed different answers for one charge.
 	Alarm(job pb.Key)
-	// Report tells operators of the leader's load.
+	// Report tells operators of the leader's backlog.
 	Report(backlog ledger.Backlog)
 	// EntryGap is the least time between entries that are not full.
 	EntryGap() time.Duration

@@ -252,5 +252,5 @@ func (s *Store) layoutOf(view *catalog.View) *layout.Layout {
 // newLayout lets each node have its mean share of the stripes by hash alone.
 func newLayout(view *catalog.View) *layout.Layout {
 	mean := stripes * view.Replicas / max(1, len(view.NodesIn(catalog.Active)))
-	return layout.New(view, layout.Shape{Stripes: stripes, Allowance: mean})
+	return layout.New(view, layout.Shape{Stripes: stripes, Quota: mean})
 }

@@ -18,9 +18,9 @@ type Shape struct {
 	Stripes int // at most 256
 	// Holders is the number of nodes for a stripe, if that is more than View.Replicas.
 	Holders int
-	// Allowance is how many stripes a node is given before its load counts against
+	// Quota is how many stripes a node is given before its load counts against
 	// it. A higher one is less even, and moves fewer copies when the nodes change.
-	Allowance int
+	Quota int
 }
 
 // Layout never changes, and is safe for concurrent use.
@@ -62,7 +62,7 @@ func New(view *catalog.View, shape Shape) *Layout {
 		})
 	}
 	load := make([]int, len(view.Nodes)+1)
-	excess := func(node catalog.Node) int { return max(0, load[node.ID]-shape.Allowance) }
+	excess := func(node catalog.Node) int { return max(0, load[node.ID]-shape.Quota) }
 	for round := range l.Holders {
 		for _, nodes := range candidates {
 			sharing := map[string]int{}
