@@ -38,6 +38,28 @@ In a convoy, that is the first row of any of its scans.
 4. **Cores are borrowed after the preparation,** and so still at a moment that those rows don't decide. A borrowed core makes its result before its own first row.
 5. **No answer can hold uncleared memory.** It is cleared before use, or belongs to a cohort's arena, which has always handed out earlier jobs' memory uncleared.
 
+## What it gains and costs
+
+    go test ./internal/column -run - -bench LongSteps -cpu 1 -benchtime 20x -rows 10000000 -buckets 2
+
+This is processor time on a Zen 5 at a load average of about 400, so interrupts are in it. Each figure is the least of 20 runs.
+
+| Shape | Time in steps of over 50 µs, before; after | The longest step, µs |
+|---|---|---|
+| Counts by diagnosis and facility | 100%; 0% | 182; 40 |
+| `count-facility-sex-age` | 100%; 1% | 254; 57 |
+| `variance-diagnosis` | 98%; 6% | 107; 100 |
+| `distinct-region` | 98%; 4% | 1,298; 94 |
+| `distinct-diagnosis` | 42%; 4% | 920; 386, or 118 with the collector off |
+| The worst of all 30 | 100%; 6% | |
+
+So ordinary tiles had differed from the delay too, and not only large tables. I first measured only the longest step by the clock, which on this machine showed when the thread lost its processor. Cohort scans' steps were not timed, and nobody has probed a real node.
+
+- **Instructions,** by Valgrind: `BenchmarkSegmentWorkloads` took 9.53 billion before and 9.51 after. `BenchmarkCohorts` took 16.70 and 16.87. Each is a difference of two runs, and is good to about 0.1.
+- **Processor time** told nothing at that load. Of 29 shapes the new build took 0.75 to 1.84 times as long, and 1.13 in the mean, while runs of one build differed by up to a factor of two. It needs an idle machine.
+- **Preparing** takes about 0.2 µs for each segment that is in memory, which those benchmarks leave out.
+- **A cold scan** now copies and checks its columns on one core, and scans none meanwhile. That slows the first job after a restart, on an idle node. I did not measure it.
+
 ## What cannot be mended this way
 
 - **A column for which the node has no room** must be read when the scan gets there. Giving way during that wait would not do. The disk would go on while the other request ran, so the scan's end would show whether that request had met the wait.

@@ -88,6 +88,9 @@ func (s *Scanner) programFor(l layout) (*Program, error) {
 	return program, err
 }
 
+// spareWindows saves Prepare an allocation for each period.
+var spareWindows = sync.Pool{New: func() any { return new(window) }}
+
 // Prepare does the steps of adding a period that cannot pause: it compiles the scan, and asks for each section that it will read.
 // It reads no row, and is for every period before a pass begins.
 func (s *Scanner) Prepare(period *Period, sections Sections) error {
@@ -100,7 +103,10 @@ func (s *Scanner) Prepare(period *Period, sections Sections) error {
 	case suited.program.usesIndex(period):
 		_, err = sections.Index()
 	default:
-		_, err = new(window).fetch(suited.program, sections)
+		w := spareWindows.Get().(*window)
+		_, err = w.fetch(suited.program, sections)
+		w.leave()
+		spareWindows.Put(w)
 	}
 	return UnlessNoRoom(err)
 }

@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"sync"
 	"testing"
-	"time"
 
 	"ration/internal/column"
 	"ration/internal/day"
@@ -90,15 +89,21 @@ func BenchmarkSegments(b *testing.B) {
 	}
 }
 
-// BenchmarkLongestStep reports each shape's longest time between two pauses, in the run where that is least.
-func BenchmarkLongestStep(b *testing.B) {
-	for _, shape := range shapes {
+// BenchmarkLongSteps reports the processor time between pauses: the longest, and how much of a scan is in steps of over 50 µs.
+// Interrupts add to both, so each is the least of all runs. Run it with -cpu 1.
+func BenchmarkLongSteps(b *testing.B) {
+	for _, shape := range append([]shape{{"most-groups", "SELECT diagnosis, facility, COUNT(*) FROM visits GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"}}, shapes...) {
 		b.Run(shape.name, func(b *testing.B) {
-			checked, segments, best := must(column.Check(visits, plan(shape.sql, threeYears))), buckets()[0], time.Hour
+			checked, segments := must(column.Check(visits, plan(shape.sql, threeYears))), buckets()[0]
+			leastLongest, leastPart := math.Inf(1), math.Inf(1)
 			for scanner := segment.NewScanner(checked); b.Loop(); {
-				partial, resumed, longest := checked.NewPartial(), time.Now(), time.Duration(0)
+				partial, began := checked.NewPartial(), processorSeconds()
+				resumed, longest, inLongSteps := began, 0.0, 0.0
 				pause := func() bool {
-					longest, resumed = max(longest, time.Since(resumed)), time.Now()
+					step := processorSeconds() - resumed
+					if resumed, longest = resumed+step, max(longest, step); step > 50e-6 {
+						inLongSteps += step
+					}
 					return true
 				}
 				pass := scanner.Start(partial, bucketPatients, pause)
@@ -107,9 +112,10 @@ func BenchmarkLongestStep(b *testing.B) {
 				}
 				must(0, pass.Finish())
 				pause()
-				best = min(best, longest)
+				leastLongest, leastPart = min(leastLongest, longest), min(leastPart, inLongSteps/(resumed-began))
 			}
-			b.ReportMetric(float64(best)/1e3, "longest-µs")
+			b.ReportMetric(leastLongest*1e6, "longest-µs")
+			b.ReportMetric(leastPart*100, "long-%")
 		})
 	}
 }

@@ -71,7 +71,7 @@ func (w *window) runRows(rows, runs []uint32) []uint32 {
 // addPeriod adds the days of a period that the scan asks for. It fetches all its sections before it reads a row.
 func (w *worker) addPeriod(p *Period, sections PlaneSections) error {
 	runStarts, err := w.fetch(w.Program, sections)
-	defer w.leaveWindow()
+	defer w.leave()
 	if err != nil {
 		return err
 	}
@@ -114,10 +114,10 @@ func (w *window) fetch(p *Program, sections PlaneSections) (runStarts []uint32, 
 	return sections.RunStarts(p.order)
 }
 
-// leaveWindow lets go of the period's sections, and keeps the list for the next.
-func (w *worker) leaveWindow() {
+// leave lets go of the period's sections, and keeps the list for the next.
+func (w *window) leave() {
 	clear(w.columns)
-	w.window = window{columns: w.columns}
+	*w = window{columns: w.columns}
 }
 
 // moveCells points the tallies at a day's cells.
