@@ -39,6 +39,8 @@ const (
 var (
 	patience = flag.Duration("each", 4*time.Second, "time for each case")
 	only     = flag.String("only", "", "a pattern for the names of the cases to run")
+	mostDays = flag.Int("days", 3650, "days of the longest range")
+	floods   = flag.Int("floods", 30, "about how often the caches are flooded in each pass over a long range")
 
 	health = synth.HealthSchema()
 	// flood is larger than the cache that the cores share.
@@ -72,6 +74,8 @@ func queries() [][2]string {
 		{"many totals", count + "(SELECT patient_id FROM visits WHERE age >= 0 GROUP BY 1 HAVING " +
 			list(30, " + ", func(i int) string { return fmt.Sprintf("MAX(age + %d)", i) }) + " > 9) a"},
 		{"window", count + "(SELECT patient_id, value, LAG(value) OVER (PARTITION BY patient_id, test ORDER BY lab_date) AS earlier FROM labs WHERE value >= 0) a WHERE value > earlier"},
+		{"small window", count + "(SELECT patient_id, age, LAG(age) OVER (PARTITION BY patient_id ORDER BY visit_date) AS earlier FROM visits WHERE age >= 0) a WHERE age > earlier"},
+		{"small fold", count + "(SELECT patient_id FROM visits WHERE age >= 0 GROUP BY 1 HAVING MAX(age) > 9 AND COUNT(*) > 2) a"},
 		{"walk", count + "visits a JOIN prescriptions p ON p.patient_id = a.patient_id AND fill_date BETWEEN visit_date AND visit_date + 7 WHERE age >= 0 AND days_supply >= 0"},
 		{"search", count + other + "b.value BETWEEN a.value AND a.value + 1 AND b.test <> a.test)"},
 		{"pairs", count + "(SELECT l.patient_id, COUNT(DISTINCT l.value - b.value) AS n FROM labs l JOIN labs b ON b.patient_id = l.patient_id AND b.lab_date = l.lab_date " +
@@ -86,7 +90,7 @@ func queries() [][2]string {
 // bucketOf returns a bucket, with or without a patient who has every row that the limits allow. A short range gets a
 // segment for each day, since in a large bucket there is time for a pause between any two days.
 func bucketOf(days day.Range, withPatient bool) (bucket cohort.Segments) {
-	kept, segmentDays := health.Unit.MostDays(days.Len()), day.Day(1+days.Len()/30)
+	kept, segmentDays := health.Unit.MostDays(days.Len()), day.Day(1 + days.Len() / *floods)
 	patient := rand.Uint32N(numbers)
 	for _, table := range health.Tables {
 		var segments []*segment.Segment
@@ -209,7 +213,7 @@ func main() {
 	flag.Parse()
 	leaks, first := false, day.Date(2017, 1, 1)
 	for _, q := range queries() {
-		for _, length := range []day.Day{1, 28, 3650} {
+		for _, length := range []day.Day{1, 28, day.Day(*mostDays)} {
 			if name := fmt.Sprintf("%s, %d days", q[0], int(length)); regexp.MustCompile(*only).MatchString(name) {
 				leaks = report(name, q[1], day.Range{First: first, Last: first + length - 1}) || leaks
 			}

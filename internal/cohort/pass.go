@@ -53,6 +53,12 @@ func (c *compiler) finish(p *Pass) (err error) {
 	filters.Measures, filters.Where = nil, &column.Filter{Op: column.OpOr, Children: each(p.readings, (*Reading).filter)}
 	c.tableBytes += filters.ProgramBytes
 	c.time(first.days(), int64(filters.Shift(first.Table)))
+	if c.paysForColdDays && hasDays(first.Table) {
+		c.coldDays = c.coldDays.plus(first.days().times(coldTime))
+		for _, r := range p.readings {
+			c.coldDays = c.coldDays.plus(r.rows().times(truth(r.shelved) * coldRowTime))
+		}
+	}
 	for _, r := range p.readings {
 		c.tableBytes += int64(2+len(r.Columns)) * 2 * 4 * mostChunkRows
 		c.time(r.days(), c.stateTime(1))

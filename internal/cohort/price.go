@@ -32,6 +32,10 @@ const (
 	firstRunTime = 3000
 )
 
+// coldRowTime is for shelving a row just after another job has emptied the caches, which also costs its day a coldTime. Only programs
+// with a window pay those two on every day. It would make others' delays up to six times as long: see journal/cold-days.md.
+const coldRowTime = 120
+
 // marginPercent is what jobs pay for each 100 ns of those, since a busy machine is slower.
 const marginPercent = 150
 
@@ -78,6 +82,7 @@ type price struct {
 	vectors int64
 	// coldReads counts the reads of tables that a patient's first row may have to make from memory.
 	coldReads int64
+	coldDays  amount // further nanoseconds: see coldRowTime
 }
 
 // accesses returns a row's time to reach so many places in a table.
@@ -93,8 +98,9 @@ func (p *price) accesses(count, tableBytes int64) int64 {
 // They also take at most first + total, and the lesser of k·perDay and total is at most √(k·perDay·total). That is far less for spans.
 func (p *price) shift(n int) int64 {
 	first := float64(firstRunTime + p.vectors*firstLoopTime + p.coldReads*coldTime)
-	perDay, days := float64(p.nanoseconds.perDay), float64(max(1, n))
-	byDay, byTotal := max((first+perDay)/math.Sqrt(days), first/days+perDay), (first+math.Sqrt(perDay*float64(p.nanoseconds.total)))/math.Sqrt(days)
+	work := p.nanoseconds.plus(p.coldDays)
+	perDay, days := float64(work.perDay), float64(max(1, n))
+	byDay, byTotal := max((first+perDay)/math.Sqrt(days), first/days+perDay), (first+math.Sqrt(perDay*float64(work.total)))/math.Sqrt(days)
 	return int64(math.Ceil(min(byDay, byTotal) * marginPercent / 100))
 }
 

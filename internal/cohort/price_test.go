@@ -109,12 +109,30 @@ func TestOnlyPairsCostMoreThanTheirRows(t *testing.T) {
 	const rowsPerDay = 2
 	for name, p := range methodPrograms() {
 		pairs := map[string]time.Duration{"near pairs": 30 * rowsPerDay, "all pairs": 1000 * rowsPerDay}[name]
-		perRow := mustCheck(t, append(eventTables(rowsPerDay), eventTables(1)...), p).Shift(1000) / rowsPerDay
-		if perRow < 10+5*pairs || perRow > 500+30*pairs {
+		checked := mustCheck(t, append(eventTables(rowsPerDay), eventTables(1)...), p)
+		perRow := checked.Shift(1000) / rowsPerDay
+		if warm := perRow - time.Duration(checked.coldDays.perDay*marginPercent/100)/rowsPerDay; warm < 10+5*pairs || warm > 500+30*pairs {
 			t.Errorf("%s costs %v for each row", name, perRow)
 		}
 		if alone := mustCheck(t, eventTables(rowsPerDay), p).Shift(1000) / rowsPerDay; alone <= perRow {
 			t.Errorf("%s costs only %v for each row in the large buckets of a dataset of one table", name, alone)
+		}
+	}
+}
+
+// These are the most that bench/patienttime has seen a patient's day take, on an idle machine whose caches were flooded before each.
+const coldDayOfTwoRows, coldWindowDayOfSixteenRows = 1100 * time.Nanosecond, 4700 * time.Nanosecond
+
+// paidForADay returns the shift of one of the methodPrograms, in a dataset of several tables.
+func paidForADay(t *testing.T, method string, rowsPerDay int) time.Duration {
+	return mustCheck(t, append(eventTables(rowsPerDay), eventTables(1)...), methodPrograms()[method]).Shift(1000)
+}
+
+func TestAWindowPaysForDaysThatMeetColdCaches(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"insertion", "radix"} {
+		if paid := paidForADay(t, method, 16); paid < coldWindowDayOfSixteenRows*6/5 {
+			t.Errorf("%s pays only %v for a day", method, paid)
 		}
 	}
 }
