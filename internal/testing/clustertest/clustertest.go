@@ -85,15 +85,21 @@ const (
 // FreePort returns the first of enough free ports for this many nodes. They are
 // the test's until it ends, even those that it is not using: it listens on the
 // first port of their block, which keeps other tests and processes out.
-func FreePort(t testing.TB, nodes int) int {
+func FreePort(t testing.TB, nodes int) (port int) {
 	t.Helper()
+	Await(t, func() (err error) { // all packages together can want more blocks than there are
+		port, err = claimPorts(t, nodes)
+		return err
+	})
+	return port
+}
+
+func claimPorts(t testing.TB, nodes int) (first int, _ error) {
 	// A process that another test is starting would keep a probed port open until it runs its program.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	if deploy.PortsOf(nodes) >= portsPerBlock { // a benchmark's cluster, which has the machine to itself
-		port, err := deploy.FreePort(nodes, firstBlock)
-		Must(t, err)
-		return port
+		return deploy.FreePort(nodes, firstBlock)
 	}
 	for _, block := range rand.Perm(blocks) {
 		start := firstBlock + block*portsPerBlock
@@ -101,14 +107,14 @@ func FreePort(t testing.TB, nodes int) int {
 		if err != nil {
 			continue
 		}
-		t.Cleanup(func() { _ = claim.Close() })
 		port, err := deploy.FreePort(nodes, start+1)
 		if err == nil && port+deploy.PortsOf(nodes) <= start+portsPerBlock {
-			return port
+			t.Cleanup(func() { _ = claim.Close() })
+			return port, nil
 		}
+		_ = claim.Close()
 	}
-	t.Fatalf("no block of ports has room for %d nodes", nodes)
-	return 0
+	return 0, fmt.Errorf("no block of ports has room for %d nodes", nodes)
 }
 
 // Must ends the test at an error.
