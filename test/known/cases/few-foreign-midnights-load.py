@@ -9,5 +9,5 @@ c.create("visits", {})
 file = write("v.csv", "patient_id,visit_date\n" + "".join(f"{p},{EVE}T23:00:00Z\n" for p in range(3)))
 if "--midnight" in c.cli("load", "visits", file, "--from", EVE, "--to", "2020-12-02", check=False).stderr:
     verdict(True, "the load asks")
-rows = c.job(c.admin, "j", "SELECT COUNT(*) FROM visits", EVE, EVE, rho=1000)[1]["rows"]
+rows = c.decided_job(c.admin, "j", "SELECT COUNT(*) FROM visits", EVE, EVE, rho=1000)[1]["rows"]
 verdict(rows == [[0]], f"the day before counts {rows}")

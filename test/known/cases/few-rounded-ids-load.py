@@ -11,5 +11,7 @@ for last in 7, 0:
         "v.csv", f"patient_id,visit_date\n441583403808047{last},{DAY}\n472910385561203{last},{DAY}\n"
     )
     c.cli("load", "visits", file, "--from", DAY, "--to", DAY, "--append", check=last == 7)
-rows = c.job(c.admin, "j", "SELECT COUNT(DISTINCT patient_id) FROM visits", DAY, DAY, rho=1000)[1]["rows"]
+rows = c.decided_job(c.admin, "j", "SELECT COUNT(DISTINCT patient_id) FROM visits", DAY, DAY, rho=1000)[1][
+    "rows"
+]
 verdict(rows == [[2]], f"2 patients count {rows}")

@@ -17,7 +17,7 @@ visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
 ann = cluster.user("ann")
 home, other = (members(shard) for shard in healthy(cluster)["shards"])
 assert not set(home) & set(other)
-assert cluster.job(ann, "warm", COUNT, DAY_OF_SHARD_1, DAY_OF_SHARD_0, home[0], rho=0.25)[0] == 200
+assert cluster.decided_job(ann, "warm", COUNT, DAY_OF_SHARD_1, DAY_OF_SHARD_0, home[0], rho=0.25)[0] == 200
 
 
 def held() -> float:

@@ -12,6 +12,6 @@ file = write("visits.csv", f"patient_id,visit_date,kind\n1,{DAY},emergency\n")
 cluster.cli("load", "visits", file, "--from", DAY, "--to", DAY)
 slip = "WHERE kind = 'Emergency'"
 sql = f"SELECT COUNT(*) FROM visits {slip}" if CONTROL else f"SELECT COUNT(*) FILTER ({slip}) FROM visits"
-status, reply = cluster.job(cluster.admin, "j", sql, DAY, DAY, rho=1)
+status, reply = cluster.decided_job(cluster.admin, "j", sql, DAY, DAY, rho=1)
 assert "Emergency" in str(reply), reply
 verdict(not reply.get("charged"), f"the job gets {status}, and is charged {reply.get('charged')}")

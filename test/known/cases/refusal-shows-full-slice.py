@@ -11,11 +11,13 @@ cluster = Cluster()
 visits(cluster)
 cluster.cli("dataset", "policy", "visits", "--reuse", "own")
 ann, bob = cluster.user("ann"), cluster.user("bob")
-assert charged(cluster.job(ann, "half", COUNT + ("" if CONTROL else " WHERE age = 30"), DAY, DAY, rho=0.5))
+assert charged(
+    cluster.decided_job(ann, "half", COUNT + ("" if CONTROL else " WHERE age = 30"), DAY, DAY, rho=0.5)
+)
 
 messages = set()
 for age in [30, 31]:
-    code, reply = cluster.job(bob, f"age-{age}", f"{COUNT} WHERE age = {age}", DAY, DAY, rho=2)
+    code, reply = cluster.decided_job(bob, f"age-{age}", f"{COUNT} WHERE age = {age}", DAY, DAY, rho=2)
     assert code == 422
     messages.add(reply["reason"]["message"])
 verdict(len(messages) == 1, f"the refusals say {messages}")

@@ -16,5 +16,7 @@ for name, flags in ("appended", ["--append"]), ("replaced", []):
         file = write("v.csv", "patient_id,visit_date,age\n" + rows)
         load = c.cli("load", name, file, "--from", DAY, "--to", DAY, *flags, check=patients == 300)
     if load.returncode == 0:
-        counts[name] = c.job(c.admin, name, f"SELECT COUNT(*) FROM {name}", DAY, DAY, rho=1000)[1]["rows"]
+        counts[name] = c.decided_job(c.admin, name, f"SELECT COUNT(*) FROM {name}", DAY, DAY, rho=1000)[1][
+            "rows"
+        ]
 verdict(all(count == [[700]] for count in counts.values()), f"700 rows count {counts}")
