@@ -34,7 +34,7 @@ func TestAWithdrawalBindsThroughANodeThatMissedIt(t *testing.T) {
 			analyst := w.through(follower, w.token)
 			_, err := w.Admin.WithToken(w.token).Submit(t.Context(), "answered", w.count("1"), time.Minute)
 			clustertest.Must(t, err)
-			if job, err := analyst.Submit(t.Context(), "waits", w.count(lockedRho), 0); err != nil || job.State != client.Waiting {
+			if job, err := w.patient(follower).WithToken(w.token).Submit(t.Context(), "waits", w.count(lockedRho), 0); err != nil || job.State != client.Waiting {
 				t.Fatalf("got %+v, %v", job, err)
 			}
 			var requests sync.WaitGroup

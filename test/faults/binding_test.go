@@ -82,7 +82,7 @@ func TestARevokedTokenSpendsNothingThroughANodeThatMissedIt(t *testing.T) {
 	w := newWard(t, 3, 1, 3, "paced")
 	follower := w.Others(int(w.newestShard().Leader))[0]
 	analyst := w.through(follower, w.token)
-	if job, err := analyst.Submit(t.Context(), "waits", w.count(lockedRho), 0); err != nil || job.State != client.Waiting {
+	if job, err := w.patient(follower).WithToken(w.token).Submit(t.Context(), "waits", w.count(lockedRho), 0); err != nil || job.State != client.Waiting {
 		t.Fatalf("got %+v, %v", job, err)
 	}
 	var requests sync.WaitGroup
@@ -120,7 +120,7 @@ func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
 	clustertest.Must(t, err)
 	follower := w.Others(int(w.newestShard().Leader), int(w.status.Catalog.Leader))[0]
 	heal := w.Split(follower)
-	_, err = w.through(w.Others(follower)[0], w.Token).RevokeTokens(t.Context(), "eve")
+	_, err = w.patient(w.Others(follower)[0]).RevokeTokens(t.Context(), "eve")
 	clustertest.Must(t, err)
 
 	revoked := w.through(follower, eve.Token)
@@ -185,7 +185,7 @@ func TestAChangeThatAShardHasNotLoggedIsNotConfirmed(t *testing.T) {
 	heal()
 
 	clustertest.Await(t, limit)
-	if _, err := w.through(shard[0], w.Token).Submit(t.Context(), "job", w.count("1"), 0); !apitypes.HasCode(err, "over_limit") {
+	if _, err := w.patient(shard[0]).Submit(t.Context(), "job", w.count("1"), 0); !apitypes.HasCode(err, "over_limit") {
 		t.Errorf("under a limit of 0 a job got %v", err)
 	}
 	w.wantSpent("0")

@@ -99,14 +99,15 @@ func (s *scene) job(analyst int, days client.Range) *traffic.Job {
 }
 
 // answer retries a job through one node until it is answered.
-func (s *scene) answer(job *traffic.Job, node int) {
+func (s *scene) answer(job *traffic.Job, node int) (reply record.Event) {
 	s.t.Helper()
 	clustertest.Await(s.t, func() error {
-		if reply := job.Put(node, time.Second); reply.Status != http.StatusOK {
+		if reply = job.Put(node, time.Second); reply.Status != http.StatusOK {
 			return fmt.Errorf("node %d replied %d: %s%s", node, reply.Status, reply.Body, reply.Error)
 		}
 		return nil
 	})
+	return reply
 }
 
 // withhold requires a node to leave a new job unanswered, and to say that it lacks a majority.

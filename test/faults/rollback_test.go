@@ -24,8 +24,7 @@ func TestARollbackOnSeveralShardsLosesNoPartOfAnyCharge(t *testing.T) {
 	restore, restoreMemory := s.Copy(2), clustertest.CopyMemory(t, filepath.Join(s.Dir, "config", "node2"))
 	s.Restart(2)
 	lost := s.job(0, s.days)
-	s.answer(lost, 1)
-	released := lost.Get(1, 0)
+	released := s.answer(lost, 1)
 	// A follower learns from the next entry that one is committed, and only that is proof.
 	for range 2 {
 		s.answer(s.job(1, traffic.Last(1, s.days)), 1)

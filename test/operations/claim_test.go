@@ -37,6 +37,13 @@ func swap(t *testing.T, a, b string) {
 	must(t, os.Rename(a+".swapped", b))
 }
 
+// mountWhileRunning gives a node its unmounted disk, at one stroke as the node sees it.
+func mountWhileRunning(t *testing.T, cluster *clustertest.Cluster, id int) {
+	cluster.Signal(id, syscall.SIGSTOP)
+	swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
+	cluster.Signal(id, syscall.SIGCONT)
+}
+
 // awaitOpened waits until a node has marked a new data folder as its disk.
 func awaitOpened(t *testing.T, dir string) {
 	clustertest.Await(t, func() error {
@@ -228,9 +235,7 @@ func TestTemporaryDisksThatComeBackAfterAllAreUsedAgain(t *testing.T) {
 	cluster.Restart(3)
 	for id := 1; id <= 3; id++ {
 		awaitOpened(t, cluster.Node(id).Dir)
-		cluster.Signal(id, syscall.SIGSTOP) // its disk comes while it runs, and at one stroke
-		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
-		cluster.Signal(id, syscall.SIGCONT)
+		mountWhileRunning(t, cluster, id)
 	}
 	wantSpentOnce(t, cluster, days)
 	wantNothingSetAside(t, cluster)
@@ -277,9 +282,7 @@ func TestANodeLeavesAnOutdatedMountPointAtOnce(t *testing.T) {
 		}
 		return nil
 	})
-	cluster.Signal(1, syscall.SIGSTOP)
-	swap(t, dir, dir+".unmounted")
-	cluster.Signal(1, syscall.SIGCONT)
+	mountWhileRunning(t, cluster, 1)
 	wantSpentOnce(t, cluster, days)
 }
 
@@ -294,7 +297,7 @@ func TestNodesKeepTheirVotesWhenADiskIsMountedOverThem(t *testing.T) {
 		cluster.AwaitHealthy()
 	}
 	for _, id := range []int{2, 3} {
-		swap(t, cluster.Node(id).Dir, cluster.Node(id).Dir+".unmounted")
+		mountWhileRunning(t, cluster, id)
 	}
 	clustertest.Await(t, func() error {
 		if warnings := cluster.AwaitHealthy().Warnings; strings.Count(fmt.Sprint(warnings), "mounted over") != 2 {

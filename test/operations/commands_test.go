@@ -100,6 +100,12 @@ func TestTheDemoOverwritesNothing(t *testing.T) {
 	}
 }
 
+// isRunning is false once a node's process has been waited for, though a busy machine may give its ID to another.
+func isRunning(process deploy.Process) bool {
+	command, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", process.PID)) // empty while it is ending
+	return err == nil && (len(command) == 0 || string(command) == strings.Join(process.Command, "\x00")+"\x00")
+}
+
 func TestUp(t *testing.T) {
 	dir, port := t.TempDir(), clustertest.FreePort(t, 3)
 	manifest, stop := up(t, dir, "--port", fmt.Sprint(port))
@@ -111,9 +117,12 @@ func TestUp(t *testing.T) {
 		t.Errorf("the last node is at %s, want %s", last.URL, want)
 	}
 
+	if !isRunning(last) {
+		t.Fatalf("the manifest does not name the process of %+v", last)
+	}
 	must(t, syscall.Kill(last.PID, syscall.SIGKILL))
 	clustertest.Await(t, func() error {
-		if syscall.Kill(last.PID, 0) == nil {
+		if isRunning(last) {
 			return errors.New("the node lives")
 		}
 		return os.RemoveAll(last.Dir)
@@ -127,7 +136,7 @@ func TestUp(t *testing.T) {
 	if output := stop(); !strings.Contains(output, "node 3 ended") || strings.Contains(output, manifest.AdminToken) {
 		t.Errorf("up said %s", output)
 	}
-	if syscall.Kill(manifest.Nodes[0].PID, 0) == nil {
+	if isRunning(manifest.Nodes[0]) {
 		t.Error("a node outlived up")
 	}
 }

@@ -291,6 +291,6 @@ func smallDisk(t *testing.T) string {
 	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", dir).CombinedOutput(); err != nil {
 		t.Skipf("this user cannot mount a tmpfs: %v: %s", err, output)
 	}
-	t.Cleanup(func() { must(t, exec.Command("umount", dir).Run()) })
+	t.Cleanup(func() { must(t, exec.Command("umount", "--lazy", dir).Run()) })
 	return dir
 }

@@ -182,7 +182,9 @@ class Cluster:
         return process.returncode, out, error
 
     def must(self, *words: Any) -> Any:
-        code, out, error = self.command(*words)
+        """A stall of the machine is an outage of the vault, which holds up every change."""
+        patience = [] if words[0] in ("init", "vault") else ["--retry-for", "5m"]
+        code, out, error = self.command(*words, *patience)
         if code:
             raise RuntimeError(f"ration {words} failed: {error}")
         return json.loads(out)

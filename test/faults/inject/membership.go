@@ -62,7 +62,7 @@ func (c *Cluster) Discard(node int) {
 }
 
 func (c *Cluster) operate(arguments ...string) error {
-	command := exec.Command(c.Binary, arguments...)
+	command := exec.Command(c.Binary, append(arguments, "--retry-for", "5m")...)
 	command.Env = append(os.Environ(), "RATION_URL="+strings.Join(c.URLs, ","), "RATION_TOKEN="+c.Token)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("ration %s: %w: %s", strings.Join(arguments, " "), err, output)
