@@ -1,5 +1,6 @@
 # Checks ration.R against the cluster in RATION_URL, which must hold visits for
-# the first week of December 2026. `go test ./test/clients` runs it.
+# the first week of December 2026. SILENT_URL must take connections and never reply.
+# `go test ./test/clients` runs it.
 source("ration.R")
 
 sql <- "SELECT sex, COUNT(*) AS n FROM visits GROUP BY sex"
@@ -26,10 +27,6 @@ refusal <- tryCatch(ration_query("SELECT * FROM visits", from = "2026-12-01", to
 stopifnot(startsWith(refusal, "refused: "))
 
 # A node that takes a request and says nothing, as a paused one does, is left long before curl would give up.
-for (port in sample(20000:30000, 50)) {
-  silent <- tryCatch(suppressWarnings(serverSocket(port)), error = function(failure) NULL)
-  if (!is.null(silent)) break
-}
 attempt <- ration_attempt
 said <- character()
 ration_attempt <- function(...) {
@@ -38,7 +35,6 @@ ration_attempt <- function(...) {
   reply
 }
 ration_memory$url <- NULL
-answer <- ask(error = 50, urls = c(paste0("http://127.0.0.1:", port), Sys.getenv("RATION_URL")))
+answer <- ask(error = 50, urls = c(Sys.getenv("SILENT_URL"), Sys.getenv("RATION_URL")))
 stopifnot(nrow(answer) == 3, grepl("no reply within 2 seconds", said[1]))
 ration_attempt <- attempt
-close(silent)

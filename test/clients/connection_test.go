@@ -196,8 +196,7 @@ func TestClientsBehindGatewaysAndProxies(t *testing.T) {
 			if !strings.Contains(output, "may have been") || strings.Contains(output, "never sent") {
 				t.Errorf("after a gateway's error: %s", output)
 			}
-			failing.Close()
-			output, _ = ask(t, arguments, "RATION_URL="+failing.URL, token, once)
+			output, _ = ask(t, arguments, fmt.Sprint("RATION_URL=http://127.0.0.1:", clustertest.FreePort(t, 1)), token, once)
 			if strings.Contains(output, "may have been") || !strings.Contains(output, "never sent") {
 				t.Errorf("with nobody listening: %s", output)
 			}

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -109,6 +110,10 @@ func TestExamples(t *testing.T) {
 		runExample(t, cluster, "../..", "Rscript", "-e", codeIn(t, "docs/analyst.md", "r"))
 		// test.R also shows failover, as the first node that it tries is down.
 		cluster.Kill(1)
-		runExample(t, cluster, "../../examples/r", "env", "RATION_URL="+cluster.Node(1).URL+","+cluster.Node(2).URL, "Rscript", "test.R")
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		clustertest.Must(t, err)
+		defer silent.Close()
+		runExample(t, cluster, "../../examples/r",
+			"env", "RATION_URL="+cluster.Node(1).URL+","+cluster.Node(2).URL, "SILENT_URL=http://"+silent.Addr().String(), "Rscript", "test.R")
 	})
 }
