@@ -66,7 +66,7 @@ var wildcard = regexp.MustCompile(`\{\w+\}`)
 
 // send makes a request such as "GET /v1/me" of node 1. A PUT or a POST gets the body.
 func (c *clinic) send(token, route string, body any) (status int, shown string) {
-	return untilSure(c.t, func() (int, string) { return c.sendOnce(token, route, body) })
+	return untilAvailable(c.t, http.StatusServiceUnavailable, func() (int, string) { return c.sendOnce(token, route, body) })
 }
 
 func (c *clinic) sendOnce(token, route string, body any) (status int, shown string) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -99,13 +98,13 @@ func (c *clinic) expect(token, sql, want string) {
 
 // psql runs a statement through PostgreSQL's protocol. It returns the SQLSTATE, and all that the client was shown.
 func (c *clinic) psql(user, token, sql string) (state, shown string) {
-	return untilSure(c.t, func() (string, string) { return c.psqlOnce(user, token, sql) })
+	return untilAvailable(c.t, "58000", func() (string, string) { return c.psqlOnce(user, token, sql) })
 }
 
-// untilSure repeats a request while the node says that its catalog may be stale, as it does after a stall.
-func untilSure[Status any](t testing.TB, ask func() (Status, string)) (status Status, shown string) {
+// untilAvailable repeats a request while the node says to, as it may when the machine stalls.
+func untilAvailable[Status comparable](t testing.TB, unavailable Status, ask func() (Status, string)) (status Status, shown string) {
 	clustertest.Await(t, func() error {
-		if status, shown = ask(); strings.Contains(shown, "cannot reach the catalog to be sure") {
+		if status, shown = ask(); status == unavailable {
 			return errors.New(shown)
 		}
 		return nil

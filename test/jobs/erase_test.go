@@ -47,15 +47,20 @@ func (c *clinic) fails(want string, args ...string) {
 }
 
 // stored returns the reply that a retry of a job gets.
-func (c *clinic) stored(id string) []byte {
+func (c *clinic) stored(id string) (body []byte) {
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Node(1).URL+"/v1/jobs/"+id+"?wait=60", nil)
 	clustertest.Must(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.AdminToken)
-	reply, err := http.DefaultClient.Do(request)
-	clustertest.Must(c.t, err)
-	defer reply.Body.Close()
-	body, err := io.ReadAll(reply.Body)
-	clustertest.Must(c.t, err)
+	clustertest.Await(c.t, func() error {
+		reply, err := http.DefaultClient.Do(request)
+		clustertest.Must(c.t, err)
+		defer reply.Body.Close()
+		body, err = io.ReadAll(reply.Body)
+		if clustertest.Must(c.t, err); reply.StatusCode == http.StatusServiceUnavailable {
+			return errors.New(string(body))
+		}
+		return nil
+	})
 	return body
 }
 

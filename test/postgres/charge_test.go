@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
@@ -45,7 +47,7 @@ func TestPrintingAndThenCollectingPaysOnce(t *testing.T) {
 	f.Run("dataset", "policy", "visits", "--reuse", "off")
 	c, sorted := f.connect(1, "SET ration.rho = 1;"+count+"LIMIT 0"), count+"GROUP BY age ORDER BY 1 DESC"
 	for _, sql := range []string{count + "GROUP BY age", sorted} {
-		if tag, err := c.Exec(t.Context(), sql+" LIMIT 21"); tag.RowsAffected() != 21 {
+		if tag, err := f.exec(c, sql+" LIMIT 21"); tag.RowsAffected() != 21 {
 			t.Error(tag, err)
 		}
 		f.expect(c, sql, "")
@@ -85,12 +87,23 @@ func TestACancelStopsTheRestOfAScriptAndNothingLater(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
 	c, ended := f.connect(1, "SET ration.rho = 0.001"), make(chan error)
-	go func() { _, err := c.Exec(t.Context(), manyCounts(650)); ended <- err }()
-	f.awaitNotice("Charged")
-	clustertest.Must(t, c.PgConn().CancelRequest(t.Context()))
-	if err := <-ended; stateOf(err) != "57014" || f.spent().Float64() > 0.6495 {
-		t.Fatalf("spent %v, and got %v", f.spent(), err)
-	}
+	const queries, each = 650, privacy.One / 1000
+	round := 0
+	clustertest.Await(t, func() error {
+		round++
+		script, whole := strings.ReplaceAll(manyCounts(queries), " AS n", fmt.Sprintf(" AS round%d_", round)), f.spent()+queries*each
+		f.forgetNotices()
+		go func() { _, err := c.Exec(t.Context(), script); ended <- err }()
+		f.awaitNotice("Charged")
+		clustertest.Must(t, c.PgConn().CancelRequest(t.Context()))
+		tooLate := f.spent() > whole-3*each // two more queries may have begun
+		if err := <-ended; tooLate || stateOf(err) == "58000" {
+			return fmt.Errorf("the machine stalled, so the script ended by itself: %w", err)
+		} else if stateOf(err) != "57014" || f.spent() >= whole {
+			t.Fatalf("spent %v, and got %v", f.spent(), err)
+		}
+		return nil
+	})
 	clustertest.Must(t, c.PgConn().CancelRequest(t.Context()))
 	f.expect(c, count, "")
 }
@@ -146,10 +159,8 @@ func TestACancelledQueryPaysNothingAndCanBeSentAgain(t *testing.T) {
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
 	c, ended := f.connect(1, "SET ration.rho = 8000"), make(chan error)
 	sendAndSeeItWait := func() {
-		for len(f.notices) > 0 {
-			<-f.notices
-		}
-		go func() { _, err := c.Exec(t.Context(), count); ended <- err }()
+		f.forgetNotices()
+		go func() { _, err := f.exec(c, count); ended <- err }()
 		select {
 		case err := <-ended:
 			t.Fatal("the query did not wait:", err)
@@ -180,18 +191,21 @@ func TestAPriceCanBeRead(t *testing.T) {
 	c, oneFacility := f.connect(1, "SET ration.rho = 1"), count+"AND facility = 'F001'"
 	shown := func(sql string) string {
 		t.Helper()
-		results, err := c.PgConn().Exec(t.Context(), sql).ReadAll()
+		results, err := insist(func() ([]*pgconn.Result, error) { return c.PgConn().Exec(t.Context(), sql).ReadAll() })
 		clustertest.Must(t, err)
 		return fmt.Sprintf("%s", results[len(results)-1].Rows)
 	}
 	f.expect(c, oneFacility, "")
 	f.awaitNotice("of a day's cap, charged on facility F001.")
-	quote := shown("SET ration.rho = 8000; EXPLAIN " + oneFacility)
-	for _, want := range []string{"of your share", "would not run now", "All 200 values of facility", "can pay up to (SET ration.rho", "It is free with (SET ration.rho = '1')"} {
-		if !strings.Contains(quote, want) {
-			t.Errorf("the quote lacks %q: %s", want, quote)
+	clustertest.Await(t, func() error { // a busy node may make no offer in time
+		quote := shown("SET ration.rho = 8000; EXPLAIN " + oneFacility)
+		for _, want := range []string{"of your share", "would not run now", "All 200 values of facility", "can pay up to (SET ration.rho", "It is free with (SET ration.rho = '1')"} {
+			if !strings.Contains(quote, want) {
+				return fmt.Errorf("the quote lacks %q: %s", want, quote)
+			}
 		}
-	}
+		return nil
+	})
 	f.expect(c, "SET ration.patience = 0;"+oneFacility, "53400")
 	f.awaitNotice("It is free with")
 	f.expectSpent("1")

@@ -51,13 +51,6 @@ func TestClients(t *testing.T) {
 		run(t, exec.Command("python3", "-c", "import pandas, sqlalchemy, psycopg2"), "testdata/frames.py")
 	})
 	// This comes last, since the others expect one table.
-	t.Run("dbplyr", func(t *testing.T) {
-		run(t, exec.Command("Rscript", "-e", `library(dbplyr); library(odbc); Sys.glob("/usr/lib/*/odbc/psqlodbcw.so")[[1]]`), "testdata/pipelines.R")
-	})
-	t.Run("pandas", func(t *testing.T) {
-		run(t, exec.Command("python3", "-c", "import pandas, sqlalchemy, psycopg2"), "testdata/frames.py")
-	})
-	// This comes last, since the others expect one table.
 	t.Run("psql with several tables", func(t *testing.T) {
 		_, err := f.Admin.CreateDataset(t.Context(), synth.WholeHealthSchema())
 		clustertest.Must(t, err)

@@ -96,7 +96,7 @@ func FuzzMessages(fuzz *testing.F) {
 		if _, err := io.Copy(io.Discard, socket); os.IsTimeout(err) {
 			t.Error("the node kept a closed connection")
 		}
-		_, err = bystander.Exec(t.Context(), count)
+		_, err = insist(func() (any, error) { return bystander.Exec(t.Context(), count) })
 		clustertest.Must(t, err)
 		if logged, _ := os.ReadFile(log); strings.Contains(string(logged), `"level":"ERROR"`) {
 			t.Fatalf("%s", logged)

@@ -11,7 +11,7 @@ func TestKnownOneConnectionsTimeoutCancelsAnothersQueryOnAnotherNode(t *testing.
 	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
 	patient, ended := f.connect(2, "SET ration.rho = 8000"), make(chan error)
-	go func() { _, err := patient.Exec(t.Context(), count); ended <- err }()
+	go func() { _, err := f.exec(patient, count); ended <- err }()
 	f.awaitNotice("waits")
 	f.expect(f.connect(1, "SET ration.rho = 8000; SET statement_timeout = 50"), count, "57014")
 	clustertest.Must(t, f.Admin.UnlockEarly(t.Context(), "visits", f.days, 1))

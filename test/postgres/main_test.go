@@ -65,7 +65,7 @@ func (f *fixture) dial(url, user, token string) (*pgx.Conn, error) {
 		default:
 		}
 	}
-	connection, err := pgx.ConnectConfig(f.t.Context(), config)
+	connection, err := insist(func() (*pgx.Conn, error) { return pgx.ConnectConfig(f.t.Context(), config) })
 	if err == nil {
 		f.t.Cleanup(func() { _ = connection.Close(context.Background()) })
 	}
@@ -90,17 +90,34 @@ func stateOf(err error) string {
 	return ""
 }
 
+// insist sends something again while the cluster is out of reach, as the manual tells users to. A stall of the machine can cause that.
+func insist[Reply any](send func() (Reply, error)) (Reply, error) {
+	for giveUp := time.Now().Add(clustertest.Patience); ; time.Sleep(50 * time.Millisecond) {
+		if reply, err := send(); stateOf(err) != "58000" || time.Now().After(giveUp) {
+			return reply, err
+		}
+	}
+}
+
+func (f *fixture) exec(connection *pgx.Conn, sql string) (pgconn.CommandTag, error) {
+	return insist(func() (pgconn.CommandTag, error) { return connection.Exec(f.t.Context(), sql) })
+}
+
 // expect checks a statement's SQLSTATE, which is empty for a success.
 func (f *fixture) expect(connection *pgx.Conn, sql, state string) {
 	f.t.Helper()
-	if _, err := connection.Exec(f.t.Context(), sql); stateOf(err) != state {
+	if _, err := f.exec(connection, sql); stateOf(err) != state {
 		f.t.Fatalf("%s: got %v, want state %q", sql, err, state)
 	}
 }
 
-func (f *fixture) number(connection *pgx.Conn, sql string, args ...any) (number int64) {
+func (f *fixture) number(connection *pgx.Conn, sql string, args ...any) int64 {
 	f.t.Helper()
-	if err := connection.QueryRow(f.t.Context(), sql, args...).Scan(&number); err != nil {
+	number, err := insist(func() (number int64, err error) {
+		err = connection.QueryRow(f.t.Context(), sql, args...).Scan(&number)
+		return number, err
+	})
+	if err != nil {
 		f.t.Errorf("%s %v: %v", sql, args, err)
 	}
 	return number
@@ -116,6 +133,12 @@ func (f *fixture) expectSpent(want string) {
 	f.t.Helper()
 	if spent := f.spent(); spent.String() != want {
 		f.t.Fatalf("spent %v, want %s", spent, want)
+	}
+}
+
+func (f *fixture) forgetNotices() {
+	for len(f.notices) > 0 {
+		<-f.notices
 	}
 }
 
