@@ -102,15 +102,17 @@ func (b *tab) text(selector string) string {
 // expect waits until the elements that match a selector show every one of the texts.
 func (b *tab) expect(selector string, texts ...string) {
 	b.t.Helper()
-	clustertest.Await(b.t, func() error {
-		shown := b.text(selector)
-		for _, text := range texts {
-			if !strings.Contains(shown, text) {
-				return fmt.Errorf("%s does not show %q; the page shows:\n%s", selector, text, b.text("body"))
-			}
+	clustertest.Await(b.t, func() error { return b.shows(selector, texts) })
+}
+
+func (b *tab) shows(selector string, texts []string) error {
+	shown := b.text(selector)
+	for _, text := range texts {
+		if !strings.Contains(shown, text) {
+			return fmt.Errorf("%s does not show %q; the page shows:\n%s", selector, text, b.text("body"))
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // await waits until a JavaScript expression is true.
@@ -162,19 +164,45 @@ func (b *tab) doubleClick(selector string, between func()) {
 func (b *tab) write(selector, value string) {
 	b.t.Helper()
 	b.set(selector, "")
-	b.do(chromedp.SendKeys(chromedp.CSS(selector), value))
+	b.press(selector, value)
+}
+
+// press types into a field.
+func (b *tab) press(selector, keys string) {
+	b.t.Helper()
+	b.onceVisible(selector, "field.focus()")
+	b.do(chromedp.KeyEvent(keys))
+}
+
+// onceVisible finds a field and runs a script on it in one step, since a page may replace the field between two.
+func (b *tab) onceVisible(selector, script string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`((field) => field?.checkVisibility() && (%s, true))(document.querySelector(%q))`, script, selector))
+}
+
+// expectOffer asks for the price again until it shows an offer, which a busy node may not make in time.
+func (b *tab) expectOffer(texts ...string) {
+	b.t.Helper()
+	asked, pause := time.Now(), 2*time.Second
+	clustertest.Await(b.t, func() error {
+		err := b.shows("#price", texts)
+		if err != nil && time.Since(asked) > pause {
+			b.onceVisible("#amount", "field.oninput()")
+			asked, pause = time.Now(), 2*pause
+		}
+		return err
+	})
 }
 
 // set replaces the value of a field, as pasting would.
 func (b *tab) set(selector, value string) {
 	b.t.Helper()
-	b.do(chromedp.WaitVisible(chromedp.CSS(selector)), chromedp.Evaluate[chromedp.Void](fmt.Sprintf(
-		`{ const field = document.querySelector(%q); field.value = %q; field.dispatchEvent(new Event("input")); }`, selector, value)))
+	b.onceVisible(selector, fmt.Sprintf(`field.value = %q, field.dispatchEvent(new Event("input"))`, value))
 }
 
 func (b *tab) signIn(token string) {
 	b.t.Helper()
-	b.do(chromedp.SendKeys(chromedp.CSS("#token"), token))
+	b.press("#token", token)
 	b.click("#sign-in")
 }
 
@@ -194,7 +222,9 @@ func (b *tab) download(selector, pattern string) string {
 		if len(paths) == 0 {
 			return fmt.Errorf("no %s was saved; the page shows:\n%s", pattern, b.text("body"))
 		}
-		content, err = os.ReadFile(paths[0])
+		if content, err = os.ReadFile(paths[0]); err == nil && len(content) == 0 {
+			return fmt.Errorf("%s is still empty", paths[0])
+		}
 		return err
 	})
 	return string(content)

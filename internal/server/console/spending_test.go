@@ -62,7 +62,7 @@ func (f *form) askTooMuch() {
 	f.set("#sql", oldPatients)
 	f.set("#kind", "rho")
 	f.set("#amount", "0.9")
-	f.expect("#price", "ρ = 0.9", "instead")
+	f.expectOffer("ρ = 0.9", "instead")
 }
 
 func (f *form) leaveAJobWaiting() {
@@ -104,7 +104,7 @@ func TestTheForm(t *testing.T) {
 		f.set("#to", "")
 		f.set("#sql", oldPatients+" AND visit_date <= DATE '2024-01-09'")
 		f.expect("#price", "to 2024-01-09")
-		f.do(chromedp.SendKeys(chromedp.CSS("#to"), "11312026"))
+		f.press("#to", "11312026")
 		f.expect("#to-problem", "not a whole date")
 		f.await(`document.querySelector("#run").disabled`)
 	})
@@ -217,6 +217,7 @@ func TestTheForm(t *testing.T) {
 		f.set("#sql", oldPatients)
 		f.run()
 		f.expect("#answer", "age > 90")
+		f.expect("#price", "Ask again") // Chromium keeps no page that is left while it reads a reply
 		f.do(chromedp.Evaluate[chromedp.Void](`{ addEventListener("pageshow", (event) => { window.broughtBack = event.persisted; }); }`),
 			chromedp.Navigate(url+"/healthz"), chromedp.Navigate(url))
 		f.signOut()
@@ -314,6 +315,7 @@ func TestTheForm(t *testing.T) {
 	run("takes-the-offer", func(f *form) {
 		f.leaveAJobWaiting()
 		f.do(chromedp.Reload())
+		f.expectOffer("instead")
 		f.click("#price .notice button")
 		f.expect("#price", "runs now", "most or all of what is open to you")
 		f.run()
