@@ -224,12 +224,15 @@ func TestCallersWhoLeaveDoNotWidenTheWindow(t *testing.T) {
 	f.scanning.Lock()
 	defer f.scanning.Unlock()
 	usersPart := f.nodes[0].Admission.Usage()["job_slots"].Capacity / 2
-	for i := range 2 * usersPart {
+	var sent int64
+	f.await("twice that many callers, and a scan", func() bool {
 		ctx, leave := context.WithTimeout(t.Context(), 5*time.Millisecond)
-		_, _ = f.nodes[0].Submit(ctx, f.user, fmt.Sprint(i), fresh(), 0) // it cannot be answered
-		leave()
-	}
-	if scans := int64(f.scans.Load()); scans == 0 || scans > usersPart {
+		defer leave()
+		sent++
+		_, _ = f.nodes[0].Submit(ctx, f.user, fmt.Sprint(sent), fresh(), 0) // it cannot be answered
+		return sent >= 2*usersPart && f.scans.Load() > 0
+	})
+	if scans := int64(f.scans.Load()); scans > usersPart {
 		t.Errorf("%d jobs went in through a window with room for %d", scans, usersPart)
 	}
 }
