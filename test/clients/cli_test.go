@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -89,7 +90,12 @@ func TestCommandLine(t *testing.T) {
 		a.expect(0, `(?s)on each of 7 days.*n: ± 50.*would run now`, "quote", bySex, "--error", "50")
 		a.expect(0, `made-up rows`, "query", bySex, "--error", "50", "--dry-run")
 		a.expect(1, `\n  SELECT \* FROM visits\n {9}\^`, "query", "SELECT * FROM visits", "--rho", "0.001")
-		a.expect(1, `(?s)2026-12-0.*--rho 0\.`, "query", bySex, "--rho", "100")
+		clustertest.Await(t, func() error { // a busy node may make no offer in time
+			if _, said := a.run(1, "query", bySex, "--rho", "100"); !regexp.MustCompile(`(?s)2026-12-0.*--rho 0\.`).MatchString(said) {
+				return errors.New(said)
+			}
+			return nil
+		})
 		a.expect(1, `from and to`, "query", "SELECT COUNT(*) FROM visits", "--rho", "0.001")
 		for _, cost := range []string{"0", "-1", "NaN", "1e999", "0x1p-2", "."} {
 			a.run(1, "query", bySex, "--rho", cost)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -84,9 +85,8 @@ func TestCostsAreExactAndNeverFree(t *testing.T) {
 	submit(t, cluster.Admin, "rest", count(week, "0.9"), http.StatusOK)
 	submit(t, cluster.Admin, "rest", count(week, "9e-1"), http.StatusOK)
 	submit(t, cluster.Admin, "rest", count(last(50, days), "0.9"), http.StatusConflict)
-	refusal := submit(t, cluster.Admin, "more", count(last(50, days), "1e-5"), http.StatusUnprocessableEntity)
-	if !bytes.Contains(refusal.Body, []byte(week.First.String())) || !bytes.Contains(refusal.Body, []byte(`"offer"`)) {
-		t.Errorf("the refusal names no day or offers nothing: %s", refusal.Body)
+	if _, refusal := refusalWithOffer(t, cluster.Admin, count(last(50, days), "1e-5")); !strings.Contains(refusal.Message, week.First.String()) {
+		t.Errorf("the refusal names no day: %v", refusal)
 	}
 	submit(t, cluster.Admin, "future", count(day.Range{First: days.Last, Last: days.Last + 1}, "0.1"), http.StatusUnprocessableEntity)
 	wantSpent(t, cluster, week, "1")

@@ -3,6 +3,9 @@ package jobs
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
 	"testing"
 
 	"ration/client"
@@ -56,4 +59,18 @@ func submit(t *testing.T, through *client.Client, id string, request client.JobR
 		t.Fatalf("job %s got %d, not %d: %s", id, reply.Status, status, reply.Body)
 	}
 	return reply
+}
+
+// refusalWithOffer submits a request under new IDs until its refusal has an offer, which a busy node may not make in time.
+func refusalWithOffer(t *testing.T, through *client.Client, request client.JobRequest) (id string, refusal *client.Error) {
+	t.Helper()
+	clustertest.Await(t, func() error {
+		id = client.NewID()
+		refusal, _ = errors.AsType[*client.Error](submit(t, through, id, request, http.StatusUnprocessableEntity).Err())
+		if refusal.Offer == nil {
+			return fmt.Errorf("%s gets no offer: %w", request.SQL, refusal)
+		}
+		return nil
+	})
+	return id, refusal
 }

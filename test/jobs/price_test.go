@@ -86,12 +86,13 @@ func TestAnOfferIsInTheUnitOfItsRequestAndRuns(t *testing.T) {
 		submit(t, cluster.Admin, fmt.Sprint("slice", i), countWhere("facility = 'F001'", week, "0.009"), http.StatusOK)
 		request.From, request.To, request.Reuse = week.First, week.Last, new(false)
 		var offer *client.Offer
-		for try := 0; offer == nil; try++ { // a loaded machine may make no offer in time
-			refusal, _ := errors.AsType[*client.Error](submit(t, cluster.Admin, fmt.Sprint(i, "-", try), request, http.StatusUnprocessableEntity).Err())
-			if offer = refusal.Offer; try == 100 {
-				t.Fatalf("%s gets no offer", request.SQL)
+		clustertest.Await(t, func() error { // if only the other shard replies in time, the offer is of other days alone
+			_, refusal := refusalWithOffer(t, cluster.Admin, request)
+			if offer = refusal.Offer; offer.Rho == 0 {
+				return fmt.Errorf("%s is offered %+v", request.SQL, offer)
 			}
-		}
+			return nil
+		})
 		if (offer.Error == "") != (request.Error == "") || (offer.Epsilon == "") != (request.Epsilon == "") {
 			t.Fatalf("%+v is offered %+v", request, offer)
 		}

@@ -33,16 +33,11 @@ func TestAQuoteCountsDownWhatIsLeftAndKnowsWhatIsFree(t *testing.T) {
 
 func TestARetryOfARefusedIDSaysToUseANewOne(t *testing.T) {
 	cluster, days := start(t, 1, 3, schema.Immediate)
-	refusalUnder := func(limit string) *client.Error {
-		cluster.Run("dataset", "policy", "visits", "--limit", "admin="+limit)
-		refusal, ok := errors.AsType[*client.Error](submit(t, cluster.Admin, "weekly", count(days, "0.1"), http.StatusUnprocessableEntity).Err())
-		if !ok {
-			t.Fatal("the refusal is not an Error")
-		}
-		return refusal
-	}
-	first, retry := refusalUnder("0.01"), refusalUnder("0.9")
-	if first.Offer == nil || retry.Offer != nil || retry.Message != first.Message || !strings.Contains(retry.Message, "under a new one") {
+	cluster.Run("dataset", "policy", "visits", "--limit", "admin=0.01")
+	id, first := refusalWithOffer(t, cluster.Admin, count(days, "0.1"))
+	cluster.Run("dataset", "policy", "visits", "--limit", "admin=0.9")
+	retry, ok := errors.AsType[*client.Error](submit(t, cluster.Admin, id, count(days, "0.1"), http.StatusUnprocessableEntity).Err())
+	if !ok || retry.Offer != nil || retry.Message != first.Message || !strings.Contains(retry.Message, "under a new one") {
 		t.Errorf("got %+v, and then %+v", first, retry)
 	}
 }

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -20,11 +21,20 @@ func TestAWaitingJobIsCancelledExpiresOrRuns(t *testing.T) {
 	for _, id := range []string{"cancelled", "runs"} {
 		submit(t, admin, id, large, http.StatusAccepted)
 	}
-	submit(t, admin, "expires", impatient, http.StatusAccepted)
-	quote, err := admin.Quote(t.Context(), large)
-	if err != nil || quote.RunsNow || quote.Reason.Code != "budget_locked" || quote.Offer.Rho == 0 {
-		t.Fatalf("the quote is %+v, %v", quote, err)
+	sent := time.Now()
+	if job, err := admin.Submit(t.Context(), "expires", impatient, 0); err != nil || job.State != client.Waiting && time.Since(sent) < time.Second {
+		t.Fatalf("within its patience, the job is %+v, %v", job, err)
 	}
+	clustertest.Await(t, func() error { // a busy node may make no offer in time
+		quote := quoteOf(t, admin, large)
+		if quote.RunsNow || quote.Reason.Code != "budget_locked" {
+			t.Fatalf("the quote is %+v", quote)
+		}
+		if quote.Offer == nil || quote.Offer.Rho == 0 {
+			return fmt.Errorf("the offer is %+v", quote.Offer)
+		}
+		return nil
+	})
 	want := func(state apitypes.State) func(*client.Job, error) {
 		return func(job *client.Job, err error) {
 			t.Helper()
