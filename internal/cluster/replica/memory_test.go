@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -34,9 +35,6 @@ func TestAMachinesMemoryKeepsNodesApartAndForgetsDeletedOnes(t *testing.T) {
 		if i != hidden { // it runs on, as if in another container
 			memory.close()
 		}
-		if i != stopped {
-			_ = os.Remove(paths[i]) // the last check shows a failure
-		}
 	}
 	if mark := open(paths[stopped]).Recall(7); mark.Sequence != stopped+1 {
 		t.Errorf("a stopped node recalls %+v", mark)
@@ -44,9 +42,19 @@ func TestAMachinesMemoryKeepsNodesApartAndForgetsDeletedOnes(t *testing.T) {
 	if mark := open(paths[stopped]).Recall(8); mark != (raftlog.Mark{}) {
 		t.Errorf("another disk recalls %+v", mark)
 	}
-	forgetDeletedNodes(memoryFolder(), 0)
-	if left, running := MemoryFiles(paths[deleted]), MemoryFiles(paths[hidden]); len(left) != 0 || len(running) != 1 {
-		t.Errorf("a deleted node has %q, and a running one %q", left, running)
+	links := t.TempDir() // since other tests' nodes share the machine's folder
+	link := func(node int) string { return filepath.Join(links, fmt.Sprint(node)) }
+	for node, path := range paths {
+		if err := os.Symlink(MemoryFiles(path)[0], link(node)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, _ = os.Remove(paths[deleted]), os.Remove(paths[hidden]) // the last check shows a failure
+	forgetDeletedNodes(links, 0)
+	for node := range paths {
+		if _, err := os.Stat(link(node)); (err != nil) != (node == deleted) {
+			t.Errorf("the file of node %d gives %v", node, err)
+		}
 	}
 }
 
