@@ -415,3 +415,27 @@ func TestWhatIsSetAsideDisplacesNothing(t *testing.T) {
 		}
 	}
 }
+
+// An operator may destroy the old node as soon as the status leaves it out.
+func TestAMoveShowsOnlyOnceItWouldOutlastAPowerCut(t *testing.T) {
+	t.Parallel()
+	c := startCounters(t, replicatest.Options{
+		Nodes: 1, Placement: replicatest.Spread(1, 1, 1),
+		Configure: func(node *replicatest.Node, config *replica.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if node.ID == 2 && strings.HasPrefix(op.Path, logDir) && op.Kind == errorfs.OpFileSyncData {
+					time.Sleep(200 * time.Millisecond)
+				}
+				return nil
+			}))
+		},
+	})
+	c.add(1, 0, 3, 0)
+	c.Start(2)
+	c.SetPlacement(replica.Placement{0: {2}})
+	c.settle(0, 2)
+	c.Kill(2)
+	c.Kill(1)
+	c.Start(2)
+	c.verify(2)
+}

@@ -99,7 +99,8 @@ func (r *replica) applyMembership(data []byte) {
 	}
 	// The commit index is saved now, or else a restart would bring back members
 	// that may since have deleted themselves.
-	r.append(raftlog.Write{Group: r.log, HardState: r.hardState()}, func() {}, func() {})
+	r.unsavedChanges++
+	r.append(raftlog.Write{Group: r.log, HardState: r.hardState()}, func() {}, func() { r.unsavedChanges-- })
 }
 
 func (r *replica) checkpointIfDue(ticked bool) {

@@ -38,6 +38,9 @@ func (r *replica) dismiss(from NodeID, m message) bool {
 	if r.store == nil || slices.ContainsFunc(r.seats(), func(s seat) bool { return s.id == m.replica }) {
 		return false
 	}
+	if r.unsavedChanges > 0 {
+		return true // it will ask again
+	}
 	var term uint64
 	_, _ = binary.Decode(m.body, binary.LittleEndian, &term) // without one there is nothing to compare
 	lost := term != 0 && r.contradicts(m.number, term)

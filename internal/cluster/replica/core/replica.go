@@ -41,6 +41,9 @@ type replica struct {
 	writes       int // handed to the log and not yet done
 	stalledTicks int // since a write was last done, while there are some
 	stagedStore  uint64
+	// unsavedChanges of members are applied, and a power cut would undo that. The replica may
+	// then need the former members' votes, so nobody is yet told that those can go.
+	unsavedChanges int
 
 	application
 	election
@@ -140,7 +143,7 @@ func (r *replica) advance(now time.Time, ticked bool) {
 	if r.divergence != nil {
 		r.keepState()
 	}
-	if ticked || r.serving != wasServing {
+	if ticked && (!r.serving || r.unsavedChanges == 0) || r.serving != wasServing {
 		r.publish()
 	}
 	if len(r.unapplied) > 0 && !r.storeBackedUp() {
