@@ -20,28 +20,48 @@ These are microseconds on an idle Zen 3, by run. Each has a standard error of 6 
 | Over 364 days | 99 | 371; 354; 352; 396; 465; 410 | 158 to 207 | 290 | 649 |
 | A window with 2 rows a day, over 28 days | 20 | 17; 20; 7; 29; 19; 3 | Up to 15 | 45 | 50 |
 | Over 364 days | 99 | 64; 102; 108; 69 | 12 to 22 | 100 | 163 |
-| A small fold, over 28 days | 20 | 20; 26 | 3 | 36 | 36 |
+| A small fold, over 28 days | 20 | 20; 26 | 3 | 36 | 39 |
 
-On a Zen 5 at a load average of over 700, the fold took about 82 µs of 79 over 364 days, as a sum of medians by day.
+On a Zen 5 at a load average of over 700, the fold took about 82 µs of 79 over 364 days, as a sum of medians by day. A pass that only sets flags took about 0.2 µs a day there.
 
 So a cold day takes 0.7 to 1.1 µs with two rows, and about 2 µs with sixteen.
 
+## Can a running node be that cold?
+
+A core can change hands about every 250 µs, and a job of 2 ms can stream more than the shared cache holds. An ordinary pass over three years of a bucket should have far fewer quanta than a patient has days.
+But a long filter slows a pass for almost no price, and a bucket's rows are not known when a job is priced. So I found no bound below "every day of every pass". I did not stage this on a node.
+
 ## The price
 
-In a program with a window, each pass now pays 500 ns for each day, and each shelved row 120 ns, before the margin of a half. It is charged once however many windows there are.
-The price is then at least 1.3 times the worst run, and 1.65 times the mean. A higher price can only lengthen a delay or refuse a query, so no proof changes.
+Only the work on a day's chunk can meet cold caches once for each day. The later steps have all of a patient's rows together, and pay for that once, as before. So each pass pays these for each day, before the margin of a half:
 
-- Under (10, 10⁻⁷) the median delay of `readmission` rises from 120 to 216 ms, and its longest from 216 to 690. I did not measure the cohort mix's rate again.
-- `last-value` is unchanged, since a patient's first row needs no window.
-- A window over ten years of 16 rows a day is still accepted under that cap, but is near the limit of one second of jitter.
+| For | Nanoseconds |
+|---|---|
+| Each reading that shelves rows | 500, and 120 for each row |
+| Each fold | What its loops and tables paid for a first row: 40 for each vector, and 500 for each line of totals or read of a table |
+| A pass that has neither, since nothing waits for the write of a flag | 120 |
 
-## What is left
+The windows then pay at least 1.3 times their worst run. A small fold pays 1.1 µs a day over ten years, and not 0.31, which is about what it took on the overloaded machine. The price of a fold's tables is by analogy, and was not measured.
+A higher price can only lengthen a delay or refuse a query, so no proof changes. Short ranges hardly pay more, because a first row's price had covered them.
 
-**The cause is not the window's own.** A small fold pays 0.8 µs a day over one year, 0.48 over three and 0.31 over ten. So I expect it to take up to three times its price, though I timed no range over a year in this way.
-It takes another job that empties the shared cache before every one of the patient's days. A core changes hands at most about every 250 µs, so the pass must be slow, but an analyst can make it so.
+| Delay under (10, 10⁻⁷), ms | Median, before; after | Longest |
+|---|---|---|
+| `include-exclude` | 126; 274 | 179; 823 |
+| `criteria` | 116; 227 | 184; 460 |
+| `then` | 167; 878 | 385; 2,809 |
+| `readmission` | 120; 423 | 216; 1,347 |
+| `new-use` | 153; 486 | 217; 1,348 |
+| `bands-of-use` | 59; 98 | The same |
+| `last-value` | 148; 491 | 151; 493 |
+| `adherence` | 129; 193 | The same |
 
-| Option | Result |
+**This is dear.** A test had held the mix's delays under a second, and now holds them under three. No job of the mix is refused, but heavy programs over ten years of 16 rows a day are near or past the limit of one second of jitter.
+So is one of the tests' questions, which compares every visit of three years with every prescription. It now reads fewer of those.
+
+| Other options | Result |
 |---|---|
 | 160 ns for each row of a window | It left a window of two rows a day no margin, and charged two windows twice. |
-| 500 ns for each pass and day, in every program | The median delays of the mix's eight programs grew 1.3 to 5.8 times: `criteria` from 116 to 671 ms, and `then` from 167 to 498. That is too large a change of prices and refusals to check just before a release. |
-| Rows of a made-up patient in every chunk, so that a real one's misses overlap with theirs | Not tried. It is what [marks](scans-at-scale.md) do, and might keep today's prices. |
+| Cold days only for programs with a window (d2dd1d4a) | The cause is not the window's own, so a fold over ten years paid a third of its time. |
+| 500 ns for every pass | `criteria` waited 671 ms, though its writes take far less. |
+| Rows of a made-up patient in every chunk, so that a real one's misses overlap with theirs | Not tried. It is what [marks](scans-at-scale.md) do, and might bring the old prices back. |
+| Lengthening the delay only by how often the core really changed hands | Not tried. That number follows the rows' time, so the proof would need a delay whose scale depends on them. |

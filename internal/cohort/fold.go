@@ -16,7 +16,8 @@ type fold struct {
 	rows     *step // yields the rows of the worker's chunk, in no order
 	filtered bool  // whether those may be fewer than the reading's
 	parts    []foldPart
-	stride   int // the words of a patient's totals
+	stride   int   // the words of a patient's totals
+	coldTime int64 // that a chunk adds if it finds nothing in the caches
 }
 
 type foldPart struct {
@@ -44,7 +45,7 @@ func canFold(n *Node, list []Aggregate) bool {
 }
 
 func (c *compiler) fold(n *Node, list []Aggregate, neverEmpty bool) *fold {
-	f, words := &fold{index: c.folds}, c.words
+	f, words, coldBefore := &fold{index: c.folds}, c.words, c.coldLoopsTime()
 	f.rows = c.chunkStep(f, n)
 	for _, a := range list {
 		part, arg := foldPart{function: a.Function}, factsOf(1)
@@ -65,6 +66,7 @@ func (c *compiler) fold(n *Node, list []Aggregate, neverEmpty bool) *fold {
 	f.stride = layOut(f.parts)
 	lines := int64((f.stride + lineWords - 1) / lineWords)
 	c.time(f.reading.days(), c.stateTime(lines)-lines*ownCacheTime)
+	f.coldTime = c.coldLoopsTime() - coldBefore
 	if f.filtered {
 		c.time(f.reading.days(), c.stateTime(1))
 		c.time(f.rows.rows, 2*loopTime)

@@ -53,12 +53,7 @@ func (c *compiler) finish(p *Pass) (err error) {
 	filters.Measures, filters.Where = nil, &column.Filter{Op: column.OpOr, Children: each(p.readings, (*Reading).filter)}
 	c.tableBytes += filters.ProgramBytes
 	c.time(first.days(), int64(filters.Shift(first.Table)))
-	if c.paysForColdDays && hasDays(first.Table) {
-		c.coldDays = c.coldDays.plus(first.days().times(coldTime))
-		for _, r := range p.readings {
-			c.coldDays = c.coldDays.plus(r.rows().times(truth(r.shelved) * coldRowTime))
-		}
-	}
+	c.priceColdDays(p)
 	for _, r := range p.readings {
 		c.tableBytes += int64(2+len(r.Columns)) * 2 * 4 * mostChunkRows
 		c.time(r.days(), c.stateTime(1))
@@ -75,6 +70,24 @@ func (c *compiler) finish(p *Pass) (err error) {
 		return column.Choice{Where: r.filter(), Columns: r.Columns, Days: r.usesDays}
 	})...)
 	return err
+}
+
+// priceColdDays takes another job to have emptied the caches before each of a patient's days in a pass.
+// The later steps have all those days together. journal/cold-days.md has the argument.
+func (c *compiler) priceColdDays(p *Pass) {
+	if !hasDays(p.readings[0].Table) {
+		return
+	}
+	var dayTime int64
+	for _, r := range p.readings {
+		if r.shelved {
+			dayTime, c.coldDays = dayTime+coldTime, c.coldDays.plus(r.rows().times(coldRowTime))
+		}
+		for _, f := range r.folds {
+			dayTime += f.coldTime
+		}
+	}
+	c.coldDays = c.coldDays.plus(p.readings[0].days().times(max(dayTime, coldFlagTime)))
 }
 
 // filter also leaves out a row if one of the reading's columns has a code that a later revision of the schema declares.

@@ -32,9 +32,13 @@ const (
 	firstRunTime = 3000
 )
 
-// coldRowTime is for shelving a row just after another job has emptied the caches, which also costs its day a coldTime. Only programs
-// with a window pay those two on every day. It would make others' delays up to six times as long: see journal/cold-days.md.
-const coldRowTime = 120
+// What a patient can add on each of their days, if another job has just emptied the caches.
+const (
+	// coldRowTime is for shelving a row.
+	coldRowTime = 120
+	// coldFlagTime is for setting their flags, since nothing waits for such a write.
+	coldFlagTime = 120
+)
 
 // marginPercent is what jobs pay for each 100 ns of those, since a busy machine is slower.
 const marginPercent = 150
@@ -82,7 +86,7 @@ type price struct {
 	vectors int64
 	// coldReads counts the reads of tables that a patient's first row may have to make from memory.
 	coldReads int64
-	coldDays  amount // further nanoseconds: see coldRowTime
+	coldDays  amount // further nanoseconds: see priceColdDays
 }
 
 // accesses returns a row's time to reach so many places in a table.
@@ -91,13 +95,16 @@ func (p *price) accesses(count, tableBytes int64) int64 {
 	return count * accessTime(tableBytes)
 }
 
+// coldLoopsTime returns what the loops so far add when their vectors and tables are in no cache.
+func (p *price) coldLoopsTime() int64 { return p.vectors*firstLoopTime + p.coldReads*coldTime }
+
 // shift returns the nanoseconds that a job pays for on each day, if a patient can have n days in it.
 //
 // With a shift of d, each day is charged for n·d², so a patient with k days has paid for a time of √(n·k)·d.
 // They take at most first + k·perDay. If that is paid for at k = 1 and at k = n, it is at every k between.
 // They also take at most first + total, and the lesser of k·perDay and total is at most √(k·perDay·total). That is far less for spans.
 func (p *price) shift(n int) int64 {
-	first := float64(firstRunTime + p.vectors*firstLoopTime + p.coldReads*coldTime)
+	first := float64(firstRunTime + p.coldLoopsTime())
 	work := p.nanoseconds.plus(p.coldDays)
 	perDay, days := float64(work.perDay), float64(max(1, n))
 	byDay, byTotal := max((first+perDay)/math.Sqrt(days), first/days+perDay), (first+math.Sqrt(perDay*float64(work.total)))/math.Sqrt(days)

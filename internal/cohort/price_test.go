@@ -120,19 +120,15 @@ func TestOnlyPairsCostMoreThanTheirRows(t *testing.T) {
 	}
 }
 
-// These are the most that bench/patienttime has seen a patient's day take, on an idle machine whose caches were flooded before each.
-const coldDayOfTwoRows, coldWindowDayOfSixteenRows = 1100 * time.Nanosecond, 4700 * time.Nanosecond
-
-// paidForADay returns the shift of one of the methodPrograms, in a dataset of several tables.
-func paidForADay(t *testing.T, method string, rowsPerDay int) time.Duration {
-	return mustCheck(t, append(eventTables(rowsPerDay), eventTables(1)...), methodPrograms()[method]).Shift(1000)
-}
-
-func TestAWindowPaysForDaysThatMeetColdCaches(t *testing.T) {
+func TestEachDayPaysForMeetingColdCaches(t *testing.T) {
 	t.Parallel()
-	for _, method := range []string{"insertion", "radix"} {
-		if paid := paidForADay(t, method, 16); paid < coldWindowDayOfSixteenRows*6/5 {
-			t.Errorf("%s pays only %v for a day", method, paid)
+	for _, c := range []struct {
+		method     string
+		rowsPerDay int
+		took       time.Duration // at most, for a like query in bench/patienttime
+	}{{"fold", 2, 1000}, {"insertion", 2, 1100}, {"insertion", 16, 4700}, {"radix", 16, 4700}} {
+		if paid := mustCheck(t, append(eventTables(c.rowsPerDay), eventTables(1)...), methodPrograms()[c.method]).Shift(1000); paid < c.took {
+			t.Errorf("%+v pays only %v for a day", c, paid)
 		}
 	}
 }

@@ -17,10 +17,8 @@ type compiler struct {
 	trial    *compiler // whose steps never run
 
 	preparations []func()
-	// paysForColdDays says whether the price has coldDays.
-	paysForColdDays bool
-	tableBytes      int64 // that those take
-	err             error
+	tableBytes   int64 // that those take
+	err          error
 }
 
 // step is an operator that is ready to run on a batch.

@@ -70,7 +70,6 @@ type division struct {
 func (c *compiler) window(n *Node, in *step) *step {
 	keys, width := c.totalOrder(n, in.shape), len(in.columns)
 	sorted := c.sorted(in, keys)
-	c.paysForColdDays = true
 	longest := in.mostAlike(each(keys[:len(n.Values)], func(k sortKey) value { return k.value }))
 	out := shape{in.rows, slices.Clone(sorted.columns[:width])}
 	aggregates, usesPeers := make([]aggregate, len(n.Aggregates)), false

@@ -48,13 +48,13 @@ func cohortPlans(t testing.TB, health *schema.Dataset, shape string, count float
 
 func meanDelay(plan *query.Plan) time.Duration { return 4 * plan.Scan.Jitter }
 
-func TestTheCohortMixIsPlannedWithDelaysUnderASecond(t *testing.T) {
+func TestTheCohortMixIsPlannedWithDelaysUnderThreeSeconds(t *testing.T) {
 	health := bench.HealthOnSegments()
 	for _, shape := range workload.CohortShapes() {
 		t.Run(shape, func(t *testing.T) {
 			t.Parallel()
 			for _, plan := range cohortPlans(t, health, shape, 16) {
-				if meanDelay(plan) > time.Second {
+				if meanDelay(plan) > 3*time.Second {
 					t.Errorf("a job of %d days has a mean delay of %v", plan.Days.Len(), meanDelay(plan))
 				}
 			}

@@ -139,7 +139,7 @@ SELECT count(DISTINCT visits.patient_id) AS count_1 FROM visits JOIN visits AS v
 AND visits_1.visit_date > visits.visit_date AND visits_1.visit_date <= visits.visit_date + make_interval(secs=>2592000.0)
 WHERE visits.visit_date BETWEEN '2025-01-01' AND '2026-12-31' AND visits.visit_type = 'inpatient' AND visits_1.visit_type = 'emergency';
 
-SELECT age IN (SELECT days_supply FROM prescriptions p WHERE p.patient_id = v.patient_id), count(*) FROM visits v GROUP BY 1;
+SELECT age IN (SELECT days_supply FROM prescriptions p WHERE p.patient_id = v.patient_id AND fill_date >= '2025-01-01'), count(*) FROM visits v GROUP BY 1;
 
 SELECT age > ALL (SELECT days_supply FROM prescriptions p WHERE p.patient_id = v.patient_id AND fill_date = visit_date), count(*) FROM visits v GROUP BY 1;
 
