@@ -20,6 +20,8 @@ SHARED_TABLES = 2147483647  # the user who buys them
 ROW_CHANGES = {"load", "append", "load_patients", "erase", "retire"}
 # A Gaussian count is this many half-widths from the truth less than once in ten billion times.
 SLACK = 3.4
+# A half-width is whole, so it is 0 even for noise that is now and then 2. This many scales are as rare.
+SLACK_SCALES = 6.6
 NEWEST_SECONDS = 3
 # An answer is stored once two nodes have it, so a node that reaches neither may rightly log this.
 OUT_OF_REACH = r'no reachable node has a copy of a stored answer.*"nodes_down":\[\d+,\d'
@@ -365,6 +367,7 @@ def compare(
     keys = len(re.split(r"COUNT\(|SUM\(|AVG\(", sql)[0].split(",")) - 1
     lows, highs = ({tuple(map(str, row[:keys])): row[keys:] for row in rows} for rows in (least, most))
     misses, inside = [], []
+    least_scale = min((noise["scale"] for noise in answer["receipt"]["release"]["noise"]), default=0)
     for row, intervals in zip(answer["rows"], answer["intervals"], strict=True):
         key, empty = tuple(map(str, row[:keys])), [None] * (len(row) - keys)
         cells = (
@@ -378,6 +381,8 @@ def compare(
             if value is None or None in interval or (name == "avg" and low is None):
                 continue
             slack = SLACK * (max(value - interval[0], interval[1] - value) + (name != "avg") * 0.5)
+            if interval[0] == interval[1] and name != "avg":
+                slack = max(slack, SLACK_SCALES * least_scale)
             inside.append(interval[0] <= (low or 0) <= interval[1])
             if not (low or 0) - slack <= value <= (high or 0) + slack:
                 misses.append((key, value, interval, low))
