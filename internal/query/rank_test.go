@@ -23,8 +23,8 @@ func TestPercentilesOfAWideColumnAreCloseAndHonest(t *testing.T) {
 		plan := data.plan(t, sql, ask)
 		exact := data.scan(plan)
 		var covered, errors [2]float64
-		for range trials {
-			got := decodeAnswer(plan.Release(exact, privacy.NewSeed(), nil))
+		for trial := range trials {
+			got := decodeAnswer(plan.Release(exact, seedOf(trial), nil))
 			for c := range want {
 				if covers(got.Intervals[0][c], want[c]) {
 					covered[c] += 1.0 / trials

@@ -67,7 +67,7 @@ func bestGuess(rho float64) float64 { return (1 + math.Erf(math.Sqrt(rho)/2)) / 
 
 func TestAPatientSeen150DaysAYearIsHiddenAsTheCapSays(t *testing.T) {
 	const analysts = 100 // with many more, one share would not pay for the running time of so large a table
-	// Five standard deviations, for a false alarm in fewer than one run in 100,000.
+	// Five standard deviations, for a false alarm in one run in 3 million.
 	tolerance := 5 * math.Sqrt(0.25/wards)
 	cluster, demo := clustertest.Start(t, clustertest.Options{}), synth.Schema()
 	demo.Unit.DaysPerYear = synth.DaysPerYear
