@@ -60,10 +60,10 @@ type Config struct {
 // Catalog is one node's copy of the catalog. It is safe for concurrent use.
 type Catalog struct {
 	config      Config
-	propose     func(proposal []byte)
-	unannounced chan struct{} // holds a value while announceUsers has work
-	proposing   sync.Map      // from a chan decision to the ID of the proposal that it awaits
-	barred      sync.Map      // its keys are the tokenHash of each token whose revocation waits for the vault
+	propose     atomic.Pointer[func(proposal []byte)] // nil until Start
+	unannounced chan struct{}                         // holds a value while announceUsers has work
+	proposing   sync.Map                              // from a chan decision to the ID of the proposal that it awaits
+	barred      sync.Map                              // its keys are the tokenHash of each token whose revocation waits for the vault
 
 	view        atomic.Pointer[View]
 	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
@@ -118,10 +118,10 @@ func Open(config Config) (*Catalog, error) {
 	return c, nil
 }
 
-// Start begins to follow the peers' copies, and must come before changes and
-// Authenticate. propose passes a message to the leader of Group, at best effort.
+// Start begins to follow the peers' copies, and must come before Authenticate.
+// Changes and barriers wait for it. propose passes a message to the leader of Group, at best effort.
 func (c *Catalog) Start(propose func(proposal []byte)) {
-	c.propose = propose
+	c.propose.Store(&propose)
 	c.wokeAt.Store(new(time.Now()))
 	c.pulsedAt.Store(c.wokeAt.Load())
 	c.loops.Go(c.pulse)

@@ -175,7 +175,9 @@ func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout ti
 	c.proposing.Store(decisions, string(entry.Id))
 	defer c.proposing.Delete(decisions)
 	for deciding.Err() == nil { // the change of a caller who has gone may since have been undone
-		c.propose(proposal)
+		if propose := c.propose.Load(); propose != nil {
+			(*propose)(proposal)
+		}
 		select {
 		case d := <-decisions:
 			if d.Version == 0 {

@@ -64,7 +64,8 @@ type regaining struct {
 // MayRegain reports whether this node may yet bring back some rows of a dataset whose files nobody has. See Evidence for findsAllFiles.
 func (c *Catalog) MayRegain(ctx context.Context, dataset uint32, findsAllFiles func(context.Context, *Dataset) bool) bool {
 	isUnread := func(path string) bool { _, found := c.regaining.followed.Load(path); return !found }
-	if c.Healing(ctx) || slices.ContainsFunc(c.file.pathsWith(salvagedPrefix), isUnread) {
+	c.Refresh(ctx)
+	if !c.passBarrier(ctx) || c.hasCopyToSalvage() || slices.ContainsFunc(c.file.pathsWith(salvagedPrefix), isUnread) {
 		return true
 	}
 	for lost := range c.regaining.open.Range {

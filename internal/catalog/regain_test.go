@@ -4,10 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -124,3 +129,29 @@ func TestALostReclaimIsRepeatedUnlessAJobReadTheRowsThatItForgets(t *testing.T) 
 		t.Error("a shard's restart must stop a reclaim, and nothing can stop one that is repeated already")
 	}
 }
+
+// A node serves its peers' questions, and may go on with a regaining, before its catalog has started.
+func TestANodeRulesOutNoRegainingUntilTheGroupHasConfirmedItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLine(t)
+		c, err := Open(Config{
+			Dir: t.TempDir(), MarkFile: filepath.Join(t.TempDir(), "mark"), Self: 1, Founding: decodeEntry(l.entries[0]),
+			Network: lonelyNetwork{}, Release: ThisRelease, Logger: slog.New(slog.DiscardHandler),
+		})
+		l.must(err)
+		if !c.MayRegain(t.Context(), 1, nil) {
+			t.Error("a catalog that has not started ruled it out")
+		}
+		c.Start(func([]byte) {})
+		time.Sleep(2 * time.Minute)
+		if !c.MayRegain(t.Context(), 1, nil) {
+			t.Error("a catalog whose group has long been away ruled it out")
+		}
+		l.must(c.Close())
+	})
+}
+
+type lonelyNetwork struct{ silentNetwork }
+
+func (lonelyNetwork) Up(transport.NodeID) bool          { return false }
+func (lonelyNetwork) Acquaintances() []transport.NodeID { return nil }

@@ -91,8 +91,10 @@ func readHistory(path string) (entries [][]byte, _ error) {
 func (c *Catalog) Healing(ctx context.Context) bool {
 	c.Refresh(ctx)
 	unsure := !c.passBarrier(ctx) && min(c.Age(), time.Since(*c.wokeAt.Load())) < time.Minute
-	return unsure || c.forked.Load() || len(c.file.setAsidePaths()) > 0
+	return unsure || c.hasCopyToSalvage()
 }
+
+func (c *Catalog) hasCopyToSalvage() bool { return c.forked.Load() || len(c.file.setAsidePaths()) > 0 }
 
 // Salvage returns nil once every change in a replica's kept state is in the catalog, or
 // has been reported as lost.
