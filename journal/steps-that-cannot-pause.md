@@ -56,7 +56,9 @@ This is processor time on a Zen 5 at a load average of about 400, so interrupts 
 So ordinary tiles had differed from the delay too, and not only large tables. I first measured only the longest step by the clock, which on this machine showed when the thread lost its processor. Cohort scans' steps were not timed, and nobody has probed a real node.
 
 - **Instructions,** by Valgrind: `BenchmarkSegmentWorkloads` took 9.53 billion before and 9.51 after. `BenchmarkCohorts` took 16.70 and 16.87. Each is a difference of two runs, and is good to about 0.1.
-- **Processor time** told nothing at that load. Of 29 shapes the new build took 0.75 to 1.84 times as long, and 1.13 in the mean, while runs of one build differed by up to a factor of two. It needs an idle machine.
+- **Processor time,** by `BenchmarkSegments` on 4 million rows, with both builds sharing one core: the 29 shapes took 0.93 to 1.17 times as long, and 1.02 in the mean. That leaves out reading the clock at each offer.
+  Only `distinct-diagnosis` was much slower in all three runs, by 11%. With its loops and `Worked` inlined it took 0.97, 1.05 and 1.12 times the old time.
+  A first try on separate cores gave 1.13 in the mean, but there runs of one build differed by up to a factor of two.
 - **Preparing** takes about 0.2 µs for each segment that is in memory, which those benchmarks leave out.
 - **A cold scan** now copies and checks its columns on one core, and scans none meanwhile. That slows the first job after a restart, on an idle node. I did not measure it.
 

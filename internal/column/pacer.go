@@ -27,6 +27,9 @@ func (p *Pacer) Restart(proceed func() bool) {
 }
 
 // Pause reports whether to go on. A loop that has begun goes on anyway, since later steps rely on its result.
+// It is a real call, so that Worked can be inlined.
+//
+//go:noinline
 func (p *Pacer) Pause() bool {
 	p.worked, p.stopped = 0, p.stopped || !p.proceed()
 	return !p.stopped

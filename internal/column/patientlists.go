@@ -1,6 +1,9 @@
 package column
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // patientLists counts distinct patients in too many groups for patientMarks.
 //
@@ -129,12 +132,12 @@ func (l *patientLists) countSorted(groups []listedGroup, sorted []uint32, family
 // sortFamily returns a family's entries in order of their patients. It reuses the memory of sorted.
 func (l *patientLists) sortFamily(sorted []uint32, family int) []uint32 {
 	var next [1<<(32-leastTagBits) + 1]uint32
-	l.eachPart(family, func(entries []uint32) {
-		tagBits := l.tagBits & 31
+	tagBits := l.tagBits & 31
+	for entries := range l.partsOf(family) {
 		for _, entry := range entries {
 			next[entry>>tagBits+1]++
 		}
-	})
+	}
 	accumulate(next[:])
 	l.Worked(len(next))
 	count := int(next[len(next)-1])
@@ -142,23 +145,29 @@ func (l *patientLists) sortFamily(sorted []uint32, family int) []uint32 {
 		sorted = Fresh[uint32](l.Pacer, dithered(count))
 	}
 	room := sorted[:count]
-	l.eachPart(family, func(entries []uint32) {
-		tagBits := l.tagBits & 31
+	for entries := range l.partsOf(family) {
 		for _, entry := range entries {
 			room[next[entry>>tagBits]] = entry
 			next[entry>>tagBits]++
 		}
-	})
+	}
 	return room
 }
 
-// eachPart gives out a family's entries, with pauses.
-func (l *patientLists) eachPart(family int, use func(entries []uint32)) {
-	for _, b := range l.batches {
-		for from, end := b.starts[family], b.starts[family+1]; from < end; from += PauseTime {
-			part := b.entries[from:min(end, from+PauseTime)]
-			use(part)
-			l.Worked(len(part))
+// partsOf yields a family's entries, with pauses.
+func (l *patientLists) partsOf(family int) iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		for i := range l.batches {
+			b := &l.batches[i]
+			left := b.entries[b.starts[family]:b.starts[family+1]]
+			for len(left) > 0 {
+				part := min(len(left), PauseTime)
+				if !yield(left[:part]) {
+					return
+				}
+				left = left[part:]
+				l.Worked(part)
+			}
 		}
 	}
 }
