@@ -152,7 +152,7 @@ func newRemoveNodeCommand() *cobra.Command {
 		"remove it even if it may have the only copies of these `kinds` of data: answers, blocks (the rows), replicas")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		var last string
-		for deadline, pause := time.Now().Add(wait), statusPollInterval; ; pause = longerPause(pause) {
+		for deadline := time.Now().Add(wait); ; {
 			err := setNodeState(command, cluster, args[0], "removed", removedMessage(lose), lose...)
 			if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "not_drained" || time.Now().After(deadline) {
 				return err
@@ -161,7 +161,7 @@ func newRemoveNodeCommand() *cobra.Command {
 				last = err.Error()
 				fmt.Fprintln(command.ErrOrStderr(), "waiting:", last)
 			}
-			time.Sleep(pause)
+			time.Sleep(pauseAfter(last))
 		}
 	})
 }

@@ -18,9 +18,14 @@ func init() { register(groupOperator, newStatusCommand) }
 
 const statusPollInterval = 250 * time.Millisecond
 
-// longerPause spaces out the polls of a wait for health. Each poll makes every node sync its log,
-// and a node on a busy disk counts as slow until it has had half a second without a sync.
-func longerPause(pause time.Duration) time.Duration { return min(pause*5/4, 2*time.Second) }
+// pauseAfter returns the time to the next poll, after one that found some problems. Each poll makes the
+// nodes sync their logs, and a node on a busy disk counts as slow until it has had half a second without a sync.
+func pauseAfter(problems ...string) time.Duration {
+	if strings.Contains(strings.Join(problems, "\n"), " is slow: ") {
+		return 1500 * time.Millisecond
+	}
+	return statusPollInterval
+}
 
 func newStatusCommand() *cobra.Command {
 	var wait time.Duration
@@ -47,13 +52,13 @@ func newStatusCommand() *cobra.Command {
 
 // awaitHealthy returns the first healthy status or refusal, or the first status or error after the deadline.
 func awaitHealthy(ctx context.Context, cluster *client.Client, deadline time.Time) (client.Status, error) {
-	for pause := statusPollInterval; ; pause = longerPause(pause) {
+	for {
 		status, err := cluster.Status(ctx)
 		refusal, replied := errors.AsType[*client.Error](err)
 		if status.Healthy || replied && !refusal.Retryable() || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, err
 		}
-		time.Sleep(pause)
+		time.Sleep(pauseAfter(status.Problems...))
 	}
 }
 

@@ -15,7 +15,11 @@ func TestWaitingForHealthDoesNotKeepANodeSlow(t *testing.T) {
 	var lastAsked atomic.Pointer[time.Time]
 	lastAsked.Store(new(time.Now()))
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"healthy": %t}`, time.Since(*lastAsked.Swap(new(time.Now()))) > time.Second)
+		if time.Since(*lastAsked.Swap(new(time.Now()))) > time.Second {
+			fmt.Fprint(w, `{"healthy": true}`)
+		} else {
+			fmt.Fprint(w, `{"problems": ["node 1 is slow: it is losing much of its time to pauses or to its disk"]}`)
+		}
 	}))
 	wantHealthy(t, node)
 }
