@@ -19,9 +19,7 @@ from links import VAULT, Links
 NODES, SHARDS, REPLICAS, ZONES = 6, 4, 3, 3
 ALLOWANCE = "0.03"
 KEYS = {"AWS_ACCESS_KEY_ID": "together", "AWS_SECRET_ACCESS_KEY": "together-secret"}
-# While loads keep coming, some are always yet to be merged, and a busy disk keeps the nodes slow.
-BUSY = "to be merged| is slow: "
-# Each status makes the nodes sync, so it takes a pause to end their slowness on such a disk.
+# Each status makes the nodes sync, so it takes a pause to end their slowness on a busy disk.
 REST_SECONDS = 1.5
 
 
@@ -193,8 +191,8 @@ class Cluster:
         """Asks any node, dead or alive."""
         return request(self.http_port(random.randrange(NODES)), method, path, token, body)
 
-    def await_health(self, seconds: float = 300, loading: bool = False) -> list[str]:
-        """Returns the problems that are left."""
+    def await_health(self, seconds: float = 300, excused: tuple[str, ...] = ()) -> list[str]:
+        """Returns the problems that are left, but for those with some excused words."""
         deadline, problems = time.time() + seconds, ["no node gave a status"]
         while time.time() < deadline:
             status, text = self.request("GET", "/v1/status", self.admin)
@@ -202,7 +200,7 @@ class Cluster:
                 self.status = json.loads(text)
                 checking = [f"node {n['id']} is checking" for n in self.status["nodes"] if n.get("checking")]
                 checking += [w for w in self.status.get("warnings") or [] if "has yet to compare" in w]
-                problems = [p for p in self.status["problems"] if not (loading and re.search(BUSY, p))]
+                problems = [p for p in self.status["problems"] if not any(words in p for words in excused)]
                 if not (problems := problems + checking):
                     return []
             time.sleep(REST_SECONDS if " is slow: " in str(problems) else 0.2)

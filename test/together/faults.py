@@ -15,6 +15,10 @@ from session import SETTLE_SECONDS, Session
 
 EVERY_NODE = list(range(NODES))
 TO_VAULT = [(node, VAULT) for node in EVERY_NODE]
+# While loads keep coming, some are always yet to be merged, and a busy disk keeps the nodes slow.
+BUSY = ("to be merged", " is slow: ")
+# Some new answer may always be on its way to its last keeper, which matters only before a disk is lost.
+ANSWERING = (*BUSY, "is handing over")
 # Each group keeps a majority through these, since it has one replica in each zone.
 MINOR = [
     "kill",
@@ -75,8 +79,8 @@ class Faults:
                     logged = datetime.datetime.fromisoformat(json.loads(line)["time"]).timestamp()
                     self.session.note("status", time=logged, sent=logged, problems=[line])
 
-    def await_health(self) -> None:
-        if problems := self.cluster.await_health(SETTLE_SECONDS, loading=not self.session.ending.is_set()):
+    def await_health(self, excused: tuple[str, ...] = BUSY) -> None:
+        if problems := self.cluster.await_health(SETTLE_SECONDS, excused):
             raise RuntimeError(f"the cluster did not recover: {problems}")
 
     def _last(self) -> None:
@@ -195,7 +199,7 @@ class Faults:
 
     def _restore(self, node: int, *groups: str) -> None:
         self._insist("restore", "--config", self.cluster.config(node), *groups, "--yes", "--wait", "2m")
-        self.await_health()
+        self.await_health(ANSWERING)
 
     def restore_some(self) -> list[str]:
         """Two members of a group lose their disks, and each group that this freezes is restored."""
@@ -216,7 +220,7 @@ class Faults:
 
     def restore_in_outage(self, split_first: bool = False) -> dict[str, float]:
         """Every disk is lost during an outage of the vault."""
-        self.await_health()  # so that no earlier outage lasts, as on a busy machine
+        self.await_health(ANSWERING)  # so that no earlier outage lasts, as on a busy machine
         split = []
         if split_first:
             self.cluster.links.cut(split := between(self.chance.sample(EVERY_NODE, NODES // 2)))

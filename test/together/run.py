@@ -106,10 +106,10 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
                 faults.strike(names.pop(0) if names else chance.choice(choices))
             time.sleep(options.longest)
             session.end()
-            faults.await_health()
+            faults.await_health(excused=())
             settle(session, datasets, analysts)
             if options.seconds and has_vault:  # it fails unless the vault has all rows and answers
-                faults.await_health()
+                faults.await_health(excused=())
                 cluster.must("vault", "drill", "--config", cluster.config(0))
             faults.read_logs()
         except RuntimeError as error:
