@@ -1,0 +1,19 @@
+# A restore forgot who was kept on retired days
+
+Found by a trial of `--restore prepare`. A year was loaded and read under 12 days a year, and its first 301 days were retired. Every file was then lost, and the other days were restored.
+That gave two of 60 patients a 13th day in the year, and one more load gave some a 15th. Retiring days between a preparation and its restore left a dataset that took no load ever again.
+
+**Cause.** A loss marked only the unretired days as lacking their record, so the retired ones counted against nobody. A retirement left such marks in place, though no load may name a retired day.
+
+**Fix.** A retired day that lacks its record counts against everybody, as under `--restore some`. A retirement does that to its marked days. A loss marks the retired days too, and then repeats the retirement.
+
+That is safe for the reason that `--restore some` is: the days that count include all that were kept. It follows only from the retirement's range and from which files were lost.
+
+**Test.** `TestRetiredDaysStillCountAfterTheirRecordIsLost`.
+
+| Set aside | Why |
+|---|---|
+| Let a preparation count the retired days from the steward's files | Days are retired so that their rows are kept nowhere. |
+| Refuse a retirement during a restore | It mends only the second fault. |
+
+**Cost.** After such a loss every patient starts the first unretired day with none in hand. Under 24 days a year and a burst of 3, the first 17 days stay empty if they were lost too.
