@@ -115,14 +115,19 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 			return err
 		}
 		describe := printLoadReport
-		if options.Restore == load.RestorePrepare && !options.DryRun {
+		if options.Restore == load.RestorePrepare {
 			describe = printPreparation
 		}
 		return cmp.Or(printResult(command, report, func(w io.Writer) { describe(w, report, options.DryRun) }), err)
 	})
 }
 
-func printPreparation(w io.Writer, report *load.Report, _ bool) {
+func printPreparation(w io.Writer, report *load.Report, isDryRun bool) {
+	if isDryRun {
+		fmt.Fprintln(w, "A preparation stores no rows. This is what --restore all would do if the other tables' files added no days:")
+		printLoadReport(w, report, true)
+		return
+	}
 	fmt.Fprintf(w, "Prepared %s for a restore, and stored no rows. Once every table with days is prepared, load each with --restore all.\n", cmp.Or(report.Table, report.Dataset))
 }
 

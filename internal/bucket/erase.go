@@ -220,5 +220,5 @@ func (s *State) Retire(dataset *schema.Dataset, before day.Day, stamp uint64, fi
 			e.finishLoad(stamp)
 		}
 	}
-	return next, nil
+	return next, next.doubtUnrecorded(before, files)
 }

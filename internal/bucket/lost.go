@@ -48,6 +48,23 @@ func (s *State) setUnrecorded(run day.Run, days dayMask) {
 	}
 }
 
+// doubtUnrecorded counts against everybody the days before one that have lost their record. It is for retired days, which no load can restore.
+func (s *State) doubtUnrecorded(before day.Day, files Files) error {
+	for run, unrecorded := range s.unrecorded {
+		days := run.Days()
+		if days.Last = min(days.Last, before-1); days.Len() == 0 || unrecorded&maskOf(days) == 0 {
+			continue
+		}
+		record, err := s.kept[run].read(files)
+		if err != nil {
+			return err
+		}
+		s.kept[run] = newKeptRun(&keptDays{record.kept, record.doubted, record.everybody | unrecorded&maskOf(days)}, stored{})
+		s.setUnrecorded(run, unrecorded&^maskOf(days))
+	}
+	return nil
+}
+
 // Lose returns a State that needs no lost file, and has marked as lost the days that those files held. It reads none of them.
 //
 // loaded is the days that the loads up to this State covered.

@@ -102,9 +102,13 @@ func (t *trial) add(index int, tally bucket.Tally) {
 
 func (t *trial) forCatalog(version uint64) catalog.Trial {
 	form, _ := t.newIDForm() // check has passed it
+	maxLoss := t.request.MaxLoss
+	if t.prepares() { // the rows that it was judged by are not stored
+		maxLoss = 0
+	}
 	return catalog.Trial{
 		Version: version, History: t.dataset.History(version), Counted: t.counted, Source: t.Source,
-		Tallies: t.tallies, IDForm: form, MaxLoss: t.request.MaxLoss,
+		Tallies: t.tallies, IDForm: form, MaxLoss: maxLoss,
 	}
 }
 

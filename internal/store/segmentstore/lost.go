@@ -218,6 +218,12 @@ func (s *Store) withoutLost(files *bucketFiles, at point, lost map[key]bool) (*b
 		loaded = append(loaded, day.Range{First: span.From, Last: span.To})
 	}
 	var later []bucket.Load
+	// Retired days can lose their record too. Retiring them again settles whom they count against.
+	if spans := dataset.AsOf(version).Spans(); len(spans) > 0 && spans[0].Load.Retires() {
+		again := bucketLoad(dataset, at.version, files.bucket, *spans[0].Load)
+		again.Stamp ^= dataset.History(at.version) // so that no file gets an earlier name if its rows are unchanged
+		loaded, later = append(loaded, again.Days), append(later, again)
+	}
 	for _, load := range loads {
 		later = append(later, bucketLoad(dataset, at.version, files.bucket, load))
 	}
