@@ -49,8 +49,9 @@ I first thought that a load needs no such rule, since it reads each bucket's lis
 So **with no vault, a bucket tries a load or makes a checkpoint only if all of its files are found, or if every node says that it can't regain them.**
 
 - In the first case the files are live in this history, as above.
-- A node says that it can't only after a barrier has confirmed its copy of the catalog, and if it has no lost history whose files are whole and that it may still repeat. So the second case is a true loss.
+- A node says that it can't only after a barrier has confirmed its copy of the catalog, and if it has no lost history that it may still repeat, and whose files may be whole. Only all nodes together can deny a file. So the second case is a true loss.
   It lets a steward restore those days, and lets other days be loaded meanwhile.
+- The files must be those of the history that commits the load. So the node that commits it takes no trial at a checkpoint that its own catalog lacks.
 
 That every node lacks a file would not do for the second case. A load that waits for absent nodes would go on in the second between their return and the regaining.
 A keeper that has all of its files sends no message for this rule. The price is that a load waits while some file is out of reach and some node is down, even if it would not read that file.
@@ -94,6 +95,7 @@ The check reads the ledger as it is. If the shard was rolled back too and [has l
 
 **Model.** That of [a rollback](rollback-or-reboot.md#beyond-the-wait-no-fix-is-possible), where a minority of disks may also be lost. A patient may have one day.
 Once a reclaim and later loads are merged, the nodes that know of them store the rows and the record as they now are, and nothing of the rows that were removed.
+A reclaim needs only majorities, and a job runs if its shard has a majority and its days' segments are in reach.
 
 **Claim.** If a job has read the removed rows after the rollback, no rule keeps both the limit on days and every row from before the snapshot.
 
@@ -104,10 +106,10 @@ Once a reclaim and later loads are merged, the nodes that know of them store the
 | Run 1 | *q* | *p* |
 | Run 2 | *p* | *q* |
 
-Both go on alike. While C is down, a steward replaces both days from a file that has just *p* on day 2, reclaims both days, and loads that file again. The other nodes now store *p* on day 2, and nothing else.
-They go down, B is restored, and C returns. A job spends day 1's cap, which B and C must allow, since they can't tell this from a reboot. Then B loses its disk, and the others return.
+Both go on alike. While C is down, a steward replaces both days from a file that has *p* and *q* on day 2, reclaims both days, and loads that file again. The other nodes now store those two rows, and nothing else.
+They go down, B is restored, and C returns. A job spends day 1's cap, which B and C allow, since they can't tell this from a reboot. Then B loses its disk, and the others return.
 
-Every node now has the same state in both runs, apart from salted hashes of files that no longer exist, and a noisy answer that either run can give. In run 1, *p*'s row of day 2 is from before the snapshot, and no load removed it, so it must be served.
+Every node now has the same state in both runs, apart from a noisy answer that either run can give. In run 1, *p*'s row of day 2 is from before the snapshot, and no load removed it, so it must be served.
 In run 2 the job has read *p* on day 1, so serving that row gives *p* two days. ∎
 
 The proof shows that no rule is right in every such case. It doesn't show that every row must go: while B's disk lasts, its old segments could tell the runs apart, and days that no load touched after the reclaim are harmless.
@@ -126,3 +128,35 @@ This was before reclaims were repeated, and before the rule for loads. The rule 
 
 Two claims are narrower than they sound. The catalog does not refuse a repeated schema update or expectation if a load came in between; the path then just ends there.
 And a lost *erasure* is repeated only as part of a regaining. If the older files are whole, or a reclaim can't be repeated, its patients are back until a steward acts on the report.
+
+## A second reading of the rule for loads, and of a lost reclaim
+
+**The rule for loads did not hold as it was built.** Seven nodes were rolled back past a reclaim, and a load was retried while the five that knew better came back one by one.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A keeper that had yet to notice its fork tried the load at its own, lost, checkpoint. It found every file there, and the catalog took the load. | Two runs of about twenty lost the dataset's rows. | The committing node checks each trial's checkpoint. |
+| A starting node could be asked for a barrier before its catalog could propose one. | The node crashed. | Proposals wait for the start. |
+| A node ruled out a regaining with no barrier, once the group had been away for a minute. | Only in the code | It always needs one. |
+| A node ruled it out if it could not reach the holder of a newer file. | Only in the code | A silent node may have every file. |
+
+One gap is left, which no run showed. A file can be *found* on a node that has yet to notice its fork, and that deletes it a moment later. That takes a node which stopped between a checkpoint and its deletions.
+
+With one node of three or of seven killed, or with an empty disk, small loads took 0.1 to 0.6 s, also through the node that was fetching. The first after a node was paused took 2.3 s.
+
+**The check of a lost reclaim holds for the charges that the ledger has.** It does not keep the limit on days through every rollback, and neither does anything else.
+Where the old files were whole, nothing was regained, and patients whose lost rows had been read went on to 13 or 14 days under a limit of 12.
+
+**The proof holds in its model, and the model is narrower than Ration.**
+
+- As first written, the two runs dropped different numbers of rows, which the catalog records. The file now has both patients, so the counts agree.
+- The catalog also keeps a 64-bit hash of each load's rows on each day, which tells these two runs apart. The model leaves that out. With enough pairs of patients, two runs would share every such hash.
+  Nobody has shown that the patients' numbers would agree too.
+- It needs a lost disk on top of the rollback. The known case loses none, so **no loss is proven to be forced in that case.**
+- It takes three choices as given: replaced files are deleted, a reclaim goes on while a node is down, and a job runs while other files of its dataset are out of reach. Giving up any one defeats this example, at a price for every cluster with no vault.
+- It forces the loss of one row. Ration can lose every day of the dataset.
+
+So the known issue is a trade, and is not shown to have no fix. The fix would be to regain the history, and in the same step to mark as lost the reclaimed days and those of all later loads.
+That needs a new kind of entry, since no job may run between the two, and it was not built.
+
+`TestARollbackThatLosesAReclaimLosesNoEarlierRow` took the place of the known case's first form. That read only the status, after a reclaim that followed no removal. The test has a removal and a later job, and checks health and the count.

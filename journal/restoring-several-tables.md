@@ -49,3 +49,15 @@ Of about 8,850 rows, 8,439 came back. The rest were of patients whose lost days 
 
 A job on each table waited throughout, and then gave the count that its table's load had reported. For that, a lost day of several tables now stays out of reach until a manifest shows it whole.
 A load of any one table used to end the wait, so a job on another could have been charged and never answered.
+
+## A second reading
+
+**The argument holds for unretired days, given the steward's word about the files.** It overlooked two things, which trials found:
+
+- [Retired days](bugs/restore-forgets-retired-days.md) were in no file, so *D* did not include *K*. And a retirement during a restore barred every later load.
+- A preparation's `--max-loss` became the public bound, as judged by rows that were never stored. An empty file lowered it from 95% to 2%. A preparation now leaves the bound alone.
+
+The other trials had three nodes, 60 patients and up to four tables, with sources, erasures, spans, partial losses, repeated and reordered files, and kills between the steps.
+The 40 patients whose days all fit got back exactly their rows. Nobody was read on more days than the limit, before and after the loss together. Both verifiers took the exports.
+
+Restored rows belong to no source, so a source can't correct those days afterwards. That is so for one table too.

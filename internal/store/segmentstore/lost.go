@@ -33,14 +33,30 @@ func (s *Store) FindsAllFiles(ctx context.Context, dataset *catalog.Dataset) boo
 	if dataset.KeepsBlocks() {
 		return false
 	}
+	p := s.placementOf(s.view(), dataset)
+	return !s.anyNewestFiles(ctx, dataset, func(b bucketID, keys []key, isComplete bool) bool {
+		return !isComplete || len(s.locate(ctx, p, b, keys)) < len(setOf(keys))
+	})
+}
+
+// mayHaveAllFiles is FindsAllFiles, but takes a silent node to have every file.
+func (s *Store) mayHaveAllFiles(ctx context.Context, dataset *catalog.Dataset) bool {
+	everyone := slices.Collect(maps.Keys(s.view().Peers()))
+	return !s.anyNewestFiles(ctx, dataset, func(b bucketID, keys []key, _ bool) bool {
+		replies := s.askEach(ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, keys...))
+		return len(replies) == len(everyone) && len(namedBy(dataset.ID, replies)) < len(setOf(keys))
+	})
+}
+
+// anyNewestFiles reports whether the files of some bucket's newest rows pass a test. Their list is complete if the manifest could be read.
+func (s *Store) anyNewestFiles(ctx context.Context, dataset *catalog.Dataset, pass func(b bucketID, keys []key, isComplete bool) bool) bool {
 	defer s.shelf.beginTask()()
-	newest, p := *dataset, s.placementOf(s.view(), dataset)
+	newest := *dataset
 	newest.Storage = &catalog.Storage{Oldest: dataset.Storage.Newest, Newest: dataset.Storage.Newest}
-	return !slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
+	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
 		err := s.learnManifests(ctx, &newest, b)
-		files, _ := s.liveFiles(&newest, b)
-		nodes := s.locate(ctx, p, b, keysOf(files))
-		return err != nil || slices.ContainsFunc(files, func(file liveFile) bool { return nodes[file.key] == nil })
+		files, isComplete := s.liveFiles(&newest, b)
+		return len(files) > 0 && pass(b, keysOf(files), isComplete && err == nil)
 	})
 }
 
@@ -86,7 +102,7 @@ func (s *Store) accountForFiles(ctx context.Context, dataset *catalog.Dataset, b
 }
 
 func (s *Store) confirmLoss(ctx context.Context, dataset uint32) error {
-	if s.config.Catalog.MayRegain(ctx, dataset, s.FindsAllFiles) {
+	if s.config.Catalog.MayRegain(ctx, dataset, s.mayHaveAllFiles) {
 		return errMayRegain
 	}
 	return ctx.Err()

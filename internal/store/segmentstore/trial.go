@@ -31,6 +31,8 @@ type Trial struct {
 	GivesUpFiles bool
 	// StillLost is the days that such a load would leave lost.
 	StillLost []day.Range
+	// Checkpoint is the number of the one that the keeper built on.
+	Checkpoint uint64
 }
 
 type trialRequest struct {
@@ -92,9 +94,22 @@ func (s *Store) tryBuckets(ctx context.Context, dataset *catalog.Dataset, load c
 				return err
 			})
 		}
-		return calls.Wait()
+		if err := calls.Wait(); err != nil {
+			return err
+		}
+		return s.checkBases(dataset.ID, trials)
 	})
 	return trials, err
+}
+
+// checkBases refuses a trial at a checkpoint that this node has not heard of. After a rollback it may be one of
+// the lost history, and its files say nothing of those that the catalog names: see journal/regaining-loads.md.
+func (s *Store) checkBases(dataset uint32, trials []Trial) error {
+	newest := newestOf(s.view().DatasetByID(dataset)).Number
+	if slices.ContainsFunc(trials, func(trial Trial) bool { return trial.Checkpoint > newest }) {
+		return fmt.Errorf("%w: some know of a checkpoint that this one does not", ErrUnavailable)
+	}
+	return nil
 }
 
 // encodeTrial uses gob. One node reads a tally for every day and bucket while all other loads wait, and JSON takes four times as long.
@@ -212,7 +227,7 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	l.tried = tried
 	s.states.mutex.Unlock()
 	var after *bucket.State
-	trial = Trial{Hashes: b.hashes(), GivesUpFiles: asked.GivesUpFiles}
+	trial = Trial{Hashes: b.hashes(), GivesUpFiles: asked.GivesUpFiles, Checkpoint: at.base.Number}
 	err = s.work(ctx, IsLarge(load), func() (err error) {
 		files := s.filesOf(ctx, dataset, b, base, load)
 		if after, trial.Tallies, err = before.Try(applied, files); err == nil {

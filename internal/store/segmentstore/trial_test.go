@@ -134,3 +134,32 @@ func TestAnErasureIsTriedAgainIfACheckpointPassesItsTrial(t *testing.T) {
 		}
 	})
 }
+
+// Node 1's catalog is rolled back, and the others have yet to notice that theirs is lost.
+func TestNoLoadRestsOnATrialAtACheckpointThatTheCatalogHasLost(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		snapshot, n := c.view(), c.node(1)
+		c.must(c.load(1, oldDays, bucket.ReplaceAll))
+		c.settle()
+		load := must(c.put(1, newDays, bucket.ReplaceAll))
+		c.lagging.Store(1)
+		n.view.Store(snapshot)
+		if _, err := n.store.Try(n.ctx, snapshot.DatasetByID(1), load); err == nil {
+			c.t.Error("the load may be committed, though the snapshot's files are gone")
+		}
+	})
+}
+
+func TestFilesMayBeWholeUntilEveryNodeHasDeniedOne(t *testing.T) {
+	simulate(t, 4, 3, func(c *cluster) {
+		c.fill()
+		mayBeWhole := func() bool { return c.node(1).store.mayHaveAllFiles(c.t.Context(), c.dataset()) }
+		wasWhole := mayBeWhole()
+		c.restartWithout(func(file liveFile) bool { return file.isSegment })
+		isDenied := !mayBeWhole()
+		if c.cutOff(4, true); !wasWhole || !isDenied || !mayBeWhole() {
+			c.t.Errorf("whole at first: %t; denied by all nodes: %t; maybe whole while one is silent: %t", wasWhole, isDenied, mayBeWhole())
+		}
+	})
+}
