@@ -135,7 +135,7 @@ And a lost *erasure* is repeated only as part of a regaining. If the older files
 
 | Fault | How it showed | Fix |
 |---|---|---|
-| A keeper that had yet to notice its fork tried the load at its own, lost, checkpoint. It found every file there, and the catalog took the load. | Two runs of about twenty lost the dataset's rows. | The committing node checks each trial's checkpoint. |
+| A keeper that had yet to notice its fork tried the load at its own, lost, checkpoint. It found every file there, and the catalog took the load. | Two of ten runs never regained the rows. | The committing node checks each trial's checkpoint. |
 | A starting node could be asked for a barrier before its catalog could propose one. | The node crashed. | Proposals wait for the start. |
 | A node ruled out a regaining with no barrier, once the group had been away for a minute. | Only in the code | It always needs one. |
 | A node ruled it out if it could not reach the holder of a newer file. | Only in the code | A silent node may have every file. |
