@@ -100,6 +100,9 @@ func (g *group) run(now time.Time) {
 	if g.replica != nil {
 		g.replica.advance(now, ticked)
 	}
+	if g.replica == nil || g.replica.leadership == nil {
+		g.takeRequests() // one can arrive just after a term, and would be carried out in the next, however late
+	}
 }
 
 func (g *group) receive(from NodeID, m message) {

@@ -260,7 +260,6 @@ func (r *replica) stopLeading() {
 		r.machine.Follow()
 	}
 	r.leadership, r.serving, r.proposals = nil, false, 0
-	r.takeRequests()
 	r.log.Want(0)
 	r.hearLeader(r.id)
 }
