@@ -48,7 +48,7 @@ func (a *arena[Item]) take(count int) []Item {
 		a.slabs[a.slab] = column.Uncleared[Item](max(count, slabItems))
 	}
 	a.used += count
-	return a.slabs[a.slab][a.used-count : a.used : a.used]
+	return column.Stale(a.slabs[a.slab][a.used-count : a.used : a.used])
 }
 
 // emptied returns the arena for another run. It keeps the slabs that are in use, or a few, unless they are huge.

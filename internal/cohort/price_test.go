@@ -125,9 +125,9 @@ func TestEachDayPaysForMeetingColdCaches(t *testing.T) {
 	for _, c := range []struct {
 		method     string
 		rowsPerDay int
-		took       time.Duration // at most, for a like query in bench/patienttime
-	}{{"fold", 2, 1000}, {"insertion", 2, 1100}, {"insertion", 16, 4700}, {"radix", 16, 4700}} {
-		if paid := mustCheck(t, append(eventTables(c.rowsPerDay), eventTables(1)...), methodPrograms()[c.method]).Shift(1000); paid < c.took {
+		least      time.Duration // the most that a like query took in bench/patienttime, and a fifth more for a window
+	}{{"fold", 2, 1000}, {"insertion", 2, 1320}, {"insertion", 16, 5640}, {"radix", 16, 5640}} {
+		if paid := mustCheck(t, append(eventTables(c.rowsPerDay), eventTables(1)...), methodPrograms()[c.method]).Shift(1000); paid < c.least {
 			t.Errorf("%+v pays only %v for a day", c, paid)
 		}
 	}

@@ -71,12 +71,30 @@ const clearedBytes = 32 << 10
 func Uncleared[Item Plain](length int) []Item {
 	bytes := length * int(unsafe.Sizeof(*new(Item)))
 	if bytes <= clearedBytes {
-		return make([]Item, length)
+		return Stale(make([]Item, length))
 	}
-	var room strings.Builder // which is the standard library's way to such memory
+	var room strings.Builder // which is the standard library's way to such memory. At this size it starts a page, and so is aligned.
 	room.Grow(bytes)
 	room.WriteByte(0)
-	return unsafe.Slice((*Item)(unsafe.Pointer(unsafe.StringData(room.String()))), length)
+	return Stale(unsafe.Slice((*Item)(unsafe.Pointer(unsafe.StringData(room.String()))), length))
+}
+
+// SpoilsStale makes Stale fill memory with 0xA5, so that a result which relies on such memory is always wrong. It is off because
+// that is slow and cannot pause. Only a TestMain turns it on. See journal/steps-that-cannot-pause.md.
+var SpoilsStale bool
+
+// Stale returns items that must be written before any result depends on them.
+func Stale[Item Plain](items []Item) []Item {
+	if SpoilsStale {
+		spoil(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), len(items)*int(unsafe.Sizeof(items[0]))))
+	}
+	return items
+}
+
+func spoil(bytes []byte) {
+	for done := copy(bytes, "\xA5"); done < len(bytes); done *= 2 {
+		copy(bytes[done:], bytes[:done])
+	}
 }
 
 // Cleared writes zeros to some items. Even new memory needs that, or else the first row to reach one of its pages would wait microseconds for the kernel.

@@ -100,10 +100,11 @@ func (p *Program) newWorker(partial *Partial, pacer *Pacer) *worker {
 		totals:   make([]totals, len(p.tallies)),
 	}
 	w.owedRows = p.dither(tileRows) + p.dither(tileRows)
-	if words := p.workerWords(); len(*w.memory) < words {
+	words := p.workerWords()
+	if len(*w.memory) < words {
 		*w.memory = Uncleared[uint64](max(words, leastWorkerWords))
 	}
-	free := *w.memory
+	free := Stale((*w.memory)[:words])
 	take := func(words int) (taken []uint64) {
 		taken, free = free[:words:words], free[ceilingDivide(words, pairWords)*pairWords:]
 		return taken

@@ -15,6 +15,7 @@ import (
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 )
 
@@ -152,4 +153,14 @@ func TestCohortsOfTheHealthDatasetAgreeWithPostgreSQL(t *testing.T) {
 	}
 	spellings := strings.Split(strings.TrimSuffix(string(must(os.ReadFile("testdata/spellings.sql"))), ";\n"), ";\n")
 	requireAnswers(t, health, threeYearsFromJanuary, healthRows(health, 600), append(queries, spellings...))
+}
+
+func TestNoAnalysisOfTheManualIsTooSlowOverTenYears(t *testing.T) {
+	t.Parallel()
+	health, tenYears := synth.WholeHealthSchema(), day.Range{First: day.Date(2017, 1, 1), Last: day.Date(2026, 12, 31)}
+	for _, sql := range examplesIn("cohorts.md") {
+		if _, err := Prepare(must(Parse(sql)), health, tenYears, privacy.Ask{Rho: "0.001"}); err != nil {
+			t.Errorf("%v: %s", err, sql)
+		}
+	}
 }

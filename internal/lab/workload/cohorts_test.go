@@ -48,13 +48,14 @@ func cohortPlans(t testing.TB, health *schema.Dataset, shape string, count float
 
 func meanDelay(plan *query.Plan) time.Duration { return 4 * plan.Scan.Jitter }
 
-func TestTheCohortMixIsPlannedWithDelaysUnderThreeSeconds(t *testing.T) {
+func TestTheCohortMixIsPlannedWithDelaysUnderASecondButForThreeShapes(t *testing.T) {
 	health := bench.HealthOnSegments()
+	slower := map[string]time.Duration{"then": 3 * time.Second, "readmission": 1500 * time.Millisecond, "new-use": 1500 * time.Millisecond}
 	for _, shape := range workload.CohortShapes() {
 		t.Run(shape, func(t *testing.T) {
 			t.Parallel()
 			for _, plan := range cohortPlans(t, health, shape, 16) {
-				if meanDelay(plan) > 3*time.Second {
+				if meanDelay(plan) > max(time.Second, slower[shape]) {
 					t.Errorf("a job of %d days has a mean delay of %v", plan.Days.Len(), meanDelay(plan))
 				}
 			}

@@ -1,0 +1,12 @@
+package column
+
+import (
+	"flag"
+	"testing"
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	SpoilsStale = flag.Lookup("test.bench").Value.String() == ""
+	m.Run()
+}
