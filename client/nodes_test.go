@@ -41,17 +41,20 @@ func TestABusyNodeIsSparedUnlessNoOtherIsWell(t *testing.T) {
 }
 
 func TestRequestsAreSpreadAndAFailedNodeIsPassedOver(t *testing.T) {
-	broken, first, second := newScript(t, hangUp), newScript(t, me), newScript(t, me)
-	c := connect(t, Config{URLs: []string{broken.URL, first.URL + "/", " " + second.URL}})
-	const requests = 60
-	for range requests {
-		if _, err := c.Me(t.Context()); err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		broken, first, second := scriptOf(hangUp), scriptOf(me), scriptOf(me)
+		c := connectByPipes(t, Config{}, broken.serve, first.serve, second.serve)
+		c.nodes = connect(t, Config{URLs: []string{"http://localhost:1", "http://localhost:2/", " http://localhost:3"}}).nodes
+		const requests = 60
+		for range requests {
+			if _, err := c.Me(t.Context()); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if got := [3]int{len(broken.asked()), len(first.asked()), len(second.asked())}; got[0] == 0 || got[0] > requests/6 || min(got[1], got[2]) < requests/3 {
-		t.Errorf("the nodes got %v requests", got)
-	}
+		if got := [3]int{len(broken.asked()), len(first.asked()), len(second.asked())}; got[0] == 0 || got[0] > requests/6 || min(got[1], got[2]) < requests/3 {
+			t.Errorf("the nodes got %v requests", got)
+		}
+	})
 }
 
 func TestTheJobsOfASilentNodeAreSpreadOverThoseThatServe(t *testing.T) {

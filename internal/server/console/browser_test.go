@@ -188,7 +188,7 @@ func (b *tab) expectOffer(texts ...string) {
 		err := b.shows("#price", texts)
 		if err != nil && time.Since(asked) > pause {
 			b.onceVisible("#amount", "field.oninput()")
-			asked, pause = time.Now(), 2*pause
+			asked, pause = time.Now(), pause+time.Second
 		}
 		return err
 	})
