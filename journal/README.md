@@ -171,6 +171,7 @@ before the work on 0.4.0.
 - [Figures of earlier builds](earlier-figures.md)
 - [The simulator: how much is real, and whether it has teeth](simulation.md)
 - [Fault testing on real processes](fault-testing.md)
+- [Tests that fail by timing](tests-that-fail-by-timing.md)
 - [A record of clients' requests, checked against the promises](record-check.md)
 - [Checking release 0.3 from outside](outside-check.md)
 - [Checking all features together](all-features-together.md)
