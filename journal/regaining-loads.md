@@ -160,3 +160,4 @@ So the known issue is a trade, and is not shown to have no fix. The fix would be
 That needs a new kind of entry, since no job may run between the two, and it was not built.
 
 `TestARollbackThatLosesAReclaimLosesNoEarlierRow` took the place of the known case's first form. That read only the status, after a reclaim that followed no removal. The test has a removal and a later job, and checks health and the count.
+It fails if no reclaim is repeated, and the first form now passes.

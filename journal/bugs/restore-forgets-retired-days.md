@@ -9,7 +9,9 @@ That gave two of 60 patients a 13th day in the year, and one more load gave some
 
 That is safe for the reason that `--restore some` is: the days that count include all that were kept. It follows only from the retirement's range and from which files were lost.
 
-**Test.** `TestRetiredDaysStillCountAfterTheirRecordIsLost`.
+If only such a record was lost, no load could give it up, and the loads that needed it stopped. Any restore now does. The status still says healthy meanwhile.
+
+**Tests.** `TestRetiredDaysStillCountAfterTheirRecordIsLost` and `TestAnyRestoreGivesUpTheLostRecordOfRetiredDays`.
 
 | Set aside | Why |
 |---|---|
@@ -17,3 +19,4 @@ That is safe for the reason that `--restore some` is: the days that count includ
 | Refuse a retirement during a restore | It mends only the second fault. |
 
 **Cost.** After such a loss every patient starts the first unretired day with none in hand. Under 24 days a year and a burst of 3, the first 17 days stay empty if they were lost too.
+Under 12 and 4, with 215 unretired days, 30 of 40 patients got their only visit back.

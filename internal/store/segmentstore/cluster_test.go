@@ -32,6 +32,7 @@ import (
 // Its catalog is a list of real views, which each node hears of after a delay.
 type cluster struct {
 	statedSize  schema.Size
+	dayLimit    string // ends the schema's unit
 	t           *testing.T
 	limits      limits
 	memoryBytes int64
@@ -101,7 +102,7 @@ func simulate(t *testing.T, nodes, replicas int, test func(*cluster), options ..
 		founding, _, err := catalog.Found(founders, 1, replicas)
 		c.must(err)
 		c.must(c.commit(founding))
-		declared := must(schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: patient, rows_per_day: 64},
+		declared := must(schema.Parse([]byte(`{name: visits, cap: {rho: 1}, unit: {column: patient, rows_per_day: 64` + c.dayLimit + `},
   day: {column: date, zone: UTC}, columns: {value: {type: integer, min: 0, max: 6}}}`)))
 		packed := schema.Of(declared).Pack()
 		packed.Size = c.statedSize

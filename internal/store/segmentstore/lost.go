@@ -164,7 +164,13 @@ func (s *Store) replacesLostFiles(dataset *catalog.Dataset, load catalog.Load) b
 	if load.Kind == bucket.Erase {
 		return load.Restore == bucket.RestoreAll
 	}
-	return (load.Kind == bucket.ReplaceAll || load.Kind == bucket.Prepare) && slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {
+	if load.Kind != bucket.ReplaceAll && load.Kind != bucket.Prepare {
+		return false
+	}
+	if load.Restore != "" && dataset.Retired != nil && s.needsLostFile(dataset, day.Range{First: dataset.Oldest, Last: *dataset.Retired}) {
+		return true // no load can name those days
+	}
+	return slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {
 		return overlap(span.Days(), load.Days) && s.needsLostFile(dataset, span.Days().Intersect(load.Days))
 	})
 }

@@ -175,7 +175,8 @@ func (s *Store) serveTry(ctx context.Context, request *fileRequest, lost []key) 
 	trial, err := s.tryHere(ctx, request, lost)
 	switch unfound, isUnfound := errors.AsType[unfoundError](err); {
 	case isUnfound && slices.Contains(lost, unfound.key):
-		return encodeTrial(trialReply{NeedsLostDay: `, and this load needs it; mount any disk that is late, or else replace the days that "ration status" names, in a load that names no source`})
+		return encodeTrial(trialReply{NeedsLostDay: `, and this load needs it; mount any disk that is late, or else replace the days that "ration status" names, in a load that names no source. ` +
+			`If it names none, the day is retired: replace any other with --restore all`})
 	case errors.Is(err, bucket.ErrLostDays):
 		_, advice, _ := strings.Cut(err.Error(), bucket.ErrLostDays.Error())
 		return encodeTrial(trialReply{NeedsLostDay: advice})

@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 )
 
@@ -162,4 +163,29 @@ func TestFilesMayBeWholeUntilEveryNodeHasDeniedOne(t *testing.T) {
 			c.t.Errorf("whole at first: %t; denied by all nodes: %t; maybe whole while one is silent: %t", wasWhole, isDenied, mayBeWhole())
 		}
 	})
+}
+
+// The status names no day then, since no unretired day needs that file.
+func TestAnyRestoreGivesUpTheLostRecordOfRetiredDays(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		version := c.view().Version
+		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: &catalogpb.CommitLoad{
+			Dataset: "visits", LoadId: c.model.lastID.Add(1), LastDay: int32(oldDays.Last), Delivery: &catalogpb.Delivery{Kind: uint32(bucket.Retire)},
+			Appends: true, Begun: version, History: c.dataset().History(version), Counted: version,
+		}}}))
+		c.settle()
+		c.restartWithout(func(file liveFile) bool { return file.days == oldDays })
+		s := c.node(1).store
+		c.eventually("the record is lost", func() bool { return s.hasLostFiles(c.dataset()) })
+		load := must(c.put(1, day.Range{First: oldDays.Last + 1, Last: oldDays.Last + 1}, bucket.ReplaceAll))
+		if err := c.finish(1, load); !errors.Is(err, bucket.ErrLostDays) {
+			c.t.Errorf("a load that needs the record gave %v", err)
+		}
+		load.Restore = bucket.RestoreAll
+		c.must(s.GiveUpLostFiles(s.ctx, 1, load))
+		c.settle()
+		c.must(c.finish(1, load))
+		c.settle()
+	}, func(c *cluster) { c.dayLimit = ", days_per_year: 100, burst: 50" })
 }
