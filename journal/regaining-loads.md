@@ -161,3 +161,6 @@ That needs a new kind of entry, since no job may run between the two, and it was
 
 `TestARollbackThatLosesAReclaimLosesNoEarlierRow` took the place of the known case's first form. That read only the status, after a reclaim that followed no removal. The test has a removal and a later job, and checks health and the count.
 It fails if no reclaim is repeated, and the first form now passes.
+
+Both tests of a regaining need the lost loads to rewrite a list of patients. They fail if noise opens a new area of numbers instead, since the old files are then whole. That takes about 29 times the noise's scale, in three buckets at once.
+They pass with a regaining that is held up for 15 seconds, since the cluster is not healthy before it ends.
