@@ -85,3 +85,27 @@ Each keeper does that work once, unless it restarts or the merge is over ten sec
 | All keepers apply and build before the commit | Loads are tried in turn, so each of a night's hundreds would wait for every keeper to build a whole segment. A keeper that is slow or restarts would still work afterwards, and so would all when a checkpoint falls between a load and its merge. |
 
 The second way is the sound one. It needs a load that returns before jobs see it, and a way to ask whether they do, which changes what `ration load` promises.
+
+## A trial
+
+Two clusters, of four nodes and of five with a vault, ran for 28 minutes. They took about 1,400 loads of all kinds, 440 erasures and 28 retirements, under 180 kills, 190 pauses and 11 restores from the vault.
+All 22,600 answers matched DuckDB. In 82 checks an erasure was complete within 18 s. The only earlier files that stayed were as many as the buckets' lists of patients. After a rollback, a lost erasure was repeated by the cluster or named in the status.
+
+**A full disk was the fault that it found.** Three nodes had disks of 35 MB that were 74% full. Deleting two rows over a year filled all three, and stopped the ledger. Only uploads had left it any room.
+
+| Change | What the same deletion then did |
+|---|---|
+| Merges and copies leave half of the uploads' reserve. Retirements may use it, since they make room. | The ledger ran until its own jobs had used the last 1.7 MB. But a paid job on the whole year got no answer, since a long scan writes its segments first. |
+| Also, a keeper refuses the trial of a large load whose segments it has no room to write again. | The load stopped. Jobs, a small load and a retirement went on. |
+
+One keeper with room still lets a load commit. It answers the jobs, and the merge waits until a majority has room. An erasure that fails for lack of room keeps its trial's files for up to ten minutes, and they can keep other loads out.
+Nothing keeps room in a vault, so a rewrite that fills it is an outage of the vault. In every case all went on once there was room, and nothing was lost.
+
+**The rule holds, but an erasure's work follows its patients.** A bucket decodes the days on which they may have rows, and copies the rest. These are the medians of seven runs, with their range, for a year of 11,000 rows a day on a busy machine.
+
+| Milliseconds | An unknown patient | A patient with rows |
+|---|---|---|
+| `days_per_year: 24` | 83 (43 to 122) | 102 (90 to 133) |
+| `protect: day`, which has no record of their days | 99 (87 to 172) | 324 (249 to 473) |
+
+The steward's command takes that time. So does a job in the cases above in which it waits for the rewriting, which makes this a larger case of [the first job's leak](#the-first-job).

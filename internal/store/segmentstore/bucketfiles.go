@@ -69,6 +69,9 @@ func withAllParcels(applied bucket.Load, load catalog.Load) bucket.Load {
 }
 
 func (f *bucketFiles) Write(data []byte) (bucket.Name, error) {
-	name := sha256.Sum256(data)
-	return name, errors.Join(f.ctx.Err(), f.store.shelf.write(key{name: name, dataset: f.dataset.ID}, data))
+	name, write := sha256.Sum256(data), f.store.writeIfRoom
+	if len(f.parcels) == 0 && onlyRetires(f.dataset) { // with parcels, this is the trial of a further load
+		write = f.store.shelf.write
+	}
+	return name, errors.Join(f.ctx.Err(), write(key{name: name, dataset: f.dataset.ID}, data))
 }

@@ -69,12 +69,12 @@ type simulatedNode struct {
 	view    atomic.Pointer[catalog.View]
 	servers sync.Map // by kind
 
-	isCutOff, diskHangs    atomic.Bool
-	writesHang, diskIsFull atomic.Bool
-	readBytes              atomic.Int64
-	prefetchedBytes        atomic.Int64
-	watcher                func(*catalog.View)
-	onChange               atomic.Pointer[func(transport.NodeID, bool)]
+	isCutOff, diskHangs                      atomic.Bool
+	writesHang, diskIsFull, diskIsNearlyFull atomic.Bool
+	readBytes                                atomic.Int64
+	prefetchedBytes                          atomic.Int64
+	watcher                                  func(*catalog.View)
+	onChange                                 atomic.Pointer[func(transport.NodeID, bool)]
 }
 
 func must[Value any](value Value, err error) Value {

@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/day"
 )
 
@@ -19,6 +22,13 @@ func (n *simulatedNode) Create(name string, category vfs.DiskWriteCategory) (vfs
 		return nil, syscall.ENOSPC
 	}
 	return n.MemFS.Create(name, category)
+}
+
+func (n *simulatedNode) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if n.diskIsNearlyFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: mostReservedBytes / 4}, nil
+	}
+	return n.MemFS.GetDiskUsage(path)
 }
 
 func TestLoadsPassAKeeperWhoseWritesHang(t *testing.T) {
@@ -50,6 +60,63 @@ func TestTheStatusTellsAFullDiskFromAMerge(t *testing.T) {
 		full.diskIsFull.Store(false)
 		if c.settle(); full.store.Status().Fault != nil || sound.store.Status().AwaitsMerge {
 			c.t.Error("a report has outlasted its cause")
+		}
+	})
+}
+
+func TestAMergeLeavesTheLedgerRoomOnTheDisk(t *testing.T) {
+	t.Parallel()
+	t.Run("one", func(t *testing.T) { mergeWithoutRoom(t, 3) })
+	t.Run("all", func(t *testing.T) { mergeWithoutRoom(t, 1, 2, 3) })
+}
+
+func mergeWithoutRoom(t *testing.T, fullNodes ...transport.NodeID) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		load, watched := must(c.put(1, allDays, bucket.Replace)), c.node(3).store
+		countSegments := func() int {
+			return len(those(watched.shelf.list(), func(file *fileCopy) bool { return file.key.kind != parcelFile && file.key.kind != manifestFile }))
+		}
+		before := countSegments()
+		c.must(c.finish(1, load)) // its merge waits for a quiet moment
+		for _, id := range fullNodes {
+			c.node(id).diskIsNearlyFull.Store(true)
+		}
+		c.eventually("the disk is reported", func() bool { return errors.Is(watched.Status().Fault, errNoRoom) })
+		if after := countSegments(); after > before {
+			c.t.Errorf("a node with no room has gone from %d segments to %d", before, after)
+		}
+		c.scanEverywhere(c.view(), allDays)
+		for _, id := range fullNodes {
+			c.node(id).diskIsNearlyFull.Store(false)
+		}
+		if c.settle(); watched.Status().Fault != nil || headOf(c.dataset()).isDerived() {
+			c.t.Error("the merge has not recovered")
+		}
+	})
+}
+
+func TestARetirementIsMergedOnANearlyFullDisk(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		c.node(1).diskIsNearlyFull.Store(true)
+		load := catalog.Load{ID: 1 << 40, Days: day.Range{First: allDays.First, Last: allDays.First + 1}, Delivery: catalog.Delivery{Kind: bucket.Retire}}
+		c.model.rows.Store(load.ID, []row(nil))
+		c.must(c.finish(1, load))
+		c.eventually("the retirement was merged", func() bool { return !headOf(c.dataset()).isDerived() })
+	})
+}
+
+func TestALoadOrErasureThatNoKeeperCouldMergeIsRefused(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		for _, kind := range []bucket.Kind{bucket.Replace, bucket.Erase} {
+			load := must(c.put(1, allDays, kind))
+			c.node(1).diskIsNearlyFull.Store(true)
+			if err := c.finish(1, load); err == nil || !strings.Contains(err.Error(), errNoRoom.Error()) {
+				c.t.Errorf("a load of kind %d ended with %v", kind, err)
+			}
+			c.node(1).diskIsNearlyFull.Store(false)
 		}
 	})
 }

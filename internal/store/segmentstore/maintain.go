@@ -199,7 +199,7 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 			if file.isSegment {
 				s.fetched.Add(1)
 			}
-			return s.shelf.write(file.key, data)
+			return s.writeIfRoom(file.key, data)
 		})
 	}
 	err := fetches.Wait()

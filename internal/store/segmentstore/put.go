@@ -23,11 +23,7 @@ const (
 	retryPause   = 250 * time.Millisecond
 	// A node writes so many parcels at once. The others wait, and leave its memory as soon as their senders give up.
 	parallelStores = 32
-	// Loads leave one of this many parts of a disk free, and at most so many bytes.
-	reservedParts, mostReservedBytes = 10, 1 << 30
 )
-
-var errNoRoom = errors.New("a node's disk is nearly full")
 
 // Put stores one parcel of a load that is not yet committed, and returns the parcel with its name and size. Of the load it
 // reads only the ID and the days. It returns once the parcel is in the vault, if there is one, and is synced on
@@ -55,21 +51,16 @@ func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load catalog.
 	return parcel, writes.Wait()
 }
 
-// storeParcel leaves the ledger and the catalog room on the disk. Without them no load could be
-// decided, and so no parcel could ever be deleted.
 func (s *Store) storeParcel(ctx context.Context, k key, data []byte) error {
 	release, err := hold(ctx, s.storing)
 	if err != nil {
 		return err
 	}
 	defer release()
-	disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
-	switch {
+	switch err = s.checkRoom(len(data), wholeReserve); {
 	case !k.matches(data):
 		err = errDamaged
-	case err == nil && disk.AvailBytes < uint64(len(data))+min(disk.TotalBytes/reservedParts, mostReservedBytes):
-		err = errNoRoom
-	default:
+	case err == nil:
 		if err = s.shelf.write(k, data); err == nil {
 			err = s.shelf.secureAll(k)
 		}

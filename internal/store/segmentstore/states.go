@@ -218,9 +218,12 @@ func (s *Store) roomForRows(dataset *catalog.Dataset, load catalog.Load) int {
 	if !IsLarge(load) {
 		return mostUnmergedRows
 	}
+	return min(mostUnmergedRows, int(s.config.Memory.Limit()/bytesPerUnmergedRow)/max(1, s.countKeptBuckets(dataset)))
+}
+
+func (s *Store) countKeptBuckets(dataset *catalog.Dataset) int {
 	p := s.placementOf(s.view(), dataset)
-	kept := those(bucketsOf(dataset), func(b bucketID) bool { return p.isKeeper(s.self, b) })
-	return min(mostUnmergedRows, int(s.config.Memory.Limit()/bytesPerUnmergedRow)/max(1, len(kept)))
+	return len(those(bucketsOf(dataset), func(b bucketID) bool { return p.isKeeper(s.self, b) }))
 }
 
 // dropEarlier leaves mostEarlierStates of a bucket's states before one, in its line and the older lines together. It needs the mutex.

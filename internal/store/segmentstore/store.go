@@ -133,6 +133,7 @@ type Store struct {
 	steering    atomic.Pointer[steering]
 	report      atomic.Pointer[Status] // what maintenance last counted
 	fetched     atomic.Uint64
+	lackedRoom  atomic.Bool    // for the last merge
 	cannotStore rate.Sometimes // limits the log lines about a full disk
 
 	maintenance, applying, searching, checkpointing alarm
@@ -272,7 +273,7 @@ type Status struct {
 	Missing int
 	// AwaitsMerge says that none of those can be fetched yet, since a large merge or a cut has to make them.
 	AwaitsMerge bool
-	// Fault is why the disk did not take the files that were last fetched.
+	// Fault is why the disk did not take the files that were last fetched, or those of that merge.
 	Fault error
 	// Surplus counts the files that belong elsewhere, and are not yet safe there.
 	Surplus int
@@ -297,6 +298,9 @@ func (s *Store) Status() Status {
 	status.Lost, status.Fetched = s.lostDays(), s.fetched.Load()
 	status.Calls, status.Failures = s.peers.Counts()
 	status.TotalsBytes = s.totals.usedBytes()
+	if status.AwaitsMerge && status.Fault == nil && s.lackedRoom.Load() {
+		status.Fault = errNoRoom
+	}
 	return status
 }
 

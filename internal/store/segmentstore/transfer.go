@@ -165,7 +165,9 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	case verb == segmentstorepb.FileRequest_TRY:
 		reply.Data, err = s.serveTry(ctx, request, keys)
 	case verb == segmentstorepb.FileRequest_SEAL:
-		named, err = s.serveSeal(ctx, request, keys)
+		if named, err = s.serveSeal(ctx, request, keys); err == nil || errors.Is(err, errNoRoom) {
+			s.lackedRoom.Store(err != nil)
+		}
 	case verb == segmentstorepb.FileRequest_SHIP:
 		err = s.serveShip(ctx, keys)
 	case verb == segmentstorepb.FileRequest_CONFIRM_PURGE:

@@ -227,6 +227,9 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	s.states.mutex.Lock()
 	l.tried = tried
 	s.states.mutex.Unlock()
+	if err := s.checkRoomToMerge(dataset, base, load); err != nil { // by now the last trial's files can go
+		return trial, err
+	}
 	var after *bucket.State
 	trial = Trial{Hashes: b.hashes(), GivesUpFiles: asked.GivesUpFiles, Checkpoint: at.base.Number}
 	err = s.work(ctx, IsLarge(load), func() (err error) {

@@ -1,0 +1,57 @@
+package segmentstore
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+
+	"ration/internal/catalog"
+)
+
+const (
+	// Uploads leave one of this many parts of a disk free, and at most so many bytes.
+	reservedParts, mostReservedBytes = 10, 1 << 30
+	// Merges and copies leave half as much, so that the last uploads can still be merged.
+	wholeReserve, halfReserve = 1, 2
+)
+
+var errNoRoom = fmt.Errorf("a node's disk is nearly full: %w", syscall.ENOSPC)
+
+// checkRoom leaves the ledger and the catalog room on the disk. Without them no job would run,
+// and no load could be decided, so no file could ever be deleted.
+func (s *Store) checkRoom(sizeBytes int, reserveDivisor uint64) error {
+	disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
+	if err == nil && disk.AvailBytes < uint64(sizeBytes)+min(disk.TotalBytes/reservedParts, mostReservedBytes)/reserveDivisor {
+		return errNoRoom
+	}
+	return nil
+}
+
+// writeIfRoom is for a merge or a copy. A load of two rows can have those write all of a table again.
+func (s *Store) writeIfRoom(k key, data []byte) error {
+	if err := s.checkRoom(len(data), halfReserve); err != nil && !s.shelf.has(k) {
+		return err
+	}
+	return s.shelf.write(k, data)
+}
+
+// checkRoomToMerge refuses a large load if this node could not write the segments of its days again, in all buckets that it keeps.
+// Jobs on those days would wait for that. An erasure needs no such check, since its trial does the writing.
+func (s *Store) checkRoomToMerge(dataset *catalog.Dataset, base *manifest, load catalog.Load) error {
+	if !IsLarge(load) || load.Kind.Withdraws() {
+		return nil
+	}
+	sizeBytes := 0
+	parts, _ := base.state.Segments(load.Table, load.Days) // lost days take no room
+	for _, part := range parts {
+		file, _ := part.File()
+		sizeBytes += int(file.SizeBytes)
+	}
+	return s.checkRoom(sizeBytes*s.countKeptBuckets(dataset), halfReserve)
+}
+
+// onlyRetires reports whether a dataset's next checkpoint has nothing but retirements. Those make room, so they may use the reserve.
+func onlyRetires(dataset *catalog.Dataset) bool {
+	loads := headOf(dataset).loads(dataset)
+	return len(loads) > 0 && !slices.ContainsFunc(loads, func(load catalog.Load) bool { return !load.Retires() })
+}
