@@ -36,7 +36,10 @@ In a convoy, that is the first row of any of its scans.
 3. **Pacing adds no step that one row decides.** An offer reads the clock, in about 30 ns, after 4,096 ns of counted work. A pacer's count starts at a random number. What it counts is work that was priced already, so that grows by under 1%.
    The core really changes hands no more often than before, so caches stay as warm as the prices assume.
 4. **Cores are borrowed after the preparation,** and so still at a moment that those rows don't decide. A borrowed core makes its result before its own first row.
-5. **No answer can hold uncleared memory.** It is cleared before use, or belongs to a cohort's arena, which has always handed out earlier jobs' memory uncleared.
+   A scan that must read the disk also borrows idle cores for that, unless it is in a convoy. It gives them all back before its first row, so those moments too follow only from sizes and from what is in memory.
+   It holds no core while it waits for them, or else scans could wait for each other for ever.
+5. **No answer can hold uncleared memory.** It is cleared before use, or belongs to a worker's vectors or a cohort's arena. Those two have always held earlier jobs' bytes, and no result depends on a part that was not written.
+   `column.Stale` marks all three, and the tests of `column` and `cohort` have it fill them with 0xA5.
 
 ## What it gains and costs
 
