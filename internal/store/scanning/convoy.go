@@ -75,7 +75,7 @@ func (s *Spread[Total]) ride(ctx context.Context, work, delay time.Duration) (_ 
 func (s *Spread[Total]) passenger(work time.Duration, total *Total, bug *any) passenger {
 	prepare := func(proceed func() bool) {
 		defer func() { *bug = recover() }() // for the scan's own goroutine
-		*total = s.prepare(proceed)
+		*total = s.prepare(proceed, OnOneCore(proceed))
 	}
 	do := func(proceed func() bool) {
 		if *bug == nil {

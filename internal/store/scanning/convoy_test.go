@@ -56,7 +56,7 @@ func TestEveryScanOfAConvoyIsReadyBeforeAnyReadsARow(t *testing.T) {
 	for range 2 {
 		note := func(step string) int { steps = append(steps, step); return 0 }
 		work := Spread[int]{
-			Pieces: 1, NewTotal: func() int { return note("total") }, Prepare: func(int, func() bool) { note("prepare") },
+			Pieces: 1, NewTotal: func() int { return note("total") }, Prepare: func(int, func() bool, Widen) { note("prepare") },
 			Do: func(int, int, func() bool) { note("rows") }, Rest: func(int) {},
 		}
 		passengers = append(passengers, work.passenger(0, new(int), new(any)))

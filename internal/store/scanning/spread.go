@@ -3,10 +3,13 @@
 package scanning
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ration/internal/admission"
 	"ration/internal/privacy"
@@ -35,12 +38,20 @@ type Spread[Total any] struct {
 	Rest      func(Total)  // is called when a core stops adding to its total
 	// Prepare, if set, is called with the first total, before this scan or any other of its convoy reads
 	// a row. It does all steps that cannot pause, since those would show when the rows before them had ended.
-	Prepare func(total Total, proceed func() bool)
+	Prepare func(total Total, proceed func() bool, widen Widen)
 	// Do does one piece. It should call proceed every few microseconds, and may stop if that fails.
 	Do func(total Total, piece int, proceed func() bool)
 
 	Worked time.Duration // by the caller's goroutine, leaving out its waits for a core, or its part of a convoy's time
 	next   atomic.Int64  // the first piece that no core has taken
+}
+
+// Widen calls do on a scan's own core and on any that it may borrow, and returns once all have ended.
+type Widen func(do func(proceed func() bool) error) error
+
+// OnOneCore is the Widen that borrows no core.
+func OnOneCore(proceed func() bool) Widen {
+	return func(do func(func() bool) error) error { return do(proceed) }
 }
 
 // Run returns at least one total, or the context's cause. Each piece is in exactly one.
@@ -58,15 +69,9 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 		return nil, err
 	}
 	defer turns[0].End()
-	own := s.pace(ctx, turns[0], work+delay)
-	first := s.prepare(own.proceed)
-	for len(turns) < min(int(work/(workPerCore+delay)), s.Pieces, s.MostTotals) {
-		turn := s.Cores.Borrow(ctx)
-		if turn == nil {
-			break
-		}
-		turns = append(turns, turn)
-	}
+	own, mostHelpers := s.pace(ctx, turns[0], work+delay), min(int(work/(workPerCore+delay)), s.Pieces, s.MostTotals)-1
+	first := s.prepare(own.proceed, s.widening(ctx, turns[0], own, mostHelpers))
+	turns = append(turns, s.borrow(ctx, mostHelpers)...)
 
 	totals, expected := make([]Total, len(turns)), work/time.Duration(len(turns))+delay
 	var helpers sync.WaitGroup
@@ -86,6 +91,38 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	return totals, nil
 }
 
+func (s *Spread[Total]) borrow(ctx context.Context, most int) (turns []*admission.Turn) {
+	for len(turns) < most {
+		turn := s.Cores.Borrow(ctx)
+		if turn == nil {
+			break
+		}
+		turns = append(turns, turn)
+	}
+	return turns
+}
+
+func (s *Spread[Total]) widening(ctx context.Context, first *admission.Turn, own *pace, mostHelpers int) Widen {
+	return func(do func(func() bool) error) error {
+		turns := s.borrow(ctx, mostHelpers)
+		if len(turns) == 0 {
+			return do(own.proceed)
+		}
+		var helpers errgroup.Group
+		for _, turn := range turns {
+			helpers.Go(func() error {
+				defer turn.End()
+				return do(s.pace(ctx, turn, own.expected).proceed)
+			})
+		}
+		err := do(own.proceed)
+		first.End() // since a helper that has given way may need this core
+		err = cmp.Or(err, helpers.Wait())
+		own.err, own.start = first.Yield(own.expected), time.Now()
+		return cmp.Or(err, own.err)
+	}
+}
+
 func (s *Spread[Total]) pace(ctx context.Context, turn *admission.Turn, expected time.Duration) *pace {
 	pause := turn.Yield
 	if s.KeepsCore {
@@ -95,10 +132,10 @@ func (s *Spread[Total]) pace(ctx context.Context, turn *admission.Turn, expected
 }
 
 // prepare returns the first total.
-func (s *Spread[Total]) prepare(proceed func() bool) Total {
+func (s *Spread[Total]) prepare(proceed func() bool, widen Widen) Total {
 	total := s.NewTotal()
 	if proceed() && s.Prepare != nil {
-		s.Prepare(total, proceed)
+		s.Prepare(total, proceed, widen)
 	}
 	return total
 }

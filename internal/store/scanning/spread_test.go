@@ -3,6 +3,7 @@ package scanning
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,7 +71,7 @@ func TestAScanAloneIsPreparedOnceBeforeAnyCoreReadsARow(t *testing.T) {
 	preparations := 0
 	work := Spread[int]{
 		Progress: new(Progress), Cores: admission.NewCores(count), Pieces: count, Typical: time.Second, MostTotals: count,
-		NewTotal: func() int { return 0 }, Rest: func(int) {}, Prepare: func(int, func() bool) { preparations++ },
+		NewTotal: func() int { return 0 }, Rest: func(int) {}, Prepare: func(int, func() bool, Widen) { preparations++ },
 		Do: func(int, int, func() bool) {
 			if preparations != 1 {
 				t.Errorf("a piece came after %d preparations", preparations)
@@ -79,5 +80,35 @@ func TestAScanAloneIsPreparedOnceBeforeAnyCoreReadsARow(t *testing.T) {
 	}
 	if _, err := work.Run(t.Context()); err != nil || preparations != 1 {
 		t.Errorf("the work was prepared %d times, and ended with %v", preparations, err)
+	}
+}
+
+func TestAWidePreparationEndsOnAllCoresBeforeTheFirstRowAndWaitsOnNone(t *testing.T) {
+	const count = 4
+	for late := range int64(count) {
+		cores, errUnread := admission.NewCores(count), errors.New("unread")
+		var begun, ended atomic.Int64
+		read := func(func() bool) error {
+			defer ended.Add(1)
+			if begun.Add(1)-1 != late {
+				return nil
+			}
+			for cores.Usage().Used > 1 {
+				time.Sleep(admission.Quantum)
+			}
+			return errUnread
+		}
+		work := Spread[int]{
+			Progress: new(Progress), Cores: cores, Pieces: count, Typical: time.Second, MostTotals: count,
+			NewTotal: func() int { return 0 }, Rest: func(int) {}, Do: func(int, int, func() bool) {},
+			Prepare: func(_ int, _ func() bool, widen Widen) {
+				if err := widen(read); !errors.Is(err, errUnread) || ended.Load() != count || cores.Usage().Used != 1 {
+					t.Errorf("%d cores have ended, with %v and %+v", ended.Load(), err, cores.Usage())
+				}
+			},
+		}
+		if _, err := work.Run(t.Context()); err != nil || cores.Usage().Used != 0 {
+			t.Errorf("the work ended with %v and %+v", err, cores.Usage())
+		}
 	}
 }

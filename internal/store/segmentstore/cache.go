@@ -39,9 +39,12 @@ type reading struct {
 	shelf      *shelf
 	mostChecks int64 // see scanning.Reader.Read
 	isEarly    bool  // whether the scan is only preparing, and so reads nothing that the cache won't keep
+	isLooking  bool  // whether it is early, and fails with errCold in place of a read
 	current    *fileCopy
 	held       []*section // of the current file
 }
+
+var errCold = errors.New("a section is not in memory yet")
 
 // openFile returns one of a bucket's segments, and first fetches it if the node lacks it. It becomes the route's last stop.
 func (r *reading) openFile(files *bucketFiles, file bucket.File, route *route) (*segment.Segment, error) {
@@ -81,6 +84,8 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 		if read == nil {
 			if r.isEarly && !r.shelf.memory.HasRoom(length) {
 				return nil, column.ErrNoRoom
+			} else if r.isLooking {
+				return nil, errCold
 			}
 			r.shelf.readAhead(here, offset)
 			if read, err = r.shelf.readSection(span{c, offset, length}, r.mostChecks, check); err != nil {

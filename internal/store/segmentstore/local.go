@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"ration/internal/catalog"
@@ -279,27 +280,42 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 	return workers[0].partial, work.Worked, nil
 }
 
-func (l *localScan) prepare(w *worker, proceed func() bool) {
+// prepare wakes other cores only if there is something to read.
+func (l *localScan) prepare(w *worker, proceed func() bool, widen scanning.Widen) {
 	if len(l.kept) > 0 {
 		l.addTotals(w.partial, proceed)
 	}
-	w.prepare(l.pieces, func(tables cohort.Segments) error {
-		if l.program != nil {
-			return l.cohort.Prepare(tables, proceed)
+	var next atomic.Int64
+	takePieces := func(isLooking bool, proceed func() bool) error {
+		for i := next.Add(1) - 1; i < int64(len(l.pieces)); i = next.Add(1) - 1 {
+			if err := l.pieces[i].prepare(isLooking, func(tables cohort.Segments) error { return l.ask(tables, proceed) }); err != nil {
+				next.Store(int64(len(l.pieces)))
+				return err
+			}
 		}
-		return segment.Each(tables[l.table], l.scanner.Prepare, proceed)
-	})
+		return nil
+	}
+	if w.err = takePieces(true, proceed); errors.Is(w.err, errCold) {
+		next.Store(0)
+		w.err = widen(func(proceed func() bool) error { return takePieces(false, proceed) })
+	}
 }
 
-// prepare brings into memory the sections that ask wants of each piece, as far as there is room to keep them.
-func (w *worker) prepare(pieces []piece, ask func(cohort.Segments) error) {
-	for i := 0; i < len(pieces) && w.err == nil; i++ {
-		r := pieces[i].reading
-		r.isEarly = true
-		w.err = ask(pieces[i].tables)
-		r.isEarly = false
-		r.release()
+func (l *localScan) ask(tables cohort.Segments, proceed func() bool) error {
+	if l.program != nil {
+		return l.cohort.Prepare(tables, proceed)
 	}
+	return segment.Each(tables[l.table], l.scanner.Prepare, proceed)
+}
+
+// prepare brings into memory the sections that ask wants, as far as there is room to keep them.
+func (p piece) prepare(isLooking bool, ask func(cohort.Segments) error) error {
+	r := p.reading
+	r.isEarly, r.isLooking = true, isLooking
+	err := ask(p.tables)
+	r.isEarly, r.isLooking = false, false
+	r.release()
+	return err
 }
 
 func (l *localScan) do(w *worker, index int, proceed func() bool) {

@@ -3,6 +3,8 @@ package segmentstore
 import (
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"ration/internal/cohort"
 	"ration/internal/column"
 )
@@ -16,9 +18,21 @@ func (c *cluster) bytesRead(q *question) (early, late int64) {
 	l, w := (&gather{store: n.store, question: q}).newLocalScan(at.base), &worker{partial: q.result.NewPartial()}
 	c.must(l.addBucket(n.ctx, dataset, at, firstBucket))
 
-	opened := n.readBytes.Load()
-	l.prepare(w, always)
+	opened, widenings := n.readBytes.Load(), int64(0)
+	for range 2 {
+		l.prepare(w, always, func(do func(func() bool) error) error {
+			widenings++
+			var cores errgroup.Group
+			for range 3 {
+				cores.Go(func() error { return do(always) })
+			}
+			return cores.Wait()
+		})
+	}
 	prepared := n.readBytes.Load()
+	if widenings != min(1, prepared-opened) {
+		c.t.Errorf("other cores were woken %d times for %d bytes", widenings, prepared-opened)
+	}
 	for piece := range l.pieces {
 		l.do(w, piece, always)
 	}

@@ -27,7 +27,9 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 		NewTotal: func() *worker { return new(worker) }, Rest: func(*worker) {},
 		Do: func(w *worker, _ int, proceed func() bool) {
 			w.pass = &segment.Pass{Pass: d.plan.StartBuilding(d.building.days, words, proceed)}
-			w.prepare(l.toBuild, func(tables cohort.Segments) error { return segment.Each(tables[l.table], w.pass.Prepare, proceed) })
+			for i := 0; i < len(l.toBuild) && w.err == nil; i++ {
+				w.err = l.toBuild[i].prepare(false, func(tables cohort.Segments) error { return segment.Each(tables[l.table], w.pass.Prepare, proceed) })
+			}
 			for _, p := range l.toBuild {
 				if w.err == nil {
 					w.err = w.pass.Add(p.tables[l.table][0])
