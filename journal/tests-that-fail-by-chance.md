@@ -62,14 +62,20 @@ These tests failed on the copy, or looked doubtful, and are sound:
 | The distributions of noise in `privacy` | Under 10^−8 together, by Bernstein's inequality |
 | `TestJobsThatShareAPlanHaveTheirOwnNoise` | Under 10^−12 |
 | `TestHavingAndOrderSeeTheReleasedValues`, `TestOneSeedOnTwoInputsGivesIndependentNoise` | Negligible: dozens of independent cells must be unlucky together |
+| Means and answers from shared tables in `test/together` | Roughly 10^−8 for a cell, since several draws must be extreme together |
 | The checker of `test/faults` | 2·e^−50 for a count, and 10 standard deviations for a sum |
 | Coverage and bias in `query`, areas in `bucket`, stored answers in `test/upgrade` | None, since their seeds are fixed |
 
-No test depends on a later date. Under the shifted clock only Python, R and HAProxy failed, because they kept the true
-time and so took the certificates to be from the future.
+No test was found to depend on a later date. Python, R and HAProxy kept the true time, and so took the certificates to be
+from the future. MinIO kept it too, and the tests that use it hung, so they are untried on a later date.
+
+Two tests of `test/operations`, `TestARollback…LosesNoEarlierRow`, failed in every run with all patients in the first
+bucket: the rolled-back loads' rows did not come back. Their loads have hundreds of patients, so chance can't do that to
+them. It points to a bug in regaining loads that leave some buckets without rows.
 
 ## Wrong guesses
 
+- That the first failure of the rollback's test was a race. The hash alone causes it.
 - That many helpers would share the mistake. `MustBeExact` found no second one.
 - That the slots of kept plans would break a test once in 1,024 runs. No test needs two plans to be kept at once.
 - That `TestAConnectionIsReusedAndReplacedWhenItEnds` had a fault. It counted an extra connection in 5 of 342 runs, while
