@@ -19,7 +19,7 @@ func steady() *Pacer {
 func TestAllOfSomeMemoryIsCleared(t *testing.T) {
 	for _, length := range []int{0, 1, clearedBytes / 8, clearedBytes/8 + 1, 100_001} {
 		words := Uncleared[uint64](length)
-		if start := uintptr(unsafe.Pointer(unsafe.SliceData(words))); start%8 != 0 || slices.Contains(words, 0) {
+		if start := uintptr(unsafe.Pointer(unsafe.SliceData(words))); start%8 != 0 || SpoilsStale && slices.Contains(words, 0) {
 			t.Errorf("%d words at %#x are not aligned, or not spoilt", length, start)
 		}
 		if !slices.Equal(Fresh[uint64](steady(), length), make([]uint64, length)) {
