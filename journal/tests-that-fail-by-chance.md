@@ -66,8 +66,9 @@ These tests failed on the copy, or looked doubtful, and are sound:
 | The checker of `test/faults` | 2·e^−50 for a count, and 10 standard deviations for a sum |
 | Coverage and bias in `query`, areas in `bucket`, stored answers in `test/upgrade` | None, since their seeds are fixed |
 
-No test was found to depend on a later date. Python, R and HAProxy kept the true time, and so took the certificates to be
-from the future. MinIO kept it too, and the tests that use it hung, so they are untried on a later date.
+No test was found to depend on a later date. Python, R, HAProxy and Prometheus kept the true time, and so took the
+certificates to be from the future. MinIO kept it too, and the tests that use it hung, so they are untried on a
+later date.
 
 Two tests of `test/operations`, `TestARollback…LosesNoEarlierRow`, failed in every run with all patients in the first
 bucket: the rolled-back loads' rows did not come back. Their loads have hundreds of patients, so chance can't do that to
