@@ -22,6 +22,8 @@ ROW_CHANGES = {"load", "append", "load_patients", "erase", "retire"}
 SLACK = 3.4
 # A half-width is whole, so it is 0 even for noise that is now and then 2. This many scales are as rare.
 SLACK_SCALES = 6.6
+# Noise of a larger scale is 0 less than 95% of the time, so its interval must have a width.
+MOST_SCALE_WITH_NO_WIDTH = 0.38
 NEWEST_SECONDS = 3
 # An answer is stored once two nodes have it, so a node that reaches neither may rightly log this.
 OUT_OF_REACH = r'no reachable node has a copy of a stored answer.*"nodes_down":\[\d+,\d'
@@ -382,7 +384,7 @@ def compare(
                 continue
             slack = SLACK * (max(value - interval[0], interval[1] - value) + (name != "avg") * 0.5)
             if interval[0] == interval[1] and name != "avg":
-                slack = max(slack, SLACK_SCALES * least_scale)
+                slack = max(slack, SLACK_SCALES * min(least_scale, MOST_SCALE_WITH_NO_WIDTH))
             inside.append(interval[0] <= (low or 0) <= interval[1])
             if not (low or 0) - slack <= value <= (high or 0) + slack:
                 misses.append((key, value, interval, low))
