@@ -71,11 +71,23 @@ func (r Restorer) order(ctx context.Context, group replica.GroupID) error {
 			return cmp.Or(err, shipping.ErrNoLog)
 		}
 		record.Claimant = r.Claimant // the order copies the record
-		if _, err = shipping.Order(Files(ctx, r.Store), record, rand.Uint64); !errors.Is(err, vault.ErrChanged) {
+		random := rand.Uint64()
+		if _, err = shipping.Order(Files(ctx, r.Store), record, func() uint64 { return random }); err == nil || r.hasLanded(ctx, record, random) {
+			return nil
+		}
+		if !errors.Is(err, vault.ErrChanged) {
 			return err
 		}
 	}
 	return errors.New("its old leader is alive, and keeps changing the record: stop the old nodes or their jobs, or take their access to the vault away, and repeat this command")
+}
+
+// hasLanded reports whether a group has the epoch of an order over a record. If the reply to that order
+// was lost, a node may have claimed it since, and then only its epoch still shows it.
+func (r Restorer) hasLanded(ctx context.Context, over shipping.Reading, random uint64) bool {
+	ordered, err := shipping.Epoch(over.Epoch).Next(random)
+	now, _ := r.Read(ctx, replica.GroupID(over.Group)) // the order's own error is reported then
+	return err == nil && shipping.Epoch(now.GetEpoch()) == ordered
 }
 
 // Await returns once the new leader of each group that was ordered has written to the vault.
