@@ -27,13 +27,13 @@ func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 
 	// crash kills every node, and keeps their machines as they were.
 	var oldMachines []string
-	crash := func() {
-		w.killOutsideAnOutage(cluster)
+	crash := func(lastStep func()) {
+		w.killOutsideAnOutage(cluster, lastStep)
 		oldMachines = append(oldMachines, t.TempDir())
 		must(t, os.CopyFS(oldMachines[len(oldMachines)-1], os.DirFS(cluster.Dir)))
 	}
 	stopLoad := w.load(cluster)
-	crash()
+	crash(func() {})
 	loseDisks(t, cluster, 1, 2)
 	cluster.Restart(3)
 	plan := refused(t, cluster, "--yes", "restore", "--config", cluster.ConfigDir(3), "--shard", "1")
@@ -49,9 +49,10 @@ func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 
 	newDay := day.Range{First: late.Last + 1, Last: late.Last + 1}
 	cluster.LoadMore("visits", visitsOn(newDay))
-	_, err = cluster.Admin.RevokeTokens(t.Context(), "leaver")
-	must(t, err)
-	crash()
+	crash(func() { // so a revocation that was confirmed too soon has no time to reach the vault
+		_, err := cluster.Admin.RevokeTokens(t.Context(), "leaver")
+		must(t, err)
+	})
 	each(nodes, cluster.Reinstall)
 	each(nodes, cluster.Restart)
 	restore(cluster, "--all")
@@ -85,13 +86,14 @@ func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 
 // killOutsideAnOutage kills every node at a moment when the vault must have every answered job.
 // A stall of the machine is an outage, and a restore may forget the jobs that end in one.
-func (w *witness) killOutsideAnOutage(cluster *clustertest.Cluster) {
+func (w *witness) killOutsideAnOutage(cluster *clustertest.Cluster, lastStep func()) {
 	await(w.t, func() error {
 		outages := countOutages(cluster)
 		if status, err := cluster.Admin.Status(w.t.Context()); err != nil || len(status.Vault.OutOfReach) > 0 || slices.ContainsFunc(status.Nodes, isDown) {
 			return fmt.Errorf("an outage may be under way: %q, %v", status.Problems, err)
 		}
 		w.mustAnswer(cluster, loaded, smallCost) // which follows all earlier jobs to the vault
+		lastStep()
 		if each(nodes, cluster.Kill); countOutages(cluster) == outages {
 			return nil
 		}
