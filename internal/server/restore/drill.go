@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ration/internal/catalog"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/segmentstore"
 )
@@ -26,7 +27,7 @@ func (r Restorer) Drill(ctx context.Context) (drill Drill, err error) {
 	if err != nil {
 		return drill, err
 	}
-	blocks, lost, blocksErr := segmentstore.CheckVault(ctx, r.Store, view)
+	blocks, lost, blocksErr := r.checkRows(ctx, view)
 	answers, damaged, answersErr := answerstore.CheckVault(ctx, r.Store)
 	faults := []error{blocksErr, answersErr}
 	for _, days := range lost {
@@ -39,4 +40,22 @@ func (r Restorer) Drill(ctx context.Context) (drill Drill, err error) {
 		faults = append(faults, ErrBackfilling)
 	}
 	return Drill{plans, blocks, answers}, errors.Join(faults...)
+}
+
+// rowChecks bounds the tries, since the catalog may never stop changing while some rows are truly lost.
+const rowChecks = 5
+
+// checkRows starts again if files are missing and the catalog has changed, since a living cluster deletes those that it has merged.
+func (r Restorer) checkRows(ctx context.Context, view *catalog.View) (files int, lost []segmentstore.LostDays, err error) {
+	for range rowChecks {
+		if files, lost, err = segmentstore.CheckVault(ctx, r.Store, view); len(lost) == 0 {
+			break
+		}
+		newer, _, unread := r.Plan(ctx, nil)
+		if unread != nil || newer.Version == view.Version {
+			break
+		}
+		view = newer
+	}
+	return files, lost, err
 }
