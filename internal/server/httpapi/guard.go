@@ -51,6 +51,7 @@ func (s *Server) guard(r route, handler func(*call) error) http.HandlerFunc {
 			if refusal != nil {
 				// Delaying this refusal would slow nobody, who can always connect again, and would hold memory.
 				_ = c.reply(s.explain(c, refusal).Reply()) // it never fails
+				_ = http.NewResponseController(w).Flush()  // a dismissed connection may be closed at any moment
 				arrival.Connection.Dismiss()
 				return
 			}
