@@ -177,6 +177,7 @@ before the work on 0.4.0.
 - [Checking all features together](all-features-together.md)
 - [The final check of release 0.4.0](final-check.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
+- [Rare failures of the fault tests](rare-failures-of-fault-tests.md)
 - [What the fixes after 0.2.0 cost in speed](cost-of-fixes.md)
 - [What was kept of the work after 0.2.0](unreleased-work.md)
 - [A trial of sampler 3, reuse and guards on real processes](trial-of-queries.md)
