@@ -65,3 +65,22 @@ So is one of the tests' questions, which compares every visit of three years wit
 | 500 ns for every pass | `criteria` waited 671 ms, though its writes take far less. |
 | Rows of a made-up patient in every chunk, so that a real one's misses overlap with theirs | Not tried. It is what [marks](scans-at-scale.md) do, and might bring the old prices back. |
 | Lengthening the delay only by how often the core really changed hands | Not tried. That number follows the rows' time, so the proof would need a delay whose scale depends on them. |
+
+## A second reading
+
+**What the price refuses.** I asked real nodes of 2dad7210 and 9424eb99 for quotes under (10, 10⁻⁷), with 100 days a year. These many queries got `query_too_slow`, before and after:
+
+| Queries | 1 year | 3 years | 5 years | 10 years |
+|---|---|---|---|---|
+| The manual's 15 analyses | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| 30 sample questions | 0; 0 | 1; 2 | 2; 2 | 2; 2 |
+| 35 measures | 0; 0 | 1; 1 | 1; 1 | 0; 0, as that one is too complex |
+| 76 spellings, as they were written | 0; 0 | 0; 1 | 1; 2 | 4; 7 |
+
+Two of those at ten years are unions with no join, so the manual no longer blames joins alone. A test keeps its analyses from being refused.
+
+**The three tests that were loosened.** Only three shapes need over a second, so the others are held to it again. A window must again pay a fifth more than it took, which it does.
+The narrower spelling still checks the same meaning, but the table shows the loss that it hid.
+
+**The argument** holds for passes: each has one range of days, and pays for each of its shelves and folds. It is weaker for the later steps. They pause too, so a patient whose rows take many quanta can meet cold caches
+after each. Only the margin pays for that, and it has not been measured.

@@ -63,7 +63,7 @@ So ordinary tiles had differed from the delay too, and not only large tables. I 
   Only `distinct-diagnosis` was much slower in all three runs, by 11%. With its loops and `Worked` inlined it took 0.97, 1.05 and 1.12 times the old time.
   A first try on separate cores gave 1.13 in the mean, but there runs of one build differed by up to a factor of two.
 - **Preparing** takes about 0.2 µs for each segment that is in memory, which those benchmarks leave out.
-- **A cold scan** now copies and checks its columns on one core, and scans none meanwhile. That slows the first job after a restart, on an idle node. I did not measure it.
+- **A cold scan** at first copied and checked its columns on one core. [That was slower](#a-trial-and-a-second-reading), so it now borrows cores for this too.
 
 ## What cannot be mended this way
 
@@ -80,3 +80,25 @@ So ordinary tiles had differed from the delay too, and not only large tables. I 
 | Emptying the table after the delay | It mends the last step only. A key on the day, or a second bucket, puts the same step among the rows. |
 | Letting a clock take the core from an overdue scan | The step would run on beside the other request, so the scan's end would show whether they met. It also needs a spare processor. |
 | Steps of the same length within the delay | The first long step is still the real one. |
+
+## A trial and a second reading
+
+**Answers.** Five clients asked eight clusters of three nodes in turn about 3 million rows, for 31 minutes, of which about five were a pause. Their queries had up to 444,000 groups, distinct counts, sums, percentiles, top groups, hundreds of tests, lists of 4,000 codes, joins and windows.
+Most nodes filled stale memory with 0xA5 and had 1 to 8 MiB for columns. There were 65 kills and 480 cancels, and files took up to 12 s to open. All 2,911 answers that could be compared matched DuckDB's within their noise.
+Counts of rows had about ± 10 of that, so only the packages' tests check those exactly. The tests of `column`, `cohort`, `query` and `segmentstore` pass with the filling and `-d=checkptr`.
+With the filling, a test fails if a list's groups are left uncleared. Without it, the lists' tests passed.
+
+**Cold scans.** This is a filtered sum of 24 million visits, on one node with three cores, just after a restart. The builds ran in turn on a crowded machine. Each figure is the median of a series of four or five runs, in ms.
+
+| Build | From the disk | From the system's cache | Warm |
+|---|---|---|---|
+| Before pacing (2dad7210) | 300; 309; 408 | 275; 164; 297 | 9.7; 10.4; 14.5 |
+| Reading on one core (9424eb99) | 411; 462; 708 | 162; 134; 152 | 9.9; 10.2; 15.0 |
+| Reading on borrowed cores, in the third series only | 406 | 140 | 13.5 |
+
+Only the loss from the disk was clear. A cold count of patients took from 31 to 853 ms, and its series disagreed about which build was quicker. A scan first looks whether anything must be read, so that a warm one wakes no further core.
+
+**The argument.** I found no further long step among the rows, by reading the code. Two claims were too strong:
+
+- Step 5 left out a worker's vectors, which are not cleared either.
+- Once a scan has dropped a compiled program, it prepares nothing more. So it also reads the disk among its rows, though the node has room.
