@@ -61,10 +61,23 @@ func (s *Service) Retire(ctx context.Context, steward *catalog.User, dataset *ca
 // Reclaim lets some days count only against the patients who have rows on them now. checkUnread
 // must show that no job reads the rows that had left those days by a view: see journal/reclaiming-days.md.
 func (s *Service) Reclaim(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, days day.Range, checkUnread func(*catalog.View) error) error {
-	if loaded := dataset.UnretiredDays(); days.Len() == 0 || loaded.Intersect(days) != days {
+	if err := checkUnretired(dataset, days); err != nil {
+		return err
+	}
+	check := func(view *catalog.View) error {
+		if err := checkUnretired(view.DatasetByID(dataset.ID), days); err != nil { // a retirement may have come first
+			return err
+		}
+		return checkUnread(view)
+	}
+	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Reclaim, days: func(*catalog.Dataset) day.Range { return days }, check: check})
+}
+
+func checkUnretired(dataset *catalog.Dataset, days day.Range) error {
+	if days.Len() == 0 || dataset.UnretiredDays().Intersect(days) != days {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is empty, or outside the loaded days; check the dates", days)
 	}
-	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Reclaim, days: func(*catalog.Dataset) day.Range { return days }, check: checkUnread})
+	return nil
 }
 
 func (s *Service) withdraw(ctx context.Context, w withdrawal) error {

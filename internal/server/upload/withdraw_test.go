@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/server/upload"
+	"ration/internal/testing/clustertest"
 )
 
 // Budget acts as if a job were charged just before its dataset was closed.
@@ -28,4 +31,25 @@ func TestADeletionThatLosesToAChargeKeepsTheRows(t *testing.T) {
 	if dataset := c.dataset(); !strings.Contains(fmt.Sprint(err), "has spend") || dataset.Closed != 0 || len(c.values(dataset, first)) != 1 {
 		t.Errorf("got %v, and the dataset is closed or has lost its row", err)
 	}
+}
+
+// After a loss of files, the store finds the retired days as those whose last load is a retirement.
+func TestAReclaimThatARetirementOvertakesIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	_, err := c.load(t.Context(), 2, false, "1,2020-12-01,7")
+	c.check(err)
+	own, steward := c.catalogs.Catalog(1), &catalog.User{Name: "admin"}
+	clustertest.Await(t, func() error { return own.Confirm(t.Context()) })
+	service, onArrival := upload.NewService(own, c.stores[0], openLedger{}, c.queues[0], admissiontest.New(2)), c.dataset()
+	clustertest.Await(t, func() error { return service.Retire(t.Context(), steward, onArrival, first) })
+	clustertest.Await(t, func() error {
+		err := service.Reclaim(t.Context(), steward, onArrival, day.Range{First: first, Last: first}, func(*catalog.View) error { return nil })
+		if err == nil {
+			t.Error("a retired day was reclaimed")
+		} else if apitypes.HasCode(err, "bad_range") {
+			return nil
+		}
+		return err
+	})
 }
