@@ -6,7 +6,7 @@ import (
 )
 
 // The simple version adds each claim to its analyst's account on every run that it touches. For
-// three years that is 40 accounts, far apart in memory, and 40 records at the next checkpoint.
+// three years that is 40 accounts, far apart in memory, and 40 records at the next savepoint.
 // But while budget is plentiful nobody reads them. So a claim is only noted, and notes are
 // posted to the accounts when those are next read, or when the analyst has many.
 
@@ -38,7 +38,7 @@ type note struct {
 
 type notes struct {
 	list    []note
-	changed bool // since the last checkpoint
+	changed bool // since the last savepoint
 	// The analyst has taken no more of any one day than the sum of these: the largest amount
 	// in the accounts that the book was given, and the costs of all claims since, and of those proposed.
 	restored, claimed, proposed privacy.Rho
@@ -130,7 +130,7 @@ func (b *Book) changeNotes(analyst Analyst, own *notes) {
 	}
 }
 
-// changeAccount returns an analyst's account, marked for the next checkpoint.
+// changeAccount returns an analyst's account, marked for the next savepoint.
 func (r *run) changeAccount(analyst Analyst) *account {
 	own := r.ensureAccount(analyst)
 	if !own.changed {

@@ -9,7 +9,7 @@ import (
 	"ration/internal/privacy"
 )
 
-// Reads are rare here, so notes pile up, overflow and cross checkpoints.
+// Reads are rare here, so notes pile up, overflow and cross savepoints.
 func TestAccountsAgreeWithAPlainTally(t *testing.T) {
 	const limit, loaded = 1_000_000, 100
 	random, store := rand.New(rand.NewPCG(1, 2)), map[string][]byte{}
@@ -21,7 +21,7 @@ func TestAccountsAgreeWithAPlainTally(t *testing.T) {
 		claim := unsliced(Analyst(random.IntN(len(used))), days(first, min(loaded-1, first+day.Day(random.IntN(3)*20))), 1+privacy.Rho(random.IntN(9)))
 		switch action := random.IntN(200); {
 		case action == 0:
-			b.Checkpoint(func(key, value []byte) { store[string(key)] = value })
+			b.Savepoint(func(key, value []byte) { store[string(key)] = value })
 			b, proposals = NewBook(privacy.One, 0, 1), nil
 			for key, value := range store {
 				if err := b.Restore([]byte(key), value); err != nil {

@@ -60,7 +60,7 @@ type run struct {
 	queue    queue
 	vaulted
 
-	changed         bool // its blocks, since the last checkpoint
+	changed         bool // its blocks, since the last savepoint
 	changedAccounts []Analyst
 }
 
@@ -82,7 +82,7 @@ type Book struct {
 	rates         map[Analyst]uint64  // jobs in RateDays
 	baseRate      uint64              // added to each of them
 	votes         map[uint32][]uint32 // by column: see popularity
-	changed       bool                // the fields above, runs apart, since the last checkpoint
+	changed       bool                // the fields above, runs apart, since the last savepoint
 
 	notes        map[Analyst]*notes
 	changedNotes []Analyst

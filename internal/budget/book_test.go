@@ -37,7 +37,7 @@ func TestReloadKeepsSpend(t *testing.T) {
 
 // TestShardsAgreeWithOneBook drives a book of all days, three shards of it, and
 // a plain tally with the same random calls, hostile steps among them. The shards
-// are restored from their checkpoints as they go.
+// are restored from their savepoints as they go.
 func TestShardsAgreeWithOneBook(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -74,7 +74,7 @@ func TestShardsAgreeWithOneBook(t *testing.T) {
 				each(func(b *Book) { b.Unlock(step) })
 			case action == 2:
 				for i, b := range shards {
-					b.Checkpoint(func(key, value []byte) { stores[i][string(key)] = value })
+					b.Savepoint(func(key, value []byte) { stores[i][string(key)] = value })
 					shards[i] = NewBook(limit, i, len(shards))
 					for key, value := range stores[i] {
 						if err := shards[i].Restore([]byte(key), value); err != nil {

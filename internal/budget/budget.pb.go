@@ -873,7 +873,7 @@ func (x *Votes) GetValues() []uint32 {
 	return nil
 }
 
-// Snapshot is part of one shard's book, or in a checkpoint one record of it.
+// Snapshot is part of one shard's book, or in a savepoint one record of it.
 type Snapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Cap      int64                  `protobuf:"varint,1,opt,name=cap,proto3" json:"cap,omitempty"`
@@ -884,15 +884,15 @@ type Snapshot struct {
 	Runs     []*RunState            `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
 	Analysts []*AnalystState        `protobuf:"bytes,7,rep,name=analysts,proto3" json:"analysts,omitempty"`
 	Outlook  *Outlook               `protobuf:"bytes,8,opt,name=outlook,proto3" json:"outlook,omitempty"`
-	// Only in a checkpoint.
+	// Only in a savepoint.
 	Notes       *Notes          `protobuf:"bytes,9,opt,name=notes,proto3" json:"notes,omitempty"`
 	Counters    []*CounterState `protobuf:"bytes,40,rep,name=counters,proto3" json:"counters,omitempty"`
 	SlicedHolds []*SlicedHold   `protobuf:"bytes,41,rep,name=sliced_holds,json=slicedHolds,proto3" json:"sliced_holds,omitempty"`
-	// Only in a checkpoint.
+	// Only in a savepoint.
 	KeptFolds []*KeptFold `protobuf:"bytes,42,rep,name=kept_folds,json=keptFolds,proto3" json:"kept_folds,omitempty"`
-	// Never in a checkpoint.
+	// Never in a savepoint.
 	Queue []*Waiting `protobuf:"bytes,43,rep,name=queue,proto3" json:"queue,omitempty"`
-	// How many the cluster has. It comes with counters, and is never in a checkpoint.
+	// How many the cluster has. It comes with counters, and is never in a savepoint.
 	Shards        uint32 `protobuf:"varint,44,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1463,7 +1463,7 @@ type RunState struct {
 	Ceilings       []int64 `protobuf:"varint,51,rep,packed,name=ceilings,proto3" json:"ceilings,omitempty"`
 	Savings        []int64 `protobuf:"varint,52,rep,packed,name=savings,proto3" json:"savings,omitempty"`
 	EarlierSavings []int64 `protobuf:"varint,53,rep,packed,name=earlier_savings,json=earlierSavings,proto3" json:"earlier_savings,omitempty"`
-	// Never in a checkpoint.
+	// Never in a savepoint.
 	Outage        bool    `protobuf:"varint,54,opt,name=outage,proto3" json:"outage,omitempty"`
 	AgainstLimits []int64 `protobuf:"varint,43,rep,packed,name=against_limits,json=againstLimits,proto3" json:"against_limits,omitempty"`
 	CountsWhole   bool    `protobuf:"varint,44,opt,name=counts_whole,json=countsWhole,proto3" json:"counts_whole,omitempty"`

@@ -27,7 +27,7 @@ const (
 // None reports whether nothing may leave a shard before it is shipped.
 func (a Allowance) None() bool { return a.Limited && a.PartsPerMillion == 0 }
 
-// UseVault tells a book, new or read back from a checkpoint, of the allowance that is in force.
+// UseVault tells a book, new or read back from a savepoint, of the allowance that is in force.
 func (b *Book) UseVault(allowance Allowance) { b.allowance = &allowance }
 
 // ChangeAllowance lowers the logged ceilings to what a new allowance wants. Before the first, they are the cap.

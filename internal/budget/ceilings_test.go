@@ -77,7 +77,7 @@ func TestAnUnshippedClaimCountsWholeAgainstTheCeiling(t *testing.T) {
 
 	reopened := NewBook(1000, 0, 1)
 	reopened.UseVault(allowance)
-	b.Checkpoint(func(key, value []byte) {
+	b.Savepoint(func(key, value []byte) {
 		if err := reopened.Restore(key, value); value != nil && err != nil {
 			t.Fatal(err)
 		}

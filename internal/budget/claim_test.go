@@ -78,11 +78,11 @@ func BenchmarkChargeThreeYears(b *testing.B) {
 	}
 }
 
-func TestACheckpointOverTheCapIsNotRestored(t *testing.T) {
+func TestASavepointOverTheCapIsNotRestored(t *testing.T) {
 	large := openBook(500, &Settings{Immediate: true})
 	large.Charge(unsliced(1, days(3, 4), 500))
 	refused := 0
-	large.Checkpoint(func(key, value []byte) {
+	large.Savepoint(func(key, value []byte) {
 		if NewBook(100, 0, 1).Restore(key, value) != nil {
 			refused++
 		}

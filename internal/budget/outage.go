@@ -95,7 +95,7 @@ func (b *Book) awaitsVault(claim Claim) bool {
 	return false
 }
 
-// stored returns a run as a checkpoint has it.
+// stored returns a run as a savepoint has it.
 func (r *run) stored() *RunState {
 	state := r.state()
 	state.Ceilings, state.Savings, state.EarlierSavings = r.ceilings.listIfAny(), r.savings.listIfAny(), r.earlierSavings.listIfAny()

@@ -89,7 +89,7 @@ type counters struct {
 	slicedHolds []Claim
 	keptFolds   []fold // in order; those that came during one of slicedHolds
 
-	changedKeys  map[counterKey]bool // since the last checkpoint
+	changedKeys  map[counterKey]bool // since the last savepoint
 	changedHolds bool                // or keptFolds
 }
 

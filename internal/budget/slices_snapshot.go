@@ -11,8 +11,8 @@ import (
 	"ration/internal/slicing"
 )
 
-// checkpointCounters writes a record for each part of a set of counters that has changed. A nil record is one that has gone.
-func (c *counters) checkpointCounters(write func(key []byte, record *Snapshot)) {
+// savepointCounters writes a record for each part of a set of counters that has changed. A nil record is one that has gone.
+func (c *counters) savepointCounters(write func(key []byte, record *Snapshot)) {
 	for _, key := range slices.SortedFunc(maps.Keys(c.changedKeys), counterKey.compare) {
 		c.byKey[key].Changes(func(span slicing.Span, own slicing.Profile) {
 			var record *Snapshot

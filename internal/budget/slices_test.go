@@ -103,7 +103,7 @@ func ownClaims(analyst Analyst, claims []Claim) []Claim {
 }
 
 func restart(t *testing.T, b *Book, store map[string][]byte) *Book {
-	b.Checkpoint(func(key, value []byte) {
+	b.Savepoint(func(key, value []byte) {
 		if store[string(key)] = value; value == nil {
 			delete(store, string(key))
 		}

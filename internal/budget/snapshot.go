@@ -12,7 +12,7 @@ import (
 	"ration/internal/privacy"
 )
 
-// The first byte of a checkpoint key names the record's kind and format. Each
+// The first byte of a savepoint key names the record's kind and format. Each
 // value is a Snapshot that holds just that record.
 const (
 	keyHeaderV1  = 1
@@ -24,9 +24,9 @@ const (
 	keySlicedHoldsV1 = 6
 )
 
-// Checkpoint calls put for each record that changed since the last call. The
+// Savepoint calls put for each record that changed since the last call. The
 // callee may keep both slices. A nil value deletes its record, and no other is empty.
-func (b *Book) Checkpoint(put func(key, value []byte)) {
+func (b *Book) Savepoint(put func(key, value []byte)) {
 	write := func(key []byte, record *Snapshot) {
 		if record == nil {
 			put(key, nil)
@@ -34,7 +34,7 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 		}
 		value, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
 		if err != nil {
-			panic(fmt.Sprintf("budget: encoding a checkpoint: %v", err))
+			panic(fmt.Sprintf("budget: encoding a savepoint: %v", err))
 		}
 		put(key, value)
 	}
@@ -65,10 +65,10 @@ func (b *Book) Checkpoint(put func(key, value []byte)) {
 		own.changed = false
 	}
 	b.changedNotes = b.changedNotes[:0]
-	b.checkpointCounters(write)
+	b.savepointCounters(write)
 }
 
-// Restore reads back one record that Checkpoint wrote. Any order will do. After
+// Restore reads back one record that Savepoint wrote. Any order will do. After
 // an error, such as a block that is over its cap, the book must not be used.
 func (b *Book) Restore(key, value []byte) error {
 	if len(key) == 0 || key[0] < keyHeaderV1 || key[0] > keySlicedHoldsV1 {

@@ -5,7 +5,7 @@ import (
 	"ration/internal/privacy"
 )
 
-// A read of many analysts posts no notes. Otherwise the next checkpoint would write 40 accounts
+// A read of many analysts posts no notes. Otherwise the next savepoint would write 40 accounts
 // for each who has asked about three years, and hold up the replica for as long as that takes.
 
 // peek returns what an analyst's account on a run would be with their notes posted, or false if they have none there.

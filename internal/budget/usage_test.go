@@ -7,7 +7,7 @@ import (
 	"ration/internal/privacy"
 )
 
-func TestReadsOfManyAnalystsSeeUnpostedNotesAndLeaveNothingToCheckpoint(t *testing.T) {
+func TestReadsOfManyAnalystsSeeUnpostedNotesAndLeaveNothingToSavepoint(t *testing.T) {
 	b, all := openBook(privacy.One, &Settings{Immediate: true}), days(0, 99)
 	charge := func(claim Claim) {
 		if verdict := b.Charge(claim); verdict != nil {
@@ -17,14 +17,14 @@ func TestReadsOfManyAnalystsSeeUnpostedNotesAndLeaveNothingToCheckpoint(t *testi
 	charge(unsliced(1, days(10, 39), 5))
 	b.Spend(1, all) // which posts it
 	charge(unsliced(1, days(30, 69), 7))
-	b.Checkpoint(func(_, _ []byte) {})
+	b.Savepoint(func(_, _ []byte) {})
 
 	largest, total, spentDays := b.Usage(1, days(20, 59))
 	if largest != 12 || total != privacy.Rho(20*5+30*7).Float64() || spentDays != 40 {
 		t.Errorf("the usage is %v, %v and %d days", largest, total, spentDays)
 	}
 	exported := Assemble(b.Export(all, []Analyst{1, 2})).Spend(1, all)
-	b.Checkpoint(func(key, _ []byte) { t.Errorf("reading has changed the record %x", key) })
+	b.Savepoint(func(key, _ []byte) { t.Errorf("reading has changed the record %x", key) })
 	if want := b.Spend(1, all); !slices.Equal(exported, want) {
 		t.Errorf("the export has %v, and the book %v", exported, want)
 	}

@@ -177,7 +177,7 @@ func (m *machine) advance(entry *catalogpb.Entry, sizeBytes int, next *View) {
 	}
 }
 
-func (m *machine) Checkpoint() {}
+func (m *machine) Savepoint() {}
 
 func (m *machine) Lead(uint64) { m.proposers = map[string]transport.NodeID{} }
 

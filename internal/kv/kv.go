@@ -10,7 +10,7 @@ import (
 )
 
 // Store is one replica's ordered key space. A write is readable at once.
-// Writes become durable together, as of a checkpoint between two log entries.
+// Writes become durable together, as of a savepoint between two log entries.
 // A Store is used by one goroutine at a time.
 type Store interface {
 	// Get returns nil for a missing key. Callers must not change the value.

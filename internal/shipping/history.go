@@ -157,7 +157,7 @@ func (h *history) contains(head *Position) bool {
 	return recent || head.is(h.Noted.GetHead()) || bytes.Equal(h.store.Get(hashKey(head.Index)), head.Hash)
 }
 
-func (h *history) checkpoint() {
+func (h *history) savepoint() {
 	if h.Applied != nil {
 		h.storeHashes()
 		h.store.Set(progressKey, encode(h.Progress))

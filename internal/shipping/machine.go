@@ -17,7 +17,7 @@ package shipping
 type Gated interface {
 	// Attached is true from the applied entry on that tells the machine of a vault. Shipping starts there.
 	Attached() bool
-	// Resume tells a machine that was opened on a checkpoint the index of the last entry in it, which may not be shipped.
+	// Resume tells a machine that was opened on a savepoint the index of the last entry in it, which may not be shipped.
 	Resume(index uint64)
 	// Ceilings returns the ceilings of a record whose head is the last applied entry, given
 	// those of the record that it is to replace. It is called only while leading.
@@ -36,5 +36,5 @@ type Gated interface {
 type Machine interface {
 	Gated
 	Apply(term, index uint64, data []byte)
-	Checkpoint()
+	Savepoint()
 }

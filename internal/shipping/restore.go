@@ -86,7 +86,7 @@ func Replay[M Machine](files Files, r Reading, store kv.Store, open func(kv.Stor
 	if at = applyAfter(machine, at, r.Tail); !at.is(r.Head) {
 		return machine, fmt.Errorf("the log under %s in the vault does not lead to its record's head", r.Group.folder())
 	}
-	machine.Checkpoint()
+	machine.Savepoint()
 	store.Set(progressKey, encode(&Progress{Epoch: r.Epoch, Applied: at, Noted: &Note{Serial: r.Serial, Head: at}}))
 	return machine, nil
 }
@@ -111,7 +111,7 @@ func applyAfter(machine Machine, at *Position, entries []*Entry) *Position {
 // off all that it knows of. Like Replay, it leaves the store ready for the epoch's first replica.
 func Restart(machine Machine, store kv.Store, epoch Epoch) {
 	machine.Restore(epoch, nil)
-	machine.Checkpoint()
+	machine.Savepoint()
 	store.Set(progressKey, encode(&Progress{Epoch: uint64(epoch)}))
 }
 

@@ -85,7 +85,7 @@ type Shipper struct {
 	leader  *leader // nil unless the replica leads
 }
 
-// New opens a Shipper on what its last checkpoint left in the store.
+// New opens a Shipper on what its last savepoint left in the store.
 func New(config Config) *Shipper {
 	config.Sizes = cmp.Or(config.Sizes, defaultSizes)
 	s := &Shipper{Config: config, history: openHistory(config.Store, config.Sizes.Memory)}
@@ -114,10 +114,10 @@ func (s *Shipper) Apply(term, index uint64, data []byte) {
 	}
 }
 
-// Checkpoint writes to the store what the machine and the Shipper have only in memory.
-func (s *Shipper) Checkpoint() {
-	s.Machine.Checkpoint()
-	s.history.checkpoint()
+// Savepoint writes to the store what the machine and the Shipper have only in memory.
+func (s *Shipper) Savepoint() {
+	s.Machine.Savepoint()
+	s.history.savepoint()
 }
 
 // Lead starts a term as leader. It inherits a logged fence, or an outage would let the group spend again.

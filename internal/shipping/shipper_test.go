@@ -97,7 +97,7 @@ type diary struct {
 func diaryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
 
 func (d *diary) Apply(_, index uint64, data []byte) { d.store.Set(diaryKey(index), data) }
-func (d *diary) Checkpoint()                        {}
+func (d *diary) Savepoint()                         {}
 func (d *diary) Attached() bool                     { return !d.detached }
 func (d *diary) Ceilings([]byte) []byte             { return []byte("ceilings") }
 func (d *diary) Shipped(index uint64, _ []byte)     { d.shipped, d.outage = index, false }
@@ -191,7 +191,7 @@ func (w *world) lead(store kv.Memory, index uint64) *member {
 
 // copy returns a leader that starts from this one's disk.
 func (m *member) copy() *member {
-	m.shipper.Checkpoint()
+	m.shipper.Savepoint()
 	return m.lead(maps.Clone(m.store.(kv.Memory)), m.index)
 }
 
@@ -485,7 +485,7 @@ func TestALeaderThatWasDeposedReportsNoFence(t *testing.T) {
 	}
 }
 
-func TestAMachineLearnsWhereItsCheckpointEnds(t *testing.T) {
+func TestAMachineLearnsWhereItsSavepointEnds(t *testing.T) {
 	m := newWorld(t, 1).lead(kv.Memory{}, 1)
 	m.log()
 	m.settle().log()

@@ -101,7 +101,7 @@ func (l *leader) snapshot() {
 	if l.draft == nil {
 		l.draft = &draft{from: l.history.Applied.Index, tail: run{start: l.history.Applied}}
 	}
-	l.Machine.Checkpoint()
+	l.Machine.Savepoint()
 	d, replacedBytes, state := l.draft, l.draft.chunkBytes, l.Export()
 	snapshot := &Snapshot{At: l.history.Applied, Id: l.Env.Random(), UnixMillis: l.now.UnixMilli()}
 	l.start(&l.snapshotting, func(files Files) error { return writeSnapshot(files, l.Group, snapshot, state, l.Sizes.File) }, func() {

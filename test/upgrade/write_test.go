@@ -59,7 +59,7 @@ func writeCluster(t *testing.T) string {
 	cluster.Run("dataset", "policy", "scarce", "--weight", "test-analyst=2", "--limit", "admin=0.5", "--reuse", "own")
 	clustertest.Must(t, cluster.Admin.UnlockEarly(t.Context(), "scarce", days, 0.1))
 
-	// A graceful stop makes a checkpoint. What follows it is in the Raft log alone.
+	// A graceful stop makes a savepoint. What follows it is in the Raft log alone.
 	w.submitJobs("checkpointed", 18, apitypes.MaxPatience)
 	cluster.AwaitHealthy()
 	for id := 1; id <= nodes; id++ {

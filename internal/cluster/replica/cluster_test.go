@@ -20,7 +20,7 @@ import (
 type counter struct {
 	node     *replicatest.Node
 	store    kv.Store
-	count    uint64 // in the store only as of a checkpoint
+	count    uint64 // in the store only as of a savepoint
 	leading  bool
 	proposal []byte
 }
@@ -54,7 +54,7 @@ func (c *counter) Apply(_, _ uint64, data []byte) {
 	}
 }
 
-func (c *counter) Checkpoint() { c.store.Set(countKey, binary.BigEndian.AppendUint64(nil, c.count)) }
+func (c *counter) Savepoint()  { c.store.Set(countKey, binary.BigEndian.AppendUint64(nil, c.count)) }
 func (c *counter) Lead(uint64) { c.leading = true }
 func (c *counter) Follow()     { c.leading, c.proposal = false, nil }
 

@@ -65,7 +65,7 @@ func (h *Host) Found(restoration Restoration) (err error) {
 		return errStopped
 	}
 	defer s.tasks.Done()
-	id, at := random(), s.node.FirstCheckpoint(restoration.Index, restoration.Term)
+	id, at := random(), s.node.FirstSavepoint(restoration.Index, restoration.Term)
 	if err = fill(s.ctx, s.db, id, at, restoration.Fill); err == nil {
 		_, err = s.db.Flush(s.ctx.Done())
 	}

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// Each checkpoint rewrites the machine's hot keys, which favours few, and takes
+	// Each savepoint rewrites the machine's hot keys, which favours few, and takes
 	// a core while it commits, which a small machine cannot spare for long.
-	checkpointBytesPerCore = 5 << 20
-	mostCheckpointBytes    = 16 << 20
-	keptSegments           = 8
+	savepointBytesPerCore = 5 << 20
+	mostSavepointBytes    = 16 << 20
+	keptSegments          = 8
 	// flushInterval bounds how long a quiet node goes without trimming its log. The first flushes
 	// come sooner, or a node that is restarted again and again would replay a longer log each time.
 	firstFlushInterval, flushInterval = 5 * time.Second, time.Minute
@@ -109,7 +109,7 @@ func (s *session) open() (err error) {
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
 		Machine: s.newMachine, VaultHead: s.vaultHead, LacksVault: config.LacksVault, Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
 		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
-		CheckpointBytes: int(min(checkpointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostCheckpointBytes, config.SegmentBytes)),
+		SavepointBytes: int(min(savepointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostSavepointBytes, config.SegmentBytes)),
 	})
 	return err
 }

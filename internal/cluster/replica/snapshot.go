@@ -62,7 +62,7 @@ func (s *session) sendChunks(to NodeID, store uint64, message []byte, at *pb.Sna
 		return err
 	}
 	chunk.Message = message
-	if chunk.Checkpoint, err = proto.Marshal(at); err != nil {
+	if chunk.Savepoint, err = proto.Marshal(at); err != nil {
 		return err
 	}
 	return s.sendChunk(to, chunk)
@@ -91,14 +91,14 @@ type arrival struct {
 	lastAt time.Time
 }
 
-// contents returns a nil checkpoint unless the chunk is the last.
+// contents returns a nil savepoint unless the chunk is the last.
 func (chunk *SnapshotChunk) contents() (pairs iter.Seq2[[]byte, []byte], at *pb.SnapshotMetadata, err error) {
 	if len(chunk.Keys) != len(chunk.Values) {
 		return nil, nil, errors.New("the chunk has a key without a value")
 	}
-	if chunk.Checkpoint != nil {
+	if chunk.Savepoint != nil {
 		at = new(pb.SnapshotMetadata)
-		err = proto.Unmarshal(chunk.Checkpoint, at)
+		err = proto.Unmarshal(chunk.Savepoint, at)
 	}
 	return func(yield func(key, value []byte) bool) {
 		for i := 0; i < len(chunk.Keys) && yield(chunk.Keys[i], chunk.Values[i]); i++ {

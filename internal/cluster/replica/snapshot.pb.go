@@ -31,8 +31,8 @@ type SnapshotChunk struct {
 	Keys   [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values [][]byte `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
 	// Only in the last chunk: a raftpb.SnapshotMetadata, and the message for the replica.
-	Checkpoint []byte `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Message    []byte `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Savepoint []byte `protobuf:"bytes,5,opt,name=savepoint,proto3" json:"savepoint,omitempty"`
+	Message   []byte `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	// Makes this a request, with only the store set. It is answered once the chunks have been sent.
 	Wanted        *WantedState `protobuf:"bytes,7,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -97,9 +97,9 @@ func (x *SnapshotChunk) GetValues() [][]byte {
 	return nil
 }
 
-func (x *SnapshotChunk) GetCheckpoint() []byte {
+func (x *SnapshotChunk) GetSavepoint() []byte {
 	if x != nil {
-		return x.Checkpoint
+		return x.Savepoint
 	}
 	return nil
 }
@@ -184,15 +184,13 @@ var File_internal_cluster_replica_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_replica_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/replica/snapshot.proto\x12\x0eration.replica\"\xd8\x01\n" +
+	"'internal/cluster/replica/snapshot.proto\x12\x0eration.replica\"\xd6\x01\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x04 \x03(\fR\x06values\x12\x1e\n" +
-	"\n" +
-	"checkpoint\x18\x05 \x01(\fR\n" +
-	"checkpoint\x12\x18\n" +
+	"\x06values\x18\x04 \x03(\fR\x06values\x12\x1c\n" +
+	"\tsavepoint\x18\x05 \x01(\fR\tsavepoint\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\fR\amessage\x123\n" +
 	"\x06wanted\x18\a \x01(\v2\x1b.ration.replica.WantedStateR\x06wanted\"^\n" +
 	"\vWantedState\x12\x14\n" +

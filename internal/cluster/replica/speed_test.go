@@ -97,7 +97,7 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 // BenchmarkRestart is the time from stopping a node that has stored b.N keys of
-// 1 KB, without a last checkpoint, to its next commit.
+// 1 KB, without a last savepoint, to its next commit.
 func BenchmarkRestart(b *testing.B) {
 	c := onRealDisks(b, 1, replicatest.Spread(1, 1, 1))
 	commit(b, c, 1, 1, 1000)

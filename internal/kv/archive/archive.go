@@ -37,7 +37,7 @@ const (
 )
 
 // Archive is used by one goroutine at a time. What is added is durable with the store's
-// first checkpoint after a call of Checkpoint.
+// first savepoint after a call of Savepoint.
 type Archive struct {
 	store  kv.Store
 	prefix byte
@@ -146,13 +146,13 @@ func (a *Archive) closePage() {
 	a.pages, a.page = a.pages+1, a.page[:0]
 }
 
-// Checkpoint writes to the store all that is only in memory.
-func (a *Archive) Checkpoint() {
+// Savepoint writes to the store all that is only in memory.
+func (a *Archive) Savepoint() {
 	if len(a.page) == 0 {
 		return // nothing was added since the last
 	}
 	a.closePage()
-	a.index.checkpoint()
+	a.index.savepoint()
 	header := binary.BigEndian.AppendUint64(slices.Clone(a.salt[:]), a.pages)
 	a.store.Set([]byte{a.prefix, tagHeader}, binary.BigEndian.AppendUint64(header, a.index.count))
 }

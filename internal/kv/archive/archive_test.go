@@ -11,7 +11,7 @@ import (
 	"ration/internal/kv"
 )
 
-// The twin is a map. A crash takes both back to their last checkpoint.
+// The twin is a map. A crash takes both back to their last savepoint.
 func TestAnArchiveAgreesWithAMapAcrossCrashes(t *testing.T) {
 	for seed := range byte(20) {
 		source := rand.NewChaCha8([32]byte{seed})
@@ -24,7 +24,7 @@ func TestAnArchiveAgreesWithAMapAcrossCrashes(t *testing.T) {
 			key := fmt.Append(nil, random.IntN(1500))
 			switch draw := random.IntN(100); {
 			case draw < 3:
-				a.Checkpoint()
+				a.Savepoint()
 				saved, savedTwin = maps.Clone(store), maps.Clone(twin)
 			case draw < 4:
 				store, twin = maps.Clone(saved), maps.Clone(savedTwin)
@@ -52,7 +52,7 @@ func TestTheStoreGetsFewKeysAndARestartFindsEveryValue(t *testing.T) {
 	for i := range count {
 		a.Add(fmt.Append(nil, "key", i), fmt.Append(nil, i))
 	}
-	a.Checkpoint()
+	a.Savepoint()
 	if len(store) > count/20 {
 		t.Errorf("%d values took %d keys", count, len(store))
 	}

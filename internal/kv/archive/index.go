@@ -155,7 +155,7 @@ func (b *bucket) buildFilter(entries []byte) {
 	}
 }
 
-func (x *index) checkpoint() {
+func (x *index) savepoint() {
 	if len(x.journal) > 0 {
 		x.store.Set(x.journalKey(), slices.Clone(x.journal))
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/minio/minlz"
 )
 
-// OpenPage returns the number of the page that takes new items. It has the last item added, unless Checkpoint has come since.
+// OpenPage returns the number of the page that takes new items. It has the last item added, unless Savepoint has come since.
 func (a *Archive) OpenPage() uint64 { return a.pages }
 
 // Items yields the keys and values of a page, up to OpenPage. They last until the next Add.

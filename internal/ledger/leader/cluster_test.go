@@ -84,10 +84,10 @@ func newCluster(t *testing.T, shards int, settings *budget.Settings) *cluster {
 
 func immediate() *budget.Settings { return &budget.Settings{Immediate: true} }
 
-// restart reopens the shard from a checkpoint, under a new leader.
+// restart reopens the shard from a savepoint, under a new leader.
 func (m *member) restart() {
 	if m.machine != nil {
-		m.machine.Checkpoint()
+		m.machine.Savepoint()
 	}
 	m.store, m.down = maps.Clone(m.store), false
 	m.machine = NewMachine(m.index, len(m.members), m.store, m)

@@ -34,7 +34,7 @@ func (m *member) ship() {
 	case v.down:
 		m.machine.Outage()
 	case v.head < m.applied:
-		m.machine.Checkpoint()
+		m.machine.Savepoint()
 		v.head, v.term, v.state, v.ceilings = m.applied, m.term, maps.Clone(m.store), m.machine.Ceilings(v.ceilings)
 		m.machine.Shipped(v.head, v.ceilings)
 	}
@@ -151,7 +151,7 @@ func TestALeaderThatHasAppliedNothingKeepsAnUnshippedSeed(t *testing.T) {
 	c.begin(large)
 	c.run(time.Second)
 	m.vault.slow, m.vault.down = false, true
-	m.machine.Checkpoint()
+	m.machine.Savepoint()
 	m.machine = NewMachine(m.index, len(m.members), m.store, m)
 	m.machine.Resume(m.applied)
 	m.term++

@@ -10,7 +10,7 @@ var _ shipping.Machine = (*Machine)(nil)
 // Attached reports whether the shard has logged that a vault is attached.
 func (m *Machine) Attached() bool { return m.shard.Attached() }
 
-// Resume gives the index of the last entry in the checkpoint, so that a leader waits for the vault to have that too.
+// Resume gives the index of the last entry in the savepoint, so that a leader waits for the vault to have that too.
 func (m *Machine) Resume(index uint64) { m.applied = index }
 
 // Ceilings returns those of the vault's next record, given those of the record that it replaces.

@@ -276,7 +276,7 @@ func TestAHomeKeepsIDsOnlyUntilEveryShardHasThem(t *testing.T) {
 	}
 	home := c.members[1]
 	pages := func() int {
-		home.machine.Checkpoint()
+		home.machine.Savepoint()
 		return len(slices.DeleteFunc(slices.Collect(maps.Keys(home.store)), func(key string) bool { return key[0] != 'n' }))
 	}
 	before := pages()

@@ -64,7 +64,7 @@ type Machine struct {
 	applied uint64  // the index of the last entry
 }
 
-// NewMachine opens a replica on what its last checkpoint left in store.
+// NewMachine opens a replica on what its last savepoint left in store.
 func NewMachine(shard, shards int, store kv.Store, env Env) *Machine {
 	return &Machine{shard: state.Open(shard, shards, store, env.Random), env: env}
 }
@@ -84,8 +84,8 @@ func (m *Machine) Apply(term, index uint64, data []byte) {
 	}
 }
 
-// Checkpoint writes to the store all state that is only in memory.
-func (m *Machine) Checkpoint() { m.shard.Checkpoint() }
+// Savepoint writes to the store all state that is only in memory.
+func (m *Machine) Savepoint() { m.shard.Savepoint() }
 
 // Lead starts a term as leader. An entry of that term must have been applied,
 // so that every earlier attempt's outcome is in the state.

@@ -18,7 +18,7 @@ import (
 func (c *cluster) loseToRollback(job *pb.Job) (record *pb.Record, kept []state.Kept) {
 	save := func() (states []state.Kept) {
 		for _, m := range c.members {
-			m.machine.Checkpoint()
+			m.machine.Savepoint()
 			states = append(states, state.OpenKept(maps.Clone(m.store)))
 		}
 		return states
@@ -77,7 +77,7 @@ func TestARecoveredChargeStopsAtTheCap(t *testing.T) {
 	c.wantBalance(0, 0, 0, testCap/2)
 	c.wantBalance(1, 1, 0, testCap)
 	c.wantState(c.submit(newJob("more", 1, 1, 1)), pb.State_STATE_REFUSED)
-	c.members[0].machine.Checkpoint()
+	c.members[0].machine.Savepoint()
 	c.members[0].machine = nil
 	c.members[0].restart()
 	c.run(50 * time.Millisecond)
@@ -105,7 +105,7 @@ func TestAHomeGivesARecoveredChargeToItsOtherShardsOnce(t *testing.T) {
 func TestAKeptHoldIsSpentOnlyIfItsHomeCommittedIt(t *testing.T) {
 	c := newCluster(t, 3, immediate())
 	voter := c.members[0]
-	voter.machine.Checkpoint()
+	voter.machine.Savepoint()
 	before := maps.Clone(voter.store)
 	c.lose = func(to int, request *pb.Request) bool {
 		return resolves(request) || request.GetInquire() != nil || to == 1 && reserves(request) != nil
@@ -116,7 +116,7 @@ func TestAKeptHoldIsSpentOnlyIfItsHomeCommittedIt(t *testing.T) {
 	c.begin(aborted)
 	c.run(100 * time.Millisecond)
 	c.wantBalance(20, 27, 110, 0)
-	voter.machine.Checkpoint()
+	voter.machine.Savepoint()
 	kept := state.OpenKept(maps.Clone(voter.store))
 
 	voter.store, voter.machine = before, nil

@@ -118,7 +118,7 @@ func BenchmarkHotLeader(b *testing.B) {
 			machine.Lead(1)
 			machine.Apply(1, 0, machine.Turn(now))
 			others := standIns{shards: shards, keys: map[uint64]*pb.JobKey{}}
-			var logged, checkpointed, received, sent int
+			var logged, saved, received, sent int
 			b.ReportAllocs()
 			for beat := 0; others.jobs < b.N; beat++ {
 				inbox := others.beat(env)
@@ -133,10 +133,10 @@ func BenchmarkHotLeader(b *testing.B) {
 					received += sampledBeats * packedBytes(inbox)
 					sent += sampledBeats * (packedBytes(env.toNodes) + packedBytes(env.toShards))
 				}
-				if logged-checkpointed > 5<<20 && !disk.Busy() {
-					machine.Checkpoint()
+				if logged-saved > 5<<20 && !disk.Busy() {
+					machine.Savepoint()
 					disk.Commit(&raftpb.SnapshotMetadata{Index: new(uint64(beat))})
-					checkpointed = logged
+					saved = logged
 				}
 			}
 			b.ReportMetric(float64(received)/float64(b.N), "received-B/op")

@@ -194,8 +194,8 @@ func (p *process) restartShard(shard int) {
 }
 
 func (p *process) foundEpoch(group core.GroupID, state kv.Memory, index, term uint64) {
-	id, at := p.drawID(), p.replicas.FirstCheckpoint(index, term)
-	p.stores.committed[id] = checkpoint{state, at}
+	id, at := p.drawID(), p.replicas.FirstSavepoint(index, term)
+	p.stores.committed[id] = savepoint{state, at}
 	p.stores.flush()
 	p.replicas.Found(group, id, at, func() {})
 }

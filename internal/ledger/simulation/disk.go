@@ -15,10 +15,10 @@ var errDisk = errors.New("the simulated disk failed")
 // A disk is a node's data folder.
 type disk struct {
 	files  map[string]*file
-	stores map[uint64]checkpoint // as of the last flush
+	stores map[uint64]savepoint // as of the last flush
 }
 
-func newDisk() *disk { return &disk{files: map[string]*file{}, stores: map[uint64]checkpoint{}} }
+func newDisk() *disk { return &disk{files: map[string]*file{}, stores: map[uint64]savepoint{}} }
 
 // clone is a backup of what has been synced.
 func (d *disk) clone() *disk {

@@ -52,8 +52,8 @@ func (m *machine) Apply(term, index uint64, data []byte) {
 	m.noteLeading()
 }
 
-func (m *machine) Checkpoint() {
-	m.Machine.Checkpoint()
+func (m *machine) Savepoint() {
+	m.Machine.Savepoint()
 	m.store.Set(historyKey, binary.BigEndian.AppendUint64(nil, m.history))
 }
 

@@ -81,7 +81,7 @@ func (p *process) Send(to core.NodeID, kind transport.Kind, payload []byte) {
 func (p *process) SendSnapshot(
 	to core.NodeID, message []byte, at *raftpb.SnapshotMetadata, contents core.Export, done func(sent bool),
 ) {
-	saved, arrived := checkpoint{kv.Memory{}, at}, false
+	saved, arrived := savepoint{kv.Memory{}, at}, false
 	for key, value := range contents.Pairs() {
 		saved.content.Set(key, value)
 	}

@@ -112,7 +112,7 @@ func (p *process) openDisk() (err error) {
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
 		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return !p.site.restored }, Placement: p.presentPlacement(),
-		Random: p.drawID, Logger: logger, CheckpointBytes: int(p.segmentBytes / 2), ConfirmWait: confirmWait,
+		Random: p.drawID, Logger: logger, SavepointBytes: int(p.segmentBytes / 2), ConfirmWait: confirmWait,
 	})
 	return err
 }

@@ -12,8 +12,8 @@ import (
 	"ration/internal/kv"
 )
 
-// A checkpoint is a store's content, which is never changed, as of an entry.
-type checkpoint struct {
+// A savepoint is a store's content, which is never changed, as of an entry.
+type savepoint struct {
 	content kv.Memory
 	at      *raftpb.SnapshotMetadata
 }
@@ -22,7 +22,7 @@ type checkpoint struct {
 // the process only once it has been flushed.
 type stores struct {
 	process   *process
-	committed map[uint64]checkpoint
+	committed map[uint64]savepoint
 	dropped   map[uint64]bool
 }
 
@@ -38,11 +38,11 @@ func (s *stores) Drop(id uint64) {
 }
 
 func (s *stores) DropOthers(keep []uint64) error {
-	maps.DeleteFunc(s.committed, func(id uint64, _ checkpoint) bool { return !slices.Contains(keep, id) })
+	maps.DeleteFunc(s.committed, func(id uint64, _ savepoint) bool { return !slices.Contains(keep, id) })
 	return nil
 }
 
-// flush returns the index of each store's durable checkpoint.
+// flush returns the index of each store's durable savepoint.
 func (s *stores) flush() map[uint64]uint64 {
 	s.process.burnFuse()
 	s.process.disk.stores = maps.Clone(s.committed)
@@ -67,7 +67,7 @@ func (s *store) Set(key, value []byte) {
 }
 
 func (s *store) Commit(at *raftpb.SnapshotMetadata) {
-	p, saved := s.stores.process, checkpoint{maps.Clone(s.Memory), at}
+	p, saved := s.stores.process, savepoint{maps.Clone(s.Memory), at}
 	s.busy, s.uncommitted = true, 0
 	p.later(p.diskDelay()+p.between(0, 20*time.Millisecond), func() {
 		if s.busy = false; !s.stores.dropped[s.id] {

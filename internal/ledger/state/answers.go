@@ -43,7 +43,7 @@ const (
 	tagTally    = 'T' // level, period → count and sum
 )
 
-// recordsPerStep bounds the work of one read or one checkpoint to a few milliseconds.
+// recordsPerStep bounds the work of one read or one savepoint to a few milliseconds.
 const recordsPerStep = 2048
 
 func openAnswerList(records *records) *answerList {
@@ -142,7 +142,7 @@ func decodeTally(value []byte) tally.Tally {
 	return tally.Tally{Count: binary.BigEndian.Uint64(value), Sum: binary.BigEndian.Uint64(value[8:])}
 }
 
-// save writes the new locations and tallies. They become durable with the next checkpoint, which says how far they go.
+// save writes the new locations and tallies. They become durable with the next savepoint, which says how far they go.
 func (l *answerList) save() {
 	store, added := l.records.store, map[tally.Period]tally.Tally{}
 	for location := range l.unsavedLocations {
@@ -182,8 +182,8 @@ func (l *answerList) addSums(period tally.Period, sums []uint64) (added tally.Ta
 	return added
 }
 
-// checkpointAnswerList must follow the archive's checkpoint, which leaves its open page empty.
-func (s *Shard) checkpointAnswerList() {
+// savepointAnswerList must follow the archive's savepoint, which leaves its open page empty.
+func (s *Shard) savepointAnswerList() {
 	l := s.answers
 	if s.format >= FormatV3 {
 		l.catchUp()

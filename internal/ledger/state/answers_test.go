@@ -49,7 +49,7 @@ func listedKeys(t *testing.T, s *Shard, within tally.Period) map[tally.Key]bool 
 	return all
 }
 
-// Records come in format 2, from a release that keeps no list, and from this one, between checkpoints and restarts.
+// Records come in format 2, from a release that keeps no list, and from this one, between savepoints and restarts.
 func TestTheListHasEachStoredAnswerOnce(t *testing.T) {
 	for seed := range uint64(5) {
 		random, store, want := rand.New(rand.NewPCG(seed, 0)), kv.Memory{}, map[tally.Key]bool{}
@@ -68,20 +68,20 @@ func TestTheListHasEachStoredAnswerOnce(t *testing.T) {
 				record := answeredRecord(random.IntN(2000), 1<<40+random.Int64N(3)<<(6*random.IntN(7)))
 				record.Job.Id = fmt.Sprint(random.Int()) // so some jobs share their answer's key
 				if s.setFinal(record); !keepsNoList && random.IntN(1000) == 0 {
-					s.Checkpoint()
+					s.Savepoint()
 				}
 				last, _ = answerOf(record)
 				want[last] = true
 			}
 			s.setFinal(&pb.Record{Job: answeredRecord(run, 0).Job, State: pb.State_STATE_REUSED})
 			if keepsNoList {
-				s.records.archive.Checkpoint()
+				s.records.archive.Savepoint()
 				continue
 			}
 			if random.IntN(2) == 0 && !maps.Equal(listedKeys(t, s, tally.AllTime), want) {
 				t.Fatalf("seed %d: the list is wrong in run %d", seed, run)
 			}
-			s.Checkpoint()
+			s.Savepoint()
 		}
 		s := Open(0, 1, store, func([]byte) {})
 		for level := tally.Levels; level > 0; level-- {
@@ -103,7 +103,7 @@ func BenchmarkListingOldAnswers(b *testing.B) {
 	for number := range *unlistedAnswers {
 		records.setFinal(answeredRecord(number, 1<<40+int64(number)))
 	}
-	records.archive.Checkpoint()
+	records.archive.Savepoint()
 	for b.Loop() {
 		for list := openAnswerList(records); !list.complete; {
 			list.catchUp()

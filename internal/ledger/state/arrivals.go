@@ -53,7 +53,7 @@ func (a *arrivals) append(more *pb.Listings) {
 	a.tail, a.changed = append(a.tail, pb.Encode(more)...), true
 }
 
-func (a *arrivals) checkpoint() {
+func (a *arrivals) savepoint() {
 	if a.changed {
 		a.store.Set(arrivalsKey(a.untold[a.home]), slices.Clone(a.tail))
 		a.changed = false

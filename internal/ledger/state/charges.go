@@ -27,7 +27,7 @@ type chargeLog struct {
 	chain   [sha256.Size]byte
 	tail    []byte // the page that is not full yet
 	changed bool
-	// marks has, by page, those that were written to since the last checkpoint.
+	// marks has, by page, those that were written to since the last savepoint.
 	marks map[uint64][]byte
 }
 
@@ -56,7 +56,7 @@ func (c *chargeLog) append(charge ledger.Charge) {
 	}
 }
 
-func (c *chargeLog) checkpoint() {
+func (c *chargeLog) savepoint() {
 	if c.changed {
 		c.store.Set(c.key(c.tailPage()), slices.Clone(c.tail))
 		c.changed = false

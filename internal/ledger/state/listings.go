@@ -63,7 +63,7 @@ func (l *listings) append(job pb.Key, home int) {
 	}
 }
 
-func (l *listings) checkpoint() {
+func (l *listings) savepoint() {
 	for _, analyst := range l.changed {
 		tail := l.tails[analyst]
 		l.store.Set(numberedKey(prefixListings, analyst), append(binary.AppendUvarint(nil, tail.count), tail.page...))

@@ -16,7 +16,7 @@ const (
 // within a term, so two bits each are enough: 3 MB for 11 million jobs.
 type outcomes struct {
 	store kv.Store
-	// pages holds what was used since the last checkpoint. In its keys the
+	// pages holds what was used since the last savepoint. In its keys the
 	// sequence is a page number.
 	pages map[pb.AttemptID]*outcomePage
 }
@@ -64,7 +64,7 @@ func (o *outcomes) overrule(id pb.AttemptID) {
 	o.set(id, pb.Outcome_OUTCOME_COMMITTED)
 }
 
-func (o *outcomes) checkpoint() {
+func (o *outcomes) savepoint() {
 	for id, page := range o.pages {
 		if page.changed {
 			o.store.Set(outcomeKey(id), slices.Clone(page.bits[:]))

@@ -86,7 +86,7 @@ type Result struct {
 	Verdict *budget.Verdict
 }
 
-// Open returns the state that the last checkpoint left in store. Nothing that is
+// Open returns the state that the last savepoint left in store. Nothing that is
 // replicated depends on random.
 func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s := &Shard{
@@ -154,8 +154,8 @@ func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
 // DatasetIDs lists the datasets in order.
 func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.datasets)) }
 
-// Checkpoint writes to the store all state that is only in memory.
-func (s *Shard) Checkpoint() {
+// Savepoint writes to the store all state that is only in memory.
+func (s *Shard) Savepoint() {
 	header := &pb.Header{
 		Format: s.format, ReadableFormat: s.readableFormat, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
@@ -164,25 +164,25 @@ func (s *Shard) Checkpoint() {
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
-		d.book.Checkpoint(func(key, value []byte) {
+		d.book.Savepoint(func(key, value []byte) {
 			if key = append(numberedKey(prefixBook, id), key...); value == nil {
 				s.store.Delete(key)
 			} else {
 				s.store.Set(key, value)
 			}
 		})
-		d.charges.checkpoint()
+		d.charges.savepoint()
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
 			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, SharedUses: d.SharedUses(), Closed: d.isClosed,
 		})
 	}
-	s.outcomes.checkpoint()
-	s.unfinished.checkpoint()
-	s.listings.checkpoint()
-	s.arrivals.checkpoint()
-	s.records.archive.Checkpoint()
-	s.checkpointAnswerList()
+	s.outcomes.savepoint()
+	s.unfinished.savepoint()
+	s.listings.savepoint()
+	s.arrivals.savepoint()
+	s.records.archive.Savepoint()
+	s.savepointAnswerList()
 	s.store.Set([]byte{prefixHeader}, pb.Encode(header))
 }
 

@@ -13,13 +13,13 @@ import (
 // unfinishedJobs are the jobs that this home has charged, and whose answers are
 // not known to be stored. Their records hold seeds, and pin old blocks.
 //
-// Under load a checkpoint finds thousands of them, nearly all of which are finished a moment
+// Under load a savepoint finds thousands of them, nearly all of which are finished a moment
 // later. So it writes them together, under one key. Only a job that is still there at the
-// next checkpoint gets keys of its own, and leaves memory.
+// next savepoint gets keys of its own, and leaves memory.
 type unfinishedJobs struct {
 	records *records
 	byKey   map[pb.Key]*UnfinishedJob
-	// newer were charged since the last checkpoint, and young in the time before. Some are finished.
+	// newer were charged since the last savepoint, and young in the time before. Some are finished.
 	newer, young []*UnfinishedJob
 }
 
@@ -137,7 +137,7 @@ func (s *Shard) abandon(key pb.Key) []byte {
 	return s.Stored(key)
 }
 
-func (u *unfinishedJobs) checkpoint() {
+func (u *unfinishedJobs) savepoint() {
 	store, young := u.records.store, &pb.YoungJobs{}
 	for _, job := range u.young {
 		if !job.finished {

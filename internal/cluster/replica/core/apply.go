@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// checkpointTicks is the longest that an applied entry waits for a checkpoint.
-	checkpointTicks = 100
-	// backlogFactor times CheckpointBytes may wait for a busy store. Then applying
+	// savepointTicks is the longest that an applied entry waits for a savepoint.
+	savepointTicks = 100
+	// backlogFactor times SavepointBytes may wait for a busy store. Then applying
 	// pauses, and never the group's heartbeats.
 	backlogFactor = 8
 )
@@ -25,7 +25,7 @@ type application struct {
 	members              *pb.ConfState // as of applied
 	unapplied            []*pb.Message // Raft's MsgStorageApply, in order
 
-	uncheckpointedBytes, uncheckpointedTicks int
+	unsavedBytes, unsavedTicks int
 }
 
 // openStore builds the machine from the store that the origin names.
@@ -49,7 +49,7 @@ func (r *replica) openStore() {
 }
 
 func (r *replica) storeBackedUp() bool {
-	return r.store.Busy() && r.store.UncommittedBytes() > backlogFactor*r.node.CheckpointBytes
+	return r.store.Busy() && r.store.UncommittedBytes() > backlogFactor*r.node.SavepointBytes
 }
 
 // applyCommitted applies the entries that Raft has handed over, which are both
@@ -72,7 +72,7 @@ func (r *replica) applyCommitted(force bool) {
 
 func (r *replica) apply(entry *pb.Entry) {
 	r.applied, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
-	r.uncheckpointedBytes += 1 + len(entry.Data)
+	r.unsavedBytes += 1 + len(entry.Data)
 	ownTerm := r.leadership != nil && entry.GetTerm() == r.term
 	if entry.GetType() == pb.EntryConfChangeV2 {
 		r.applyMembership(entry.Data)
@@ -103,22 +103,22 @@ func (r *replica) applyMembership(data []byte) {
 	r.append(raftlog.Write{Group: r.log, HardState: r.hardState()}, func() {}, func() { r.unsavedChanges-- })
 }
 
-func (r *replica) checkpointIfDue(ticked bool) {
-	if r.uncheckpointedBytes == 0 {
+func (r *replica) savepointIfDue(ticked bool) {
+	if r.unsavedBytes == 0 {
 		return
 	}
 	if ticked {
-		r.uncheckpointedTicks++
+		r.unsavedTicks++
 	}
-	if (r.uncheckpointedBytes >= r.node.CheckpointBytes || r.uncheckpointedTicks >= checkpointTicks) && !r.store.Busy() {
-		r.checkpoint()
+	if (r.unsavedBytes >= r.node.SavepointBytes || r.unsavedTicks >= savepointTicks) && !r.store.Busy() {
+		r.savepoint()
 	}
 }
 
-func (r *replica) checkpoint() {
-	r.machine.Checkpoint()
+func (r *replica) savepoint() {
+	r.machine.Savepoint()
 	r.store.Commit(r.position())
-	r.uncheckpointedBytes, r.uncheckpointedTicks = 0, 0
+	r.unsavedBytes, r.unsavedTicks = 0, 0
 }
 
 func (r *replica) position() *pb.SnapshotMetadata {

@@ -15,7 +15,7 @@ import (
 // for a lost message.
 const (
 	// copyPatience is how many copies may be unconfirmed before the leader sends its own again. That
-	// is a second, since a small machine that writes a checkpoint may confirm nothing for a third of one.
+	// is a second, since a small machine that writes a savepoint may confirm nothing for a third of one.
 	copyPatience = 10
 	// directTicks is how long it then does so.
 	directTicks = 200

@@ -31,7 +31,7 @@ type Runner interface {
 	// Wake asks for a call of Node.Run for the group.
 	Wake(group GroupID)
 	// SendSnapshot copies the contents into a new durable store on another node,
-	// with a checkpoint at the given entry, passes that store and the message to
+	// with a savepoint at the given entry, passes that store and the message to
 	// that node's ReceiveSnapshot, and then closes the contents and calls done.
 	SendSnapshot(to NodeID, message []byte, at *pb.SnapshotMetadata, contents Export, done func(sent bool))
 	// Flush makes the stores' finished commits durable, and then calls done.
@@ -43,7 +43,7 @@ type Runner interface {
 
 // Stores holds the machines' states. A store's ID is never used again.
 type Stores interface {
-	// Open returns a store, empty if it is new, and its last checkpoint or nil.
+	// Open returns a store, empty if it is new, and its last savepoint or nil.
 	Open(id uint64) (Store, *pb.SnapshotMetadata, error)
 	Drop(id uint64)
 	// DropOthers is called before any Open.
@@ -53,7 +53,7 @@ type Stores interface {
 // Store is one machine's state. If the disk fails, a method panics with a Failure.
 type Store interface {
 	kv.Store
-	// Commit starts to save the writes so far and the checkpoint, all or nothing.
+	// Commit starts to save the writes so far and the savepoint, all or nothing.
 	// It may be called only when the store is not Busy.
 	Commit(at *pb.SnapshotMetadata)
 	Busy() bool

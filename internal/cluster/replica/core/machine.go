@@ -20,11 +20,11 @@ type Placement = map[GroupID][]NodeID
 // and may keep the bytes that they are given but not change them.
 type Machine interface {
 	// Apply is given every committed proposal in order. After a restart it is
-	// given those since the last durable checkpoint again.
+	// given those since the last durable savepoint again.
 	Apply(term, index uint64, data []byte)
-	// Checkpoint writes what is only in memory to the store. The store's writes
+	// Savepoint writes what is only in memory to the store. The store's writes
 	// then become durable all together, with the index of the last Apply.
-	Checkpoint()
+	Savepoint()
 	// Lead comes once every entry of earlier terms has been applied. It is no
 	// lease: another replica may already lead a later term.
 	Lead(term uint64)

@@ -33,8 +33,8 @@ type Config struct {
 	Placement Placement
 	Random    func() uint64 // safe for concurrent use
 	Logger    *slog.Logger
-	// CheckpointBytes of applied entries are reason for a checkpoint.
-	CheckpointBytes int
+	// SavepointBytes of applied entries are reason for a savepoint.
+	SavepointBytes int
 	// ConfirmWait is how long an unconfirmed replica keeps a group that has a majority from serving.
 	ConfirmWait time.Duration
 	// VaultHead, if set, returns the last entry of a group that the vault had at some moment since the
@@ -202,7 +202,7 @@ func (n *Node) HandingOver() bool {
 }
 
 // Stop ends the node's part in its groups, after the last Run. If orderly, the
-// machines are checkpointed first, so that a restart has nothing to replay.
+// machines make a savepoint first, so that a restart has nothing to replay.
 func (n *Node) Stop(orderly bool) {
 	for _, g := range n.all() {
 		if g.replica != nil {

@@ -139,7 +139,7 @@ func (r *replica) advance(now time.Time, ticked bool) {
 	if r.leadership != nil {
 		r.releaseIfLate(now)
 	}
-	r.checkpointIfDue(ticked)
+	r.savepointIfDue(ticked)
 	if r.divergence != nil {
 		r.keepState()
 	}
@@ -332,8 +332,8 @@ func (r *replica) stop(orderly bool) {
 		r.stopLeading()
 		r.node.Router.follow(r.group.id, 0, r.term)
 	}
-	if orderly && r.uncheckpointedBytes > 0 && !r.store.Busy() {
-		r.checkpoint()
+	if orderly && r.unsavedBytes > 0 && !r.store.Busy() {
+		r.savepoint()
 	}
 }
 

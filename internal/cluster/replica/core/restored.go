@@ -55,12 +55,12 @@ func (n *Node) Recharter(epoch shipping.Epoch) {
 	}
 }
 
-// FirstCheckpoint returns the checkpoint for a store that Found is to be given.
-func (n *Node) FirstCheckpoint(index, term uint64) *pb.SnapshotMetadata {
+// FirstSavepoint returns the savepoint for a store that Found is to be given.
+func (n *Node) FirstSavepoint(index, term uint64) *pb.SnapshotMetadata {
 	return &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: &pb.ConfState{Voters: []uint64{n.drawReplicaID()}}}
 }
 
-// Found starts the Raft group of a new epoch, on a store that is durable at a FirstCheckpoint, and then
+// Found starts the Raft group of a new epoch, on a store that is durable at a FirstSavepoint, and then
 // calls done. The node must have a lineage. In the whole cluster, it may be called only once for an ID.
 func (n *Node) Found(group GroupID, store uint64, at *pb.SnapshotMetadata, done func()) {
 	g := n.group(group)

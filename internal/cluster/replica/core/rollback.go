@@ -115,8 +115,8 @@ func (r *replica) keepState() {
 	case r.divergence.heartbeat != nil:
 		r.commitWholeLog()
 	case r.divergence.flushing || r.applied < r.commit || r.store.Busy():
-	case r.uncheckpointedBytes > 0:
-		r.checkpoint()
+	case r.unsavedBytes > 0:
+		r.savepoint()
 	default:
 		r.divergence.flushing = true
 		r.node.Runner.Flush(func() {

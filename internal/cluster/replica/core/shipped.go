@@ -26,7 +26,7 @@ type shipped struct {
 
 func (s shipped) Apply(term, index uint64, data []byte) { s.shipper.Apply(term, index, data) }
 
-func (s shipped) Checkpoint() { s.shipper.Checkpoint() }
+func (s shipped) Savepoint() { s.shipper.Savepoint() }
 
 func (s shipped) Lead(term uint64) {
 	s.machine.Lead(term)

@@ -10,7 +10,7 @@ import (
 // sendSnapshot cuts the snapshot now, so it always names the replica that it is
 // for. It may be newer than the one that Raft asked for, which Raft allows.
 func (r *replica) sendSnapshot(m *pb.Message) {
-	r.machine.Checkpoint()
+	r.machine.Savepoint()
 	at, to := r.position(), m.GetTo()
 	m.Snapshot = &pb.Snapshot{Metadata: at}
 	encoded := r.node.encodeRaft(r.group.id, unfit, m)
@@ -38,7 +38,7 @@ func (n *Node) Export(group GroupID, index uint64, use func(at *pb.SnapshotMetad
 		case r.applied < index:
 			use(nil, nil, r.commit >= index)
 		default:
-			r.machine.Checkpoint()
+			r.machine.Savepoint()
 			use(r.position(), r.store.Export(), false)
 		}
 	}})

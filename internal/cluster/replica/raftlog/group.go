@@ -173,7 +173,7 @@ func (g *Group) uncache(after, last uint64) {
 // catching up. Zero asks for none.
 func (g *Group) Want(index uint64) { g.wanted.Store(index) }
 
-// Follow joins a log that was just opened to its store's last checkpoint.
+// Follow joins a log that was just opened to its store's last savepoint.
 func (g *Group) Follow(index, term uint64) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

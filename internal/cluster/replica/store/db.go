@@ -28,10 +28,10 @@ import (
 // A key is a store's ID (8 bytes, big-endian), a tag, and for tagPair the
 // machine's key.
 const (
-	tagCheckpoint = 1 // a raftpb.SnapshotMetadata
-	tagPair       = 2
-	tagEnd        = 3
-	prefixBytes   = 9
+	tagSavepoint = 1 // a raftpb.SnapshotMetadata
+	tagPair      = 2
+	tagEnd       = 3
+	prefixBytes  = 9
 )
 
 // Pebble takes its memtables out of the cache's size, so that must cover them all.
@@ -56,7 +56,7 @@ type DB struct {
 
 	mutex     sync.Mutex
 	open      map[uint64]*Store
-	committed map[uint64]uint64 // the index of each store's last checkpoint
+	committed map[uint64]uint64 // the index of each store's last savepoint
 }
 
 // Open opens or creates the database. fail is told of errors in the background,
@@ -97,10 +97,10 @@ func classify(err error) error {
 	return err
 }
 
-// Open returns a store and its last checkpoint, or nil if it has none.
+// Open returns a store and its last savepoint, or nil if it has none.
 func (db *DB) Open(id uint64) (core.Store, *pb.SnapshotMetadata, error) {
 	var at *pb.SnapshotMetadata
-	switch value, closer, err := db.pebble.Get(prefix(id, tagCheckpoint)); {
+	switch value, closer, err := db.pebble.Get(prefix(id, tagSavepoint)); {
 	case err == nil:
 		at = new(pb.SnapshotMetadata)
 		if err := errors.Join(proto.Unmarshal(value, at), closer.Close()); err != nil {

@@ -23,24 +23,24 @@ import (
 	"ration/internal/cluster/replica/raftlog"
 )
 
-// fill makes two checkpoints in store 1, and returns its pairs at each from 0.
+// fill makes two savepoints in store 1, and returns its pairs at each from 0.
 func fill(t *testing.T, fs vfs.FS) [][]string {
 	db := openDB(t, fs)
 	s, _ := openStore(t, db, 1)
-	checkpoints := [][]string{nil}
+	savepoints := [][]string{nil}
 	for index := range byte(2) {
 		s.Set([]byte{index}, bytes.Repeat([]byte{index}, 1000))
 		s.Commit(&pb.SnapshotMetadata{Index: new(uint64(index + 1))})
 		s.(*Store).committing.Wait()
 		_, err := db.Flush(nil)
 		must(t, err)
-		checkpoints = append(checkpoints, everything(s))
+		savepoints = append(savepoints, everything(s))
 	}
 	must(t, db.Close())
-	return checkpoints
+	return savepoints
 }
 
-// readBack returns store 1's pairs and the index of its checkpoint.
+// readBack returns store 1's pairs and the index of its savepoint.
 func readBack(fs vfs.FS) (pairs []string, index uint64, err error) {
 	db, err := Open(fs, "state", slog.New(slog.DiscardHandler), func(error) {})
 	if err != nil {
@@ -91,7 +91,7 @@ func TestDiskThatFailsAtAnyWriteLosesNothingFlushed(t *testing.T) {
 		for failing, reached := int64(1), true; reached; failing++ {
 			var operations atomic.Int64
 			disk := fs.CrashClone(vfs.CrashCloneCfg{})
-			flushed, cause := checkpointUntilFailure(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			flushed, cause := savepointUntilFailure(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
 					return nil
 				}
@@ -107,7 +107,7 @@ func TestDiskThatFailsAtAnyWriteLosesNothingFlushed(t *testing.T) {
 				after := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: rand.New(rand.NewPCG(1, 1))})
 				pairs, index, err := readBack(after)
 				if err != nil || index < flushed || len(pairs) != int(index) {
-					t.Errorf("after an error in operation %d, checkpoint %d has %d pairs, and %d was flushed: %v",
+					t.Errorf("after an error in operation %d, savepoint %d has %d pairs, and %d was flushed: %v",
 						failing, index, len(pairs), flushed, err)
 				}
 				if name := emptyDataFile(t, after); name != "" {
@@ -132,9 +132,9 @@ func emptyDataFile(t *testing.T, fs vfs.FS) string {
 	return ""
 }
 
-// checkpointUntilFailure flushes a pair at a time, often enough for a compaction. It
-// returns the last checkpoint that was reported durable, and the first error.
-func checkpointUntilFailure(fs vfs.FS, flushed uint64, value []byte) (uint64, error) {
+// savepointUntilFailure flushes a pair at a time, often enough for a compaction. It
+// returns the last savepoint that was reported durable, and the first error.
+func savepointUntilFailure(fs vfs.FS, flushed uint64, value []byte) (uint64, error) {
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	db, err := Open(fs, "state", slog.New(slog.DiscardHandler), fail)
@@ -154,11 +154,11 @@ func checkpointUntilFailure(fs vfs.FS, flushed uint64, value []byte) (uint64, er
 	return flushed, cmp.Or(context.Cause(ctx), err)
 }
 
-// An older checkpoint is allowed here: the Raft log then either has the rest or
+// An older savepoint is allowed here: the Raft log then either has the rest or
 // shows the gap.
 func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	checkpoints := fill(t, fs)
+	savepoints := fill(t, fs)
 	names, err := fs.List("state")
 	must(t, err)
 	for _, name := range names {
@@ -178,8 +178,8 @@ func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
 				must(t, err)
 			}
 			pairs, index, err := readBack(damaged)
-			if !errors.Is(err, raftlog.ErrUntrusted) && (err != nil || !slices.Equal(pairs, checkpoints[index])) {
-				t.Errorf("%s at %d: checkpoint %d has %d pairs: %v", name, offset, index, len(pairs), err)
+			if !errors.Is(err, raftlog.ErrUntrusted) && (err != nil || !slices.Equal(pairs, savepoints[index])) {
+				t.Errorf("%s at %d: savepoint %d has %d pairs: %v", name, offset, index, len(pairs), err)
 			}
 		}
 	}

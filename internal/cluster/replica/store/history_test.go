@@ -16,7 +16,7 @@ import (
 // BenchmarkHistory stores b.N records like those of jobs, half text and half hashes, under random
 // keys. It reports the processor time for each, compactions included, and then for a random read.
 func BenchmarkHistory(b *testing.B) {
-	const recordsPerCheckpoint, textBytes, hashBytes, reads = 8000, 250, 200, 20_000
+	const recordsPerSavepoint, textBytes, hashBytes, reads = 8000, 250, 200, 20_000
 	db, err := Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler), func(err error) { b.Error(err) })
 	if err != nil {
 		b.Fatal(err)
@@ -33,7 +33,7 @@ func BenchmarkHistory(b *testing.B) {
 		record := append(text, make([]byte, hashBytes)...)
 		_, _ = hashes.Read(record[textBytes:]) // it never fails
 		s.Set(keyOf(i), record)
-		if i%recordsPerCheckpoint == 0 {
+		if i%recordsPerSavepoint == 0 {
 			s.(*Store).committing.Wait()
 			s.Commit(&pb.SnapshotMetadata{Index: new(uint64(i))})
 		}

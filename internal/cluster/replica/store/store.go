@@ -28,7 +28,7 @@ func newOverlay() *overlay {
 }
 
 // Store is one machine's state: its recent writes, over those being committed,
-// over Pebble. A key that is written many times between two checkpoints reaches
+// over Pebble. A key that is written many times between two savepoints reaches
 // Pebble once, and a stall in Pebble does not stall the machine.
 type Store struct {
 	db  *DB
@@ -161,7 +161,7 @@ func (s *Store) Busy() bool { return s.frozen.Load() != nil }
 func (s *Store) UncommittedBytes() int { return s.recentBytes }
 
 // Commit writes one batch in the background. Pebble flushes batches whole and in
-// order, so after a crash the store is at some checkpoint.
+// order, so after a crash the store is at some savepoint.
 func (s *Store) Commit(at *pb.SnapshotMetadata) {
 	writes, size := s.recent, s.recentBytes
 	s.frozen.Store(writes)
@@ -199,15 +199,15 @@ func (s *Store) commit(writes *overlay, size int, at *pb.SnapshotMetadata) error
 			return err
 		}
 	}
-	return commitCheckpoint(batch, s.id, at)
+	return commitSavepoint(batch, s.id, at)
 }
 
-func commitCheckpoint(batch *pebble.Batch, id uint64, at *pb.SnapshotMetadata) error {
+func commitSavepoint(batch *pebble.Batch, id uint64, at *pb.SnapshotMetadata) error {
 	encoded, err := proto.Marshal(at)
 	if err != nil {
 		return err
 	}
-	if err := batch.Set(prefix(id, tagCheckpoint), encoded, nil); err != nil {
+	if err := batch.Set(prefix(id, tagSavepoint), encoded, nil); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)

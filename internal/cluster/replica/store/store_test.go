@@ -46,7 +46,7 @@ func list(pairs iter.Seq2[[]byte, []byte]) (listed []string) {
 func everything(s kv.Store) []string { return list(s.Range(nil, []byte{0xff, 0xff, 0xff})) }
 
 // The store must behave as a map does, and after a power cut be the map as of a
-// checkpoint that is no older than the last flush.
+// savepoint that is no older than the last flush.
 func TestStoreMatchesAMap(t *testing.T) {
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 2)
 	rapid.Check(t, func(t *rapid.T) {
@@ -54,7 +54,7 @@ func TestStoreMatchesAMap(t *testing.T) {
 		db := openDB(t, fs)
 		defer func() { must(t, db.Close()) }()
 		s, _ := openStore(t, db, 7)
-		twin, checkpoints, flushed := kv.Memory{}, []kv.Memory{{}}, uint64(0)
+		twin, savepoints, flushed := kv.Memory{}, []kv.Memory{{}}, uint64(0)
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
 				key, value := keys.Draw(t, "key"), bytes.Repeat([]byte{rapid.Byte().Draw(t, "fill")}, rapid.SampledFrom([]int{1, 300}).Draw(t, "size"))
@@ -68,8 +68,8 @@ func TestStoreMatchesAMap(t *testing.T) {
 			},
 			"commit": func(*rapid.T) {
 				s.(*Store).committing.Wait()
-				s.Commit(&pb.SnapshotMetadata{Index: new(uint64(len(checkpoints)))})
-				checkpoints = append(checkpoints, maps.Clone(twin))
+				s.Commit(&pb.SnapshotMetadata{Index: new(uint64(len(savepoints)))})
+				savepoints = append(savepoints, maps.Clone(twin))
 			},
 			"flush": func(t *rapid.T) {
 				durable, err := db.Flush(nil)
@@ -82,9 +82,9 @@ func TestStoreMatchesAMap(t *testing.T) {
 				db = openDB(t, fs)
 				var index uint64
 				if s, index = openStore(t, db, 7); index < flushed {
-					t.Fatalf("came back at checkpoint %d, after %d was flushed", index, flushed)
+					t.Fatalf("came back at savepoint %d, after %d was flushed", index, flushed)
 				}
-				twin, checkpoints = maps.Clone(checkpoints[index]), checkpoints[:index+1]
+				twin, savepoints = maps.Clone(savepoints[index]), savepoints[:index+1]
 			},
 			"": func(t *rapid.T) {
 				start, end := keys.Draw(t, "start"), keys.Draw(t, "end")

@@ -32,7 +32,7 @@ func (e *export) Pairs() iter.Seq2[[]byte, []byte] {
 
 func (e *export) Close() error { return classify(errors.Join(e.err, e.snapshot.Close())) }
 
-// Import adds pairs to a store that has not been opened. With a checkpoint they
+// Import adds pairs to a store that has not been opened. With a savepoint they
 // are the last, and the store is whole once it has been flushed.
 func (db *DB) Import(id uint64, pairs iter.Seq2[[]byte, []byte], at *pb.SnapshotMetadata) error {
 	batch := db.pebble.NewBatch()
@@ -45,7 +45,7 @@ func (db *DB) Import(id uint64, pairs iter.Seq2[[]byte, []byte], at *pb.Snapshot
 		}
 	}
 	if at != nil {
-		return commitCheckpoint(batch, id, at)
+		return commitSavepoint(batch, id, at)
 	}
 	return batch.Commit(pebble.NoSync)
 }

@@ -1895,7 +1895,7 @@ func (x *Original) GetDataHistory() uint64 {
 	return 0
 }
 
-// Header is the state that a shard writes whole at each checkpoint.
+// Header is the state that a shard writes whole at each savepoint.
 type Header struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Format         uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -2076,7 +2076,7 @@ func (x *Header) GetEpoch() uint64 {
 	return 0
 }
 
-// YoungJobs are the unfinished jobs that were charged since the checkpoint before the last.
+// YoungJobs are the unfinished jobs that were charged since the savepoint before the last.
 type YoungJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded Records.
