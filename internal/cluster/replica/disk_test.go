@@ -391,7 +391,7 @@ func TestWhatIsSetAsideDisplacesNothing(t *testing.T) {
 	c.Kill(1)
 	c.Kill(3)
 	var logs []string
-	firstSegment := func(folder string) string {
+	firstLogFile := func(folder string) string {
 		names, err := c.Disks[2].List(folder + "/log")
 		must(t, err)
 		file, err := c.Disks[2].Open(folder + "/log/" + slices.Min(names))
@@ -402,7 +402,7 @@ func TestWhatIsSetAsideDisplacesNothing(t *testing.T) {
 	}
 	for range 3 {
 		c.Kill(2)
-		logs = append(logs, firstSegment(replicatest.DataDir+"/current"))
+		logs = append(logs, firstLogFile(replicatest.DataDir+"/current"))
 		marks, err := c.Disks[2].OpenReadWrite(replicatest.MarkFile, vfs.WriteCategoryUnspecified)
 		must(t, err)
 		_, err = marks.WriteAt(append(raftlog.Mark{Disk: 1, Boot: 1, Sequence: 1}.Append(nil), make([]byte, 512)...), 0)
@@ -410,7 +410,7 @@ func TestWhatIsSetAsideDisplacesNothing(t *testing.T) {
 		c.Start(2)
 	}
 	for i, name := range []string{"set-aside.1", "set-aside.2", "set-aside"} {
-		if firstSegment(replicatest.DataDir+"/"+name) != logs[i] {
+		if firstLogFile(replicatest.DataDir+"/"+name) != logs[i] {
 			t.Errorf("%s does not hold log %d", name, i+1)
 		}
 	}

@@ -37,7 +37,7 @@ type (
 )
 
 const (
-	defaultSegmentBytes = 64 << 20
+	defaultLogFileBytes = 64 << 20
 	// After the disk has failed it is tried again, each time after a tenth of the
 	// time that it has been failing, within these bounds.
 	leastReopenPause, mostReopenPause = 2 * time.Second, time.Minute
@@ -95,7 +95,7 @@ type Config struct {
 	Logger    *slog.Logger // nil discards
 
 	FS           vfs.FS // nil is the real file system
-	SegmentBytes int64  // of a log file; 0 is 64 MiB
+	LogFileBytes int64  // 0 is 64 MiB
 
 	Memory      raftlog.Memory // nil is the machine's
 	ConfirmWait time.Duration  // 0 is ConfirmWait
@@ -128,7 +128,7 @@ type Host struct {
 func New(config Config) *Host {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.FS = cmp.Or(config.FS, vfs.Default)
-	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.LogFileBytes = cmp.Or(config.LogFileBytes, defaultLogFileBytes)
 	config.ConfirmWait = cmp.Or(config.ConfirmWait, ConfirmWait)
 	memory := &machineMemory{markFile: config.MarkFile, logger: config.Logger}
 	config.Memory = cmp.Or[raftlog.Memory](config.Memory, memory)

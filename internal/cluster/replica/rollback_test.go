@@ -202,8 +202,8 @@ func TestEntriesLostToARollbackAreKeptThoughTheLogWasTrimmed(t *testing.T) {
 	c.add(2, 0, 500, 100_000)
 	replicatest.Eventually(t, "the logs to be trimmed", func() bool {
 		return !slices.ContainsFunc([]replica.NodeID{2, 3}, func(node replica.NodeID) bool {
-			segments, err := c.Disks[node].List(logDir)
-			return err != nil || len(segments) >= 140
+			logFiles, err := c.Disks[node].List(logDir)
+			return err != nil || len(logFiles) >= 140
 		})
 	})
 	c.Start(1)

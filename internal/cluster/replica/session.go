@@ -19,7 +19,7 @@ const (
 	// a core while it commits, which a small machine cannot spare for long.
 	savepointBytesPerCore = 5 << 20
 	mostSavepointBytes    = 16 << 20
-	keptSegments          = 8
+	keptLogFiles          = 8
 	// flushInterval bounds how long a quiet node goes without trimming its log. The first flushes
 	// come sooner, or a node that is restarted again and again would replay a longer log each time.
 	firstFlushInterval, flushInterval = 5 * time.Second, time.Minute
@@ -86,7 +86,7 @@ func (h *Host) openLog(wake func()) (*raftlog.Log, error) {
 	}
 	return raftlog.Open(raftlog.Config{
 		Folder: folder, MarkFile: h.markFile, Memory: h.config.Memory,
-		SegmentBytes: h.config.SegmentBytes, KeptSegments: keptSegments, Random: random, Wake: wake,
+		LogFileBytes: h.config.LogFileBytes, KeptLogFiles: keptLogFiles, Random: random, Wake: wake,
 	})
 }
 
@@ -109,7 +109,7 @@ func (s *session) open() (err error) {
 		Self: config.Transport.Self(), Log: s.log, Stores: s.db, Network: config.Transport, Runner: s, Router: s.host.router,
 		Machine: s.newMachine, VaultHead: s.vaultHead, LacksVault: config.LacksVault, Random: random, Logger: config.Logger, ConfirmWait: config.ConfirmWait,
 		FirstNodes: config.FirstNodes, Founding: config.Founding, MayFound: config.MayFound, Placement: placement, NoProbation: config.NoProbation,
-		SavepointBytes: int(min(savepointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostSavepointBytes, config.SegmentBytes)),
+		SavepointBytes: int(min(savepointBytesPerCore*int64(runtime.GOMAXPROCS(0)), mostSavepointBytes, config.LogFileBytes)),
 	})
 	return err
 }

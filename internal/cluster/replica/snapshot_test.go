@@ -15,8 +15,8 @@ func TestFollowerBehindTheTrimmedLogGetsASnapshot(t *testing.T) {
 	c.Kill(3)
 	c.add(1, 0, 500, 100_000)
 	replicatest.Eventually(t, "the log to be trimmed", func() bool {
-		segments, err := c.Disks[1].List(logDir)
-		return err == nil && len(segments) < 140
+		logFiles, err := c.Disks[1].List(logDir)
+		return err == nil && len(logFiles) < 140
 	})
 	c.Start(3)
 	c.settle(0, 1, 2, 3)

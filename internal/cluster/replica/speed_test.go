@@ -21,7 +21,7 @@ func onRealDisks(b *testing.B, nodes int, placement replica.Placement) *counters
 	root := b.TempDir()
 	return startCounters(b, replicatest.Options{Nodes: nodes, Placement: placement, Configure: func(node *replicatest.Node, config *replica.Config) {
 		own := filepath.Join(root, fmt.Sprint(node.ID))
-		config.FS, config.SegmentBytes, config.Dir, config.MarkFile = nil, 0, filepath.Join(own, "data"), filepath.Join(own, "mark")
+		config.FS, config.LogFileBytes, config.Dir, config.MarkFile = nil, 0, filepath.Join(own, "data"), filepath.Join(own, "mark")
 	}})
 }
 

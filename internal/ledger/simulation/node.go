@@ -97,7 +97,7 @@ func (p *process) openDisk() (err error) {
 		p.memory = raftlog.MapMemory{}
 	}
 	p.log, err = raftlog.Open(raftlog.Config{
-		Folder: folder{p}, MarkFile: handle{p.mark, p}, SegmentBytes: p.segmentBytes, KeptSegments: 2,
+		Folder: folder{p}, MarkFile: handle{p.mark, p}, LogFileBytes: p.logFileBytes, KeptLogFiles: 2,
 		Memory: p.memory, Random: p.drawID, Wake: p.syncSoon,
 	})
 	if err != nil {
@@ -112,7 +112,7 @@ func (p *process) openDisk() (err error) {
 	p.replicas, err = core.NewNode(core.Config{
 		Self: p.id, Log: p.log, Stores: p.stores, Network: p, Runner: p, Router: p.router, Machine: p.newMachine,
 		FirstNodes: p.firstNodes, Founding: p.founding, MayFound: func() bool { return !p.site.restored }, Placement: p.presentPlacement(),
-		Random: p.drawID, Logger: logger, SavepointBytes: int(p.segmentBytes / 2), ConfirmWait: confirmWait,
+		Random: p.drawID, Logger: logger, SavepointBytes: int(p.logFileBytes / 2), ConfirmWait: confirmWait,
 	})
 	return err
 }

@@ -115,7 +115,7 @@ type shape struct {
 	shards, replicas int
 	firstNodes       int
 	founding         core.Placement
-	segmentBytes     int64
+	logFileBytes     int64
 	relays           relay.Thresholds
 	// reckless runs destroy disks even if that ends a majority for good. They
 	// are checked for safety alone.
@@ -132,7 +132,7 @@ func shardOf(group core.GroupID) int { return catalog.ShardOf(group.Base()) }
 // found draws a cluster and starts it. A node may crash meanwhile.
 func (w *world) found() {
 	w.shards, w.replicas = pick(w, 1, 2, 3, 3, 4), pick(w, 3, 3, 3, 5)
-	w.segmentBytes, w.reckless = pick[int64](w, 1<<10, 4<<10, 16<<10), w.chance(0.1)
+	w.logFileBytes, w.reckless = pick[int64](w, 1<<10, 4<<10, 16<<10), w.chance(0.1)
 	w.firstNodes = w.replicas + pick(w, 0, 1, 2, 3)
 	first := &site{}
 	for i := range w.firstNodes + pick(w, 0, 0, 1, 2) {

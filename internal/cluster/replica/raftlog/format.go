@@ -16,13 +16,13 @@ import (
 // the first error from checkEntry, which gets the data of each group's ordinary
 // entries. It changes nothing, and leaves damage for Open to find.
 func CheckFormat(folder DiskFolder, checkEntry func(group uint32, data []byte) error) error {
-	return folder.eachSegment(func(name string, data []byte, sequence uint64) error {
+	return folder.eachLogFile(func(name string, data []byte, sequence uint64) error {
 		return checkFrames(name, data, sequence, checkEntry)
 	})
 }
 
-// eachSegment gives visit each file of a log, with the sequence number of its first frame.
-func (f DiskFolder) eachSegment(visit func(name string, data []byte, sequence uint64) error) error {
+// eachLog file gives visit each file of a log, with the sequence number of its first frame.
+func (f DiskFolder) eachLogFile(visit func(name string, data []byte, sequence uint64) error) error {
 	names, err := f.List()
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -33,7 +33,7 @@ func (f DiskFolder) eachSegment(visit func(name string, data []byte, sequence ui
 	var data []byte
 	for _, name := range names {
 		var sequence uint64
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &sequence); err != nil {
+		if _, err := fmt.Sscanf(name, logFileNameFormat, &sequence); err != nil {
 			continue
 		}
 		data, err = f.read(name, data)
@@ -88,9 +88,9 @@ func checkFrames(name string, data []byte, sequence uint64, checkEntry func(uint
 	}
 }
 
-func (i *Identity) checkFormat(segment string) error {
+func (i *Identity) checkFormat(logFile string) error {
 	if i.GetFormat() > formatStanding {
-		return format.Newer("the Raft log's file "+segment, uint64(i.Format), formatStanding)
+		return format.Newer("the Raft log's file "+logFile, uint64(i.Format), formatStanding)
 	}
 	return nil
 }

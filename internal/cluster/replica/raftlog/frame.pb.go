@@ -24,12 +24,12 @@ const (
 // Frame describes what one sync made durable. The data of its entries follows it.
 type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first frame of a segment has the identity, every peer and every group,
-	// so that older segments can be deleted.
+	// The first frame of a log file has the identity, every peer and every group,
+	// so that older log files can be deleted.
 	Identity *Identity   `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Peers    []*PeerMark `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
 	Records  []*Record   `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	// Set in a segment's first frame, and when it changes.
+	// Set in a log file's first frame, and when it changes.
 	Standing      *Standing `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -595,7 +595,7 @@ type PeerMark struct {
 	Boot     uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// This boot and those that led to it, newest first. They are written when they are
-	// learned and in a segment's first frame, and stand until the boot changes.
+	// learned and in a log file's first frame, and stand until the boot changes.
 	Ancestry      []uint64 `protobuf:"fixed64,4,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -663,7 +663,7 @@ func (x *PeerMark) GetAncestry() []uint64 {
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// Set in a segment's first frame, and when the group's log starts afresh.
+	// Set in a log file's first frame, and when the group's log starts afresh.
 	Origin *Origin `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	Term   uint64  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Vote   uint64  `protobuf:"fixed64,4,opt,name=vote,proto3" json:"vote,omitempty"`

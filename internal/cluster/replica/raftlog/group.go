@@ -10,7 +10,7 @@ import (
 )
 
 // maxCachedBytes bounds the entries that a group keeps in memory until they are
-// applied. The rest are read back from their segments.
+// applied. The rest are read back from their log files.
 const maxCachedBytes = 32 << 20
 
 // Group is the durable part of one group's log. It has the methods of
@@ -30,7 +30,7 @@ type Group struct {
 
 type position struct {
 	term      uint64
-	segment   *segment
+	logFile   *logFile
 	cached    *pb.Entry
 	offset    int64
 	size, sum uint32
@@ -140,12 +140,12 @@ func (p *position) read(index uint64) (*pb.Entry, error) {
 		return entry, nil
 	}
 	entry.Data = make([]byte, p.size)
-	if _, err := p.segment.file.ReadAt(entry.Data, p.offset); err != nil {
-		return nil, fmt.Errorf("reading %s: %w", p.segment.name(), err)
+	if _, err := p.logFile.file.ReadAt(entry.Data, p.offset); err != nil {
+		return nil, fmt.Errorf("reading %s: %w", p.logFile.name(), err)
 	}
 	if checksum(entry.Data) != p.sum {
 		// It is for the next Open to mend the log, or to refuse it.
-		return nil, fmt.Errorf("an entry in %s fails its checksum", p.segment.name())
+		return nil, fmt.Errorf("an entry in %s fails its checksum", p.logFile.name())
 	}
 	return entry, nil
 }
@@ -184,7 +184,7 @@ func (g *Group) Follow(index, term uint64) error {
 		return fmt.Errorf("%w: the log of group %d lacks entry %d, which its state includes", ErrUntrusted, g.id, index)
 	case index == g.base:
 		g.baseTerm = term
-	case g.baseTerm == 0: // its record was in a deleted segment
+	case g.baseTerm == 0: // its record was in a deleted log file
 		g.compact(g.base + 1)
 	}
 	g.commit = max(g.commit, index)
@@ -202,7 +202,7 @@ func (g *Group) compact(index uint64) {
 // absorb takes in a record, whose entries' data starts the slice data and lies
 // at offset in s. It caches the entries if they are given, and returns the
 // length of their data.
-func (g *Group) absorb(record *Record, entries []*pb.Entry, s *segment, offset int64, data []byte) (size int) {
+func (g *Group) absorb(record *Record, entries []*pb.Entry, s *logFile, offset int64, data []byte) (size int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.term, g.vote, g.commit = record.Term, record.Vote, record.Commit
@@ -210,7 +210,7 @@ func (g *Group) absorb(record *Record, entries []*pb.Entry, s *segment, offset i
 	if record.Origin != nil {
 		g.origin = record.Origin
 	}
-	// While the log is being opened, a cut may fall in a deleted segment.
+	// While the log is being opened, a cut may fall in a deleted log file.
 	if fresh || record.After < g.base || record.After > g.last() {
 		g.base, g.baseTerm, g.positions, g.cachedBytes = record.After, 0, nil, 0
 		if record.After == g.origin.GetIndex() {
@@ -223,7 +223,7 @@ func (g *Group) absorb(record *Record, entries []*pb.Entry, s *segment, offset i
 	for i, head := range record.Entries {
 		p := position{
 			term: head.Term, entryType: pb.EntryType(head.Type), size: head.Size,
-			segment: s, offset: offset + int64(size), sum: checksum(data[size:][:head.Size]),
+			logFile: s, offset: offset + int64(size), sum: checksum(data[size:][:head.Size]),
 		}
 		if entries != nil && g.cachedBytes < maxCachedBytes {
 			p.cached = entries[i]

@@ -28,10 +28,10 @@ type Config struct {
 	Folder   Folder
 	MarkFile File // kept apart from Folder, so that they are not lost or restored together
 	Memory   Memory
-	// SegmentBytes is the size at which the next file is begun. KeptSegments of
+	// Log fileBytes is the size at which the next file is begun. KeptLog files of
 	// them stay after they are applied, for followers that fall behind.
-	SegmentBytes int64
-	KeptSegments int
+	LogFileBytes int64
+	KeptLogFiles int
 	Random       func() uint64
 	Wake         func() // asks for a call of Sync; must not block
 }
@@ -70,20 +70,20 @@ type Log struct {
 	unsavedPeers []uint64
 
 	writing  sync.Mutex // held to write to the files, and guards the rest
-	segments []*segment // oldest first; frames go to the last
+	logFiles []*logFile // oldest first; frames go to the last
 	sequence uint64     // of the last frame
 	buffer   []byte
 	failure  error // after a failed write or sync the file's content is unknown
 }
 
 const (
-	// maxSegmentEntries bounds the memory that the entries' positions take.
-	maxSegmentEntries = 32 << 10
+	// maxLog fileEntries bounds the memory that the entries' positions take.
+	maxLogFileEntries = 32 << 10
 	// maxFrameBytes ends a frame at the next Write.
 	maxFrameBytes = 16 << 20
 	// A sync is about twice as fast if the file does not grow, so small frames are
 	// written over zeros that were put there ahead of them.
-	paddingShare = 256 // of a segment at a time
+	paddingShare = 256 // of a log file at a time
 )
 
 // Group returns a group's log, which may be empty.
@@ -121,7 +121,7 @@ func (l *Log) Awaited() uint64 {
 }
 
 // Sync makes the queued writes durable, and reports whether it began a new
-// segment, which is the time to Trim. After an error no write is ever done.
+// log file, which is the time to Trim. After an error no write is ever done.
 func (l *Log) Sync() (rotated bool, err error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
@@ -157,10 +157,10 @@ func (l *Log) Sync() (rotated bool, err error) {
 	for _, write := range writes {
 		write.Done()
 	}
-	if s := l.segments[len(l.segments)-1]; s.size < l.config.SegmentBytes && s.entries < maxSegmentEntries {
+	if s := l.logFiles[len(l.logFiles)-1]; s.size < l.config.LogFileBytes && s.entries < maxLogFileEntries {
 		return false, nil
 	}
-	l.failure = l.beginSegment()
+	l.failure = l.beginLogFile()
 	return true, l.failure
 }
 
@@ -206,13 +206,13 @@ func heads(entries []*pb.Entry) []*EntryHead {
 
 // write syncs one frame, and then shows it to the groups.
 func (l *Log) write(frame *Frame, entries []*pb.Entry, cache bool) error {
-	s := l.segments[len(l.segments)-1]
+	s := l.logFiles[len(l.logFiles)-1]
 	encoded, dataOffset, err := encodeFrame(l.buffer, l.sequence+1, frame, entries)
 	if err != nil {
 		return err
 	}
 	length := int64(len(encoded))
-	if padding := l.config.SegmentBytes / paddingShare; s.size > 0 && s.size+length > s.padded && length < padding/16 {
+	if padding := l.config.LogFileBytes / paddingShare; s.size > 0 && s.size+length > s.padded && length < padding/16 {
 		encoded = append(encoded, make([]byte, padding)...)
 	}
 	if _, err := s.file.WriteAt(encoded, s.size); err != nil {
@@ -232,8 +232,8 @@ func (l *Log) write(frame *Frame, entries []*pb.Entry, cache bool) error {
 	return nil
 }
 
-// absorb takes in the next frame of a segment.
-func (l *Log) absorb(frame *Frame, entries []*pb.Entry, s *segment, encoded []byte, offset int) {
+// absorb takes in the next frame of a log file.
+func (l *Log) absorb(frame *Frame, entries []*pb.Entry, s *logFile, encoded []byte, offset int) {
 	if frame.Standing != nil {
 		l.standing.Store(frame.Standing)
 	}
@@ -254,13 +254,13 @@ func (l *Log) advanceMark() error {
 	return writeMark(l.config.MarkFile, l.Mark())
 }
 
-func (l *Log) beginSegment() error {
-	s := &segment{first: l.sequence + 1}
+func (l *Log) beginLogFile() error {
+	s := &logFile{first: l.sequence + 1}
 	var err error
 	if s.file, _, err = l.config.Folder.Open(s.name()); err != nil {
 		return fmt.Errorf("creating %s: %w", s.name(), err)
 	}
-	l.segments = append(l.segments, s)
+	l.logFiles = append(l.logFiles, s)
 	l.mutex.Lock()
 	peers := l.peerMarks(slices.Sorted(maps.Keys(l.peers)), true)
 	frame := &Frame{Identity: l.identity, Standing: l.Standing(), Peers: peers}
@@ -274,14 +274,14 @@ func (l *Log) beginSegment() error {
 	return l.write(frame, nil, false)
 }
 
-// Close closes the segments. Queued writes are not done.
+// Close closes the log files. Queued writes are not done.
 func (l *Log) Close() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	var errs []error
-	for _, s := range l.segments {
+	for _, s := range l.logFiles {
 		errs = append(errs, s.file.Close())
 	}
-	l.segments, l.failure = nil, errors.New("the log is closed")
+	l.logFiles, l.failure = nil, errors.New("the log is closed")
 	return errors.Join(errs...)
 }

@@ -25,7 +25,7 @@ func tryOpen(t rapid.TB, fs vfs.FS) (*Log, error) {
 	must(t, err)
 	mark, _, err := DiskFolder{fs, "/"}.Open("mark")
 	must(t, err)
-	return Open(Config{Folder: folder, MarkFile: mark, Memory: MapMemory{}, SegmentBytes: 512, KeptSegments: 2, Random: rand.Uint64, Wake: func() {}})
+	return Open(Config{Folder: folder, MarkFile: mark, Memory: MapMemory{}, LogFileBytes: 512, KeptLogFiles: 2, Random: rand.Uint64, Wake: func() {}})
 }
 
 func open(t rapid.TB, fs vfs.FS) *Log {
@@ -81,7 +81,7 @@ func TestLogMatchesAList(t *testing.T) {
 				}
 				must(t, l.Trim(durable))
 				if names, _ := fs.List("/data/log"); len(names) > 2 {
-					t.Fatalf("%d segments are left", len(names))
+					t.Fatalf("%d files are left", len(names))
 				}
 			},
 			"power cut": func(t *rapid.T) {

@@ -93,7 +93,7 @@ func MissingMark(folder DiskFolder, markFile io.ReaderAt) (missing Mark, err err
 	if err != nil || marks[0] == (Mark{Sequence: math.MaxUint64}) { // earlier releases did not name a condemned disk
 		return Mark{}, err
 	}
-	err = folder.eachSegment(func(_ string, data []byte, sequence uint64) error {
+	err = folder.eachLogFile(func(_ string, data []byte, sequence uint64) error {
 		first, _, length := decodeFrame(data, sequence)
 		second, _, _ := decodeFrame(data[length:], sequence+1)
 		disk, boots := first.GetIdentity().GetDisk(), first.GetIdentity().GetBoots()

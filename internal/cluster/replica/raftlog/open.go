@@ -22,7 +22,7 @@ func (l *Log) open() error {
 	if err != nil {
 		return err
 	}
-	if err := l.readSegments(); err != nil {
+	if err := l.readLogFiles(); err != nil {
 		return err
 	}
 	l.marked.Store(l.sequence)
@@ -40,9 +40,9 @@ func (l *Log) open() error {
 			return err
 		}
 	}
-	// Each boot has its own segment, so nothing is ever written after a torn frame.
+	// Each boot has its own log file, so nothing is ever written after a torn frame.
 	l.identity.Boots = append(l.identity.Boots, &Boot{Id: l.config.Random(), FirstSequence: l.sequence + 1})
-	if err := l.beginSegment(); err != nil {
+	if err := l.beginLogFile(); err != nil {
 		return err
 	}
 	l.marked.Store(l.sequence)
@@ -50,25 +50,25 @@ func (l *Log) open() error {
 	return l.takeOverMarks(marks)
 }
 
-func (l *Log) readSegments() error {
+func (l *Log) readLogFiles() error {
 	names, err := l.config.Folder.List()
 	if err != nil {
 		return err
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		s := new(segment)
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &s.first); err != nil || s.name() != name {
+		s := new(logFile)
+		if _, err := fmt.Sscanf(name, logFileNameFormat, &s.first); err != nil || s.name() != name {
 			continue
 		}
-		if len(l.segments) > 0 && s.first != l.sequence+1 {
+		if len(l.logFiles) > 0 && s.first != l.sequence+1 {
 			return fmt.Errorf("%w: the frames before %s are missing", ErrUntrusted, name)
 		}
 		var size int64
 		if s.file, size, err = l.config.Folder.Open(name); err != nil {
 			return err
 		}
-		l.segments, l.sequence = append(l.segments, s), s.first-1
+		l.logFiles, l.sequence = append(l.logFiles, s), s.first-1
 		l.buffer = slices.Grow(l.buffer[:0], int(size))[:size]
 		if count, err := s.file.ReadAt(l.buffer, 0); count < len(l.buffer) {
 			return fmt.Errorf("reading %s: %w", name, err)
@@ -81,7 +81,7 @@ func (l *Log) readSegments() error {
 	return l.settleTail()
 }
 
-func (l *Log) readFrames(s *segment, data []byte) error {
+func (l *Log) readFrames(s *logFile, data []byte) error {
 	for {
 		frame, dataOffset, length := decodeFrame(data, l.sequence+1)
 		if frame == nil {
@@ -118,14 +118,14 @@ func (l *Log) readFrames(s *segment, data []byte) error {
 	}
 }
 
-// settleTail makes the end of the last segment certain.
+// settleTail makes the end of the last log file certain.
 func (l *Log) settleTail() error {
-	if len(l.segments) == 0 {
+	if len(l.logFiles) == 0 {
 		return nil
 	}
-	s := l.segments[len(l.segments)-1]
+	s := l.logFiles[len(l.logFiles)-1]
 	if s.size == 0 {
-		l.segments = l.segments[:len(l.segments)-1]
+		l.logFiles = l.logFiles[:len(l.logFiles)-1]
 		return errors.Join(s.file.Close(), l.config.Folder.Remove(s.name()))
 	}
 	// The last frame may be readable and yet not on the disk. After a failed sync
@@ -136,7 +136,7 @@ func (l *Log) settleTail() error {
 // MendedFrames counts the frames in which Open put a flipped bit right.
 func (l *Log) MendedFrames() int { return l.mendedFrames }
 
-func (s *segment) rewrite(data []byte, offset int64) error {
+func (s *logFile) rewrite(data []byte, offset int64) error {
 	if _, err := s.file.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("writing %s: %w", s.name(), err)
 	}

@@ -5,11 +5,11 @@ import (
 	"math"
 )
 
-// catchUpFactor is how many times the usual number of segments are kept while a
+// catchUpFactor is how many times the usual number of log files are kept while a
 // follower is catching up, so that a long snapshot is not outrun by the log.
 const catchUpFactor = 16
 
-// Trim deletes the oldest segments. durable has, for each store, the last entry
+// Trim deletes the oldest log files. durable has, for each store, the last entry
 // that it holds durably. Only one Trim may run at a time.
 func (l *Log) Trim(durable map[uint64]uint64) error {
 	for {
@@ -24,23 +24,23 @@ func (l *Log) Trim(durable map[uint64]uint64) error {
 	}
 }
 
-// A cut is how a group gets out of a segment.
+// A cut is how a group gets out of a log file.
 type cut struct {
 	group *Group
-	// The entries up to through are forgotten. If that does not clear the segment,
+	// The entries up to through are forgotten. If that does not clear the log file,
 	// as in a group that has lost its majority, the rest are written again.
 	through uint64
 	rewrite bool
 }
 
-// detachOldest returns nil if the oldest segment has to stay.
-func (l *Log) detachOldest(durable map[uint64]uint64) (*segment, error) {
+// detachOldest returns nil if the oldest log file has to stay.
+func (l *Log) detachOldest(durable map[uint64]uint64) (*logFile, error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if l.failure != nil || len(l.segments) <= l.config.KeptSegments {
+	if l.failure != nil || len(l.logFiles) <= l.config.KeptLogFiles {
 		return nil, l.failure
 	}
-	oldest := l.segments[0]
+	oldest := l.logFiles[0]
 	var cuts []cut
 	for _, id := range l.Groups() {
 		c, possible := l.planCut(l.Group(id), oldest, durable)
@@ -54,18 +54,18 @@ func (l *Log) detachOldest(durable map[uint64]uint64) (*segment, error) {
 			return nil, l.failure
 		}
 	}
-	l.segments = l.segments[1:]
+	l.logFiles = l.logFiles[1:]
 	return oldest, nil
 }
 
-func (l *Log) planCut(g *Group, s *segment, durable map[uint64]uint64) (c cut, possible bool) {
+func (l *Log) planCut(g *Group, s *logFile, durable map[uint64]uint64) (c cut, possible bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	end := g.base
-	for end < g.last() && g.at(end+1).segment == s {
+	for end < g.last() && g.at(end+1).logFile == s {
 		end++
 	}
-	if wanted := g.wanted.Load(); wanted > g.base && wanted <= end && len(l.segments) <= catchUpFactor*l.config.KeptSegments {
+	if wanted := g.wanted.Load(); wanted > g.base && wanted <= end && len(l.logFiles) <= catchUpFactor*l.config.KeptLogFiles {
 		return cut{}, false
 	}
 	c = cut{group: g, through: max(g.base, min(end, durable[g.origin.Store]))}
@@ -77,7 +77,7 @@ func (l *Log) planCut(g *Group, s *segment, durable map[uint64]uint64) (c cut, p
 		rewriteBytes += int64(g.at(index).size)
 	}
 	// A long rest that is committed will soon be in the store.
-	return c, g.commit <= c.through || rewriteBytes < l.config.SegmentBytes/2
+	return c, g.commit <= c.through || rewriteBytes < l.config.LogFileBytes/2
 }
 
 func (l *Log) makeCut(c cut) error {

@@ -129,7 +129,7 @@ func (c *Cluster) start(id replica.NodeID, network *transport.Transport) *Node {
 	node := &Node{ID: id, Transport: network, memory: &memory{MapMemory: c.Memories[id]}}
 	var factory replica.MachineFactory
 	config := replica.Config{
-		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, Memory: node.memory, SegmentBytes: 256 << 10, Transport: network,
+		FS: c.Disks[id], Dir: DataDir, MarkFile: MarkFile, Memory: node.memory, LogFileBytes: 256 << 10, Transport: network,
 		FirstNodes: c.options.Nodes, Founding: c.options.Placement, MayFound: func() bool { return true }, NoProbation: true,
 		Nodes: func() (nodes []replica.NodeID) {
 			for node := range replica.NodeID(c.options.Nodes) {

@@ -9,13 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A segment is a run of frames, then zeros. A frame is
+// A log file is a run of frames, then zeros. A frame is
 //
 //	checksum of the rest (4 bytes), length of the whole (4), sequence number (8),
 //	length of the Frame message (4), the Frame message, the data of its entries,
 //	and since release 0.3.0 a hash of all that but the checksum (8).
 //
-// Sequence numbers have no gaps, and a segment is named for its first.
+// Sequence numbers have no gaps, and a log file is named for its first.
 const (
 	formatGroups   = 1 // frames have the identity, peers' marks and groups' records
 	formatStanding = 2 // they also have the Standing
@@ -23,14 +23,14 @@ const (
 
 const (
 	frameHeadBytes    = 20
-	segmentNameFormat = "%016x.log"
+	logFileNameFormat = "%016x.log"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
-type segment struct {
+type logFile struct {
 	first     uint64 // sequence number
 	file      File
 	size      int64 // of the frames
@@ -39,7 +39,7 @@ type segment struct {
 	entries   int
 }
 
-func (s *segment) name() string { return fmt.Sprintf(segmentNameFormat, s.first) }
+func (s *logFile) name() string { return fmt.Sprintf(logFileNameFormat, s.first) }
 
 // encodeFrame returns the frame and where in it the entries' data starts.
 func encodeFrame(buffer []byte, sequence uint64, frame *Frame, entries []*pb.Entry) (encoded []byte, dataOffset int, err error) {
