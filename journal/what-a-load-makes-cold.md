@@ -98,7 +98,7 @@ All 22,600 answers matched DuckDB. In 82 checks an erasure was complete within 1
 | Merges and copies leave half of the uploads' reserve. Retirements may use it, since they make room. | The ledger ran until its own jobs had used the last 1.7 MB. But a paid job on the whole year got no answer, since a long scan writes its segments first. |
 | Also, a keeper refuses the trial of a large load whose segments it has no room to write again. | The load stopped. Jobs, a small load and a retirement went on. |
 
-One keeper with room still lets a load commit. It answers the jobs, and the merge waits until a majority has room. An erasure that fails for lack of room keeps its trial's files for up to ten minutes, and they can keep other loads out.
+One keeper with room still lets a load commit. It answers the jobs, and the merge waits until a majority has room.
 Nothing keeps room in a vault, so a rewrite that fills it is an outage of the vault. In every case all went on once there was room, and nothing was lost.
 
 **The rule holds, but an erasure's work follows its patients.** A bucket decodes the days on which they may have rows, and copies the rest. These are the medians of seven runs, with their range, for a year of 11,000 rows a day on a busy machine.
@@ -109,3 +109,22 @@ Nothing keeps room in a vault, so a rewrite that fills it is an outage of the va
 | `protect: day`, which has no record of their days | 99 (87 to 172) | 324 (249 to 473) |
 
 The steward's command takes that time. So does a job in the cases above in which it waits for the rewriting, which makes this a larger case of [the first job's leak](#the-first-job).
+
+## A second trial, of full disks
+
+Three nodes had 25 MB of files each, in two tables. Each row of the table is one run.
+
+| Disk, as a multiple of its files | Step | What happened |
+|---|---|---|
+| 1.35 | A deletion over a year | It failed after 21 s, blamed absent nodes, and called its outcome unknown. **Mended:** the catalog refuses it for good with `no_room`, after 5 s. |
+| 1.6 | An erasure | It failed, and up to 10 MB of its trial's files stayed. **Mended:** discarding a load drops its trial's state, and the files were gone 5 s later. That state is only a cache, so dropping it is always safe. |
+| 1.7 | A deletion over a year in each table, one just after the other | Both committed, since the check counts only its own load. Long paid jobs then waited for room, and short ones ran. This is a [known issue](../docs/known-issues.md#jobs-that-wait). Counting unmerged loads too would count a running merge twice, and refuse loads that fit. |
+| 1.95 | An erasure | It committed, which takes only one keeper with room for each bucket. Jobs left the patients out, but the merge and all loads waited for room, as the status said. |
+| 0.8, on one node | That node is emptied, and an erasure and a deletion follow | It stopped fetching at half of its reserve. Both steps went through. |
+| 1.04 and 1.15 | A restore from the vault | Jobs were answered. At 1.04 one node reported a full disk, which it did not before the reserve. |
+| 3, 3.5 and 4, with 9 MB of day blocks | A migration of a table with one column from 0.3.0 | With or without the reserve, it finished only at 4, and jobs ran while it waited. So the upgrade steps now ask for three times the rows as free disk, and not twice. |
+
+Everything went on within 3 s of getting room. On a disk of 250 GB with 9.5 GB free, the tests of the store, of loading and of upgrades pass, because the reserve is at most 1 GiB.
+
+Reading the code found two ways past the reserve. A cut of the buckets could use it while a retirement was unmerged, which is mended. A file that a scan or a merge needs at once is still fetched whatever the room,
+so that a job can run after a restore onto tight disks.

@@ -33,6 +33,7 @@ const (
 	CodeUnsureRepeats = "unsure_repeats"
 	CodeStewardOnly   = "steward_only"
 	CodeTooManyStops  = "too_many_stops"
+	CodeNoRoom        = "no_room"
 )
 
 // LoadRefusals has the codes with which the catalog refuses a commit, and their statuses. Such a
@@ -42,6 +43,7 @@ var LoadRefusals = map[string]int{
 	CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
 	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict, CodeFewerRows: http.StatusConflict,
 	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden, CodeTooManyStops: http.StatusForbidden,
+	CodeNoRoom: http.StatusConflict,
 }
 
 // LoadRequest begins a load.

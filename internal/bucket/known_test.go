@@ -1,6 +1,10 @@
 package bucket
 
-import "testing"
+import (
+	"testing"
+
+	"ration/internal/schema"
+)
 
 func TestKnownOnePatientDecidesHowMuchTheFirstJobAfterALoadWaitsFor(t *testing.T) {
 	t.Parallel()
@@ -13,4 +17,20 @@ func TestKnownOnePatientDecidesHowMuchTheFirstJobAfterALoadWaitsFor(t *testing.T
 		t.Fatal("the bug has gone, so take it out of docs/known-issues.md")
 	}
 	t.Skip("KNOWN BUG: until the load is merged, a job must wait while the days that it changed are sorted")
+}
+
+func TestKnownAnErasuresWorkShowsWhetherItsPatientHasRows(t *testing.T) {
+	t.Parallel()
+	files, dataset := newFiles(), newDataset(24, 8)
+	loaded := must(Empty(allHashes).Apply(loadOf(dataset.Tables[0], Append, files, visitsOf(1, 7)), files))
+	bytesRead := func(patient uint64) int {
+		before := restarted(loaded, files)
+		files.readBytes = 0
+		must(before.Erase([]*schema.Dataset{dataset}, []uint64{patient}, 1, files))
+		return files.readBytes
+	}
+	if bytesRead(7) == bytesRead(8) {
+		t.Fatal("the reads are equal: if the same days are decoded too, take the bug out of docs/known-issues.md")
+	}
+	t.Skip("KNOWN BUG: an erasure reads and decodes more for a patient with rows, and a job can have to wait for it")
 }

@@ -117,6 +117,17 @@ func TestNoNodeRefusesALoadThatAnotherCommits(t *testing.T) {
 	c.expect("[[7]]")
 }
 
+func TestALoadWithNoRoomIsRefusedForGood(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	l := c.begin(apitypes.LoadRequest{})
+	c.check(l.upload(c.stores[0]))
+	refusal := l.commit(faultyStore{Store: c.stores[0], try: func() error { return segmentstore.ErrNoRoomToRewrite }})
+	if later := l.commit(c.stores[0]); !apitypes.HasCode(refusal, apitypes.CodeNoRoom) || !apitypes.HasCode(later, apitypes.CodeNoRoom) {
+		t.Errorf("the commit got %v, and %v once there was room", refusal, later)
+	}
+}
+
 func TestALateCommitUndoesNoLoad(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

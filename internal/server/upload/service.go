@@ -155,6 +155,8 @@ func explain(err error) error {
 		return stop(apitypes.CodeLoadIncomplete, "%v; begin another load, and upload every day before its commit", err)
 	case errors.Is(err, bucket.ErrLostDays):
 		return stop(apitypes.CodeDayLost, "%v", err)
+	case errors.Is(err, segmentstore.ErrNoRoomToRewrite):
+		return stop(apitypes.CodeNoRoom, "%v; ask an operator to make room, and then repeat this", err)
 	case errors.Is(err, segmentstore.ErrUnavailable):
 		return apitypes.Errorf(http.StatusServiceUnavailable, "storage_unavailable", `%v; check the nodes with "ration status"`, err)
 	}

@@ -18,10 +18,11 @@ type bucketFiles struct {
 	bucket  bucketID
 	base    *manifest
 	parcels []liveFile
+	isCut   bool // whether the task cuts the bucket in two
 }
 
 func (s *Store) filesOf(ctx context.Context, dataset *catalog.Dataset, b bucketID, base *manifest, loads ...catalog.Load) *bucketFiles {
-	return &bucketFiles{ctx, s, dataset, b, base, parcelsOf(dataset.ID, b, loads...)}
+	return &bucketFiles{ctx: ctx, store: s, dataset: dataset, bucket: b, base: base, parcels: parcelsOf(dataset.ID, b, loads...)}
 }
 
 func (f *bucketFiles) Read(name bucket.Name) ([]byte, error) {
@@ -70,7 +71,7 @@ func withAllParcels(applied bucket.Load, load catalog.Load) bucket.Load {
 
 func (f *bucketFiles) Write(data []byte) (bucket.Name, error) {
 	name, write := sha256.Sum256(data), f.store.writeIfRoom
-	if len(f.parcels) == 0 && onlyRetires(f.dataset) { // with parcels, this is the trial of a further load
+	if len(f.parcels) == 0 && !f.isCut && onlyRetires(f.dataset) { // with parcels, this is the trial of a further load
 		write = f.store.shelf.write
 	}
 	return name, errors.Join(f.ctx.Err(), write(key{name: name, dataset: f.dataset.ID}, data))

@@ -205,6 +205,7 @@ func (s *Store) serveSeal(ctx context.Context, request *fileRequest, lost []key)
 		return nil, err
 	}
 	files := s.filesOf(ctx, dataset, b, base)
+	files.isCut = request.Cut
 	if len(lost) == 0 {
 		if state, err = s.mergedStateAt(files, at); err != nil {
 			return nil, err

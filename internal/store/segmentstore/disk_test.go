@@ -2,7 +2,6 @@ package segmentstore
 
 import (
 	"errors"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -103,6 +102,10 @@ func TestARetirementIsMergedOnANearlyFullDisk(t *testing.T) {
 		load := catalog.Load{ID: 1 << 40, Days: day.Range{First: allDays.First, Last: allDays.First + 1}, Delivery: catalog.Delivery{Kind: bucket.Retire}}
 		c.model.rows.Store(load.ID, []row(nil))
 		c.must(c.finish(1, load))
+		s, dataset := c.node(1).store, c.dataset()
+		if _, err := s.seal(s.ctx, c.view(), dataset, sealing{version: dataset.Storage.Newest.Version, cut: true}); err == nil {
+			c.t.Error("a cut has used the reserve that is for the retirement")
+		}
 		c.eventually("the retirement was merged", func() bool { return !headOf(c.dataset()).isDerived() })
 	})
 }
@@ -113,10 +116,43 @@ func TestALoadOrErasureThatNoKeeperCouldMergeIsRefused(t *testing.T) {
 		for _, kind := range []bucket.Kind{bucket.Replace, bucket.Erase} {
 			load := must(c.put(1, allDays, kind))
 			c.node(1).diskIsNearlyFull.Store(true)
-			if err := c.finish(1, load); err == nil || !strings.Contains(err.Error(), errNoRoom.Error()) {
+			if err := c.finish(1, load); !errors.Is(err, ErrNoRoomToRewrite) {
 				c.t.Errorf("a load of kind %d ended with %v", kind, err)
 			}
 			c.node(1).diskIsNearlyFull.Store(false)
 		}
 	})
+}
+
+func TestADiscardedErasureLeavesNoFiles(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		s := c.node(1).store
+		before := len(s.shelf.list())
+		for _, isTrialLate := range []bool{false, true} {
+			load, end := must(c.put(1, allDays, bucket.Erase)), s.shelf.beginTask() // the task keeps the parcels for a late trial
+			must(s.Try(s.ctx, c.dataset(), load))
+			s.Discard(c.dataset(), load)
+			if isTrialLate {
+				must(s.Try(s.ctx, c.dataset(), load))
+			}
+			end()
+			c.eventually("the trial's files were deleted", func() bool { return len(s.shelf.list()) == before })
+		}
+	})
+}
+
+func TestKnownALongScanWaitsIfEveryKeeperFillsAfterACommit(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		days, n := day.Range{Last: (mostBuiltSegments+1)*day.RunDays - 1}, c.node(1)
+		c.must(c.load(1, days, bucket.Replace)) // its merge waits for a quiet moment
+		n.diskIsNearlyFull.Store(true)
+		c.must(c.scan(1, c.view(), oldDays))
+		if c.scan(1, c.view(), days) == nil {
+			c.t.Error("the bug has gone, so take it out of docs/known-issues.md")
+		}
+		n.diskIsNearlyFull.Store(false)
+		c.must(c.scan(1, c.view(), days))
+	})
+	t.Skip("KNOWN BUG: a scan of many unmerged segments writes them first, so its job waits for room")
 }

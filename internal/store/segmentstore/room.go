@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -16,6 +17,9 @@ const (
 )
 
 var errNoRoom = fmt.Errorf("a node's disk is nearly full: %w", syscall.ENOSPC)
+
+// ErrNoRoomToRewrite says that a trial failed for lack of room, and not for lack of nodes.
+var ErrNoRoomToRewrite = errors.New("the nodes' disks have no room for a second copy of the rows that this would rewrite")
 
 // checkRoom leaves the ledger and the catalog room on the disk. Without them no job would run,
 // and no load could be decided, so no file could ever be deleted.

@@ -68,13 +68,15 @@ type line struct {
 	states                  map[uint64]*recent[*bucket.State]
 	built                   map[*bucket.Part]*recent[*segment.Segment]
 	tried                   *attempt // the last trial, which is most likely the next load
+	discarded               uint64   // the ID of the last load that was discarded, whose trial may still be waiting
 }
 
 // An attempt is a trial whose state can stand in for applying its load.
 type attempt struct {
-	input input
-	ended chan struct{} // is closed once after is set
-	after recent[*bucket.State]
+	loadID uint64
+	input  input
+	ended  chan struct{} // is closed once after is set
+	after  recent[*bucket.State]
 }
 
 // An input is all that the state after a load follows from.
@@ -426,4 +428,18 @@ func (x *states) forget(of bucketKey) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	maps.DeleteFunc(x.lines, func(k lineKey, _ *line) bool { return k.bucketKey == of })
+}
+
+// discardTrial drops the states of a load that will never be committed, so that the files that its trial wrote can go.
+func (x *states) discardTrial(dataset uint32, load uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, l := range x.lines {
+		if l.dataset != dataset {
+			continue
+		}
+		if l.discarded = load; l.tried != nil && l.tried.loadID == load {
+			l.tried = nil
+		}
+	}
 }

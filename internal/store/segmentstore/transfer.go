@@ -161,6 +161,7 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	case verb == segmentstorepb.FileRequest_VOUCH:
 		named, err = s.vouch(keys, request.CatalogVersion)
 	case verb == segmentstorepb.FileRequest_DISCARD:
+		s.states.discardTrial(request.Dataset, request.Load)
 		s.endLease(request.Dataset, request.Load)
 	case verb == segmentstorepb.FileRequest_TRY:
 		reply.Data, err = s.serveTry(ctx, request, keys)

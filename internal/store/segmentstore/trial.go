@@ -99,6 +99,9 @@ func (s *Store) tryBuckets(ctx context.Context, dataset *catalog.Dataset, load c
 		}
 		return s.checkBases(dataset.ID, trials)
 	})
+	if err != nil && strings.Contains(err.Error(), errNoRoom.Error()) { // a call returns only an error's text
+		return nil, ErrNoRoomToRewrite
+	}
 	return trials, err
 }
 
@@ -222,10 +225,12 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 		return trial, err
 	}
 	applied := bucketLoad(dataset, dataset.Revision, b, load)
-	tried := &attempt{input: input{dataset.History(at.version), applied}, ended: make(chan struct{})}
+	tried := &attempt{loadID: load.ID, input: input{dataset.History(at.version), applied}, ended: make(chan struct{})}
 	defer close(tried.ended)
 	s.states.mutex.Lock()
-	l.tried = tried
+	if l.discarded != load.ID {
+		l.tried = tried
+	}
 	s.states.mutex.Unlock()
 	if err := s.checkRoomToMerge(dataset, base, load); err != nil { // by now the last trial's files can go
 		return trial, err
