@@ -23,6 +23,8 @@ const (
 	// orderPatience is how long an order competes with a living leader that swaps the same record all the time.
 	orderPatience = 30 * time.Second
 	awaitInterval = 200 * time.Millisecond
+	// mostOrderWrites is how often an order may fail in any other way, as by a broken connection.
+	mostOrderWrites = 3
 )
 
 // Restorer plans and orders restores from a cluster's vault.
@@ -65,29 +67,26 @@ func (r Restorer) Order(ctx context.Context, groups []replica.GroupID) error {
 }
 
 func (r Restorer) order(ctx context.Context, group replica.GroupID) error {
+	var ordered shipping.Epoch
+	random, writes := rand.Uint64(), 0 // every try names the same epoch
 	for began := time.Now(); time.Since(began) < orderPatience; {
 		record, err := r.Read(ctx, group)
 		if err != nil || record.Record == nil {
 			return cmp.Or(err, shipping.ErrNoLog)
 		}
-		record.Claimant = r.Claimant // the order copies the record
-		random := rand.Uint64()
-		if _, err = shipping.Order(Files(ctx, r.Store), record, func() uint64 { return random }); err == nil || r.hasLanded(ctx, record, random) {
-			return nil
+		if ordered != 0 && shipping.Epoch(record.Epoch) == ordered {
+			return nil // the last try's reply was lost, and a node may have claimed the order since
 		}
-		if !errors.Is(err, vault.ErrChanged) {
+		record.Claimant = r.Claimant                           // the order copies the record
+		ordered, _ = shipping.Epoch(record.Epoch).Next(random) // Order fails too
+		if _, err = shipping.Order(Files(ctx, r.Store), record, func() uint64 { return random }); errors.Is(err, vault.ErrChanged) {
+			continue
+		}
+		if writes++; err == nil || writes == mostOrderWrites {
 			return err
 		}
 	}
 	return errors.New("its old leader is alive, and keeps changing the record: stop the old nodes or their jobs, or take their access to the vault away, and repeat this command")
-}
-
-// hasLanded reports whether a group has the epoch of an order over a record. If the reply to that order
-// was lost, a node may have claimed it since, and then only its epoch still shows it.
-func (r Restorer) hasLanded(ctx context.Context, over shipping.Reading, random uint64) bool {
-	ordered, err := shipping.Epoch(over.Epoch).Next(random)
-	now, _ := r.Read(ctx, replica.GroupID(over.Group)) // the order's own error is reported then
-	return err == nil && shipping.Epoch(now.GetEpoch()) == ordered
 }
 
 // Await returns once the new leader of each group that was ordered has written to the vault.

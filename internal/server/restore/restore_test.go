@@ -51,23 +51,30 @@ func (s claimedUnheard) Swap(ctx context.Context, name string, old vault.Tag, da
 	return vault.Absent, errors.Join(errors.New("no reply"), err, readErr, claimErr)
 }
 
-type readOnly struct{ vault.Store }
-
-func (readOnly) Swap(context.Context, string, vault.Tag, []byte) (vault.Tag, error) {
-	return vault.Absent, errors.New("no reply")
+// dropping is a store that some swaps never reach.
+type dropping struct {
+	vault.Store
+	swaps int
 }
 
-func TestAnOrderWithNoReplySucceedsOnlyIfItHasLanded(t *testing.T) {
+func (s *dropping) Swap(ctx context.Context, name string, old vault.Tag, data []byte) (vault.Tag, error) {
+	if s.swaps--; s.swaps >= 0 {
+		return vault.Absent, errors.New("no reply")
+	}
+	return s.Store.Swap(ctx, name, old, data)
+}
+
+func TestAnOrderWithNoReplySucceedsOnlyIfItHasLandedOnce(t *testing.T) {
 	store := vault.NewMemory()
 	record, err := proto.Marshal(&shipping.Record{Head: &shipping.Position{Index: 1}})
 	if err = errors.Join(err, store.Put(t.Context(), "groups/1/record", record)); err != nil {
 		t.Fatal(err)
 	}
-	for restores, through := range []vault.Store{readOnly{store}, claimedUnheard{store}} {
+	for restores, through := range []vault.Store{&dropping{store, mostOrderWrites}, claimedUnheard{store}, &dropping{store, 1}} {
 		r := Restorer{Store: through}
 		err := r.Order(t.Context(), []replica.GroupID{1})
-		if now, _ := r.Read(t.Context(), 1); (err == nil) != (restores == 1) || shipping.Epoch(now.GetEpoch()).Restores() != restores {
-			t.Errorf("through a %T, the order gave %v and left %v", through, err, now.Record)
+		if now, _ := r.Read(t.Context(), 1); (err == nil) != (restores > 0) || shipping.Epoch(now.GetEpoch()).Restores() != restores {
+			t.Errorf("through store %d, the order gave %v and left %v", restores, err, now.Record)
 		}
 	}
 }
