@@ -78,7 +78,11 @@ func (l *lane) dial() (*link, error) {
 	if address == "" {
 		return nil, errNoAddress
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+	timeout := dialTimeout
+	if t.isLossless() {
+		timeout = greetTimeout
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
 	socket, err := t.config.Dial(ctx, address)
 	if err != nil {
@@ -87,7 +91,7 @@ func (l *lane) dial() (*link, error) {
 	config := t.tls.Clone()
 	config.ServerName = pki.NodeName(uint32(l.peer.node))
 	dialled := &link{tls.Client(socket, config)}
-	began, patience := time.Now(), max(l.patience, dialTimeout)
+	began, patience := time.Now(), max(l.patience, timeout)
 	err = t.greet(dialled, patience, func() error {
 		_, err := dialled.Write([]byte{byte(l.index)})
 		return err
