@@ -198,10 +198,17 @@ func (c *cluster) scan(node transport.NodeID, dataset *catalog.Dataset, days day
 	return nil
 }
 
+// eventually gives up once no node has gained or dropped a block for 40 seconds. How fast thousands of files move depends on the disk.
 func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(40 * time.Second); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	blocks := map[transport.NodeID]int{}
+	for moved := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
+		for node, store := range c.stores {
+			if now := store.Status().Blocks; now != blocks[node] {
+				blocks[node], moved = now, time.Now()
+			}
+		}
+		if time.Since(moved) > 40*time.Second {
 			for node, store := range c.stores {
 				down := slices.DeleteFunc(slices.Sorted(maps.Keys(c.stores)), store.transport.Up)
 				c.t.Logf("node %d: catalog %d, down %v, %+v", node, store.catalog.View().Version, down, store.Status())
