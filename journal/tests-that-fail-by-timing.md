@@ -22,7 +22,7 @@ were made likelier, mostly by sleeping, which costs no processor time.
 The runs used 2, 4 or 32 threads, on a shared machine at a load of 150 to 1,000. Besides that, the tests with timers, goroutines or
 sockets were read, and the product's timeouts were listed, to find the tests that need something to happen within one.
 
-Reading found more than the stalls did. A stall must hit a window of milliseconds, and a clash over a port needs another package.
+Reading found about half of what follows, since a stall must hit a window of milliseconds, and a clash over a port needs another package.
 
 ## Findings
 
@@ -43,6 +43,10 @@ A dash means that the failure was found by reading, and never seen.
 | `test/jobs`: a job expires | - | Its patience of 1 s could end before its first reply | It may be expired if that second has passed | |
 | `pipeline`: callers who leave | - | It counted scans before the first had to begin | It awaits one | |
 | `transport`: a silent node | Once in CI, and 150 of 150 with 2 ms planted before bytes count as heard | A note of lateness follows a connection's first reply, and counted as a sign of life. The first fix slept for it. | A second call, which must come after the note | 0 of 150 |
+| `transport`: calls of any size, and so any test on its network | Once under the race detector, and with 3.5 s planted in the handshake | A handshake had 3 s, even on a network that loses nothing | There it has 24 s | Passes with the plant |
+| `blockstore`: pinned blocks, and churn | Once each, under the race detector with a stalling disk | Thousands of files were still moving after 40 s | The 40 s count from the last file that moved | |
+| `test/postgres`: pandas | 1 of 9, with stalls of the disk and the processes | A list of tables needs a write within 4 s | The script runs again if the node says to | |
+| The console: shared tables | Once, likewise | A change had 4 s, and the test sent its form once | It sends the form until the change shows | |
 | The console | - | It found a field and used it in two steps, could read a download that was still empty, and left a page during a request | One step, and two more conditions | |
 
 ## What is left
@@ -53,7 +57,9 @@ These failed only when a process had a few percent of a core and was stopped as 
   tenth of the time. The manual's examples give up after the default 30 s.
 - Two tests of `answerstore` write thousands of answers at once, and each write has 20 s.
 
-The examples in psql, R and pandas don't repeat a query after 58000, so a stall of several seconds can fail them.
+A job pays if it cannot read a shared table within 2 s, so a stall of that length in the read fails a test that expects a free answer.
+That was the only kind of failure in the end-to-end tests and Python when nine of the product's timeouts of up to 2 s were made to end
+at once, one time in five.
 
 ## Wrong guesses
 

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -32,7 +34,10 @@ func TestDriversQueriesOfTheCatalog(t *testing.T) {
 		{like("v.sits"), ""},
 		{like("visit"), ""},
 	} {
-		result := c.PgConn().ExecParams(t.Context(), test.sql, nil, nil, nil, nil).Read()
+		result, _ := insist(func() (*pgconn.Result, error) {
+			result := c.PgConn().ExecParams(t.Context(), test.sql, nil, nil, nil, nil).Read()
+			return result, result.Err
+		})
 		var rows []string
 		for _, cells := range result.Rows {
 			rows = append(rows, string(bytes.Join(cells, []byte(" "))))

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -26,9 +27,16 @@ func TestClients(t *testing.T) {
 		if err := probe.Run(); err != nil {
 			t.Skipf("%v: %v", probe, err)
 		}
-		command := exec.Command(probe.Path, args...)
-		command.Env = append(os.Environ(), "PGHOST="+host, "PGPORT="+port, "PGUSER=ada", "PGPASSWORD="+f.token, "LC_ALL=C.UTF-8")
-		output, err := command.CombinedOutput()
+		var output []byte
+		var err error
+		clustertest.Await(t, func() error {
+			command := exec.Command(probe.Path, args...)
+			command.Env = append(os.Environ(), "PGHOST="+host, "PGPORT="+port, "PGUSER=ada", "PGPASSWORD="+f.token, "LC_ALL=C.UTF-8")
+			if output, err = command.CombinedOutput(); bytes.Contains(output, []byte("Send the same query at the same cost again")) {
+				return err // the machine has stalled
+			}
+			return nil
+		})
 		if err != nil {
 			t.Fatalf("%v\n%s", err, output)
 		}

@@ -144,8 +144,14 @@ func (b *tab) run() {
 // submit sends a form until it shows an outcome, since a busy machine may fail a try. It then expects the other texts.
 func (b *tab) submit(form, outcome string, texts ...string) {
 	b.t.Helper()
-	b.await(fmt.Sprintf(`((form) => form.innerText.includes(%q) || form.querySelector("button").click())(document.querySelector(%q))`, outcome, form))
-	b.expect(form, texts...)
+	b.submitUntil(form, form, outcome, texts...)
+}
+
+// submitUntil is submit for a form whose outcome shows in another place.
+func (b *tab) submitUntil(form, place, outcome string, texts ...string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`document.querySelector(%q).innerText.includes(%q) || document.querySelector(%q).click()`, place, outcome, form+" button"))
+	b.expect(place, texts...)
 }
 
 // doubleClick clicks twice at one spot, and calls between in between.

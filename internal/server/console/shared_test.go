@@ -11,28 +11,26 @@ import (
 
 func checkSharedTables(b *tab) {
 	b.expect("#shared", "No shared table is declared")
-	declare := func(name string) {
+	declare := func(name, place, outcome string) {
 		b.set("#declare [name=shared]", name)
 		b.set("#declare [name=rho]", "0.05")
 		b.set("#declare [name=days]", "7")
-		b.click("#declare button")
+		b.submitUntil("#declare", place, outcome)
 	}
-	declare("count by nothing")
+	declare("count by nothing", "#declare", `no column "nothing"`)
 	b.expect("#declare [role=alert]", `no column "nothing"`)
-	declare("count by sex")
+	declare("count by sex", "#shared", "count by sex")
 	b.expect("#shared", "count by sex", "declared")
 	b.click("#shared td button")
-	b.await(`!document.querySelector("#shared td button")`)
-	declare("count by region")
-	b.expect("#shared", "count by region")
+	b.await(`((drop, failure) => !drop || failure && (failure.remove(), drop.click()))(
+		document.querySelector("#shared td button"), document.querySelector("#shared [role=alert]"))`)
+	declare("count by region", "#shared", "count by region")
 
 	b.set("#bound [name=percent]", "50")
 	b.set("#bound [name=forbidden]", "diagnosis, payer")
-	b.click("#bound button")
-	b.expect("#shared", "50% of each day", "none with diagnosis, payer")
+	b.submitUntil("#bound", "#shared", "50% of each day", "none with diagnosis, payer")
 	b.set("#bound [name=forbidden]", "payer")
-	b.click("#bound button")
-	b.expect("#shared", "none with payer.")
+	b.submitUntil("#bound", "#shared", "none with payer.")
 	b.do(chromedp.Evaluate[chromedp.Void](`void document.querySelector("#shared").scrollIntoView()`))
 	b.screenshot("shared")
 }
