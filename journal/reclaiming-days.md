@@ -7,9 +7,9 @@ though nobody had asked anything. A spend of zero at one moment proves nothing, 
 
 ## The rule
 
-`ration dataset reclaim` names a range of days. For a state of the catalog, *V*, the node does this:
+`ration dataset reclaim` names a range of days, and [needs a vault](regaining-loads.md#a-reclaim-needs-a-vault). For a state of the catalog, *V*, the node does this:
 
-1. It waits until every shard that can be home to a job on those days has logged *V*. With a vault, each of them then ships an entry, so that no restore takes it back to before *V*.
+1. It waits until every shard that can be home to a job on those days has logged *V*. Each of them then ships an entry, so that no restore takes it back to before *V*.
 2. It reads the days' settled balances, and refuses unless nothing is spent, held or written off on any. It also refuses if the cluster has lost records that may hide spend, as a deletion of the dataset does.
 3. It commits a load of the kind `Reclaim`, which the catalog takes only directly after the loads of *V*.
 

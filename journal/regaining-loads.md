@@ -24,14 +24,14 @@ A node that finds its copy of the catalog forked already sets it aside, and repe
 
 **If some file of the catalog's rows can't be found, and every file of the lost history's rows can, the node commits that history's changes of the rows again, in order.**
 
-Those are its loads, erasures, reclaims, checkpoints, schema updates, expected sources and migration. They are ordinary entries with new versions, so no rule of the catalog, the ledger or the audit changes.
+Those are its loads, erasures, checkpoints, schema updates, expected sources and migration. They are ordinary entries with new versions, so no rule of the catalog, the ledger or the audit changes.
 
 | Danger | Why it can't happen |
 |---|---|
 | The newer files are deleted before they are regained. | A node keeps every manifest with a number above its catalog's newest, with all that it names. The parcels of a load that the catalog doesn't know stay for six hours from the node's start. |
 | A checkpoint holds other rows than the catalog's loads give. | A change is repeated only on the very state that it first followed: the same hash of all loads, the same manifests, schemas and sources. The catalog refuses it if a load or checkpoint came in between. Rows are a function of those alone, and of no version. |
 | One draw of noise meets two contents, or budget comes back. | The ledger sees what it would if a steward made the same loads again: new versions, which fold and end reuse as usual. |
-| A reclaim gives back days that a job has read meanwhile. | [The ledger is asked again](#a-lost-reclaim). I first overlooked this danger, and then repeated no reclaim at all. |
+| A reclaim gives back days that a job has read meanwhile. | No path leads through a reclaim. [The vault has those rows](#a-reclaim-needs-a-vault). |
 | Sound rows are given up for absent ones. | Every file of the lost history was just found on some node. Repair then copies it to its keepers. |
 | The node dies half-way, or several nodes do this at once. | Each step is chosen by the dataset's present state. Any node with that history, or a longer one, goes on from there. |
 | A steward repeats a load that was regained. | The status reports the regaining before its first step, with the time of its last load. |
@@ -61,7 +61,41 @@ A node whose barrier is refused now announces its copy to the group's members.
 
 Until the regaining, usually for a second or two, the status can call those days lost. The nodes can't yet tell that from a true loss.
 
+## A reclaim needs a vault
+
+**The catalog refuses a reclaim unless it has a vault, and that vault has all earlier rows.**
+
+A reclaim rests on a fact that a rollback can make false: that no job has read the removed rows. Once it is false, the nodes can neither repeat the reclaim nor regain the rows without it.
+[The earlier design](#a-lost-reclaim) searched the charges for such a job, and lost every day of the dataset if it found one. That loss was never shown to be forced, and its fix needed a new kind of entry.
+This rule ends the case instead. The search of the charges, the repeating of reclaims and the known issue are gone. The price is that a cluster with no vault can't give days back. No release could.
+
+**Why it is enough.** With a vault, a change takes effect only once it is shipped, and a load or a checkpoint only once its files are there. So from the moment of a reclaim, the vault has it and every row.
+
+| A way round | Why it loses no row |
+|---|---|
+| Detach the vault. | No command or entry does. |
+| Reclaim in an outage. | It got 503 on real processes, through two nodes. The catalog would also hold it back until it is shipped. |
+| Reclaim while earlier rows are still being copied, after an attachment or a rebuild. | It is refused. The rule's first form overlooked this. |
+| Roll back to before the attachment. | See below. |
+
+**A snapshot from before the attachment** still loses a reclaim, so a regaining still never passes one. This was tried on seven nodes and three shards, with the code from just before this rule: a snapshot, the attachment, a load that removed rows,
+a reclaim, another load, the rollback, an answered job on the removed rows, and the return of the other five nodes. There were 698 rows.
+
+| The rolled-back catalog | The status | What brought back all 698 rows |
+|---|---|---|
+| Changed nothing (one run) | The catalog decides nothing, because the vault has more. | `ration restore --all` |
+| Added one user (four runs) or 40 (two) | It lost `attach_vault`, the days are lost, and the nodes that know of the vault run no jobs. | The same command on emptied disks, in all four runs that tried it |
+
+In the second case the running nodes refused the restore, since a later catalog is also the sign of a vault that is a copy. I left that guard alone. The status now points to [the steps](../docs/recovery.md#a-backup-was-put-back).
+No test in CI takes those steps. The job in between has read rows whose day no longer counts. That is the known harm of a rollback that knows of no vault, and the restore doesn't undo it.
+
+**That restore first left a fault.** The shards that were not rolled back had followed the changed catalog, and shipped its version. With 40 users, that was past the restored catalog's, so they passed over its next loads.
+Two jobs on reloaded days were charged and not answered. Now **a shard that has a vault follows no catalog that lacks one.** A vault is never detached, so only such a rollback can meet this rule.
+With it, both jobs gave the right counts.
+
 ## A lost reclaim
+
+This design was replaced by the rule above. Its code is in commits 2413bab5 and faa3a452. Their rule for loads and their waiting of jobs remain.
 
 A [reclaim](reclaiming-days.md) takes out of the record the days whose rows were removed, and later loads may use that room. The rollback brings the removed rows back, so a job can read them after all.
 
@@ -159,7 +193,7 @@ Where the old files were whole, nothing was regained, and patients whose lost ro
 So the known issue is a trade, and is not shown to have no fix. The fix would be to regain the history, and in the same step to mark as lost the reclaimed days and those of all later loads.
 That needs a new kind of entry, since no job may run between the two, and it was not built.
 
-`TestARollbackThatLosesAReclaimLosesNoEarlierRow` took the place of the known case's first form. That read only the status, after a reclaim that followed no removal. The test has a removal and a later job, and checks health and the count.
+`TestARollbackThatLosesAReclaimLosesNoEarlierRow`, which went with that design, took the place of the known case's first form. That read only the status, after a reclaim that followed no removal. The test has a removal and a later job, and checks health and the count.
 It fails if no reclaim is repeated, and the first form now passes.
 
 Both tests of a regaining need the lost loads to rewrite a list of patients. They fail if noise opens a new area of numbers instead, since the old files are then whole. That takes about 29 times the noise's scale, in three buckets at once.
