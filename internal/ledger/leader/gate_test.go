@@ -295,3 +295,13 @@ func TestALoadIsConfirmedOnlyOnceItsNewDaysHaveCeilings(t *testing.T) {
 	}
 	c.wantSeed(c.submit(newJob("a", newDay, newDay, 60)), true)
 }
+
+// A restore brings back the vault's catalog, which gives the same versions to other changes.
+func TestAShardWithAVaultFollowsNoCatalogThatHasLostIt(t *testing.T) {
+	c := newVaultedCluster(t, 1, tenth())
+	want := c.catalog.CatalogVersion
+	c.allow(nil)
+	if got := c.members[0].machine.shard.CatalogVersion(); got != want {
+		t.Errorf("the shard has logged version %d, want %d", got, want)
+	}
+}

@@ -225,6 +225,9 @@ func (l *leader) followCatalog() {
 	if configure == nil || configure.CatalogVersion < l.CatalogVersion() {
 		return
 	}
+	if l.Attached() && configure.Allowance == nil {
+		return // a rollback has lost the vault, whose own catalog a restore will bring back
+	}
 	l.configuring = true
 	l.propose(&pb.Command{Kind: &pb.Command_Configure{Configure: configure}}, func(state.Result) {
 		l.configuring = false
