@@ -43,7 +43,7 @@ func (c *Client) RetireDays(ctx context.Context, dataset string, through Day) (E
 }
 
 // ReclaimDays lets some days count, under days_per_year, only against the patients who have rows on them now.
-// It fails if anything was ever charged on one of them.
+// It fails if anything was ever charged on one of them, or if the cluster has no vault.
 func (c *Client) ReclaimDays(ctx context.Context, dataset string, days Range) error {
 	body := apitypes.ReclaimRequest{From: &days.First, To: &days.Last}
 	_, err := call[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/reclaim", body))

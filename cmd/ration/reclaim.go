@@ -15,7 +15,8 @@ func newDatasetReclaim() *cobra.Command {
 		Use:   "reclaim DATASET --from DATE --to DATE",
 		Short: "Give patients back the days from which their rows were removed before any job read them",
 		Long: "Under days_per_year, let some days count only against the patients who have rows on them now.\n" +
-			"First remove the misdated rows. It works only if nothing was ever charged on these days.",
+			"First remove the misdated rows. It works only if nothing was ever charged on these days,\n" +
+			"and if the cluster has a vault: see \"ration vault attach --help\".",
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().Var(&from, "from", "first day")

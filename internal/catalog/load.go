@@ -128,6 +128,8 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 		return refuse(CodeInvalid, "a load needs at least one day")
 	case d.IsRetired(days.First) && days != day.UndatedRange && !bucket.Kind(change.Delivery.GetKind()).Withdraws():
 		return d.CheckNotRetired(days)
+	case isReclaim(change):
+		return cmp.Or(v.CheckReclaim(), v.checkTrial(d, change))
 	case change.Delivery != nil:
 		return v.checkTrial(d, change)
 	case d.OnSegments() || v.Vault != nil && len(change.Digests) > 0: // a vault takes no day blocks

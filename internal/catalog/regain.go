@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog/catalogpb"
-	"ration/internal/day"
 )
 
 // After a rollback the catalog may name files that the nodes have deleted, since a checkpoint of the lost history
@@ -37,7 +35,6 @@ type lostPath struct {
 	end *Dataset
 	// steps has the change that followed each state.
 	steps map[rowsState]*catalogpb.Entry
-	loads lostLoads
 	// isBegun says that this node has reported the regaining. It then goes to the end, even past a state whose files are whole.
 	isBegun bool
 }
@@ -47,13 +44,8 @@ func (l *lostPath) stepFrom(dataset *Dataset) *catalogpb.Entry {
 	return l.steps[dataset.rowsState()]
 }
 
-// Evidence is what a regaining must ask of the rest of the cluster.
-type Evidence struct {
-	// FindsAllFiles reports whether some node has each file of a dataset's newest rows.
-	FindsAllFiles func(context.Context, *Dataset) bool
-	// Readings lists the jobs that are charged on any of some days. Any that it lacks reads the rows of a version, or later ones.
-	Readings func(ctx context.Context, dataset *Dataset, days day.Range, version uint64) ([]Reading, error)
-}
+// A FileSearch reports whether some node has each file of a dataset's newest rows.
+type FileSearch = func(context.Context, *Dataset) bool
 
 // regaining is what a node has made of its salvaged copies.
 type regaining struct {
@@ -61,8 +53,8 @@ type regaining struct {
 	open     sync.Map // its keys are the *lostPath that are not settled
 }
 
-// MayRegain reports whether this node may yet bring back some rows of a dataset whose files nobody has. See Evidence for findsAllFiles.
-func (c *Catalog) MayRegain(ctx context.Context, dataset uint32, findsAllFiles func(context.Context, *Dataset) bool) bool {
+// MayRegain reports whether this node may yet bring back some rows of a dataset whose files nobody has.
+func (c *Catalog) MayRegain(ctx context.Context, dataset uint32, findsAllFiles FileSearch) bool {
 	isUnread := func(path string) bool { _, found := c.regaining.followed.Load(path); return !found }
 	c.Refresh(ctx)
 	if !c.passBarrier(ctx) || c.hasCopyToSalvage() || slices.ContainsFunc(c.file.pathsWith(salvagedPrefix), isUnread) {
@@ -77,7 +69,7 @@ func (c *Catalog) MayRegain(ctx context.Context, dataset uint32, findsAllFiles f
 }
 
 // RegainLoads deals, in the background, with the loads of each history that this node has had and the catalog has lost.
-func (c *Catalog) RegainLoads(evidence Evidence) {
+func (c *Catalog) RegainLoads(findsAllFiles FileSearch) {
 	c.spawn(func() {
 		for len(c.file.setAsidePaths()) > 0 {
 			if !c.sleep(resendInterval) {
@@ -85,13 +77,13 @@ func (c *Catalog) RegainLoads(evidence Evidence) {
 			}
 		}
 		for _, path := range c.file.pathsWith(salvagedPrefix) {
-			c.spawn(func() { c.regainFile(path, evidence) })
+			c.spawn(func() { c.regainFile(path, findsAllFiles) })
 		}
 	})
 }
 
 // regainFile deletes a salvaged copy once no dataset can need it. After an error it waits for the node's next start.
-func (c *Catalog) regainFile(path string, evidence Evidence) {
+func (c *Catalog) regainFile(path string, findsAllFiles FileSearch) {
 	history, err := readHistory(path)
 	open := lostPaths(c.FirstView(), history, c.View().Forks.Common)
 	for _, lost := range open {
@@ -99,7 +91,7 @@ func (c *Catalog) regainFile(path string, evidence Evidence) {
 	}
 	c.regaining.followed.Store(path, nil)
 	settle := func(lost *lostPath) bool {
-		isSettled := c.regain(lost, evidence)
+		isSettled := c.regain(lost, findsAllFiles)
 		if isSettled {
 			c.regaining.open.Delete(lost)
 		}
@@ -120,55 +112,52 @@ func (c *Catalog) regainFile(path string, evidence Evidence) {
 
 // lostPaths follows a lost history from a view. Up to the version common, the catalog has the same entries.
 func lostPaths(view *View, history [][]byte, common uint64) (paths []*lostPath) {
-	byDataset := map[uint32]*lostPath{}
+	steps := map[uint32]map[rowsState]*catalogpb.Entry{}
 	for _, encoded := range history {
 		entry := decodeEntry(encoded)
 		next := view.replay(entry)
 		for _, before := range view.Datasets() {
-			if byDataset[before.ID] == nil {
-				byDataset[before.ID] = &lostPath{steps: map[rowsState]*catalogpb.Entry{}, loads: lostLoads{common: common}}
-			}
-			lost, after := byDataset[before.ID], next.DatasetByID(before.ID)
-			lost.end = after
-			lost.loads.add(after.LoadsAfter(view.Version))
-			if after != before && entry.Version > common && after.rowsState() != before.rowsState() {
-				lost.steps[before.rowsState()] = entry
+			switch after := next.DatasetByID(before.ID); {
+			case after == before || entry.Version <= common || after.rowsState() == before.rowsState():
+			case isReclaim(entry.GetCommitLoad()): // a job may have read its days since, so only the vault may bring it back
+				delete(steps, before.ID)
+			case steps[before.ID] == nil:
+				steps[before.ID] = map[rowsState]*catalogpb.Entry{before.rowsState(): entry}
+			default:
+				steps[before.ID][before.rowsState()] = entry
 			}
 		}
 		view = next
 	}
 	for _, dataset := range view.Datasets() {
 		if !dataset.KeepsBlocks() && len(dataset.Loads) > 0 {
-			paths = append(paths, byDataset[dataset.ID])
+			paths = append(paths, &lostPath{end: dataset, steps: steps[dataset.ID]})
 		}
 	}
 	return paths
 }
 
 // regain leads a dataset along a lost path if only the files at its end are whole. It returns false if it is to be called again.
-func (c *Catalog) regain(lost *lostPath, evidence Evidence) (isSettled bool) {
+func (c *Catalog) regain(lost *lostPath, findsAllFiles FileSearch) (isSettled bool) {
 	view := c.View()
 	dataset := view.DatasetByID(lost.end.ID)
 	// A vault must have a checkpoint's files before the catalog names them.
-	if dataset == nil || lost.stepFrom(dataset) == nil || view.Vault != nil || !lost.isBegun && evidence.FindsAllFiles(c.ctx, dataset) {
+	if dataset == nil || lost.stepFrom(dataset) == nil || view.Vault != nil || !lost.isBegun && findsAllFiles(c.ctx, dataset) {
 		return true
 	}
-	if !evidence.FindsAllFiles(c.ctx, lost.end) {
+	if !findsAllFiles(c.ctx, lost.end) {
 		return false
 	}
-	err := c.repeatSteps(lost, view, evidence)
+	err := c.repeatSteps(lost, view)
 	if err != nil {
 		c.config.Logger.Warn("cannot repeat a lost load", "dataset", dataset.Schema.Name, "error", err)
 	}
-	return err == nil || errors.Is(err, errReclaimedDayRead)
+	return err == nil
 }
 
 // repeatSteps reports the regaining, and commits the rest of a lost path.
-func (c *Catalog) repeatSteps(lost *lostPath, view *View, evidence Evidence) error {
+func (c *Catalog) repeatSteps(lost *lostPath, view *View) error {
 	dataset := view.DatasetByID(lost.end.ID)
-	if err := lost.loads.checkReclaims(c.ctx, view, dataset, evidence); err != nil { // rather than stop half-way
-		return err
-	}
 	last := time.UnixMilli(lost.end.Loads[len(lost.end.Loads)-1].unixMillis).UTC()
 	loss := fmt.Sprintf("after a rollback, some rows of %s were only in the files of loads that the catalog had lost, so the cluster repeats those loads itself, "+
 		"up to that of %s: don't make them again", dataset.Schema.Name, last.Format(time.RFC3339))
@@ -181,12 +170,7 @@ func (c *Catalog) repeatSteps(lost *lostPath, view *View, evidence Evidence) err
 		if step == nil {
 			return nil
 		}
-		if isReclaim(step) {
-			err = lost.loads.checkReclaims(c.ctx, view, dataset, evidence)
-		}
-		if err == nil {
-			_, err = c.commit(c.ctx, step.Actor, repetition(step, dataset, view.Version))
-		}
+		_, err = c.commit(c.ctx, step.Actor, repetition(step, dataset, view.Version))
 	}
 	return err
 }

@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -13,7 +11,6 @@ import (
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
-	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -33,10 +30,14 @@ func (l *line) must(err error) {
 
 func (l *line) dataset() *Dataset { return l.view.DatasetByID(1) }
 
+func (l *line) numbered(entry *catalogpb.Entry) *catalogpb.Entry {
+	entry.Release, entry.Version = uint32(ThisRelease), l.view.Version+1
+	return entry
+}
+
 func (l *line) commit(entry *catalogpb.Entry) {
 	l.t.Helper()
-	entry.Release, entry.Version = uint32(ThisRelease), l.view.Version+1
-	next, err := l.view.Apply(entry)
+	next, err := l.view.Apply(l.numbered(entry))
 	l.must(err)
 	l.view, l.entries = next, append(l.entries, encode(entry))
 }
@@ -56,12 +57,25 @@ func newLine(t *testing.T) *line {
 	return l
 }
 
+func (l *line) delivery(id uint64, kind bucket.Kind) *catalogpb.Entry {
+	version := l.view.Version
+	return loadEntry("visits", Load{ID: id}, &catalogpb.CommitLoad{
+		Delivery: encodeDelivery(Delivery{Kind: kind}), Begun: version, History: l.dataset().History(version), Counted: version,
+	})
+}
+
+// stepsToAVault attach one, and then end its backfill.
+func stepsToAVault(from *View) []*catalogpb.Entry {
+	return []*catalogpb.Entry{
+		{Change: &catalogpb.Entry_AttachVault{AttachVault: Attachment("file:///vault", "id", Allowance{})}},
+		{Change: &catalogpb.Entry_Backfill{Backfill: &catalogpb.Backfill{Ended: from.Version + 1}}},
+	}
+}
+
 // load also commits a checkpoint.
 func (l *line) load(id uint64, kind bucket.Kind) {
 	version := l.view.Version
-	l.commit(loadEntry("visits", Load{ID: id}, &catalogpb.CommitLoad{
-		Delivery: encodeDelivery(Delivery{Kind: kind}), Begun: version, History: l.dataset().History(version), Counted: version,
-	}))
+	l.commit(l.delivery(id, kind))
 	next := &Checkpoint{Number: l.dataset().Storage.Newest.Number + 1, Version: l.view.Version, Manifests: [][32]byte{{byte(id)}}}
 	l.commit(StorageEntry(l.dataset(), Storage{Oldest: next, Newest: next}, version))
 }
@@ -72,11 +86,16 @@ func TestALostPathIsFollowedOnlyFromItsOwnStates(t *testing.T) {
 		hasLoaded, isRegained bool
 	}{
 		"an erasure":          {lostKind: bucket.Erase, isRegained: true},
-		"a reclaim":           {lostKind: bucket.Reclaim, isRegained: true},
+		"a reclaim":           {lostKind: bucket.Reclaim},
 		"a load on each side": {lostKind: bucket.Append, hasLoaded: true},
 	} {
 		lost, kept := newLine(t), newLine(t)
 		common := kept.view.Version
+		if test.lostKind == bucket.Reclaim {
+			for _, step := range stepsToAVault(lost.view) {
+				lost.commit(step)
+			}
+		}
 		lost.load(2, bucket.Append)
 		lost.load(3, test.lostKind)
 		kept.commit(&catalogpb.Entry{Change: &catalogpb.Entry_ReportLoss{ReportLoss: &catalogpb.ReportLoss{Loss: "so that the versions differ"}}})
@@ -97,37 +116,15 @@ func TestALostPathIsFollowedOnlyFromItsOwnStates(t *testing.T) {
 	}
 }
 
-func TestALostReclaimIsRepeatedUnlessAJobReadTheRowsThatItForgets(t *testing.T) {
-	lost, kept := newLine(t), newLine(t)
-	for i, kind := range []bucket.Kind{bucket.Append, bucket.Delete, bucket.Append, bucket.Reclaim, bucket.Replace} {
-		lost.load(uint64(i+2), kind)
-	}
-	loads := lostPaths(new(View), lost.entries, kept.view.Version)[0].loads
-	after := func(id int) uint64 { return lost.dataset().Loads[id-1].History }
-	isRefused := func(view *View, readings ...Reading) bool {
-		list := func(context.Context, *Dataset, day.Range, uint64) ([]Reading, error) { return readings, nil }
-		return errors.Is(loads.checkReclaims(t.Context(), view, view.DatasetByID(1), Evidence{Readings: list}), errReclaimedDayRead)
-	}
-	for name, test := range map[string]struct {
-		read      Reading
-		isRefused bool
-	}{
-		"the rows of the snapshot":     {Reading{History: after(1)}, true},
-		"the rows before the deletion": {Reading{History: after(2)}, true},
-		"unknown rows":                 {Reading{}, true},
-		"the rows after the deletion":  {Reading{History: after(3)}, false},
-		"the rows after the reclaim":   {Reading{History: after(5)}, false},
-		"unknown rows of another day":  {Reading{Days: day.Range{First: 1, Last: 1}}, false},
-	} {
-		if got := isRefused(kept.view, test.read); got != test.isRefused {
-			t.Errorf("after a job on %s, the reclaim is refused: %t", name, got)
+func TestAReclaimNeedsAVaultThatHasAllRows(t *testing.T) {
+	l := newLine(t)
+	for _, step := range stepsToAVault(l.view) {
+		if _, err := l.view.Apply(l.numbered(l.delivery(2, bucket.Reclaim))); !hasCode(err, CodeNoVault) {
+			t.Errorf("with the vault %+v, a reclaim got %v", l.view.Vault, err)
 		}
+		l.commit(step)
 	}
-	restarted := *kept.view
-	restarted.Restored = restarted.Version + 1
-	if !isRefused(&restarted) || isRefused(lost.view, Reading{}) {
-		t.Error("a shard's restart must stop a reclaim, and nothing can stop one that is repeated already")
-	}
+	l.load(2, bucket.Reclaim)
 }
 
 // A node serves its peers' questions, and may go on with a regaining, before its catalog has started.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/bucket"
+	"ration/internal/catalog/catalogpb"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -42,6 +43,22 @@ func (d *Dataset) UnretiredDays() day.Range {
 func (d *Dataset) CheckNotRetired(days day.Range) error {
 	if d.IsRetired(days.First) && days != day.UndatedRange {
 		return refuse(CodeInvalid, "the days of %s up to %s are retired, and can't be loaded again: give a later --from", d.Schema.Name, d.Retired)
+	}
+	return nil
+}
+
+func isReclaim(change *catalogpb.CommitLoad) bool {
+	return bucket.Kind(change.GetDelivery().GetKind()) == bucket.Reclaim
+}
+
+// CheckReclaim returns the reason why no day can be reclaimed, or nil. After a rollback, only
+// a restore can bring back a reclaim and the rows with it: see journal/regaining-loads.md.
+func (v *View) CheckReclaim() error {
+	switch {
+	case v.Vault == nil:
+		return refuse(CodeNoVault, `nothing was reclaimed, since that needs a vault: an operator can attach one with "ration vault attach"`)
+	case v.Vault.Backfilling:
+		return refuse(CodeNoVault, `nothing was reclaimed, since the vault has yet to get all rows: try again once "ration status --wait 1h" returns`)
 	}
 	return nil
 }

@@ -46,24 +46,3 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 300, Seed: 4})
 	wantAbout(before + 900)
 }
-
-func TestARollbackThatLosesAReclaimLosesNoEarlierRow(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{Nodes: regainingNodes, Replicas: 3})
-	days := loadVisits(t, cluster)
-	awaitAllMerged(cluster)
-	var want float64
-	problems := forkCatalog(t, cluster, func() {
-		reloaded := cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 2, Rows: 3000, Seed: 2})
-		must(t, cluster.Admin.ReclaimDays(t.Context(), "visits", reloaded))
-		var err error
-		want, err = count(t.Context(), cluster.Admin, days) // which reads no removed row
-		must(t, err)
-		awaitAllMerged(cluster)
-	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
-	if !strings.Contains(problems, "reclaim visits") {
-		t.Fatalf("no reclaim was rolled back: %s", problems)
-	}
-	if got, err := count(t.Context(), cluster.Admin, days); err != nil || math.Abs(got-want) > 50 {
-		t.Fatalf("the count is %v, want %v: %v", got, want, err)
-	}
-}

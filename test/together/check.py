@@ -338,6 +338,9 @@ class Checker:
                 self.tally["reclaims, " + ("confirmed" if attempt["confirmed"] else "refused")] += 1
                 if attempt["confirmed"] and all(entry["from"] != attempt["first"] for entry in reclaims):
                     self.broken("change_lost", attempt)
+                lacks_vault = not attempt["has_vault"]
+                if attempt["asks_for_vault"] != lacks_vault or (lacks_vault and reclaims):
+                    self.broken("reclaim_needs_vault", attempt)
 
 
 def spend(releases: Events, changes: Changes) -> Counter[str]:

@@ -31,6 +31,7 @@ class Cluster:
         self.processes: dict[Any, subprocess.Popen[bytes]] = {}
         self.disks: dict[int, Disk] = {}  # only for power cuts
         self.admin = ""
+        self.has_vault = False
         self.vault_port = port + 3 * NODES
         pairs = {(a, b): self.http_port(b) + 1 for a in range(NODES) for b in range(NODES) if a != b}
         self.links = Links(pairs | {(node, VAULT): self.vault_port for node in range(NODES)})
@@ -51,6 +52,7 @@ class Cluster:
         return self.machine(node) / "data"
 
     def found(self, power_cuts: bool, has_vault: bool) -> None:
+        self.has_vault = has_vault
         (self.folder / "minio/vault").mkdir(parents=True)
         address = f"127.0.0.1:{self.vault_port}"
         self._spawn(

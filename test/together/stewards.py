@@ -246,8 +246,15 @@ class Misdater(Steward):
             code, out, _ = self.attempt(
                 "dataset", "reclaim", self.dataset.name, "--from", first, "--to", last
             )
-            if not code or "days_charged" in out:
-                self.session.note("reclaim", dataset=self.dataset.name, first=first, confirmed=not code)
+            if not code or "days_charged" in out or "no_vault" in out:
+                self.session.note(
+                    "reclaim",
+                    dataset=self.dataset.name,
+                    first=first,
+                    confirmed=not code,
+                    has_vault=self.session.cluster.has_vault,
+                    asks_for_vault="no_vault" in out,
+                )
                 break
             time.sleep(0.5)
         self.load("replace", "labs", rows([true_day]), true_day, true_day, needs_reclaimed=first)

@@ -13,13 +13,16 @@ import (
 func (s *Server) addReclaimRoute(loads *upload.Service) {
 	handleWithdrawal(s, route{
 		name: "reclaimDays", method: http.MethodPost, path: "/v1/datasets/{name}/reclaim", request: apitypes.ReclaimRequest{},
-		summary: "Let days that no job has read count only against the patients who have rows on them now. Safe to repeat.",
+		summary: "Let days that no job has read count only against the patients who have rows on them now. Needs a vault. Safe to repeat.",
 	}, func(c *call, dataset *catalog.Dataset, request apitypes.ReclaimRequest) error {
 		if request.From == nil || request.To == nil {
 			return badRequest("bad_date", "give from and to")
 		}
 		days := day.Range{First: *request.From, Last: *request.To}
 		return loads.Reclaim(c.context(), c.user, dataset, days, func(view *catalog.View) error {
+			if err := view.CheckReclaim(); err != nil {
+				return err
+			}
 			return s.checkUnread(c, view, view.DatasetByID(dataset.ID), days)
 		})
 	})
@@ -31,7 +34,7 @@ func (s *Server) checkUnread(c *call, view *catalog.View, dataset *catalog.Datas
 		return apitypes.Errorf(http.StatusConflict, "days_charged", "the cluster has lost some of its records, so a job may have read these days of %s", dataset.Schema.Name)
 	}
 	err := s.Accounts.AwaitLoad(c.context(), dataset, days, view.Version)
-	if err == nil && view.Vault != nil {
+	if err == nil {
 		_, err = s.Accounts.ShippedPin(c.context(), dataset, days)
 	}
 	if err != nil {

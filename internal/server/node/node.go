@@ -210,7 +210,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.segments.Close()
-	n.catalog.RegainLoads(catalog.Evidence{FindsAllFiles: n.segments.FindsAllFiles, Readings: n.ledger.Readings})
+	n.catalog.RegainLoads(n.segments.FindsAllFiles)
 	n.migrator = n.newMigrator()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,

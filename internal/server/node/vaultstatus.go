@@ -50,7 +50,8 @@ func restoreAdvice(view *catalog.View, reports []report) string {
 func summarizeVault(view *catalog.View, reports []report, found *problems) *apitypes.VaultStatus {
 	for i, r := range reports {
 		if r.Vault.Unknown {
-			found.add(nothing, "node %d runs no jobs, because its %s names a vault that its data knows nothing of: see docs/vault.md", i+1, VaultFile)
+			found.add(nothing, "node %d runs no jobs, because its %s names a vault that its data knows nothing of: see docs/vault.md. "+
+				"After a rollback, load nothing, and restore from that vault: see docs/recovery.md", i+1, VaultFile)
 		}
 	}
 	if view.Vault == nil {

@@ -165,7 +165,7 @@ func (s *Store) Reachable(dataset *catalog.Dataset, days day.Range) bool {
 	return !s.mayAwaitRegaining(dataset.ID) && !s.anyNeed(dataset, days, doubt.isOutOfReach)
 }
 
-// mayAwaitRegaining reports whether a dataset lacks some file after a rollback. A job on its old rows could then keep the catalog from regaining the others.
+// mayAwaitRegaining reports whether a dataset lacks some file after a rollback. A job could then be charged for rows that a regaining is about to replace.
 func (s *Store) mayAwaitRegaining(id uint32) bool {
 	view := s.view()
 	if view.Forks.Healed == 0 {
