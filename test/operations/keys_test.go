@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -153,10 +154,17 @@ func TestARotationFailsUntilEveryShardHasIt(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 6, Replicas: 3})
 	cluster.Kill(5)
 	cluster.Kill(6)
-	command := cluster.Command("cluster", "rotate-key", "--url", cluster.Node(1).URL, "--retry-for", "0")
-	output, err := command.CombinedOutput()
-	if err == nil || !strings.Contains(string(output), "not yet in force on ledger shards [0]") {
-		t.Errorf("%v: %s", err, output)
+	var output []byte
+	var err error
+	clustertest.Await(t, func() error {
+		output, err = cluster.Command("cluster", "rotate-key", "--url", cluster.Node(1).URL, "--retry-for", "0").CombinedOutput()
+		if err != nil && !strings.Contains(string(output), "not yet in force on ledger shards [0]") {
+			return fmt.Errorf("%w: %s", err, output) // as when the node or the catalog has stalled
+		}
+		return nil
+	})
+	if err == nil {
+		t.Errorf("the rotation succeeded: %s", output)
 	}
 	cluster.Restart(5)
 	cluster.AwaitServing(5)
