@@ -43,6 +43,13 @@ Ceilings ride on every swap, so they are millionths of the cap, rounded down to 
 A day's logged ceiling is 0 until a record with that day has landed. A load that was confirmed just before, or in an outage that only a shard saw, left days on which no job could run until the vault was back.
 So a load is now confirmed only once each shard has logged a ceiling for its days. That only withholds a reply, so the argument above stands. It can add the 100 ms between two entries of ceilings to a load of new days.
 
+**A second reading agrees.** The wait only reads the book. It also ends, since a day that wants no ceiling is not awaited, and any other gets one in the record that ships its load.
+On three nodes and two shards, the vault was cut off straight after each of 18 loads, six times with a leader killed too. A job on the new days was answered each time. Six loads that only the catalog could ship were not confirmed.
+A raised allowance and an early unlock have no such wait, so a leader that dies just then, in an outage, can leave the lower ceiling. Jobs then wait, and nothing is overspent.
+
+Ceilings bound what a *restore* forgets, and not what a *rollback* does. A whole cluster's backup was started with its vault out of reach, and a day whose cap was 1 had then paid for 1.8.
+`docs/promises.md` stated that limit, but three other pages said that a vault rules it out. They now state it too.
+
 ## What is given up
 
 - A job that is charged in the second before an outage is noticed, beyond a ceiling, gets `finishing` until the vault is back.

@@ -70,10 +70,39 @@ These ran on 88edf0c7 or f3f99fa5, which have the release's code. No product cod
 | Two planted bugs move to a run that aims at them (581805ac) | As strict. Each must still be caught, by the same model. |
 | A lost site is judged by the limits that it can have heard of (ba68172b) | Wrong before. The check of the cap is unchanged. |
 
-The tests of access now ask again when a stalled node is unsure of its catalog (76482731). Nobody else has read that change.
-
 `TestSilentNodeIsDownUntilItAnswers` failed once. Bytes that were read just before the silence can be heard after its one frame is sent, and any bytes count as a sign of life. It now lets them arrive first.
 With a delay of 2 ms planted in each read, the old test failed 12 of 1,200 runs, and the new one none.
+
+### The changes against flaky tests
+
+Somebody who wrote none of them read every change to a test or a harness from 2dad7210 to ee37daaa, and two earlier ones. The question was whether a bug that the test caught before could now pass.
+
+| Change | Verdict |
+|---|---|
+| The copy of `missed-step-starves-job` with shared tables off | **Weaker.** It fails on 0.2.0, but passes on today's code with `catchUp` taken out, since the large job now costs so much that the small one goes first. A stricter copy is described below. |
+| Tests of restores allow for outages that stalls cause (035c173b) | **One step was weaker,** since a revocation gained time to reach the vault before the kill. 6cfadea1 mends that. The rest excuses only an outage that a node has logged, and one that never ends still fails. |
+| Noise of 2 under an interval with no width (8ff8fccb) | **Weaker:** it excused noise of any scale there. c36e3ed3 bounds the scale. |
+| The cohort mix's delays, and the margin of a window's price (1ce018a6) | Looser, because prices rose. f656e440 restores the margin, and the old limit for all but three shapes. |
+| Waits for health accept slow nodes (6159655b) | As strict. Slowness now comes last in the status, so it hides no other problem. A node that stays slow still fails `Settle`, the end of `test/together` and the test of a slow leader. |
+| Commands retry for minutes, and not for 15 s (6159655b, 81ca0532, 03403e9c) | Looser in time alone. The tests that bound an outage are unchanged. |
+| Requests are repeated after a 503 or 58000 (76482731, 6a68ef44, 583f4bed, ee37daaa) | As strict on access and charges: a wrong success still fails, and so does a lasting 503. One needless 503, or a form of shared tables that ignores a click, would now pass. |
+| Tests ask again for an offer (f2037658, dcc765c2, c6c64db2) | Wrong before, since a busy node may make none. A wrong offer, or never one, still fails. |
+| A restore under load does not wait for answers to be handed over (d97251fe) | As strict. Faults come sooner, and the last wait excuses nothing. |
+| Fixed seeds (a716644e, 33e01a88, 0b440581) | The same checks and numbers of cases. But CI now draws no new ones, also in the property tests of power cuts. |
+| The client's tests on a false clock (5f476721, c6c64db2) | As strict, and one has lost its five tries. |
+| An exact answer is checked by its receipt (2b5bdee7); an overtaken resume holds every upload (e33d631f) | Stricter |
+| A disk is swapped at one stroke, and a rollback's answer is taken from its first reply (81ca0532) | As strict |
+| Waits in place of sleeps, and ports or files of a test's own (1e571b13, 2e79ba0a, 87260243, cff7d77e, 406efc88, f9d87156, 45ac14a6) | As strict |
+| Expectations that follow a change to the product (c8c1dd32, 2413bab5, faa3a452, fc4575aa, af4e32a0, d63887c1, 76c3c3b8) | Each pins the new behaviour. |
+| The day blocks' tests wait 40 s from the last file that moved (3e06dfa3) | Looser in time alone. Files that never stop moving now fail only at the package's timeout. |
+| The tests of a rollback that loses a reclaim are deleted (5f468e35) | Their steps are now refused, which a new test checks. None on real processes replaces them for a snapshot from before the vault. |
+| All others | They only add tests, or rename things. |
+
+The stricter copy has the crowd ask for 0.05 in place of 0.1, so the large job goes first again. It passes if the small job runs or no longer fits.
+In three runs of each, it failed on 0.2.0, failed without `catchUp`, and passed on today's code. `TestAShardThatMissedAStepJudgesJobsAsTheSchedulerDoes` also fails without `catchUp`.
+
+Repeating `TestNoDayPassesItsCapThoughEveryOldGroupComesBack` found a bug in 2 of 47 runs, most of which ended after the first restores. `ration restore` failed when the reply to its order was lost.
+It looked for its own record, which a node may have claimed by then. It now looks for its epoch, and tries a failed write again. With every such reply lost, 1 of 12 runs failed before the first of those changes, and none of 12 after.
 
 ## The promises
 
@@ -116,5 +145,4 @@ The first cuts of the true build found one bug. A keeper synced a file that the 
 
 ## Open
 
-- For some seconds after a restore, the status says that answers "have lost every copy", though the vault has them and the same sentence says that they are being fetched.
 - Of the things that [were seen once](open-work.md), no cause was found. The excessive quote, the missed reuse and the unanswered job did not come back.

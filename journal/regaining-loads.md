@@ -198,3 +198,6 @@ It fails if no reclaim is repeated, and the first form now passes.
 
 Both tests of a regaining need the lost loads to rewrite a list of patients. They fail if noise opens a new area of numbers instead, since the old files are then whole. That takes about 29 times the noise's scale, in three buckets at once.
 They pass with a regaining that is held up for 15 seconds, since the cluster is not healthy before it ends.
+
+**A second reading of `checkBases`,** the check of each trial's checkpoint, found no way to lose rows. A node that merely lags tries again. The check compares only numbers, so it passes a lost checkpoint once the kept history has made one with the same number.
+But making that one took the old files, or gave them up, so no regaining is at stake. Such a trial's tallies could still come from the lost rows. This was read, and not tried.

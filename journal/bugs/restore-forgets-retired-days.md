@@ -20,3 +20,6 @@ If only such a record was lost, no load could give it up, and the loads that nee
 
 **Cost.** After such a loss every patient starts the first unretired day with none in hand. Under 24 days a year and a burst of 3, the first 17 days stay empty if they were lost too.
 Under 12 and 4, with 215 unretired days, 30 of 40 patients got their only visit back.
+
+**A second reading** agrees with the argument, and found one gap in its code. A loss finds the retirement as the last load of the oldest day. But a reclaim checked its days only on arrival, so one that a retirement overtook could become that load.
+It now checks them at each attempt: `TestAReclaimThatARetirementOvertakesIsRefused`.
