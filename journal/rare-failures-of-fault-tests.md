@@ -6,7 +6,7 @@ Before release 0.4.0, about one whole run of the tests in three failed somewhere
 
 Every package was run over and over on 16 cores. Other work kept the machine's load between 100 and 1,000, and at times a sync took 50 to 180 ms.
 
-Single tests also ran over 1,500 times on builds with stalls planted through `go build -overlay`. A signal from outside would have undone the tests' own pauses.
+Single tests also ran about 1,800 times on builds with stalls planted through `go build -overlay`. A signal from outside would have undone the tests' own pauses.
 
 | Planted | How |
 |---|---|
@@ -39,6 +39,9 @@ The rates below are under those conditions, which are harsher than CI's.
 | `slow-block-disk-holds-up-jobs` | 1 of 6, and then 0 of 12 | Its one job was quick, as it is when a stalled node leaves its scans to others. | The disk stays slow, and the bug has gone only if 60 jobs are quick. |
 | MinIO never starts | 1, which hung for 30 minutes | If its port is taken while it starts, MinIO can run on without listening: 5 of 21 such starts. | The port is reserved. |
 | `TestARotationFails…` | 1 | Its one try at a paused node timed out. | It asks until the node replies, and any success fails it. |
+| `TestOneRolledBackMachine…` | 2 | The returning node exposed the one that was restoring, which set its replicas aside. The command rightly asked to be repeated. | The restore follows the exposure. |
+| `TestAChargeOnLostRows…` | 1 | A node that had yet to find the loss abandoned nothing, and called the cluster healthy. | It repeats until the job has ended, which must still be with 410. |
+| `TestALeaderThatIsMostlyStopped…` | 1 | The other nodes stalled too, and the slow one won an election. | That is excused only if one of them logged the other's silence. |
 | Steps that set a test up | Found by reading | One try, or a command's 15 s | They retry for as long as the tests' other clients. |
 | `FreePort` | Found by reading | All packages together can want about 130 of its 140 blocks. | It waits for one. |
 | Killed nodes | Found by reading | A script waited 0.2 s for a death, and `TestUp` trusted a process ID. | Both look in `/proc`. |

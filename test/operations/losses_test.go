@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -200,7 +201,10 @@ func TestAChargeOnLostRowsIsAbandonedAndHoldsNothingUp(t *testing.T) {
 		if !clustertest.IsSound(status) {
 			return fmt.Errorf("the problems are %q, %w", status.Problems, err)
 		}
-		return nil
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err = cluster.Admin.SubmitRaw(ctx, "job", request, 0) // such a node also calls the cluster healthy
+		return err
 	})
 	if reply, err := cluster.Admin.SubmitRaw(t.Context(), "job", request, 0); reply.Status != http.StatusGone {
 		t.Errorf("the job gets %d %s, %v", reply.Status, reply.Body, err)

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -58,9 +59,18 @@ func TestALeaderThatIsMostlyStoppedIsReplaced(t *testing.T) {
 	// A preferred node that had not been slow would be given its group back in half this time.
 	cluster.Run("status", "--wait", clustertest.Patience.String()) // which fails unless it stops being slow
 	time.Sleep(3 * time.Second)
-	if leads(t, other, slow) == nil && time.Since(lastSlow) < 30*time.Second {
+	if leads(t, other, slow) == nil && time.Since(lastSlow) < 30*time.Second && !anotherHasStalled(cluster, slow) {
 		t.Error("the slow node took the shard straight back")
 	}
+}
+
+// anotherHasStalled reports whether one of the two sound nodes has found the other silent. Any node may win the election that follows.
+func anotherHasStalled(cluster *clustertest.Cluster, slow int) bool {
+	missed := func(node, peer int) bool {
+		return strings.Contains(cluster.Log(node), fmt.Sprintf(`stopped answering","node":%d,"peer":%d`, node, peer))
+	}
+	first, second := slow%3+1, (slow+1)%3+1
+	return missed(first, second) || missed(second, first)
 }
 
 func leads(t *testing.T, through *client.Client, id int) error {

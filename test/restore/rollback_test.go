@@ -229,6 +229,8 @@ func TestOneRolledBackMachineSpendsNothingTwice(t *testing.T) {
 				awaitProblem(t, cluster.Admin, "shard 0 decides nothing")
 			}
 			if cluster.Restart(1); withMemory {
+				// Node 1 exposes node 2, which would drop a restore that it had begun, and the command would ask to be repeated.
+				await(t, func() error { return logged(cluster, "setting this node's replicas aside") })
 				restore(cluster, "--all")
 			}
 			w.checkOldIDs(cluster.Admin)
