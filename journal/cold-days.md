@@ -66,6 +66,22 @@ So is one of the tests' questions, which compares every visit of three years wit
 | Rows of a made-up patient in every chunk, so that a real one's misses overlap with theirs | Not tried. It is what [marks](scans-at-scale.md) do, and might bring the old prices back. |
 | Lengthening the delay only by how often the core really changed hands | Not tried. That number follows the rows' time, so the proof would need a delay whose scale depends on them. |
 
+## What it costs in jobs
+
+The cohort mix ran on four cores of a Zen 3, by [the manual's commands](../docs/performance.md#the-cohort-mix). The builds 2dad7210 and 3414a5b9 took turns. A † marks a run whose host kept the cores waiting.
+
+| | Before | After |
+|---|---|---|
+| Jobs a second under a real cap | 30†; 34; 33 | 13†; 14†; 14 |
+| A core's time for each, ms | 94†; 87; 89 | 201†; 180†; 208 |
+| Jobs a second under a huge cap | 153†; 245; 248 | 217†; 214†; 223 |
+| A core's time for each, ms | 19.5†; 13.7; 13.2 | 15.2†; 15.5†; 15.1 |
+
+The later build also [paces its scans](steps-that-cannot-pause.md). Which of the two changes costs the tenth under a huge cap was not measured.
+In another sitting, the standard mix gave 6,875; 6,576; 5,828 jobs a second before, and 5,575; 6,774; 3,286† after.
+
+[200 machines](200-machines.md#the-releases-run) served about 25 cohort jobs a second under a real cap, at the old price. In the same proportion they would now serve 10.
+
 ## A second reading
 
 **What the price refuses.** I asked real nodes of 2dad7210 and 9424eb99 for quotes under (10, 10⁻⁷), with 100 days a year. These many queries got `query_too_slow`, before and after:
