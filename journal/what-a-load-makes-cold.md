@@ -121,10 +121,10 @@ Three nodes had 25 MB of files each, in two tables. Each row of the table is one
 | 1.7 | A deletion over a year in each table, one just after the other | Both committed, since the check counts only its own load. Long paid jobs then waited for room, and short ones ran. This is a [known issue](../docs/known-issues.md#jobs-that-wait). Counting unmerged loads too would count a running merge twice, and refuse loads that fit. |
 | 1.95 | An erasure | It committed, which takes only one keeper with room for each bucket. Jobs left the patients out, but the merge and all loads waited for room, as the status said. |
 | 0.8, on one node | That node is emptied, and an erasure and a deletion follow | It stopped fetching at half of its reserve. Both steps went through. |
-| 1.04 and 1.15 | A restore from the vault | Jobs were answered. At 1.04 one node reported a full disk, which it did not before the reserve. |
+| 1.04 and 1.15 | A restore from the vault | Jobs were answered. At 1.04 the status reported a full disk, which it did not before the reserve. |
 | 3, 3.5 and 4, with 9 MB of day blocks | A migration of a table with one column from 0.3.0 | With or without the reserve, it finished only at 4, and jobs ran while it waited. So the upgrade steps now ask for three times the rows as free disk, and not twice. |
 
 Everything went on within 3 s of getting room. On a disk of 250 GB with 9.5 GB free, the tests of the store, of loading and of upgrades pass, because the reserve is at most 1 GiB.
 
-Reading the code found two ways past the reserve. A cut of the buckets could use it while a retirement was unmerged, which is mended. A file that a scan or a merge needs at once is still fetched whatever the room,
-so that a job can run after a restore onto tight disks.
+**Two ways past the reserve are mended.** A cut of the buckets could use it while a retirement was unmerged. And a merge or a scan fetched the files that it lacked whatever the room.
+I first took that for harmless, but emptied nodes then filled to the last byte, and one's replicas stopped. Such a fetch now leaves a quarter of the reserve. On an emptied disk of 0.6, the least free space went from 0 to 476 KB, and the restore at 1.04 still answers.

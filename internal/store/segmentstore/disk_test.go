@@ -124,6 +124,21 @@ func TestALoadOrErasureThatNoKeeperCouldMergeIsRefused(t *testing.T) {
 	})
 }
 
+func TestAFetchForAMergeOrScanLeavesTheLedgerRoom(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.stop(3)
+		c.start(3, vfs.NewCrashableMem(), c.view())
+		s, dataset := c.node(3).store, c.dataset()
+		c.node(3).diskIsNearlyFull.Store(true)
+		base := must(s.manifestOf(s.ctx, dataset, dataset.Storage.Newest, firstBucket))
+		if _, err := s.obtain(s.ctx, dataset, firstBucket, base.files[0]); !errors.Is(err, errNoRoom) {
+			c.t.Errorf("an emptied node with no room fetched a file, and got %v", err)
+		}
+		c.scanEverywhere(c.view(), allDays)
+	})
+}
+
 func TestADiscardedErasureLeavesNoFiles(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()

@@ -13,7 +13,8 @@ const (
 	// Uploads leave one of this many parts of a disk free, and at most so many bytes.
 	reservedParts, mostReservedBytes = 10, 1 << 30
 	// Merges and copies leave half as much, so that the last uploads can still be merged.
-	wholeReserve, halfReserve = 1, 2
+	// Fetching a file that is needed at once leaves a quarter, so that jobs can run where the copies didn't quite fit.
+	wholeReserve, halfReserve, quarterReserve = 1, 2, 4
 )
 
 var errNoRoom = fmt.Errorf("a node's disk is nearly full: %w", syscall.ENOSPC)

@@ -211,6 +211,9 @@ func (s *Store) obtain(ctx context.Context, dataset *catalog.Dataset, b bucketID
 	if data, err = s.download(ctx, dataset, b, file); err != nil {
 		return nil, err
 	}
+	if err := s.checkRoom(len(data), quarterReserve); err != nil && file.kind != manifestFile { // a node deletes nothing until it has the manifests
+		return nil, err
+	}
 	return data, s.shelf.write(file.key, data)
 }
 
