@@ -1,6 +1,6 @@
 """Two shards that are never in touch each charge a request under the same ID.
 
-Six nodes hold two shards, and shard 0 has ann's index. She sends an ID for a day of shard 0 while all
+Six of seven nodes hold two shards. Shard 0 has ann's index. She sends an ID for a day of shard 0 while all
 nodes of shard 1 are down. Then those of shard 0 are killed, the others start, and she sends the ID for a
 day of shard 1. Both jobs must run, and no message can pass. The control lets the two be up together.
 """
@@ -12,7 +12,7 @@ import time
 from lab import CONTROL, Cluster, verdict
 from steps import DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, visits
 
-cluster = Cluster(nodes=6, shards=2)
+cluster = Cluster(nodes=7, shards=2)
 visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
 ann = cluster.user("ann")
 index, other = (members(shard) for shard in healthy(cluster)["shards"])
