@@ -44,6 +44,7 @@ A dash means that the failure was found by reading, and never seen.
 | `pipeline`: callers who leave | - | It counted scans before the first had to begin | It awaits one | |
 | `transport`: a silent node | Once in CI, and 150 of 150 with 2 ms planted before bytes count as heard | A note of lateness follows a connection's first reply, and counted as a sign of life. The first fix slept for it. | A second call, which must come after the note | 0 of 150 |
 | `transport`: calls of any size, and so any test on its network | Once under the race detector, and with 3.5 s planted in the handshake | A handshake had 3 s, even on a network that loses nothing | There it has 24 s | Passes with the plant |
+| `transport`: a warning | 1 of about 280, and 20 of 20 with a stop of 3.3 s | The handshake with the silent node timed out before it counted as quiet, so nobody warned | The nodes connect before the silence | 0 of 20 with that stop |
 | `blockstore`: pinned blocks, and churn | Once each, under the race detector with a stalling disk | Thousands of files were still moving after 40 s | The 40 s count from the last file that moved | |
 | `test/postgres`: pandas | 1 of 9, with stalls of the disk and the processes | A list of tables needs a write within 4 s | The script runs again if the node says to | 0 of 10 |
 | The console: shared tables | 1 of 3, likewise | A change had 4 s, and the test sent its form once | It sends the form until the change shows | 0 of 3 |

@@ -15,15 +15,19 @@ import (
 func watch(t *testing.T, network *transporttest.Network) <-chan bool {
 	changes := make(chan bool, 100)
 	network.Node(1).OnChange(func(_ transport.NodeID, up bool) { changes <- up })
-	network.Node(2).Serve(transport.Status, echo)
-	// A note of lateness follows a connection's first reply. The second call sees to it that the
-	// note has been read, or it could count as a sign of life during a later silence.
+	connect(t, network, 1, 2)
+	return changes
+}
+
+// connect makes two calls. A note of lateness follows a connection's first reply, and unless
+// it has been read it could count as a sign of life during a later silence.
+func connect(t *testing.T, network *transporttest.Network, from, to transport.NodeID) {
+	network.Node(to).Serve(transport.Status, echo)
 	for range 2 {
-		if _, err := network.Node(1).Call(t.Context(), 2, transport.Status, nil); err != nil {
+		if _, err := network.Node(from).Call(t.Context(), to, transport.Status, nil); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return changes
 }
 
 func TestRestartOnAnotherAddressIsNoticedWithoutTraffic(t *testing.T) {
@@ -87,6 +91,7 @@ func TestAWarningMakesANodeNoticeASilentOneThatItWasNotUsing(t *testing.T) {
 	changes := watch(t, network)
 	silent := make(chan transport.NodeID, 100)
 	network.Node(1).OnSilent(func(node transport.NodeID) { silent <- node })
+	connect(t, network, 2, 3) // a handshake that times out during a stall would cause no warning
 	network.Silence(3, true)
 	network.Node(2).Send(3, transport.Route, nil)
 	if receive(t, silent) != 3 || !network.Node(1).Silent(3) {
