@@ -127,4 +127,8 @@ Three nodes had 25 MB of files each, in two tables. Each row of the table is one
 Everything went on within 3 s of getting room. On a disk of 250 GB with 9.5 GB free, the tests of the store, of loading and of upgrades pass, because the reserve is at most 1 GiB.
 
 **Two ways past the reserve are mended.** A cut of the buckets could use it while a retirement was unmerged. And a merge or a scan fetched the files that it lacked whatever the room.
-I first took that for harmless, but emptied nodes then filled to the last byte, and one's replicas stopped. Such a fetch now leaves a quarter of the reserve. On an emptied disk of 0.6, the least free space went from 0 to 476 KB, and the restore at 1.04 still answers.
+I first took that for harmless, but emptied nodes then filled to the last byte, and their replicas stopped four times. Such a fetch now leaves a quarter of the reserve. On an emptied disk of 0.6, the least free space went from 0 to 476 KB, and the restore at 1.04 still answers.
+
+Two clusters also ran for 30 minutes, and a third for 18, while their disks were filled and freed at random. They took about 490 loads, 116 erasures and 82 retirements, under 71 kills and 67 emptied nodes.
+All 44,800 answers matched DuckDB, and the audits passed. No job on one day took over 2.2 s, the slowest long one took 67 s, and each cluster was healthy within 7 s of getting room.
+After the last fix, 15 more nodes were emptied onto tight disks. None stopped its replicas, and all 3,200 answers matched.
