@@ -104,6 +104,15 @@ In three runs of each, it failed on 0.2.0, failed without `catchUp`, and passed 
 Repeating `TestNoDayPassesItsCapThoughEveryOldGroupComesBack` found a bug in 2 of 47 runs, most of which ended after the first restores. `ration restore` failed when the reply to its order was lost.
 It looked for its own record, which a node may have claimed by then. It now looks for its epoch, and tries a failed write again. With every such reply lost, 1 of 12 runs failed before the first of those changes, and none of 12 after.
 
+Somebody else read that reader's own changes, and the later ones:
+
+| Change | Verdict |
+|---|---|
+| 6cfadea1, c36e3ed3, and the rule `reclaim_needs_vault` | Stricter |
+| Two tests wait for their own earlier step (d27b9e78), and one connects before its silence (4478dcc0) | As strict |
+| A slow leader may lead again if a sound node was logged as silent (d27b9e78) | Looser, but wrong before, since any node can win that election. |
+| The product's changes in 2dcb6b26, 3d10fc8a, c5e68d87, 808fbc49, 16119218, 76c3c3b8 and 82ba41b4, and the argument that a reclaim needs a vault | No fault was found by reading. They had no trial by somebody new, apart from this check. |
+
 ## The promises
 
 | Promise | Result |
@@ -145,4 +154,4 @@ The first cuts of the true build found one bug. A keeper synced a file that the 
 
 ## Open
 
-- Of the things that [were seen once](open-work.md), no cause was found. The excessive quote, the missed reuse and the unanswered job did not come back.
+The things that [were seen once](limits-review.md#bugs-that-had-no-test) each have a possible cause, and did not come back. [Some doubts](open-work.md#known-bugs) remain.

@@ -10,7 +10,7 @@ The README and the pages for operators, stewards, auditors and the API were sear
 |---|---|
 | Erase patients again if their list is lost. | [Nothing loads until the list is restored.](erasure.md#if-the-list-is-lost) |
 | Expect your sources, or a new year lacks their spans. | [Such a range is refused.](patients-and-enrolment.md#enrolment) |
-| Don't change a dataset after a rollback. | [An update or a new source needs all files in reach.](regaining-loads.md#when-both-histories-have-changed-a-dataset) A lost reclaim [came later](regaining-loads.md#a-lost-reclaim). |
+| Don't change a dataset after a rollback. | [An update or a new source needs all files in reach.](regaining-loads.md#when-both-histories-have-changed-a-dataset) A reclaim [needs a vault](regaining-loads.md#a-reclaim-needs-a-vault). |
 | A user with a lost user's number can read their jobs from before 0.3.0. | Those jobs are refused, and usage no longer gives the lost user's spend to the new one's name. It still counts against their limit. Numbers that never repeat would mend that, but the verifiers number users by counting them. |
 | With the default allowance, jobs run as usual in an outage. | That was false for days that were just loaded. [A load now waits for their ceilings.](ceilings.md#a-new-days-first-ceiling) |
 | No job pays for a load's work, or for whether it rewrote a segment. | This is a leak, and is now a known issue. It is not mended. |
@@ -21,7 +21,6 @@ The README and the pages for operators, stewards, auditors and the API were sear
 |---|---|
 | A segment's size in pages | The reserve could pay for it only with [about 900,000 spare rows in each segment](breaking-the-arguments.md#the-reserve-it-pays-for-what-it-lists-and-not-for-a-segments-pages). [A layout by day](reading-only-paid-days.md) would end it, and is a new format. |
 | Whether a load rewrote a segment | Rewriting every segment in a load's range would end it for loads. An erasure would have to rewrite the whole dataset. [Both now do.](what-a-load-makes-cold.md) |
-| A lost reclaim | See above. |
 | A misspelt value in an aggregate | The answer is right, and its note names the value. Refusing it takes one line, but release 0.3.0 promised that answer, and programs may rely on it. |
 
 ## Bugs that had no test

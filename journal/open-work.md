@@ -4,9 +4,10 @@ This page gives each aim of the release as reached, missed or not measured. [The
 
 ## Next, in order
 
-1. **Three leaks through time** have neither a fix nor a proof: a segment's size in pages, whether a load rewrote a segment, and steps of a scan that cannot pause. How much they tell of one patient is not measured.
-2. **Two losses with no vault** have neither: earlier rows after a rollback that lost a reclaim, and lost days of several tables that cannot be loaded again.
-3. **The delay under a real cap** is still four fifths of a job. Loops whose time no row can change were not tried, and are the largest gain left.
+1. **Four leaks through time** have neither a fix nor a proof that none exists:
+   [a segment's size](reading-only-paid-days.md), [a scan that waits for the disk or compiles again](steps-that-cannot-pause.md), and [a job that waits for a load's work or an erasure's](what-a-load-makes-cold.md).
+2. **Two bugs about budget** could be fixed, and are not. A job that was cancelled in an outage of the vault can pay after a restore. After a rollback with no vault, a lost user's spend can count against a new user's limit.
+3. **The delay under a real cap** is over nine tenths of a cohort job, since those [pay for cold caches](cold-days.md). Loops whose time no row can change were not tried, and are the largest gain left.
 4. **The last power cut on 200 machines** [refused some jobs, and held others for the whole outage](200-machines.md#60-million-visits-again). The cause is not known.
 5. **A large load** takes 14 to 16 s, where 0.3.0 takes 8.
 
@@ -15,20 +16,21 @@ This page gives each aim of the release as reached, missed or not measured. [The
 | Aim | State |
 |---|---|
 | The named bugs that lose data, leave a patient unprotected, give a wrong answer or stop the main job | Mended, and tried by somebody new |
-| The older cases stay right | 115 of 120 are right as written. Two cannot set up their rollback, as at 0.3.0. `row-limit-favours-rare-values` needs `--max-loss 90%`, and `small-append-to-large-days-times-out` numeric IDs. `missed-step-starves-job` needs shared tables off, since their reserve makes its large job small enough to run first. That copy has had no second reader. |
+| The older cases stay right | 115 of 120 are right as written. Two cannot set up their rollback, as at 0.3.0. `row-limit-favours-rare-values` needs `--max-loss 90%`, and `small-append-to-large-days-times-out` numeric IDs. `missed-step-starves-job` needs shared tables off, since their reserve makes its large job small enough to run first. [A stricter copy](final-check.md#the-changes-against-flaky-tests) passes. |
 | The scenarios of grey failures | All five pass on the final code. |
 | The code for disks is halved | 2,532 lines to about 1,210. **Missed** if the new list of answers counts, which adds about 1,240. |
 | The code for IDs is halved | **Missed** after three tries: [975 lines to 642](one-form-of-id.md). |
-| No known loss or wrong answer without a checked proof | **Not reached:** see item 2. The others' proofs have had a second reader. |
-| No leak under default settings | **Not reached:** see item 1. A window function also took 79 ± 8 µs where 67 are paid. |
+| No known loss or wrong answer without a checked proof | Reached. [A reclaim now needs a vault](regaining-loads.md#a-reclaim-needs-a-vault), and [lost days of several tables can be restored](restoring-several-tables.md). The remaining issues' proofs have had a second reader. |
+| No leak under default settings | **Not reached:** see item 1. |
 | The peers' benchmarks work, and run in CI | Reached |
 
-[A review](limits-review.md) sorts the manual's limits into bugs and others. These have no test:
+[A review](limits-review.md) sorts the manual's limits into bugs and others. Each known bug has a test. These doubts have none:
 
-- Seen once, with no cause found: a quote that promised 10⁻¹² too much under overload, a missed reuse while disks were emptied in turn, a `--delete` that stopped for rounded IDs, an erasure that waited 100 s for the vault, and an unanswered job in a planted round.
-- Messages: for some seconds after a restore, the status says that answers have lost every copy. With files lost, an update blames too few nodes.
-- A payer that has left must have its last file loaded again each year. A lost node's rows can all go to one other node.
-- By calculation, after years of nightly loads each of the last thousand erasures holds 0.9 MB of the catalog's memory.
+- [On a machine with 25 times as many threads as cores](rare-failures-of-fault-tests.md#open), holds once stayed in doubt for 40 s, and the cause is not known. There `cluster remove` twice found no moment between loads.
+- `TestAResumeThatAnotherOvertakesDuringItsUploadSucceeds` failed once, and not in 478 more runs. It was rewritten without the cause being found.
+- A cohort's later steps can meet cold caches too, and only the price's margin pays for that. It was not measured.
+- In a rollback with no vault, [a node might delete a file just after reporting it](regaining-loads.md#a-second-reading-of-the-rule-for-loads-and-of-a-lost-reclaim). No run showed that.
+- A restore after a rollback to before the vault was attached has been tried only by hand.
 
 ## The vault
 
@@ -43,18 +45,17 @@ This page gives each aim of the release as reached, missed or not measured. [The
 | Two round trips a shard | Reached. With 50 ms added to each, a lone job takes 61 to 71 ms. |
 | A million jobs are restored in five minutes | 22 s on an earlier build. This release was measured only with 111,109 jobs: 11 s. |
 
-A job that was cancelled in an outage can run and pay after a restore. Neither NFS nor a public S3 service was tried.
+With the default allowance, a rollback during an outage of the vault can spend that allowance twice, as the design accepts. A trial spent 1.8 caps that way. Neither NFS nor a public S3 service was tried.
 
 ## What a cap buys
 
 | Answered at the accuracy asked, in `ration sim` | 1,500 jobs a day | 30,000 |
 |---|---|---|
 | `reporting` | 60.9% of 65%: **missed** | 56.2% of 60%: **missed** |
-| `one-offs` | 60.0% of 55% | 28.0% of 25% |
-| Varied counts and sums | 27.0% of 25% | 8.6% of 10%: **missed** |
+| `one-offs` | 60.0% of 55% | 28.1% of 25% |
+| Varied counts and sums | 26.8% of 25% | 8.7% of 10%: **missed** |
 
-[Six more mechanisms](trying-for-more-answers.md) reached none of the three aims. On an earlier build, a live cluster answered 62.0% of one trace, where the simulator gave 62.2%. The other cells were not run live.
-Five of the 13 cells of the manual's table were run again at the final prices, and moved by at most half a point.
+[Six more mechanisms](trying-for-more-answers.md) reached none of the three aims. A live cluster answered 63.8% of one trace, where the simulator gave 64.2%. The other cells were not run live.
 
 | Aim | State |
 |---|---|
@@ -81,18 +82,20 @@ Five of the 13 cells of the manual's table were run again at the final prices, a
 | 60 million visits: no slower than 0.3.0 | Twice as fast on 3 nodes. On 200, an earlier build was level at 6,000 jobs/s and **a tenth worse** at 2,000. Not compared again. |
 | A count of patients in 300 ms there | 259 ms earlier, and 361 in the last run: **missed** |
 
+Every erasure [rewrites the whole dataset](what-a-load-makes-cold.md#what-it-costs), so that nothing shows where its patients had rows.
+
 A copy takes 23 bytes a row with its index, where 0.3.0 kept under 20. With 100 days a year under a real cap, that index is never read.
 
 ## Cohorts
 
 | Aim | State |
 |---|---|
-| 90% of the mix runs in a stranger's spellings; 25 of the 30 sample questions | Reached: [143 of 150 at the first try](trial-of-cohort-sql.md), and 28 of the 30 |
+| 90% of the mix runs in a stranger's spellings; 25 of the 30 sample questions | Reached: [143 of 150 at the first try](trial-of-cohort-sql.md), and 28 of the 30. Under a real cap, two of those questions are [refused as too slow](cold-days.md) over three years or more. |
 | Agreement with PostgreSQL; neighbours; a second reader of the proof | [Reached](trial-of-privacy.md) |
 | 90% of the mix within 5% | Reached for dropped rows. With noise, 116 of 150. |
 | 5,000 counts of Zipf-distributed codes | Reached |
-| 8 times DuckDB, and no shape slower | **Missed:** [3.8 to 4.8 times](last-trims.md) under a huge cap, where `top-codes` is slightly slower, and 0.8 times under a real one |
-| The full target: 50 jobs/s at 1 s; 100 with none refused | **Missed:** 1.0 to 4.1 s, and at least 12% timed out. A real cap gives about 25 jobs/s. |
+| 8 times DuckDB, and no shape slower | **Missed:** [3.8 to 4.8 times](last-trims.md) under a huge cap, where `top-codes` is slightly slower. The last changes [cost a tenth of that](cold-days.md#what-it-costs-in-jobs). Under a real cap it is a third of DuckDB's rate. |
+| The full target: 50 jobs/s at 1 s; 100 with none refused | **Missed:** 1.0 to 4.1 s, and at least 12% timed out. A real cap gave about 25 jobs/s at the old price of time, and would now give about 10. |
 | A table of patients, and enrolment; ten worked analyses | Reached |
 | Top-k over large products of keys | Reached [up to 2²⁴ cells](large-products.md), on nodes of 8 GiB. Not tried through relays. Some smaller top tens of a sum are refused. |
 

@@ -59,4 +59,5 @@ The rates below are under those conditions, which are harsher than CI's.
   - The growth test once listed holds in doubt for 40 s. Its record was not kept, and the cause is not known.
   - `TestWithdrawalsBindUnderLoad` once got too few replies in two minutes.
 - `cluster remove` needs a moment when every node has checked the newest load. With loads arriving all the time on such a machine, it found none in five minutes, twice.
-- `id-names-two-requests` no longer reaches its bug, since the job's rows are on the nodes that it kills. It is marked as a race, so it fails nothing.
+
+`id-names-two-requests` had stopped reaching its bug, since the job's rows were on the nodes that it kills. It is marked as a race, so nothing failed. With a seventh node it showed the bug in three runs of four, and its control passed twice.

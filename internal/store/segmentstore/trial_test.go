@@ -165,19 +165,33 @@ func TestFilesMayBeWholeUntilEveryNodeHasDeniedOne(t *testing.T) {
 	})
 }
 
-// The status names no day then, since no unretired day needs that file.
+// loseRecordOfRetiredDays returns a store that has noticed the loss.
+func (c *cluster) loseRecordOfRetiredDays() *Store {
+	c.fill()
+	version := c.view().Version
+	c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: &catalogpb.CommitLoad{
+		Dataset: "visits", LoadId: c.model.lastID.Add(1), LastDay: int32(oldDays.Last), Delivery: &catalogpb.Delivery{Kind: uint32(bucket.Retire)},
+		Appends: true, Begun: version, History: c.dataset().History(version), Counted: version,
+	}}}))
+	c.settle()
+	c.restartWithout(func(file liveFile) bool { return file.days == oldDays })
+	s := c.node(1).store
+	c.eventually("the record is lost", func() bool { return s.hasLostFiles(c.dataset()) })
+	return s
+}
+
+func TestKnownTheStatusOmitsTheLostRecordOfRetiredDays(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		if len(c.loseRecordOfRetiredDays().Status().Lost) > 0 {
+			c.t.Error("the bug has gone, so take it out of docs/known-issues.md")
+		}
+	}, func(c *cluster) { c.dayLimit = ", days_per_year: 100, burst: 50" })
+	t.Skip("KNOWN BUG: loads stop, and the status names no loss")
+}
+
 func TestAnyRestoreGivesUpTheLostRecordOfRetiredDays(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
-		c.fill()
-		version := c.view().Version
-		c.must(c.commit(&catalogpb.Entry{Change: &catalogpb.Entry_CommitLoad{CommitLoad: &catalogpb.CommitLoad{
-			Dataset: "visits", LoadId: c.model.lastID.Add(1), LastDay: int32(oldDays.Last), Delivery: &catalogpb.Delivery{Kind: uint32(bucket.Retire)},
-			Appends: true, Begun: version, History: c.dataset().History(version), Counted: version,
-		}}}))
-		c.settle()
-		c.restartWithout(func(file liveFile) bool { return file.days == oldDays })
-		s := c.node(1).store
-		c.eventually("the record is lost", func() bool { return s.hasLostFiles(c.dataset()) })
+		s := c.loseRecordOfRetiredDays()
 		load := must(c.put(1, day.Range{First: oldDays.Last + 1, Last: oldDays.Last + 1}, bucket.ReplaceAll))
 		if err := c.finish(1, load); !errors.Is(err, bucket.ErrLostDays) {
 			c.t.Errorf("a load that needs the record gave %v", err)
