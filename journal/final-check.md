@@ -50,13 +50,13 @@ That checker's nodes needed `disks: temporary`, since an emptied disk now waits 
 
 ## After the last fix
 
-These ran on 88edf0c7 or f3f99fa5, which have the release's code. No product code changed afterwards.
+These ran on c58eb5d9, which has the release's code. No product code changed afterwards.
 
 | Check | Result |
 |---|---|
-| Four long rounds with a vault | No rule broken, in 23,919 jobs under 51 faults. Of those, 11 were restores and 8 power cuts. |
-| Three with no vault | No rule broken, in 24,856 jobs under 42 faults, with 5 power cuts |
-| `test/faults`, three rounds | No violation in 75,130 jobs under 135 faults |
+| Four long rounds with a vault | No rule broken, in 23,158 jobs under 54 faults. Of those, 11 were restores and 6 power cuts. |
+| Three with no vault | No rule broken, in 22,766 jobs under 51 faults, with 16 power cuts |
+| `test/faults`, three rounds | No violation in 74,205 jobs under 117 faults |
 | The independent checker's five scenarios of hung, idle and throttled nodes | All passed. Its other scenarios were not repeated. |
 | The 120 cases of earlier bugs | 115 are right, and [five no longer fit](open-work.md#known-bugs). |
 
