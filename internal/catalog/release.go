@@ -20,8 +20,10 @@ const (
 	Release030 Release = 3
 	// Release040 is version 0.4.0, whose nodes run beside those of 0.3.0 during an upgrade.
 	Release040 Release = 4
+	// Release050 is version 0.5.0, whose nodes run beside those of 0.3.0 or 0.4.0 during an upgrade.
+	Release050 Release = 5
 	// ThisRelease is the running program's.
-	ThisRelease = Release040
+	ThisRelease = Release050
 )
 
 // Allows reports whether every node has the release or a later one. Once true it stays
