@@ -18,7 +18,7 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	f, request := newFixture(t, 1, immediate()), count()
 	request.SQL = "SELECT COUNT(*) FROM visits HAVING COUNT(*) > 5"
 	view := *f.catalog.View()
-	view.Release--
+	view.Release = catalog.Release030
 	plan, dataset, err := f.nodes[0].plan(t.Context(), &view, request)
 	f.must(err)
 	job := prepared{Plan: plan, dataset: dataset}.request(f.user, "job", request)
