@@ -161,6 +161,9 @@ func signed(ctx context.Context, actor string, entry *catalogpb.Entry) *catalogp
 
 // submit has the group decide a proposal, and returns once this node has the version that follows.
 func (c *Catalog) submit(ctx context.Context, entry *catalogpb.Entry, timeout time.Duration) (uint64, error) {
+	if err := c.View().checkProposable(entry); err != nil {
+		return 0, err
+	}
 	if entry.Id == nil {
 		entry.Id = []byte(rand.Text())
 	}

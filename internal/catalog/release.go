@@ -30,6 +30,37 @@ const (
 // true, since an older node stops when it learns of the record.
 func (v *View) Allows(release Release) bool { return v.Release >= release }
 
+// releaseOf returns the first release that knows an entry's kind of change. A kind that is not listed counts as new.
+func releaseOf(entry *catalogpb.Entry) Release {
+	switch change := entry.Change.(type) {
+	case *catalogpb.Entry_AddUser:
+		if change.AddUser.Source != "" {
+			return Release040
+		}
+		return Release020
+	case *catalogpb.Entry_Found, *catalogpb.Entry_AddToken, *catalogpb.Entry_RevokeTokens, *catalogpb.Entry_CreateDataset,
+		*catalogpb.Entry_Configure, *catalogpb.Entry_CommitLoad, *catalogpb.Entry_UnlockEarly, *catalogpb.Entry_Arrange,
+		*catalogpb.Entry_RaiseRelease, *catalogpb.Entry_Barrier, *catalogpb.Entry_RotateKey, *catalogpb.Entry_RenewCertificate,
+		*catalogpb.Entry_Settle, *catalogpb.Entry_ReportLoss, *catalogpb.Entry_AcknowledgeLosses:
+		return Release020 // every node that can connect knows these
+	case *catalogpb.Entry_Restore, *catalogpb.Entry_SetAccess, *catalogpb.Entry_SetUser, *catalogpb.Entry_SetProvider,
+		*catalogpb.Entry_SetProviderKeys, *catalogpb.Entry_AttachVault, *catalogpb.Entry_SetAllowance, *catalogpb.Entry_Backfill,
+		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Migrate, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources,
+		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset:
+		return Release040
+	}
+	return ThisRelease
+}
+
+// checkProposable keeps a change out of the log while some node does not know its kind. Refusing it
+// when it is applied would be too late: an older replica stops at any entry that it cannot read.
+func (v *View) checkProposable(entry *catalogpb.Entry) error {
+	if v.Allows(releaseOf(entry)) {
+		return nil
+	}
+	return refuse(CodeUpgrading, `this change can be made only once every node is upgraded: finish the upgrade, which "ration status" shows`)
+}
+
 // RaiseRelease records that all of a view's nodes have a release. It fails with
 // CodeConflict if the nodes have changed since.
 func (c *Catalog) RaiseRelease(ctx context.Context, actor string, view *View, release Release) error {

@@ -55,9 +55,6 @@ func (c *Catalog) SetAccess(ctx context.Context, actor string, dataset *Dataset,
 
 // orderAccess commits a change of rules, roles, groups or the provider.
 func (c *Catalog) orderAccess(ctx context.Context, actor string, entry *catalogpb.Entry) error {
-	if !c.View().Allows(Release040) {
-		return refuse(CodeUpgrading, `access can be changed only once every node is upgraded, which "ration status" shows`)
-	}
 	return c.order(Setting(ctx, subjectOf(entry)), actor, entry)
 }
 

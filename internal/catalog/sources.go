@@ -78,9 +78,6 @@ func (d *Dataset) Expectations() []Expectation {
 
 // ExpectSources replaces what is expected of some sources in a table. With an empty range of days, nothing is.
 func (c *Catalog) ExpectSources(ctx context.Context, actor, dataset string, table int, sources []string, days day.Range, lateAfter time.Duration) error {
-	if !c.View().Allows(Release040) {
-		return refuse(CodeUpgrading, "sources can be expected only once every node is upgraded")
-	}
 	change := &catalogpb.ExpectSources{
 		Dataset: dataset, Table: uint32(table), Sources: sources, FirstDay: int32(days.First), LastDay: int32(days.Last), LateAfterSeconds: int64(lateAfter / time.Second),
 	}

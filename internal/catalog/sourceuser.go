@@ -25,9 +25,6 @@ func (o OwnSource) BarredUntil() time.Time {
 
 // AddSourceUser is AddUser for somebody who may load one source of one dataset, and do nothing else.
 func (c *Catalog) AddSourceUser(ctx context.Context, actor, name, dataset, source, token string, expires time.Time) error {
-	if !c.View().Allows(Release040) {
-		return refuse(CodeUpgrading, "a source can have a user only once every node is upgraded")
-	}
 	return c.addUser(ctx, actor, &catalogpb.AddUser{Name: name, Roles: uint32(Source), Token: storedToken(token, expires), Dataset: dataset, Source: source})
 }
 
