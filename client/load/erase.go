@@ -20,6 +20,8 @@ type EraseOptions struct {
 	Quotes    Quotes
 	// Restore says that the file has all patients who were ever erased: see client.EraseRequest.
 	Restore bool
+	// Read, if set, is told which column was read, and how many different IDs it has.
+	Read func(column string, patients int)
 }
 
 // Erase removes for good the patients whom a CSV or Parquet file lists under the unit's column, and keeps them out of later loads.
@@ -38,13 +40,16 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 	if reading.IDForm, err = storedForm(ticket); err != nil {
 		return none, err
 	}
-	patients, form, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
-	request := client.EraseRequest{Patients: patients, Load: ticket.ID, Restore: options.Restore}
-	if err == nil && form.Form != reading.IDForm.Form {
-		request.IDForm, err = json.Marshal(form)
+	list, err := ingest.ReadPatientList(ctx, path, ticket.Schema, ticket.HashKey, reading)
+	request := client.EraseRequest{Patients: list.Hashes, Load: ticket.ID, Restore: options.Restore}
+	if err == nil && list.Form.Form != reading.IDForm.Form {
+		request.IDForm, err = json.Marshal(list.Form)
 	}
 	if err != nil {
 		return none, fmt.Errorf("%s: %w", path, err)
+	}
+	if options.Read != nil {
+		options.Read(list.Column, len(list.Hashes))
 	}
 	return cluster.Erase(ctx, dataset, request)
 }

@@ -41,6 +41,9 @@ func newEraseCommand() *cobra.Command {
 		if *onlyStatus {
 			status, err = cluster.Erasure(ctx, args[0])
 		} else {
+			options.Read = func(column string, patients int) {
+				fmt.Fprintf(command.ErrOrStderr(), "Different IDs in the column %s: %d\n", column, patients)
+			}
 			status, err = load.Erase(ctx, cluster, args[0], *patients, options)
 		}
 		for err == nil && *wait && !status.Complete {

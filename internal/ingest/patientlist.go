@@ -16,59 +16,100 @@ import (
 
 var mayBeThousands = regexp.MustCompile(`^\D*[1-9]\d{0,2}\.000\D*$`)
 
-// ReadPatientList returns the distinct hashes of the patients whom a file lists under the unit's column, and the form that the dataset must keep.
-// It reads IDs as a load does. An ID of another form is an error, since it would name nobody.
-func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey []byte, options Options) (hashes []uint64, form IDForm, _ error) {
+// A PatientList is what a file says of whom to erase.
+type PatientList struct {
+	Hashes []uint64 // distinct, and in order
+	Column string   // that held the IDs
+	Form   IDForm   // that the dataset must keep
+}
+
+// ReadPatientList reads a file's IDs from the column that a load reads, with a load's checks.
+// An ID that is missing or has another form is an error, since it would name nobody.
+func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey []byte, options Options) (list PatientList, _ error) {
 	options.OnlyKeys = true
 	p, err := newPlan(s, hashKey, options)
 	if err != nil {
-		return nil, form, err
+		return list, err
 	}
 	if s.Unit.IDRules < schema.OneFormIDRules && p.ids.Form == "" { // those releases kept no trace of how their IDs were spelled
-		return nil, form, errors.New("this dataset is from release 0.1 or 0.2, in which case and leading zeros tell patients apart, so an ID in another spelling " +
+		return list, errors.New("this dataset is from release 0.1 or 0.2, in which case and leading zeros tell patients apart, so an ID in another spelling " +
 			"would erase nobody; give --id-form once, with the form that the loaded files' IDs had, such as 'P<digits:4>'")
 	}
-	list := &layout{key: s.Unit.Column, encoding: p.visits.encoding}
-	reading := table.Options{Wanted: []string{list.key}, Key: list.key, Encoding: list.encoding, IsRecord: func([][]byte) bool { return true }}
-	reading.Multiline, reading.Quoting = options.Multiline, options.Quoting
-	if p.visits.key != list.key {
-		reading.StandIns = map[string]string{list.key: p.visits.key}
+	layout, err := p.openList(path)
+	if err != nil {
+		return list, err
 	}
-	if s.Unit.IDRules == schema.OneFormIDRules {
-		reading.ID = list.key
-	}
-	if list.file, err = table.Open(path, reading); err != nil {
-		return nil, form, err
-	}
-	defer list.file.Close()
+	defer layout.file.Close()
 	var mutex sync.Mutex
-	err = list.file.Scan(ctx, func() func(*table.Batch) error {
-		c := newCoder(p, list)
+	var coders []*coder
+	err = layout.file.Scan(ctx, func() func(*table.Batch) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		c := newCoder(p, layout)
+		coders = append(coders, c)
 		return func(batch *table.Batch) error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			for row, written := range batch.Columns[0] {
-				if len(written) == 0 {
-					return fmt.Errorf("%s has no %s, so that patient would not be erased; fill it in, or remove the row", list.file.Where(batch.Lines[row]), list.key)
-				}
-				id, err := c.identify(written, batch.Kinds[0])
-				if err == nil && mayBeThousands.Match(written) && !bytes.Equal(id, written) {
-					return fmt.Errorf("%s: %s may be patient %s, or a number with a mark for thousands; write IDs with no point", list.file.Where(batch.Lines[row]), written, id)
-				}
-				if err != nil {
-					return fmt.Errorf("%s: %s is %.80q, %w", list.file.Where(batch.Lines[row]), list.key, written, c.explain(err))
-				}
-				hashes = append(hashes, p.hash(id))
-			}
-			return nil
+			err := c.hashListed(batch)
+			list.Hashes = append(list.Hashes, c.hashes...)
+			return err
 		}
 	})
-	if err == nil && len(hashes) == 0 {
-		err = errors.New("the file lists no patient")
+	if err != nil || len(list.Hashes) == 0 {
+		return list, cmp.Or(err, errors.New("the file lists no patient"))
 	}
-	if err = cmp.Or(err, p.guess.check()); err == nil {
-		form, err = (&Days{plan: p, hasIDs: true}).IDForm(options.IDForm)
+	if err := cmp.Or(checkHabits(coders), p.guess.check()); err != nil {
+		return list, err
 	}
-	slices.Sort(hashes)
-	return slices.Compact(hashes), form, err
+	slices.Sort(list.Hashes)
+	list.Hashes, list.Column = slices.Compact(list.Hashes), layout.key
+	list.Form, err = (&Days{plan: p, hasIDs: true}).IDForm(options.IDForm)
+	return list, err
+}
+
+// openList opens a list at the column that loads read, or else at the one that SQL names. A file with both is in doubt.
+func (p *plan) openList(path string) (list *layout, err error) {
+	loaded, declared := p.visits.key, p.schema.Unit.Column
+	list = &layout{key: loaded, encoding: p.visits.encoding}
+	reading := table.Options{
+		Wanted: []string{loaded}, Key: loaded, StandIns: map[string]string{loaded: declared}, IsRecord: func([][]byte) bool { return true },
+		Encoding: list.encoding, Multiline: p.options.Multiline, Quoting: p.options.Quoting,
+	}
+	if p.schema.Unit.IDRules == schema.OneFormIDRules {
+		reading.ID = loaded
+	}
+	if list.file, err = table.Open(path, reading); err != nil {
+		return nil, err
+	}
+	isRival := func(header string) bool {
+		name := schema.Identifier(header)
+		return name == schema.Identifier(declared) && name != schema.Identifier(loaded)
+	}
+	if list.file.StandsIn(0) {
+		list.key = declared
+	} else if slices.ContainsFunc(list.file.Header, isRival) {
+		list.file.Close()
+		return nil, fmt.Errorf("the file has both %s and %s, and erasing by the wrong one can't be undone; "+
+			"loads read %[1]s, so keep only the column that holds those IDs", loaded, declared)
+	}
+	return list, nil
+}
+
+// hashListed is hashPatients for a list, where no row may be dropped or guessed at.
+func (c *coder) hashListed(batch *table.Batch) error {
+	for row, written := range batch.Columns[0] {
+		if isBlank(written) {
+			return fmt.Errorf("%s has no %s, so that patient would not be erased; fill it in, or remove the row", c.layout.file.Where(batch.Lines[row]), c.layout.key)
+		}
+		if !mayBeThousands.Match(written) {
+			continue
+		}
+		if id, err := c.identify(written, batch.Kinds[0]); err == nil && !bytes.Equal(id, written) {
+			return fmt.Errorf("%s: %s may be patient %s, or a number with a mark for thousands; write IDs with no point", c.layout.file.Where(batch.Lines[row]), written, id)
+		}
+	}
+	if err := c.start(batch); err != nil {
+		return err
+	}
+	return c.hashPatients()
 }
