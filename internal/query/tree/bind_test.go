@@ -171,3 +171,20 @@ func BenchmarkExplosiveStatements(b *testing.B) {
 		})
 	}
 }
+
+func TestAJoinWhoseRowsCanMatchTwiceIsNoTestOfExistence(t *testing.T) {
+	const days = "(SELECT DISTINCT patient_id, visit_date FROM visits) days"
+	for _, side := range []string{
+		"(SELECT *, LAG(visit_date) OVER (PARTITION BY patient_id ORDER BY visit_date) other FROM " + days + ") t WHERE visit_date = other + 1",
+		"(SELECT *, MAX(visit_date) OVER (PARTITION BY patient_id ORDER BY visit_date) other FROM " + days + ") t WHERE other = visit_date",
+	} {
+		joined, _, err := bind("SELECT COUNT(*) FROM labs JOIN (SELECT patient_id FROM " + side + ") s USING (patient_id)")
+		tested, _, otherErr := bind("SELECT COUNT(*) FROM labs WHERE patient_id IN (SELECT patient_id FROM " + side + ")")
+		if err = errors.Join(err, otherErr); err != nil {
+			t.Fatal(err)
+		}
+		if joined.String() == tested.String() {
+			t.Errorf("a join to %s counts each row once:\n%v", side, joined)
+		}
+	}
+}

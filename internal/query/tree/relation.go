@@ -200,5 +200,8 @@ func (b *binder) matchesOnce(r *Relation, conditions []*Expr) bool {
 			return false
 		}
 	}
-	return b.matchesOnce(r.Inputs[0], conditions)
+	// A column that r adds, such as a window's value, differs among the input's rows. So a condition that reads one fixes nothing there.
+	input := r.Inputs[0]
+	isAdded := func(e *Expr) bool { return ColumnOf(e) != nil && b.reads(e, r) && !b.reads(e, input) }
+	return b.matchesOnce(input, slices.DeleteFunc(slices.Clone(conditions), func(e *Expr) bool { return e.Find(isAdded) != nil }))
 }
