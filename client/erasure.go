@@ -39,7 +39,7 @@ func (c *Client) Erasure(ctx context.Context, dataset string) (Erasure, error) {
 // RetireDays removes for good the rows of all days up to and including one. Their spend stays.
 func (c *Client) RetireDays(ctx context.Context, dataset string, through Day) (Erasure, error) {
 	body := apitypes.RetireRequest{Through: &through}
-	return call[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/retirement", body))
+	return callAsOfNow[Erasure](ctx, c, withdrawal(http.MethodPost, dataset, "/retirement", body))
 }
 
 // ReclaimDays lets some days count, under days_per_year, only against the patients who have rows on them now.
@@ -52,11 +52,16 @@ func (c *Client) ReclaimDays(ctx context.Context, dataset string, days Range) er
 
 // DeleteDataset deletes a dataset on which nothing was charged, and frees its name.
 func (c *Client) DeleteDataset(ctx context.Context, dataset string) error {
-	now, err := call[apitypes.Catalog](ctx, c, request{method: http.MethodGet, path: "/v1/catalog"})
-	if err == nil {
-		deletion := withdrawal(http.MethodDelete, dataset, "", nil)
-		deletion.query.Set("existed_at", strconv.FormatUint(now.Version, 10))
-		_, err = call[struct{}](ctx, c, deletion)
-	}
+	_, err := callAsOfNow[struct{}](ctx, c, withdrawal(http.MethodDelete, dataset, "", nil))
 	return err
+}
+
+// callAsOfNow is call for a request that names the catalog's version, so that the cluster can refuse a late copy.
+func callAsOfNow[Out any](ctx context.Context, c *Client, r request) (out Out, err error) {
+	now, err := call[apitypes.Catalog](ctx, c, request{method: http.MethodGet, path: "/v1/catalog"})
+	if err != nil {
+		return out, err
+	}
+	r.query.Set("existed_at", strconv.FormatUint(now.Version, 10))
+	return call[Out](ctx, c, r)
 }

@@ -52,6 +52,7 @@ type Dataset struct {
 	sourceNumbers map[string]uint32 // by name, in lower case
 	resumptions   []resumption
 
+	lastLoad      uint64 // its version, whatever its kind
 	lastBlockLoad uint64 // its version, once the dataset has begun to migrate
 }
 

@@ -30,6 +30,14 @@ var deletionNames = map[catalogpb.DeleteDataset_Step]string{
 	catalogpb.DeleteDataset_CLOSE: "close_dataset", catalogpb.DeleteDataset_REOPEN: "reopen_dataset", catalogpb.DeleteDataset_DELETE: "delete_dataset",
 }
 
+// CheckUnchangedSince refuses a deletion that was asked for at a version, if somebody has since loaded the dataset or set it up further.
+func (d *Dataset) CheckUnchangedSince(seen uint64) error {
+	if max(d.Created, d.Revision, d.SettingsVersion, d.lastLoad) <= seen {
+		return nil
+	}
+	return refuse(CodeConflict, "%s was created, loaded or changed after this request was made, so it was not deleted: make the request anew if it is still wanted", d.Schema.Name)
+}
+
 // DeleteDataset closes a dataset, calls check with the closed one, and then frees its name. If any of that fails, it opens the dataset again.
 // check must wait until the ledger knows of the closing, and then find that nothing was charged. journal/erasure.md has the argument.
 func (c *Catalog) DeleteDataset(ctx context.Context, actor string, d *Dataset, check func(closed *Dataset) error) error {

@@ -144,7 +144,7 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 
 // commitLoad records a load that has passed every check.
 func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uint32) {
-	d.Closed = 0
+	d.Closed, d.lastLoad = 0, load.Version
 	if len(change.IdForm) > 0 {
 		d.IDForm, d.IDFormVersion = change.IdForm, load.Version
 	}

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,6 +64,31 @@ func subjectOf(entry *catalogpb.Entry) string {
 		}
 	}
 	return ""
+}
+
+// datasetNamedBy returns the name by which a person's change finds or makes its dataset, if it has one.
+func datasetNamedBy(entry *catalogpb.Entry) string {
+	if creation := entry.GetCreateDataset(); creation != nil {
+		var declared struct{ Name string }
+		_ = json.Unmarshal(creation.SchemaJson, &declared) // createDataset refuses a schema that can't be read
+		return declared.Name
+	}
+	return cmp.Or(entry.GetConfigure().GetDataset(), entry.GetUpdateDataset().GetDataset(), entry.GetUnlockEarly().GetDataset(),
+		entry.GetSetAccess().GetDataset(), entry.GetExpectSources().GetDataset())
+}
+
+// checkSameDataset refuses a proposal whose dataset's name has been freed since it was made.
+// The name may now mean another dataset, or none. Replicas of earlier releases lack this rule.
+func (v *View) checkSameDataset(proposal *catalogpb.Entry) error {
+	if proposal.Seen == nil || !v.Allows(Release050) {
+		return nil
+	}
+	for _, d := range v.AllDatasets() {
+		if d.Deleted > *proposal.Seen && d.Schema.Name == datasetNamedBy(proposal) {
+			return refuse(CodeConflict, "%s was deleted after this request was made, so it changed nothing: make it anew if it is still wanted", d.Schema.Name)
+		}
+	}
+	return nil
 }
 
 // subjects has the version at which each subject last changed.

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogtest"
+	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 func orderNow(t *testing.T, c *catalog.Catalog, id string) context.Context {
@@ -69,4 +72,23 @@ func TestARecoveryThatIsRepeatedIsNotReportedAgain(t *testing.T) {
 	if len(c.View().Losses) != 1 {
 		t.Error("another rollback is not reported")
 	}
+}
+
+func TestALateChangeNeverReachesPastADeletion(t *testing.T) {
+	c := catalogtest.New(t, 1, 1, 1).Catalog(1)
+	create := func(ctx context.Context) error {
+		_, err := c.CreateDataset(ctx, "admin", schema.Of(&schema.Schema{Name: "visits"}), budget.DefaultSettings())
+		return err
+	}
+	creation := orderNow(t, c, "create")
+	must(t, create(t.Context()))
+	unlock, policy := orderNow(t, c, "unlock"), orderNow(t, c, "policy")
+	must(t, c.DeleteDataset(t.Context(), "admin", c.View().Dataset("visits"), func(*catalog.Dataset) error { return nil }))
+	wantCode(t, create(creation), catalog.CodeConflict)
+
+	must(t, create(orderNow(t, c, "anew")))
+	_, err := c.UnlockEarly(unlock, "admin", "visits", day.Range{First: 1, Last: 2}, 1)
+	wantCode(t, err, catalog.CodeConflict)
+	_, err = c.Configure(policy, "admin", "visits", func(*budget.Settings) error { return nil })
+	wantCode(t, err, catalog.CodeConflict)
 }

@@ -39,6 +39,14 @@ func TestALateChangeOfPolicyUndoesNothing(t *testing.T) {
 	f.wantLimit("0")
 }
 
+func TestALateChangeOfSharedTablesUndoesNothing(t *testing.T) {
+	f := newFixture(t)
+	const change = "PATCH /v1/datasets/visits/shared-tables"
+	late := f.ordered(change, "late")
+	succeed[apitypes.Policy](f, "steward", f.ordered("PATCH "+visitsPolicy, "newer"), `{"default_limit": 0}`)
+	f.refuse("steward", late, `{"forbid": ["age"]}`, http.StatusConflict, "concurrent_change")
+}
+
 func TestALateRevocationOrTokenUndoesNothing(t *testing.T) {
 	f := newFixture(t)
 	const tokens = "/v1/users/analyst/tokens"

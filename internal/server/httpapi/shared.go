@@ -23,7 +23,7 @@ func (s *Server) addSharingRoutes() {
 		name: "getSharedTables", method: http.MethodGet, path: sharedPath, roles: catalog.Analyst | catalog.Steward | catalog.Auditor,
 		summary: "List a dataset's shared tables, with what each cost and answered",
 	}, s.getSharedTables)
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "changeSharing", method: http.MethodPatch, path: sharedPath, roles: catalog.Steward,
 		summary: "Declare, forbid or bound a dataset's shared tables",
 	}, s.changeSharing)

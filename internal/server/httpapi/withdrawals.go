@@ -29,10 +29,13 @@ func (s *Server) addWithdrawalRoutes() {
 
 	handleWithdrawal(s, route{
 		name: "retireDays", method: http.MethodPost, path: "/v1/datasets/{name}/retirement", request: apitypes.RetireRequest{},
-		summary: "Remove the rows of all days up to one, for good. Their spend stays. Safe to repeat.",
+		summary: "Remove the rows of all days up to one, for good. Their spend stays. Safe to repeat.", query: []parameter{existedAtParameter},
 	}, func(c *call, dataset *catalog.Dataset, request apitypes.RetireRequest) error {
 		if request.Through == nil {
 			return badRequest("bad_date", "give through, the last day to retire")
+		}
+		if _, err := c.existedAt(dataset); err != nil {
+			return err
 		}
 		return loads.Retire(c.context(), c.user, dataset, *request.Through)
 	})
@@ -40,8 +43,19 @@ func (s *Server) addWithdrawalRoutes() {
 	s.handle(route{
 		name: "deleteDataset", method: http.MethodDelete, path: "/v1/datasets/{name}", roles: catalog.Steward, response: struct{}{},
 		summary: "Delete a dataset on which nothing was charged, and free its name.", wait: bulkWait, timeout: uploadTimeout,
-		query: []parameter{{"existed_at", "Required: a version from GET /v1/catalog. A late request then can't delete a newer dataset of the same name.", uint64(0)}, watchParameter},
+		query: []parameter{existedAtParameter, watchParameter},
 	}, func(c *call) error { return c.replyWith(struct{}{}, s.deleteDataset(c)) })
+}
+
+var existedAtParameter = parameter{"existed_at", "Required: the version from GET /v1/catalog. A late request then can't reach a newer dataset of the same name.", uint64(0)}
+
+// existedAt returns the version of the catalog that a request was made against, and refuses one that may mean an earlier dataset.
+func (c *call) existedAt(dataset *catalog.Dataset) (uint64, error) {
+	version, _ := strconv.ParseUint(c.request.URL.Query().Get("existed_at"), 10, 64)
+	if version < dataset.Created {
+		return 0, apitypes.Errorf(http.StatusConflict, catalog.CodeConflict, "this request may be older than the dataset: give existed_at, with the version from GET /v1/catalog")
+	}
+	return version, nil
 }
 
 // deleteDataset reads the spend twice. Only the second reading is final, since no job can be charged on a closed dataset.
@@ -51,8 +65,9 @@ func (s *Server) deleteDataset(c *call) error {
 	if err != nil {
 		return err
 	}
-	if version, _ := strconv.ParseUint(c.request.URL.Query().Get("existed_at"), 10, 64); version < dataset.Created {
-		return apitypes.Errorf(http.StatusConflict, catalog.CodeConflict, "this request may be older than the dataset: give existed_at, with the version from GET /v1/catalog")
+	seen, err := c.existedAt(dataset)
+	if err = cmp.Or(err, dataset.CheckUnchangedSince(seen)); err != nil {
+		return err
 	}
 	if dataset.Closed == 0 { // or else an earlier deletion was cut off, and this one must end it either way
 		if err := s.checkUncharged(c, dataset); err != nil {
@@ -60,6 +75,9 @@ func (s *Server) deleteDataset(c *call) error {
 		}
 	}
 	return s.Catalog.DeleteDataset(c.context(), c.user.Name, dataset, func(closed *catalog.Dataset) error {
+		if err := closed.CheckUnchangedSince(seen); err != nil { // this node may have been behind, and the catalog refuses for any later load
+			return err
+		}
 		if closed.Closed != 0 && closed.HasDays() {
 			if err := s.Accounts.AwaitLoad(c.context(), closed, closed.LoadedDays(), closed.Closed); err != nil {
 				return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeNotInForce, `nothing was deleted, since a ledger shard is silent: see "ration status"`)
@@ -82,7 +100,7 @@ func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {
 // A step may wait for long, so it takes none of admission's places for reads.
 func handleWithdrawal[In any](s *Server, r route, step func(*call, *catalog.Dataset, In) error) {
 	r.roles, r.response, r.wait, r.timeout = catalog.Steward, apitypes.Erasure{}, bulkWait, uploadTimeout
-	r.query = []parameter{watchParameter}
+	r.query = append(r.query, watchParameter)
 	s.add(r, func(c *call) error {
 		defer s.steps.begin(c)()
 		var request In

@@ -439,7 +439,7 @@ func TestANodeSaysWhetherItIsAtWorkOnAWithdrawal(t *testing.T) {
 	l := &oneRowLoad{cluster: newCluster(t), id: "mine"}
 	body, sender := io.Pipe()
 	defer sender.Close()
-	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, l.urls[0]+"/v1/datasets/visits/retirement?watch=mine", body)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, l.urls[0]+"/v1/datasets/visits/retirement?watch=mine&existed_at="+fmt.Sprint(l.dataset().Created), body)
 	request.Header.Set("Authorization", "Bearer "+l.catalogs.AdminToken)
 	go func() {
 		if response, err := http.DefaultClient.Do(request); err == nil {

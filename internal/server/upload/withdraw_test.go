@@ -3,6 +3,8 @@ package upload_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -30,6 +32,29 @@ func TestADeletionThatLosesToAChargeKeepsTheRows(t *testing.T) {
 	err = c.client.DeleteDataset(t.Context(), "visits")
 	if dataset := c.dataset(); !strings.Contains(fmt.Sprint(err), "has spend") || dataset.Closed != 0 || len(c.values(dataset, first)) != 1 {
 		t.Errorf("got %v, and the dataset is closed or has lost its row", err)
+	}
+}
+
+func TestALateWithdrawalSparesWhatCameAfterIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	created := c.dataset().Created
+	_, err := c.load(t.Context(), 1, false, "1,2020-12-01,7")
+	c.check(err)
+	for _, late := range []struct {
+		method, path string
+		seen         uint64
+	}{{http.MethodDelete, "", created}, {http.MethodPost, "/retirement", created - 1}} {
+		url := fmt.Sprintf("%s/v1/datasets/visits%s?existed_at=%d", c.urls[0], late.path, late.seen)
+		request, _ := http.NewRequestWithContext(t.Context(), late.method, url, strings.NewReader(`{"through": "2020-12-01"}`))
+		request.Header.Set("Authorization", "Bearer "+c.catalogs.AdminToken)
+		reply, err := http.DefaultClient.Do(request)
+		c.check(err)
+		said, _ := io.ReadAll(reply.Body)
+		c.check(reply.Body.Close())
+		if !strings.Contains(string(said), catalog.CodeConflict) || len(c.values(c.dataset(), first)) != 1 {
+			t.Errorf("%s %s got %s, or took the row", late.method, late.path, said)
+		}
 	}
 }
 
