@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ration/internal/bug"
 )
 
 const (
@@ -235,8 +237,13 @@ func (c *Cores) Contended() bool { return c.contended.Load() }
 func (c *Cores) Count() int { return c.count }
 
 // Compute runs work that cannot pause, and is estimated to take this long. It
-// fails only with the context's cause, and the work has then not begun.
-func (c *Cores) Compute(ctx context.Context, estimate time.Duration, work func()) error {
+// fails with the context's cause if the work has not begun, and with a *bug.Error if it panics.
+func (c *Cores) Compute(ctx context.Context, estimate time.Duration, work func()) (err error) {
+	defer bug.Catch(&err)
+	return c.compute(ctx, estimate, work)
+}
+
+func (c *Cores) compute(ctx context.Context, estimate time.Duration, work func()) error {
 	if estimate > longWork {
 		// It is counted beforehand, or many would begin before the first was counted.
 		share := &c.userOf(UserOf(ctx)).share

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"ration/internal/bug"
 )
 
 const (
@@ -126,8 +128,9 @@ var errLongPlanning = errors.New("planning needs a place")
 
 // Plan runs work that parses and plans one query, and that returns the errors of its Planning.
 // Most such work is brief and small. Any that proves long is run again, once it has one of the few
-// places that bound the memory of syntax trees, planners and compilers.
-func (c *Controller) Plan(ctx context.Context, work func(*Planning) error) error {
+// places that bound the memory of syntax trees, planners and compilers. A panic becomes a *bug.Error.
+func (c *Controller) Plan(ctx context.Context, work func(*Planning) error) (err error) {
+	defer bug.Catch(&err)
 	planning := &Planning{Turn: Turn{cores: c.Cores, ctx: ctx}}
 	defer planning.End()
 	if err := work(planning); !errors.Is(err, errLongPlanning) {
@@ -164,5 +167,5 @@ func (p *Planning) Compute(estimate time.Duration, work func()) error {
 		return errLongPlanning
 	}
 	p.End()
-	return p.cores.Compute(p.ctx, estimate, work)
+	return p.cores.compute(p.ctx, estimate, work) // the planner refuses a query by a panic of its own
 }

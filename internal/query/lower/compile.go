@@ -47,6 +47,15 @@ func (l *lowering) resolve(e *tree.Expr) *expr.Node {
 
 func (c compiler) compile(e *tree.Expr) value { return c.node(c.bind(e)) }
 
+// compileAs is compile, but reads a quoted literal as a value of some type.
+func (c compiler) compileAs(e *tree.Expr, literal expr.Type) value {
+	n := c.bind(e)
+	if n.Type == expr.Untyped {
+		n = expr.Coerce(n, literal)
+	}
+	return c.node(n)
+}
+
 // test compiles the conjunction of some conditions, of which any may be nil.
 func (c compiler) test(conditions ...*tree.Expr) *cohort.Expr {
 	var tests []*cohort.Expr

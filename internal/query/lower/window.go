@@ -93,7 +93,10 @@ func (l *lowering) neighbour(r rows, column *tree.Column) rows {
 	// The default is for a row with no neighbour, and not for a neighbour whose value is NULL.
 	window.node.Aggregates = []cohort.Aggregate{{Function: cohort.Exists, Frame: frame}}
 	window = l.aggregated(window, first, l.on(r), []*tree.Column{column}, frame)
-	results := []value{window.values[column], l.on(window).compile(call.Args[2])}
+	results := []value{window.values[column], l.on(window).compileAs(call.Args[2], column.Variable.Type)}
+	if l.bind(call.Args[0]).Type == expr.Untyped {
+		results[0] = l.on(window).compileAs(call.Args[0], column.Variable.Type)
+	}
 	common := l.on(window).alike(results, false, call.Offset)
 	window.values[column] = value{choose(cohort.At(first), results[0].number, results[1].number), common}
 	return window

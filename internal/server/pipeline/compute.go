@@ -9,10 +9,10 @@ import (
 	"runtime"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/ledger/client"
-	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/store/answerstore"
 )
@@ -48,7 +48,8 @@ func (s *Service) backgroundWork(draw *client.Draw) client.Work {
 }
 
 func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, err error) {
-	defer outliveBug(&err)
+	defer giveUpAtBug(&err)
+	defer bug.Catch(&err)
 	t.place, err = s.Admission.Background(t.ctx)
 	if err == nil {
 		t.ctx = admission.For(s.ctx, admission.Absentees)
@@ -106,6 +107,8 @@ func growStack() {
 
 // compute is the only place where noise meets real rows, and it takes a committed charge.
 func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer client.Answer, err error) {
+	defer giveUpAtBug(&err)
+	defer bug.Catch(&err)
 	dataset, err := s.pinnedData(t.ctx, draw)
 	if err != nil {
 		return answer, err
@@ -126,9 +129,11 @@ func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer 
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(draw.Data.Version))
 	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, draw)...)
-	var failure error
-	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() { answer, failure = evaluate(plan, exact, *draw.Seed, scanned, notes) })
-	return answer, errors.Join(err, failure)
+	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() {
+		answer.JSON = plan.ReleaseParts(exact, *draw.Seed, scanned, notes...)
+		answer.SHA256 = sha256.Sum256(answer.JSON)
+	})
+	return answer, err
 }
 
 // pinnedData returns the dataset with the loads that a charge pinned, and the schema that its job was planned under.
@@ -157,16 +162,9 @@ func (s *Service) awaitCatalog(ctx context.Context, version uint64) error {
 	return s.Catalog.Await(ctx, version)
 }
 
-// outliveBug, when deferred, turns a panic into the end of its job. Plans and answers are
-// the same on every node, so each node that was given the job would panic too.
-func outliveBug(err *error) {
-	if recover() != nil { // its value may hold exact numbers, and so may a stack's arguments
-		*err = fmt.Errorf("%w: this is a bug in Ration", client.ErrHopeless)
+// giveUpAtBug, when deferred, makes a bug the end of a charged job, since each node that was given the job would meet it too.
+func giveUpAtBug(err *error) {
+	if bug.In(*err) {
+		*err = fmt.Errorf("%w: %w", client.ErrHopeless, *err)
 	}
-}
-
-func evaluate(plan *query.Plan, exact []*column.Partial, seed privacy.Seed, scanned []byte, notes []string) (_ client.Answer, err error) {
-	defer outliveBug(&err)
-	json := plan.ReleaseParts(exact, seed, scanned, notes...)
-	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, nil
 }

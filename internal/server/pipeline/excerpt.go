@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
@@ -56,7 +57,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	if err == nil {
 		paid.JSON, err = s.Excerpt(ctx, p.Plan, plan, paid.JSON, append(dataNotes(p.dataset, p.Plan), excerptNote)...)
 	}
-	if errors.Is(err, query.ErrNoExcerpt) || errors.Is(err, errNoAnswer) || errors.Is(err, client.ErrHopeless) {
+	if errors.Is(err, query.ErrNoExcerpt) || errors.Is(err, errNoAnswer) || errors.Is(err, client.ErrHopeless) || bug.In(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -72,7 +73,6 @@ func (s *Service) Excerpt(ctx context.Context, plan, whole *query.Plan, answer [
 		return nil, err
 	}
 	ended := s.Admission.Cores.Compute(ctx, plan.Work.ReleaseTime+readByteTime*time.Duration(len(answer)), func() {
-		defer outliveBug(&err)
 		excerpt, err = plan.Excerpt(whole, answer, notes...)
 	})
 	return excerpt, errors.Join(ended, err)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"ration/internal/apitypes"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
@@ -39,7 +40,8 @@ func (w worker) Replan(job *client.Request) bool {
 	return err == nil
 }
 
-func (w worker) replanWaiting(job *client.Request) error {
+func (w worker) replanWaiting(job *client.Request) (err error) {
+	defer bug.Catch(&err)
 	dataset := w.Catalog.View().DatasetByID(job.Dataset)
 	if dataset == nil {
 		return nil // this node is behind, so the job gets no fingerprint, and waits

@@ -13,6 +13,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
 	"ration/internal/budget"
+	"ration/internal/bug"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
 	"ration/internal/column"
@@ -144,6 +145,9 @@ func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request a
 func refusal(err error) error {
 	if fault, ok := errors.AsType[*query.Error](err); ok {
 		return &apitypes.Error{Status: http.StatusBadRequest, Code: fault.Code, Message: fault.Message, Position: fault.Position}
+	}
+	if bug.In(err) { // every try would meet it
+		return apitypes.Errorf(http.StatusBadRequest, syntax.Unsupported, "this query meets %v: write it another way, and please report this", err)
 	}
 	return err
 }

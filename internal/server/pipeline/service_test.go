@@ -50,6 +50,8 @@ type fixture struct {
 	othersReach atomic.Bool
 	// faulty makes a scan return a result that its plan cannot read.
 	faulty atomic.Bool
+	// panicsIn names a method that panics.
+	panicsIn atomic.Value
 	// A test that locks one of these holds up all scans, or all writes of answers.
 	scanning, storing sync.RWMutex
 	answers           sync.Map
@@ -96,6 +98,7 @@ func (*fixture) Run(_ context.Context, dataset *catalog.Dataset, program *cohort
 }
 
 func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, _ int, scan *column.Scan) (*column.Partial, error) {
+	f.mayPanic("Scan")
 	f.scans.Add(1)
 	f.scanning.RLock()
 	defer f.scanning.RUnlock()
@@ -109,7 +112,17 @@ func (f *fixture) Scan(_ context.Context, dataset *catalog.Dataset, _ int, scan 
 	return program.NewPartial(), nil
 }
 
-func (*fixture) ScanBytes(column.Cost) int64                  { return 1 << 10 }
+func (f *fixture) mayPanic(method string) {
+	if f.panicsIn.Load() == method {
+		panic("a planted bug")
+	}
+}
+
+func (f *fixture) ScanBytes(column.Cost) int64 {
+	f.mayPanic("ScanBytes")
+	return 1 << 10
+}
+
 func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
 func (f *fixture) Lost(*catalog.Dataset, day.Range) bool      { return f.lost.Load() > 0 }
 

@@ -13,6 +13,7 @@ import (
 	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/budget"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger"
@@ -59,7 +60,7 @@ func (s *Service) match(ctx context.Context, p prepared, question *query.Questio
 		return nil
 	}
 	try := func() {
-		// If the request has ended, so does its job at its next step.
+		// If the request has ended, so does its job at its next step. After a bug it goes on without shared tables.
 		_ = s.Admission.Cores.Compute(ctx, question.MatchTime()+matchTimePerDay*time.Duration(p.Days.Len()), func() { m = s.stock.Match(p.dataset, p.Days, question) })
 	}
 	s.stock.Refresh(s.ctx, p.dataset.ID, p.Days, listLife)
@@ -145,7 +146,7 @@ func (s *Service) answerWaiting(ctx context.Context, dataset *catalog.Dataset) (
 			var tries errgroup.Group
 			tries.SetLimit(listsAtOnce)
 			for _, waiting := range jobs {
-				tries.Go(func() error { return s.deriveWaiting(ctx, waiting) })
+				tries.Go(bug.Contained(func() error { return s.deriveWaiting(ctx, waiting) }))
 			}
 			failure = errors.Join(failure, err, tries.Wait())
 		}

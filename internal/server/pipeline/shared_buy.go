@@ -12,6 +12,7 @@ import (
 	"ration/internal/admission"
 	"ration/internal/audit/receipt"
 	"ration/internal/budget"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
@@ -77,6 +78,7 @@ func (s *Service) isNewest(dataset *catalog.Dataset) bool {
 
 // buyAll takes the newest run of days first. One whose shard is down does not hold up the others.
 func (r *round) buyAll(ctx context.Context) (err error) {
+	defer bug.Catch(&err)
 	days, orders := r.dataset.UnretiredDays(), r.dataset.Settings.Orders()
 	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.isNewest(r.dataset); run-- {
 		part := run.Days().Intersect(days)
@@ -109,7 +111,7 @@ func (r *round) buyRun(ctx context.Context, days day.Range) error {
 			case due.After(time.Now()):
 				r.repeatBy(due)
 			default:
-				buys.Go(func() error { return r.buy(ctx, block.Day, lack, has.Earlier(lack.Name)) })
+				buys.Go(bug.Contained(func() error { return r.buy(ctx, block.Day, lack, has.Earlier(lack.Name)) }))
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"ration/internal/admission"
 	"ration/internal/budget"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/sharedtable"
@@ -52,7 +53,8 @@ func (s *Service) ChooseSharedTables(ctx context.Context, leads func() bool) {
 
 var errSettingsChanged = errors.New("the settings changed meanwhile")
 
-func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) error {
+func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) (err error) {
+	defer bug.Catch(&err)
 	asks, err := s.readDemand(ctx, dataset)
 	if err != nil {
 		return err
@@ -85,7 +87,8 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 	lists, ctx := errgroup.WithContext(ctx)
 	lists.SetLimit(listsAtOnce)
 	for _, analyst := range analysts[:min(len(analysts), mostAnalystsRead)] {
-		lists.Go(func() error {
+		lists.Go(func() (err error) {
+			defer bug.Catch(&err)
 			listed, _, err := s.Ledger.List(ctx, analyst, nil, 0, sharedtable.JobsPerAnalyst)
 			if catalog.IsOutOfStanding(err) {
 				return nil

@@ -10,6 +10,7 @@ import (
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
@@ -61,19 +62,24 @@ func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id str
 
 // submit returns the job's first durable state, or on a retry its present one. Nothing is
 // planned before the job has a place in the window, so a refusal costs next to nothing.
-func (s *Service) submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest) (job, error) {
+func (s *Service) submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest) (started job, err error) {
 	place, err := s.Admission.Window(ctx, len(request.SQL))
 	if err != nil {
 		return job{}, err
 	}
 	t := &turn{place: place}
+	defer func() {
+		if started.computation == nil {
+			t.end()
+		}
+	}()
+	defer bug.Catch(&err)
 	p, err := s.prepare(ctx, request)
 	if err != nil {
 		t.end()
 		return found(s.retryOfRefused(ctx, user, id, request, err))
 	}
 	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
-		t.end()
 		return job{}, err
 	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
@@ -82,12 +88,10 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 	deciding, cancel := context.WithTimeoutCause(t.ctx, admission.WorkTimeout, admission.ErrDeadline)
 	defer cancel()
 	if planned.Derived, err = s.derive(deciding, p, p.sharedQuestion(user, request)); err != nil {
-		t.end()
 		return job{}, err
 	}
 	stored, err := s.decideOrExcerpt(deciding, user, p, planned)
 	if err != nil || !paysFor(stored, planned) {
-		t.end()
 		return found(stored, err)
 	}
 	return job{Job: stored, computation: s.computeCharged(stored.Draw, p.Plan, t)}, nil

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/audit/receipt"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/query"
@@ -102,6 +103,7 @@ func (s *Stock) Totals(ctx context.Context, m *Match) ([]query.Totals, error) {
 			totals[i] = known.totals
 		} else if unfailed.Err() == nil {
 			reads.Go(func() (err error) {
+				defer bug.Catch(&err)
 				totals[i], err = s.readCells(ctx, m.dataset, p, m.shared[i])
 				return err
 			})

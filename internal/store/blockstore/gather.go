@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
@@ -47,7 +48,7 @@ func (g *gather) collect(ctx context.Context, keys []key, tried []transport.Node
 	calls.SetLimit(max(leastCallsAtOnce, int(helpersBytes/max(1, g.checked.cost.PartialBytes()))))
 	for node, batch := range batches {
 		if node != g.store.self {
-			calls.Go(func() error { return g.collectFrom(ctx, node, batch, tried) })
+			calls.Go(bug.Contained(func() error { return g.collectFrom(ctx, node, batch, tried) }))
 		}
 	}
 	var err error

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/column"
 	"ration/internal/privacy"
@@ -60,7 +61,7 @@ func (s *Store) scanInPortions(ctx context.Context, dataset *catalog.Dataset, sc
 	passes, ctx := errgroup.WithContext(ctx)
 	passes.SetLimit(passesAtOnce)
 	for pass := range sets * portions {
-		passes.Go(func() error {
+		passes.Go(bug.Contained(func() error {
 			part := *scan
 			part.Portion = column.Portion{Index: pass % portions, Last: portions - 1, Set: 1 + pass/portions}
 			part.Jitter = passJitter
@@ -75,7 +76,7 @@ func (s *Store) scanInPortions(ctx context.Context, dataset *catalog.Dataset, sc
 				return nil
 			}
 			return s.overCells(ctx, cost, func() { total.Merge(partial) })
-		})
+		}))
 	}
 	if err := passes.Wait(); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
@@ -74,7 +75,8 @@ type scanned struct {
 	worked  time.Duration // for which the node had a core for it
 }
 
-func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byte) (_ []byte, err error) {
+	defer bug.Catch(&err)
 	request, scan := new(blockstorepb.ScanRequest), new(column.Scan)
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err

@@ -1,11 +1,13 @@
 package scanning
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"time"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/privacy"
 )
 
@@ -59,27 +61,24 @@ func (s *Spread[Total]) suitsConvoy(work, delay time.Duration) bool {
 // use a well-timed cancel to test whether the scans before it have ended.
 func (s *Spread[Total]) ride(ctx context.Context, work, delay time.Duration) (_ []Total, err error) {
 	var total Total
-	var bug any
+	var failure error
 	class := (bits.Len64(uint64(s.Jitter/privacy.BriefJitter)) - 1) / classBits
-	s.Worked, err = s.Convoys.Ride(ctx, class, work+delay, s.passenger(work, &total, &bug))
-	if bug != nil {
-		panic(bug)
-	}
-	if err != nil {
+	s.Worked, err = s.Convoys.Ride(ctx, class, work+delay, s.passenger(work, &total, &failure))
+	if err := cmp.Or(failure, err); err != nil {
 		return nil, err
 	}
 	return []Total{total}, nil
 }
 
-// passenger returns the scan as a convoy runs it. That sets total, or else bug to the value of a panic.
-func (s *Spread[Total]) passenger(work time.Duration, total *Total, bug *any) passenger {
+// passenger returns the scan as a convoy runs it. That sets total, or else failure if the scan panics.
+func (s *Spread[Total]) passenger(work time.Duration, total *Total, failure *error) passenger {
 	prepare := func(proceed func() bool) {
-		defer func() { *bug = recover() }() // for the scan's own goroutine
+		defer bug.Catch(failure)
 		*total = s.prepare(proceed, OnOneCore(proceed))
 	}
 	do := func(proceed func() bool) {
-		if *bug == nil {
-			defer func() { *bug = recover() }()
+		if *failure == nil {
+			defer bug.Catch(failure)
 			s.takePieces(*total, proceed)
 		}
 	}

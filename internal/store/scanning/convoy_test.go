@@ -5,10 +5,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/privacy"
 )
 
@@ -22,11 +24,6 @@ func TestScansInConvoysGetTheirWholeTotalsBesideOthersThatAreCancelledOrPanic(t 
 			ctx, cancel := context.WithCancel(admission.For(t.Context(), uint32(scan%5)))
 			defer cancel()
 			isCancelled, hasBug := scan%3 == 0, scan%9 == 1
-			defer func() {
-				if bug := recover(); (bug != nil) != hasBug {
-					t.Errorf("scan %d panicked with %v", scan, bug)
-				}
-			}()
 			work := Spread[*int]{
 				Cores: cores, Progress: progress, Convoys: convoys, Pieces: pieces, Jitter: 2 * privacy.BriefJitter, MostTotals: 1,
 				NewTotal: func() *int { return new(int) }, Rest: func(*int) {},
@@ -39,7 +36,7 @@ func TestScansInConvoysGetTheirWholeTotalsBesideOthersThatAreCancelledOrPanic(t 
 				},
 			}
 			totals, err := work.Run(ctx)
-			if errors.Is(err, context.Canceled) != isCancelled || !isCancelled && *totals[0] != pieces*scan {
+			if errors.Is(err, context.Canceled) != isCancelled || bug.In(err) != hasBug || !isCancelled && !hasBug && *totals[0] != pieces*scan {
 				t.Errorf("scan %d has a wrong total, or ended with %v", scan, err)
 			}
 		})
@@ -59,7 +56,7 @@ func TestEveryScanOfAConvoyIsReadyBeforeAnyReadsARow(t *testing.T) {
 			Pieces: 1, NewTotal: func() int { return note("total") }, Prepare: func(int, func() bool, Widen) { note("prepare") },
 			Do: func(int, int, func() bool) { note("rows") }, Rest: func(int) {},
 		}
-		passengers = append(passengers, work.passenger(0, new(int), new(any)))
+		passengers = append(passengers, work.passenger(0, new(int), new(error)))
 	}
 	turn := cores.Turn(t.Context())
 	defer turn.End()
@@ -96,5 +93,31 @@ func TestAConvoyEndsWithADelayThatGivesWay(t *testing.T) {
 	cancel()
 	if first, second := <-ended, <-ended; !errors.Is(first, context.Canceled) || !errors.Is(second, context.Canceled) || cores.Usage().Used != 0 {
 		t.Errorf("the scans were not cancelled, or left %+v", cores.Usage())
+	}
+}
+
+func TestAPanicOnAnyCoreFailsItsScanAndFreesEveryCore(t *testing.T) {
+	for _, step := range []string{"total", "prepare", "do", "rest"} {
+		for culprit := range int32(3) {
+			var calls atomic.Int32
+			plant := func(at string) {
+				if at == step && calls.Add(1) > culprit {
+					panic("a bug")
+				}
+			}
+			cores := admission.NewCores(4)
+			work := Spread[int]{
+				Cores: cores, Progress: new(Progress), Pieces: 100, Typical: time.Second, MostTotals: 4,
+				NewTotal: func() int { plant("total"); return 0 }, Rest: func(int) { plant("rest") }, Do: func(int, int, func() bool) { plant("do") },
+				Prepare: func(_ int, _ func() bool, widen Widen) {
+					if err := widen(func(func() bool) error { plant("prepare"); return nil }); err != nil {
+						panic(err)
+					}
+				},
+			}
+			if _, err := work.Run(t.Context()); bug.In(err) != (calls.Load() > culprit) || cores.Usage().Used != 0 {
+				t.Errorf("with a panic in %s, the scan ended with %v, and left the cores with %+v", step, err, cores.Usage())
+			}
+		}
 	}
 }

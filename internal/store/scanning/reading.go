@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ration/internal/bug"
 )
 
 // A read from a disk that hangs cannot be interrupted. So a scan never reads a file itself: it waits
@@ -94,7 +96,10 @@ func (r *Reader[Key, Value]) begin(key Key, mostChecks int64, load func(step fun
 	}
 	r.reads[key] = read
 	go func() {
-		read.value, read.err = load(func() { read.steps.Add(1) })
+		read.err = bug.Contained(func() (err error) {
+			read.value, err = load(func() { read.steps.Add(1) })
+			return err
+		})()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		delete(r.reads, key)

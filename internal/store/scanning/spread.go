@@ -5,13 +5,13 @@ package scanning
 import (
 	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/privacy"
 )
 
@@ -54,8 +54,9 @@ func OnOneCore(proceed func() bool) Widen {
 	return func(do func(func() bool) error) error { return do(proceed) }
 }
 
-// Run returns at least one total, or the context's cause. Each piece is in exactly one.
-func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
+// Run returns at least one total, or else the context's cause or a *bug.Error. Each piece is in exactly one.
+func (s *Spread[Total]) Run(ctx context.Context) (_ []Total, err error) {
+	defer bug.Catch(&err)
 	work, delay := time.Duration(s.Pieces)*s.Typical, privacy.MeanDelay(s.Jitter)
 	if s.suitsConvoy(work, delay) {
 		return s.ride(ctx, work, delay)
@@ -74,17 +75,24 @@ func (s *Spread[Total]) Run(ctx context.Context) ([]Total, error) {
 	turns = append(turns, s.borrow(ctx, mostHelpers)...)
 
 	totals, expected := make([]Total, len(turns)), work/time.Duration(len(turns))+delay
-	var helpers sync.WaitGroup
+	var helpers errgroup.Group
 	for i := 1; i < len(turns); i++ {
-		helpers.Go(func() {
+		helpers.Go(bug.Contained(func() error {
+			defer turns[i].End()
 			pace := s.pace(ctx, turns[i], expected)
 			totals[i] = s.NewTotal()
 			s.runCore(turns[i], pace, totals[i])
-		})
+			return nil
+		}))
 	}
 	own.expected = expected
-	totals[0], s.Worked = first, s.runCore(turns[0], own, first)
-	helpers.Wait()
+	err = bug.Contained(func() error {
+		totals[0], s.Worked = first, s.runCore(turns[0], own, first)
+		return nil
+	})()
+	if err := cmp.Or(err, helpers.Wait()); err != nil {
+		return nil, err
+	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -110,12 +118,12 @@ func (s *Spread[Total]) widening(ctx context.Context, first *admission.Turn, own
 		}
 		var helpers errgroup.Group
 		for _, turn := range turns {
-			helpers.Go(func() error {
+			helpers.Go(bug.Contained(func() error {
 				defer turn.End()
 				return do(s.pace(ctx, turn, own.expected).proceed)
-			})
+			}))
 		}
-		err := do(own.proceed)
+		err := bug.Contained(func() error { return do(own.proceed) })()
 		first.End() // since a helper that has given way may need this core
 		err = cmp.Or(err, helpers.Wait())
 		own.err, own.start = first.Yield(own.expected), time.Now()

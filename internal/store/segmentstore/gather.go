@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
@@ -158,10 +159,10 @@ func (g *gather) run(ctx context.Context, batches []batch, perCall int) (skipped
 	var calls errgroup.Group
 	calls.SetLimit(1 + max(leastCallsAtOnce, int(helpersBytes/max(1, g.cost.PartialBytes()))))
 	for _, own := range those(batches, isOwn) {
-		calls.Go(func() error { return note(g.scanHere(ctx, own)) })
+		calls.Go(bug.Contained(func() error { return note(g.scanHere(ctx, own)) }))
 	}
 	for carried := range slices.Chunk(slices.DeleteFunc(batches, isOwn), perCall) {
-		calls.Go(func() error { return note(g.scanThrough(ctx, carried)) })
+		calls.Go(bug.Contained(func() error { return note(g.scanThrough(ctx, carried)) }))
 	}
 	err = calls.Wait()
 	return skipped, cmp.Or(context.Cause(ctx), err)

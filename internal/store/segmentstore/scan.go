@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/admission"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/cohort"
@@ -131,7 +132,8 @@ func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question
 	return g.total, nil
 }
 
-func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
+func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byte) (_ []byte, err error) {
+	defer bug.Catch(&err)
 	request := new(segmentstorepb.ScanRequest)
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err

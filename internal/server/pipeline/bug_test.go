@@ -1,0 +1,69 @@
+package pipeline
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ration/internal/apitypes"
+	"ration/internal/budget"
+	"ration/internal/bug"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// moreThanAWindow is enough jobs to lock their analyst out, if each kept its place.
+const moreThanAWindow = 100
+
+// breakPlanner makes the planning of any query panic if it names a lookup.
+func (f *fixture) breakPlanner() {
+	f.catalog.View().Dataset("visits").Schema.Lookups = []*schema.Lookup{nil}
+}
+
+func TestAPanicOfThePlannerRefusesItsJobAndNoOther(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	f.breakPlanner()
+	request.SQL = "SELECT COUNT(*) FROM visits JOIN sexes USING (sex)"
+	for range moreThanAWindow {
+		if _, err := f.submit(0, "job", request); codeOf(err) != syntax.Unsupported || !strings.Contains(err.Error(), "a bug in Ration") {
+			t.Fatalf("got %v", err)
+		}
+	}
+	f.answered(0, "next", count())
+}
+
+func TestAPanicBeforeTheChargeKeepsNoPlace(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.panicsIn.Store("ScanBytes")
+	for i := range moreThanAWindow {
+		if _, err := f.submit(0, fmt.Sprint("job", i), count()); err == nil || !strings.Contains(err.Error(), "a bug in Ration") {
+			t.Fatalf("got %v", err)
+		}
+	}
+	f.panicsIn.Store("")
+	f.answered(0, "next", count())
+	f.wantSpent("0.5")
+}
+
+func TestAPanicOverAWaitingJobEndsNoNode(t *testing.T) {
+	f, request := newFixture(t, 1, budget.DefaultSettings()), count()
+	request.Rho = "500"
+	if outcome, err := f.submit(0, "waits", request); outcome.State != apitypes.Waiting {
+		t.Fatalf("the job is %+v, with %v", outcome.Job, err)
+	}
+	f.panicsIn.Store("ScanBytes")
+	if err := f.nodes[0].answerWaiting(t.Context(), f.catalog.View().Dataset("visits")); !bug.In(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPanicInAScanAbandonsItsJobAndNoOther(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.panicsIn.Store("Scan")
+	f.await("the job's end", func() bool {
+		outcome, _ := f.submit(0, "job", count())
+		return outcome.State == apitypes.Abandoned
+	})
+	f.panicsIn.Store("")
+	f.answered(0, "next", count())
+}
