@@ -28,6 +28,9 @@ type span struct {
 // wholeFile is the length of the span that readCopy reads.
 const wholeFile = -1
 
+// pieceOf returns the length of the span that readPiece reads. No scan shares such a read, since it is not checked.
+func pieceOf(length int) int { return wholeFile - 1 - length }
+
 // A section is a span's checked bytes. They are valid only while the section itself is reachable.
 type section struct {
 	data []byte

@@ -243,6 +243,7 @@ func (s *Store) writeManifest(dataset uint32, checkpoint uint64, base *manifest,
 	if err := s.shelf.write(k, data); err != nil {
 		return k, err
 	}
+	m.encoded = data
 	s.manifests.Store(k, m)
 	return k, s.shelf.secureAll(append(keysOf(m.bornAt(checkpoint)), k)...)
 }

@@ -339,6 +339,9 @@ func (n *simulatedNode) Call(ctx context.Context, to transport.NodeID, kind tran
 		return nil, transport.ErrUnreachable
 	case err = <-ended:
 	}
+	if kind == transport.BucketFile && int64(len(served)) > 2*c.limits.pieceBytes {
+		err = errors.New("the reply is too large")
+	}
 	if reply = served; err != nil {
 		err = transport.RemoteError(err.Error())
 	}

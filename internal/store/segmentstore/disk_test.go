@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/durable"
 )
 
 func (n *simulatedNode) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -170,4 +172,36 @@ func TestKnownALongScanWaitsIfEveryKeeperFillsAfterACommit(t *testing.T) {
 		c.must(c.scan(1, c.view(), days))
 	})
 	t.Skip("KNOWN BUG: a scan of many unmerged segments writes them first, so its job waits for room")
+}
+
+func TestAFileThatFitsNoMessageIsCopied(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		if !slices.ContainsFunc(c.node(1).store.shelf.list(), func(held *fileCopy) bool { return held.sizeBytes > 2*c.limits.pieceBytes }) {
+			c.t.Fatal("every file fits a message")
+		}
+		c.stop(3)
+		c.start(3, vfs.NewCrashableMem(), c.view())
+		c.settle()
+		c.attachVault()
+		s := c.node(1).store
+		c.must(errors.Join(c.node(1).Await(s.ctx, c.view().Version), s.FillVault(s.ctx)))
+		if _, lost, err := CheckVault(s.ctx, c.vault, c.view()); lost != nil || err != nil {
+			c.t.Errorf("the vault lacks %v: %v", lost, err)
+		}
+	}, func(c *cluster) { c.limits.pieceBytes = 4000 })
+}
+
+func TestTheOnlyCopyOfAManifestIsWrittenAgainFromMemory(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		n := c.node(1)
+		held := n.store.shelf.find(manifestFileOf(1, c.dataset().Storage.Newest, firstBucket).key)
+		c.must(n.Remove(n.store.shelf.path(held.key)))
+		c.must(durable.SyncFolder(n, "/blocks"))
+		time.Sleep(time.Minute)
+		c.start(1, c.stop(1), c.view())
+		c.settle()
+		c.scanEverywhere(c.view(), allDays)
+	})
 }

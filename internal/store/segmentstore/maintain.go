@@ -165,7 +165,9 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp
 // absentFiles leaves out the lost ones, since waiting for those would never end.
 func (s *Store) absentFiles(v *survey) []liveFile {
 	lost := s.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost
-	return those(v.wanted, func(file liveFile) bool { return s.shelf.lacks(file) && !lost[file.key] })
+	return those(v.wanted, func(file liveFile) bool {
+		return s.shelf.lacks(file) && (!lost[file.key] || s.remembered(file.key) != nil)
+	})
 }
 
 // fetch copies the files that a bucket lacks, the newest days first, and reports whether it now has them all. Its error is the disk's.
@@ -185,7 +187,10 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 			if !s.shelf.lacks(file) {
 				return nil
 			}
-			data := s.downloadFromPeers(ctx, peers, v.bucket, file.key)
+			data := s.remembered(file.key)
+			if data == nil {
+				data = s.downloadFromPeers(ctx, peers, v.bucket, file.key)
+			}
 			if data == nil {
 				data = s.downloadFrom(ctx, nodes[file.key], v.bucket, file.key)
 			}

@@ -19,6 +19,7 @@ type liveFile struct {
 	// days are those of a segment, of a record of kept days, or of a parcel's whole load. Other files have none.
 	days      day.Range
 	isSegment bool
+	sizeBytes int64 // is 0 for a manifest
 }
 
 func keysOf(files []liveFile) []key {
@@ -39,6 +40,8 @@ type manifest struct {
 	files []liveFile
 	// givenUp has the days that are marked as lost: see GiveUpLostFiles.
 	givenUp []day.Range
+	// encoded is the manifest's own file, from which a damaged copy is written again.
+	encoded []byte
 }
 
 // newManifest describes a merged state. born is called for each of its files, in order.
@@ -46,7 +49,7 @@ func newManifest(dataset uint32, state *bucket.State, born func(key) uint64) *ma
 	m := &manifest{state: state, givenUp: state.LostDays()}
 	for _, file := range state.Files() {
 		k := key{name: file.Name, dataset: dataset}
-		m.files = append(m.files, liveFile{k, born(k), file.Days, file.Kind == bucket.SegmentFile})
+		m.files = append(m.files, liveFile{k, born(k), file.Days, file.Kind == bucket.SegmentFile, file.SizeBytes})
 	}
 	return m
 }
@@ -134,9 +137,18 @@ func (s *Store) ownManifest(k key) (*manifest, error) {
 func (s *Store) rememberManifest(k key, data []byte) (*manifest, error) {
 	m, err := decodeManifest(k.dataset, data)
 	if err == nil {
+		m.encoded = data
 		s.manifests.Store(k, m)
 	}
 	return m, err
+}
+
+// remembered returns the bytes of a manifest that is in memory, and nil for any other file.
+func (s *Store) remembered(k key) []byte {
+	if known, found := s.manifests.Load(k); found {
+		return known.(*manifest).encoded
+	}
+	return nil
 }
 
 // parcelsOf returns the parcels of some loads that may have rows of a bucket.
@@ -155,7 +167,7 @@ func parcelsWithin(load *catalog.Load, hashes bucket.Range) []catalog.Parcel {
 }
 
 func parcelFileOf(dataset uint32, load *catalog.Load, parcel catalog.Parcel) liveFile {
-	return liveFile{key: key{parcel.Name, load.ID, dataset, parcelFile}, days: load.Days}
+	return liveFile{key: key{parcel.Name, load.ID, dataset, parcelFile}, days: load.Days, sizeBytes: parcel.SizeBytes}
 }
 
 // checkpointsOf returns a dataset's one or two checkpoints, the newest first.

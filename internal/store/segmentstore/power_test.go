@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestAPowerCutDamagesOnlySpareCopiesAndIsNoError(t *testing.T) {
+func TestAPowerCutDamagesNoCopy(t *testing.T) {
 	var log bytes.Buffer
 	simulate(t, 20, 2, func(c *cluster) {
 		c.fill()
@@ -29,8 +29,8 @@ func TestAPowerCutDamagesOnlySpareCopiesAndIsNoError(t *testing.T) {
 		for _, id := range c.ids() {
 			c.stop(id) // so that nothing more is logged
 		}
-		if !bytes.Contains(log.Bytes(), []byte("is unreadable")) || bytes.Contains(log.Bytes(), []byte("level=ERROR")) {
-			c.t.Errorf("some spare copies should be damaged, with no error, and the log is\n%.500s", &log)
+		if bytes.Contains(log.Bytes(), []byte("is unreadable")) || bytes.Contains(log.Bytes(), []byte("level=ERROR")) {
+			c.t.Errorf("no copy should be damaged, and the log is\n%.500s", &log)
 		}
 	}, func(c *cluster) { c.logger = slog.New(slog.NewTextHandler(&log, nil)) })
 }

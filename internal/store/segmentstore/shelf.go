@@ -30,8 +30,9 @@ const (
 )
 
 var (
-	errAbsent  = errors.New("the node has no sound copy of a file")
-	errDamaged = errors.New("a file does not match its name")
+	errAbsent     = errors.New("the node has no sound copy of a file")
+	errDamaged    = errors.New("a file does not match its name")
+	errSyncFailed = errors.New("the disk has failed a sync")
 )
 
 // shelf is the folder with a node's own copies. It is safe for concurrent use.
@@ -48,6 +49,8 @@ type shelf struct {
 
 	// clock counts rounds of maintenance, and wantedBytes the bytes that found no room in memory during this one.
 	clock, wantedBytes atomic.Int64
+	// failedSyncs counts the failures that may have hit any file which was not yet known to be durable.
+	failedSyncs atomic.Int64
 
 	// changing is held while a file gets its name or is deleted. So a deletion never takes a file that was just written.
 	changing sync.Mutex
@@ -69,6 +72,8 @@ type fileCopy struct {
 	// since the fault may pass and the copy may be the last one.
 	damaged atomic.Bool
 	synced  atomic.Bool
+	// written is shelf.failedSyncs from before this process last wrote the file, or nil if an earlier process did.
+	written atomic.Pointer[int64]
 	checked atomic.Pointer[check]     // nil until the whole file was read or written
 	renewed atomic.Pointer[time.Time] // when a parcel's load last showed signs of life
 
@@ -171,21 +176,28 @@ func (s *shelf) claim(k key) *fileCopy {
 	return s.find(k)
 }
 
-// write stores a file whose bytes match its key. The file is durable only after sync.
+// write stores a file whose bytes match its key. Its name is durable only after sync.
 func (s *shelf) write(k key, data []byte) error {
 	if c := s.claim(k); c != nil && s.isUnchanged(c) {
 		c.renew()
 		return nil
 	}
+	return s.writeCopy(newCopy(k, int64(len(data))), data)
+}
+
+// writeCopy names a file only once its bytes are on the disk. So a failed write leaves nothing that a later sync,
+// by this process or the next, could pass: Linux reports such a failure once, and then counts the pages as clean.
+func (s *shelf) writeCopy(c *fileCopy, data []byte) error {
 	unfinished := s.disk.PathJoin(s.dir, rand.Text()+unfinishedSuffix)
 	err := s.create(unfinished, data)
 	if err == nil {
-		err = s.install(unfinished, newCopy(k, int64(len(data))))
+		err = s.install(unfinished, c)
 	}
 	if err != nil {
 		_ = s.disk.Remove(unfinished) // or else the next start does
+		return withoutPath(err)
 	}
-	return withoutPath(err)
+	return nil
 }
 
 func (s *shelf) create(path string, data []byte) error {
@@ -196,7 +208,9 @@ func (s *shelf) create(path string, data []byte) error {
 	if file.Fd() != vfs.InvalidFd {
 		_ = syscall.Fchmod(int(file.Fd()), 0o600) // where that fails, the folder's own mode keeps others out
 	}
-	_, err = file.WriteAt(data, 0)
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
 	return errors.Join(err, file.Close())
 }
 
@@ -206,11 +220,7 @@ func (s *shelf) install(unfinished string, c *fileCopy) error {
 	if s.closed {
 		return os.ErrClosed
 	}
-	if _, err := s.disk.Stat(s.path(c.key)); err == nil { // which somebody may have counted as a durable copy
-		if err := s.syncFile(unfinished); err != nil {
-			return err
-		}
-	}
+	failures := s.failedSyncs.Load()
 	info, err := s.disk.Stat(unfinished)
 	if err == nil {
 		err = s.disk.Rename(unfinished, s.path(c.key))
@@ -218,6 +228,7 @@ func (s *shelf) install(unfinished string, c *fileCopy) error {
 	if err != nil {
 		return err
 	}
+	c.written.Store(&failures)
 	c.checked.Store(&check{time.Now(), info.ModTime()})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -239,13 +250,20 @@ func (s *shelf) sync(copies []*fileCopy) error {
 	if len(copies) == 0 {
 		return nil
 	}
+	failures := s.failedSyncs.Load()
 	var syncs errgroup.Group
 	syncs.SetLimit(parallelSyncs)
 	for _, c := range copies {
-		syncs.Go(func() error { return s.syncFile(s.path(c.key)) })
+		syncs.Go(func() error { return s.syncBytes(c, failures) })
 	}
-	if err := errors.Join(syncs.Wait(), durable.SyncFolder(s.disk, s.dir)); err != nil {
+	if err := syncs.Wait(); err != nil {
 		return withoutPath(err)
+	}
+	if err := s.syncOpened(s.disk.OpenDir(s.dir)); err != nil {
+		return withoutPath(err)
+	}
+	if s.failedSyncs.Load() != failures {
+		return errSyncFailed
 	}
 	for _, c := range copies {
 		c.synced.Store(true)
@@ -253,12 +271,29 @@ func (s *shelf) sync(copies []*fileCopy) error {
 	return nil
 }
 
-func (s *shelf) syncFile(path string) error {
-	file, err := s.disk.Open(path)
+// syncBytes leaves only a copy's name to be synced. If any sync has failed since the file was written, it writes the file again.
+func (s *shelf) syncBytes(c *fileCopy, failures int64) error {
+	switch written := c.written.Load(); {
+	case written != nil && *written >= failures:
+		return nil
+	case failures == 0: // release 0.4.0 named files before it synced them
+		return s.syncOpened(s.disk.Open(s.path(c.key)))
+	}
+	data, err := s.readCopy(c)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return s.writeCopy(c, data)
+}
+
+func (s *shelf) syncOpened(file vfs.File, err error) error {
+	if err != nil {
+		return err
+	}
+	if err = file.Sync(); err != nil {
+		s.failedSyncs.Add(1)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // secure returns those of the keys whose files are intact, and makes these durable.
@@ -311,6 +346,31 @@ func (s *shelf) read(k key) ([]byte, error) {
 	return nil, errAbsent
 }
 
+// readPiece returns up to mostBytes of a file from an offset, and the file's size. The first piece waits for a check of
+// the whole file, so that its node learns of any damage. Whoever joins the pieces must check them against the name.
+func (s *shelf) readPiece(k key, offset, mostBytes int64) (piece []byte, sizeBytes int64, err error) {
+	c := s.find(k)
+	if c == nil || offset < 0 || offset > c.sizeBytes {
+		return nil, 0, errAbsent
+	}
+	length := min(mostBytes, c.sizeBytes-offset)
+	if offset == 0 {
+		data, err := s.readCopy(c)
+		return data[:min(len(data), int(length))], c.sizeBytes, err
+	}
+	read, err := s.reader.Read(span{c, int(offset), pieceOf(int(length))}, scanning.LastResortChecks, func(step func()) (*section, error) {
+		data := make([]byte, length)
+		if _, err := s.readAt(c, data, int(offset), step); err != nil {
+			return nil, s.noteDamage(c, err)
+		}
+		return &section{data: data}, nil
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return read.data, c.sizeBytes, nil
+}
+
 func (s *shelf) readCopy(c *fileCopy) ([]byte, error) {
 	whole, err := s.reader.Read(span{c, 0, wholeFile}, scanning.LastResortChecks, func(step func()) (*section, error) {
 		data := make([]byte, c.sizeBytes)
@@ -357,7 +417,7 @@ func (s *shelf) noteDamage(c *fileCopy, cause error) error {
 	cause = withoutPath(cause)
 	wasSound := c.checked.Swap(nil) != nil
 	if !c.damaged.Swap(true) && s.hasAnyCopy(c.key) {
-		report := s.logger.Warn // a power cut may well damage an unsynced copy, which its keeper then syncs unread
+		report := s.logger.Warn // release 0.4.0 left spare copies unsynced, which a power cut may well have damaged
 		if wasSound && c.synced.Load() {
 			report = s.logger.Error
 		}

@@ -96,6 +96,8 @@ type limits struct {
 	stalled  time.Duration // before a read that makes no progress is given up
 	longScan time.Duration // is so many times a call's cost that offers add little to an overload
 
+	pieceBytes int64 // of a file, in one call
+
 	firstClassRows float64 // about where the first size class ends
 	popularRows    float64 // the most that a node copies of the newest days, by the size class
 
@@ -104,7 +106,7 @@ type limits struct {
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
-	longScan: 10 * time.Millisecond, firstClassRows: 128e6, popularRows: 32e6,
+	longScan: 10 * time.Millisecond, pieceBytes: 32 << 20, firstClassRows: 128e6, popularRows: 32e6,
 }
 
 // Store is one node's part of the store. It is safe for concurrent use.

@@ -1,9 +1,11 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -149,7 +151,7 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	case verb == segmentstorepb.FileRequest_STORE && len(keys) == 1:
 		err = s.storeParcel(ctx, keys[0], request.Data)
 	case verb == segmentstorepb.FileRequest_FETCH && len(keys) == 1:
-		reply.Data, err = s.shelf.read(keys[0])
+		reply.Data, reply.SizeBytes, err = s.shelf.readPiece(keys[0], request.Offset, cmp.Or(max(request.MostBytes, 0), math.MaxInt64))
 	case verb == segmentstorepb.FileRequest_SEEK:
 		named = those(keys, s.shelf.has)
 	case verb == segmentstorepb.FileRequest_SUSPECT:
@@ -250,11 +252,30 @@ func (s *Store) download(ctx context.Context, dataset *catalog.Dataset, b bucket
 func (s *Store) downloadFrom(ctx context.Context, nodes []transport.NodeID, b bucketID, k key) []byte {
 	first := int(s.self) % max(1, len(nodes))
 	for _, node := range slices.Concat(nodes[first:], nodes[:first]) {
-		if reply, err := s.ask(ctx, node, about(segmentstorepb.FileRequest_FETCH, b, k)); err == nil && k.matches(reply.Data) {
-			return reply.Data
+		if data, err := s.fetchPieces(ctx, node, b, k); err == nil && k.matches(data) {
+			return data
 		}
 	}
 	return nil
+}
+
+// fetchPieces gets a file from one node in as many calls as it takes, so neither its size nor a slow link is a limit.
+func (s *Store) fetchPieces(ctx context.Context, node transport.NodeID, b bucketID, k key) (data []byte, _ error) {
+	request := about(segmentstorepb.FileRequest_FETCH, b, k)
+	for request.MostBytes = s.limits.pieceBytes; ; request.Offset = int64(len(data)) {
+		reply, err := s.ask(ctx, node, request)
+		if err != nil {
+			return nil, err
+		}
+		if data == nil {
+			data = slices.Grow(reply.Data, max(0, int(reply.SizeBytes)-len(reply.Data)))
+		} else {
+			data = append(data, reply.Data...)
+		}
+		if int64(len(data)) >= reply.SizeBytes || len(reply.Data) == 0 {
+			return data, nil
+		}
+	}
 }
 
 // locate returns the nodes that have each of some files. It asks all nodes only for the files that no keeper has.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,8 +52,23 @@ type namelessError struct{ error }
 func (e namelessError) Error() string { return hashText.ReplaceAllString(e.error.Error(), "…") }
 func (e namelessError) Unwrap() error { return e.error }
 
+// slowestBytesPerSecond gives a file longer on its way to or from the vault, the larger it is.
+const slowestBytesPerSecond = 256 << 10
+
+func (f liveFile) timeToCopy() time.Duration {
+	return transferTimeout + time.Duration(f.sizeBytes/slowestBytesPerSecond)*time.Second
+}
+
 // forEachFile makes calls to the vault for several files at once, until one fails.
-func forEachFile[File any](ctx context.Context, files []File, call func(context.Context, File) error) error {
+func forEachFile(ctx context.Context, files []liveFile, call func(context.Context, liveFile) error) error {
+	return forEach(ctx, files, liveFile.timeToCopy, call)
+}
+
+func (s *Store) deleteFromVault(ctx context.Context, names []string) error {
+	return forEach(ctx, names, func(string) time.Duration { return transferTimeout }, s.config.Vault.Delete)
+}
+
+func forEach[File any](ctx context.Context, files []File, timeout func(File) time.Duration, call func(context.Context, File) error) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(vaultCalls)
 	for _, file := range files {
@@ -60,7 +76,7 @@ func forEachFile[File any](ctx context.Context, files []File, call func(context.
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout(file))
 			defer cancel()
 			return call(ctx, file)
 		})
@@ -197,7 +213,7 @@ func (s *Store) downloadFromVault(ctx context.Context, view *catalog.View, file 
 	if view.Vault == nil || s.config.Vault.Outage() != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := context.WithTimeout(ctx, file.timeToCopy())
 	defer cancel()
 	data, err := readFromVault(ctx, s.config.Vault, file)
 	if errors.Is(err, vault.ErrDamaged) {

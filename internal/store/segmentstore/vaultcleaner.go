@@ -61,7 +61,7 @@ func (c *VaultCleaner) Clean(ctx context.Context) error {
 	if _, err := s.config.Catalog.ConfirmShipped(ctx); err != nil {
 		return err
 	}
-	return errors.Join(unlearnt, forEachFile(ctx, garbage, s.config.Vault.Delete))
+	return errors.Join(unlearnt, s.deleteFromVault(ctx, garbage))
 }
 
 // useless takes the names of files that are not live, and returns those that never will be.
@@ -117,5 +117,5 @@ func (s *Store) discardFromVault(parcel liveFile) error {
 		return err
 	}
 	names, err := s.listVault(ctx, parcel.vaultFolder())
-	return errors.Join(err, forEachFile(s.ctx, slices.Collect(maps.Keys(names)), s.config.Vault.Delete))
+	return errors.Join(err, s.deleteFromVault(s.ctx, slices.Collect(maps.Keys(names))))
 }

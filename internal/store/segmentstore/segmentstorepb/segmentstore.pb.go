@@ -438,7 +438,10 @@ type FileRequest struct {
 	Checkpoint uint64 `protobuf:"varint,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Cut        bool   `protobuf:"varint,10,opt,name=cut,proto3" json:"cut,omitempty"`
 	// For DISCARD.
-	Load          uint64 `protobuf:"fixed64,11,opt,name=load,proto3" json:"load,omitempty"`
+	Load uint64 `protobuf:"fixed64,11,opt,name=load,proto3" json:"load,omitempty"`
+	// For FETCH: send only a piece, from this offset. Release 0.4.0 neither asks for one nor heeds this.
+	Offset        int64 `protobuf:"varint,12,opt,name=offset,proto3" json:"offset,omitempty"`
+	MostBytes     int64 `protobuf:"varint,13,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +553,20 @@ func (x *FileRequest) GetLoad() uint64 {
 	return 0
 }
 
+func (x *FileRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FileRequest) GetMostBytes() int64 {
+	if x != nil {
+		return x.MostBytes
+	}
+	return 0
+}
+
 // See segmentstore.key.
 type Key struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -616,7 +633,9 @@ type FileReply struct {
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The node's View.Arranged.
-	Arranged      uint64 `protobuf:"varint,3,opt,name=arranged,proto3" json:"arranged,omitempty"`
+	Arranged uint64 `protobuf:"varint,3,opt,name=arranged,proto3" json:"arranged,omitempty"`
+	// For FETCH: the size of the file that data is a piece of. Release 0.4.0 sends the whole file, and no size.
+	SizeBytes     int64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +691,13 @@ func (x *FileReply) GetArranged() uint64 {
 	return 0
 }
 
+func (x *FileReply) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 var File_internal_store_segmentstore_segmentstorepb_segmentstore_proto protoreflect.FileDescriptor
 
 const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc = "" +
@@ -708,7 +734,7 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"is_waiting\x18\x06 \x01(\bR\tisWaiting\x12$\n" +
-	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\x9c\x04\n" +
+	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\xd3\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +
@@ -723,7 +749,10 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"checkpoint\x12\x10\n" +
 	"\x03cut\x18\n" +
 	" \x01(\bR\x03cut\x12\x12\n" +
-	"\x04load\x18\v \x01(\x06R\x04load\"\xba\x01\n" +
+	"\x04load\x18\v \x01(\x06R\x04load\x12\x16\n" +
+	"\x06offset\x18\f \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"most_bytes\x18\r \x01(\x03R\tmostBytes\"\xba\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -743,11 +772,13 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x03Key\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"i\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"\x88\x01\n" +
 	"\tFileReply\x12,\n" +
 	"\x04keys\x18\x01 \x03(\v2\x18.ration.segmentstore.KeyR\x04keys\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
-	"\barranged\x18\x03 \x01(\x04R\barrangedB3Z1ration/internal/store/segmentstore/segmentstorepbb\x06proto3"
+	"\barranged\x18\x03 \x01(\x04R\barranged\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x04 \x01(\x03R\tsizeBytesB3Z1ration/internal/store/segmentstore/segmentstorepbb\x06proto3"
 
 var (
 	file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDescOnce sync.Once
