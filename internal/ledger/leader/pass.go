@@ -1,14 +1,12 @@
 package leader
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/budget"
-	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/scheduler"
 )
@@ -21,6 +19,9 @@ const (
 	doomedPerGrant = 4096
 	// grantsPerPass is more than a home charges between two passes, and takes its loop a few milliseconds to accept.
 	grantsPerPass = 16384
+	// rangesPerPass bounds the slices of a pass's grants in the same way. Ranking takes a tenth of
+	// a millisecond for each range, and no job hears of its turn until that has ended.
+	rangesPerPass = 16384
 )
 
 // pass is one round of scheduling: it reads the shards, runs the policy off the
@@ -36,8 +37,8 @@ type pass struct {
 	blind     []uint32
 	snapshots []*budget.Snapshot
 	jobs      []scheduler.Job
-	places    []place           // of each of jobs
-	columns   []*budget.Outline // of their slices
+	places    []place // of each of jobs
+	pages     []page
 }
 
 type place struct {
@@ -147,24 +148,32 @@ func (p *pass) schedule() {
 	}, p.readCounters)
 }
 
+// readEach sends every shard the reads, one after another.
+func (p *pass) readEach(reads []*pb.Read, done func()) {
+	asked := map[int]int{}
+	p.collect(func(shard int, reply *pb.Reply) *pb.Request {
+		next := asked[shard]
+		if reply.GetSnapshot() != nil && reads[next-1].First != reads[0].First {
+			reply.Snapshot.SlicedHolds = nil // the analysts' first page had them all
+		}
+		if next == len(reads) {
+			return nil
+		}
+		asked[shard]++
+		return &pb.Request{Kind: &pb.Request_Read{Read: reads[next]}}
+	}, done)
+}
+
 // readCounters fetches the counters that the waiting jobs' slices are judged by.
 func (p *pass) readCounters() {
-	days := day.Range{First: math.MaxInt32, Last: math.MinInt32}
-	p.compute(func() {
-		var sliced []budget.Claim
-		for _, job := range p.jobs {
-			if job.Sliced.Slice != "" {
-				days, sliced = day.Range{First: min(days.First, job.Days.First), Last: max(days.Last, job.Days.Last)}, append(sliced, job.Claim)
+	p.compute(func() { p.pages = pagesOf(budget.Assemble(p.snapshots...).Span(), p.jobs) }, func() {
+		var reads []*pb.Read
+		for _, page := range p.pages {
+			if page.columns != nil {
+				reads = append(reads, page.read(p.dataset))
 			}
 		}
-		p.columns = budget.Outlines(sliced...)
-	}, func() {
-		p.collect(func(_ int, reply *pb.Reply) *pb.Request {
-			if reply != nil || p.columns == nil {
-				return nil
-			}
-			return &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{Dataset: p.dataset, First: int32(days.First), Last: int32(days.Last), Columns: p.columns}}}
-		}, p.readSpend)
+		p.readEach(reads, p.readSpend)
 	})
 }
 
@@ -185,25 +194,20 @@ func (p *pass) catchUp(shard int, own, theirs *budget.Snapshot) {
 // readSpend fetches the spend of only those analysts who have a job that may
 // fit. Everyone's spend on every block would be tens of megabytes.
 func (p *pass) readSpend() {
-	var analysts []uint32
-	read := &pb.Read{Dataset: p.dataset}
+	var reads []*pb.Read
 	p.compute(func() {
-		book := budget.Assemble(p.snapshots...)
-		read.First, read.Last = int32(book.Span().First), int32(book.Span().Last)
-		for _, analyst := range scheduler.Candidates(book, p.jobs) {
+		var analysts []uint32
+		for _, analyst := range scheduler.Candidates(budget.Assemble(p.snapshots...), p.jobs) {
 			analysts = append(analysts, uint32(analyst))
 		}
-	}, func() {
-		asked := map[int]int{}
-		p.collect(func(shard int, _ *pb.Reply) *pb.Request {
-			page := analysts[asked[shard]:min(len(analysts), asked[shard]+analystsPerRead)]
-			if asked[shard] += len(page); len(page) == 0 {
-				return nil
+		for some := range slices.Chunk(analysts, analystsPerRead) {
+			for _, page := range p.pages {
+				read := page.read(p.dataset)
+				read.Analysts, read.OnlyOwn = some, true
+				reads = append(reads, read)
 			}
-			own := &pb.Read{Dataset: read.Dataset, First: read.First, Last: read.Last, Analysts: page, Columns: p.columns, OnlyOwn: true}
-			return &pb.Request{Kind: &pb.Request_Read{Read: own}}
-		}, p.grant)
-	})
+		}
+	}, func() { p.readEach(reads, p.grant) })
 }
 
 func (p *pass) grant() {
@@ -245,9 +249,13 @@ func (p *pass) rank(grants []*pb.Grant, sweep bool) (more bool) {
 		}
 	}
 	var order []int
+	ranges := 0
 	for i := range scheduler.Pass(book, p.jobs) {
 		order = append(order, i)
-		if len(order) == grantsPerPass {
+		if slice := p.jobs[i].Sliced.Slice; slice != "" {
+			ranges += len(slice.Ranges())
+		}
+		if more = len(order) == grantsPerPass || ranges >= rangesPerPass; more {
 			break
 		}
 	}
@@ -259,5 +267,5 @@ func (p *pass) rank(grants []*pb.Grant, sweep bool) (more bool) {
 		grant := grants[p.places[i].home]
 		grant.Tickets = append(grant.Tickets, p.places[i].ticket)
 	}
-	return len(together) < len(order)
+	return more || len(together) < len(order)
 }
