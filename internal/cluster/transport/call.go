@@ -18,8 +18,11 @@ func (e RemoteError) Error() string { return string(e) }
 const ErrExcluded = RemoteError("the node has been removed from the cluster")
 
 type awaitedCall struct {
-	kind    Kind
-	replies chan frame // has room for the one reply, and is closed if none will come
+	kind     Kind
+	replies  chan frame // has room for the one reply, and is closed if none will come
+	lane     *lane      // of the request, once that is queued
+	beats    int        // since it was made, or disowned
+	disowned bool       // the server is not working on it
 }
 
 // Serve sets what answers the calls of a kind. Each call has its own goroutine,
@@ -48,8 +51,9 @@ func (t *Transport) Call(ctx context.Context, to NodeID, kind Kind, payload []by
 	p := t.peer(to)
 	request.call = p.lastCall.Add(1)
 	replies := make(chan frame, 1)
+	call := &awaitedCall{kind: kind, replies: replies}
 	p.mutex.Lock()
-	p.awaited[request.call] = awaitedCall{kind, replies}
+	p.awaited[request.call] = call
 	p.mutex.Unlock()
 
 	lane := p.laneFor(request)
@@ -57,6 +61,9 @@ func (t *Transport) Call(ctx context.Context, to NodeID, kind Kind, payload []by
 		p.stopAwaiting(request.call)
 		return nil, err
 	}
+	p.mutex.Lock()
+	call.lane = lane
+	p.mutex.Unlock()
 	select {
 	case reply, ok := <-replies:
 		if ok {
@@ -150,9 +157,12 @@ func (p *peer) stopServing(call uint64) {
 func (p *peer) stopAwaiting(call uint64) chan frame {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	replies := p.awaited[call].replies
+	awaited := p.awaited[call]
+	if awaited == nil {
+		return nil
+	}
 	delete(p.awaited, call)
-	return replies
+	return awaited.replies
 }
 
 // failCalls ends the calls in both directions, as any may have lost a frame.

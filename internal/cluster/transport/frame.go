@@ -21,6 +21,8 @@ const (
 	verbSentOn   // the same, from the third node; its call number is its sender
 	verbWarn     // the node in its call number has gone quiet
 	verbLateness // its call number is the sender's lateness, in nanoseconds
+	verbInquire  // asks whether the receiver is working on a call
+	verbDisown   // says that the sender is not
 )
 
 // A frame is encoded as its verb, kind, call number (8 bytes), payload length

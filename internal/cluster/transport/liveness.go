@@ -106,6 +106,9 @@ func (l *lane) noteQueued(f frame) {
 		p.owed.Store(true)
 		l.owed.Store(true)
 	}
+	if isReply && l.index == bulk { // a ping is little beside it, and a dead connection must not take the next
+		l.owed.Store(true)
+	}
 }
 
 func (p *peer) setDown(down bool) (changed bool) {
@@ -187,6 +190,7 @@ func (l *lane) beat(awaiting bool) {
 }
 
 func (p *peer) beat() {
+	p.inquire()
 	awaiting := p.awaiting()
 	for _, lane := range p.lanes {
 		lane.beat(awaiting)

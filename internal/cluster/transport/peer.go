@@ -19,12 +19,12 @@ type peer struct {
 
 	lastCall atomic.Uint64
 	mutex    sync.Mutex
-	awaited  map[uint64]awaitedCall        // our calls
+	awaited  map[uint64]*awaitedCall       // our calls
 	serving  map[uint64]context.CancelFunc // the peer's calls
 }
 
 func newPeer(t *Transport, node NodeID) *peer {
-	p := &peer{transport: t, node: node, awaited: map[uint64]awaitedCall{}, serving: map[uint64]context.CancelFunc{}}
+	p := &peer{transport: t, node: node, awaited: map[uint64]*awaitedCall{}, serving: map[uint64]context.CancelFunc{}}
 	// A reply to a call from before a restart must not match a new call.
 	p.lastCall.Store(rand.Uint64())
 	for index := range p.lanes {
@@ -58,6 +58,10 @@ func (l *lane) receive(f frame) {
 		}
 	case verbCancel:
 		p.stopServing(f.call)
+	case verbInquire:
+		p.answerInquiry(f.call)
+	case verbDisown:
+		p.noteDisowned(f.call)
 	case verbWarn:
 		p.transport.heedWarning(NodeID(f.call))
 	case verbLateness:
