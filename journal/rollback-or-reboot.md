@@ -27,7 +27,19 @@ that holds for its own log. The voters are the newest that any peer shows, or it
 
 At first any node's answer counted, which [left two holes](bugs/restored-machine-does-not-wait.md).
 
-**The wait is four minutes,** and starts when a majority has answered, as promise 5's five do. Then the replica votes, and the status calls it unconfirmed.
+**The wait has no end but an operator's word.** Until 0.4.0 it ended after four minutes, to keep promise 5. That sold a cap twice whenever the peer was away for longer.
+A cap that is passed can't be undone and a wait can, so promise 1 now comes first. The argument is the one above: an unconfirmed replica backs only logs that its peers or the vault have shown to be complete, and no clock enters that test.
+
+The word is `ration disk vouch`, or `never_rolled_back` for every boot. It must not outlive its boot, or a snapshot would bring it back and vouch for itself. So it is a file that only a running node takes,
+and one that is there at the start is deleted unread. What follows from it is saved in the record of that boot, which the next boot replaces.
+
+| Option that lost | Why |
+|---|---|
+| A longer wait | Any absence can be longer. |
+| The word through the API | Its token and its log need the catalog, which may be the group that waits. |
+| Trust a node that was stopped in good order | A snapshot is often taken just then. |
+| Trust a peer that stayed up and saw the third node down throughout | It sees the same if it was cut off while the other two served. |
+| Take a dead node's vote away at once, so that the other two vouch for each other | Safe, but the group then stops if that node returns and another dies before it has its vote back. That breaks promise 5 with no boot at all. |
 
 ## What it costs
 
@@ -35,11 +47,11 @@ At first any node's answer counted, which [left two holes](bugs/restored-machine
 |---|---|---|
 | A process restarts | No wait | No wait |
 | Machines boot and every replica is up, or one boots and four of five are up | No wait | One more round trip, and a write for each group |
-| Any other boot that its group needs for a majority | No wait | Four minutes without that group |
+| Any other boot that its group needs for a majority | No wait | No service from that group until a peer returns or an operator vouches |
 | A write to the log | Two syncs | Two syncs, and 24 bytes written to memory |
 
 The third row also holds for a container that gets a new `/dev/shm`, for the first start of this release, and for every start on macOS. It costs
-promise 2 as well: a hold whose home is waiting stays in doubt, although a majority of the home's processes run, so it can last four and a half minutes from their return.
+promise 2 as well: a hold whose home is waiting stays in doubt, although a majority of the home's processes run, for as long as the wait lasts.
 
 A trial that upgraded two nodes of three from 0.2.0 met that wait, where the changelog had promised only a partition. The changelog was mended, and the wait stays.
 Data that an earlier release wrote last cannot be excused: a snapshot from just before an upgrade is the likeliest one to be restored, and it looks the same. Nor does it help that the mark file
@@ -64,13 +76,13 @@ From t₁ to t₂, B and C start from the same states in both runs, at the same 
 steps, by induction on those steps. The first run answers job 2 whatever the draws, so the second does too. It has then released 2 under a cap of 1, against promise 1. ∎
 
 With 2f + 1 replicas, let A and C each be f of them. The proof needs A to be silent only from t₁ to t₂, so a protocol is safe against an absence only if it would wait that long in the first run, which
-promise 5 bounds at five minutes. Ration leaves the last of them to the election and the job. The two runs also have the same status, so no report can tell them apart until A is heard.
+promise 5 bounds at five minutes. Ration gives up promise 5 there. The two runs also have the same status, so no report can tell them apart until A is heard.
 
 The proof fails if a machine has a store that no rollback reaches, such as a TPM's counter. Ration assumes no such hardware, and a virtual TPM is in the snapshot.
 
 ## What else is left
 
-An absence of between four and five minutes is outside the proof: that minute is the slack for promise 5. So is all that happens once A is heard again, such as
+The proof leaves out all that happens once A is heard again, such as
 [a loss that is not reported](bugs/rollback-loss-unreported.md).
 
 A snapshot that includes the machine's memory brings the mark back too. The node then sees a pause, or a restart, and only a peer that is up can expose it. The same holds for a disk that ran on another machine,
@@ -92,6 +104,10 @@ That choice is forced after all, if a group is to fail over in less time than a 
 From t₁ on, B has the state b in both runs, and C has heard nothing since t₀ in both. So they answer job 2 in the second run too. ∎
 
 To be safe they would have to wait for A after every pause of B that is long enough for a restore. So this proves only that safety here and quick failover after a pause exclude each other. Ration takes the failover.
+
+**A rule that was weighed and not built:** wait for an operator whenever a group has had no majority in touch for as long as a restore takes. A hypervisor resumes a snapshot in about a second, which is
+no longer than a process takes to restart. So with one node of three dead, every restart of another would stop the group until somebody came. Two plain kills would then break promise 5, on machines that are never rolled back.
+A vault closes this case at no such cost.
 
 **No report is possible either,** if A never returns. If it does return, its disk has job 1 as a last entry that it may not have saved as committed. That disk is the same in a third run, in which the entry never reached B and nobody was answered.
 So a report in the second run would also follow ordinary crashes. That part holds only while a reply waits for one round of syncs: [a second round](bugs/rollback-loss-unreported.md) would tell the two apart, at a cost to every job.

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
-		return parent("disk", "Tell a node that its disk is new", newNewDiskCommand())
+		return parent("disk", "Tell a node that its disk is new, or was not rolled back", newNewDiskCommand(), newVouchCommand())
 	})
 }
 
@@ -56,6 +56,34 @@ Don't run it at every boot: for disks that don't last, set "disks: temporary" in
 	}
 	command.Flags().StringVar(&dir, "config", "", "the node's configuration `folder`")
 	command.Flags().BoolVar(&order.Found, "found", false, "also order the founding of a new cluster, with an empty ledger")
+	command.MarkFlagRequired("config")
+	return command
+}
+
+func newVouchCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:   "vouch --config DIR",
+		Short: "Let a node that has booted vote without waiting for its peers",
+		Long: `A node cannot tell a boot from the restore of a snapshot, so after a boot it does not vote
+until its peers or the vault show that it has forgotten nothing. This command gives your
+word instead: the machine's disks were not put back from a snapshot or a backup.
+If they were, budget can be spent twice. So first try to start the nodes that are down.
+
+Run it on the node's machine while the node runs. It needs no other node, and holds until
+the next boot. Don't run it at every boot: set "never_rolled_back: true" in node.yaml.`,
+		Example: "  sudo -u ration ration disk vouch --config /etc/ration",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := node.Vouch(command.Context(), dir); err != nil {
+				return err
+			}
+			return printResult(command, map[string]any{"vouched": true}, func(w io.Writer) {
+				fmt.Fprintln(w, `The node has taken your word. "ration status" shows whether any other still waits.`)
+			})
+		},
+	}
+	command.Flags().StringVar(&dir, "config", "", "the node's configuration `folder`")
 	command.MarkFlagRequired("config")
 	return command
 }

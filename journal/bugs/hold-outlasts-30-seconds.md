@@ -28,7 +28,7 @@ A protocol can only choose who waits: deciding in a third group would move the d
 ## Other holds end in time
 
 That is, once the holder has a majority and reaches a home that has a leader. The proof covers a home that is down or cut off. It does not cover one whose majority is back and
-[waits four minutes after a boot](../rollback-or-reboot.md#what-it-costs), where promise 1 is put before promise 2.
+[waits for its peers after a boot](../rollback-or-reboot.md#what-it-costs), where promise 1 is put before promise 2.
 
 A shard asks about each hold every second, and a call fails after 15 seconds at most. A new leader asks about all that it inherits.
 

@@ -1,13 +1,20 @@
 package operations
 
 import (
+	"flag"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"ration/client"
+	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
+
+var absence = flag.Duration("absence", 3*time.Second, "how long the peer that knows of a rollback stays down")
 
 // Nodes 1 and 2 charge a job. Node 2's disks are restored from before that, and it meets node 3, which was away.
 func TestARestoredMachineSellsNothingWhileThePeerThatKnowsIsDown(t *testing.T) {
@@ -33,7 +40,7 @@ func TestARestoredMachineSellsNothingWhileThePeerThatKnowsIsDown(t *testing.T) {
 			} else {
 				awaitProblem(t, cluster.Through(3), "shard 0 has no leader")
 			}
-			impatient, err := client.New(client.Config{URLs: []string{cluster.Node(3).URL}, Token: cluster.AdminToken, RetryFor: 3 * time.Second})
+			impatient, err := client.New(client.Config{URLs: []string{cluster.Node(3).URL}, Token: cluster.AdminToken, RetryFor: *absence})
 			must(t, err)
 			defer impatient.Close()
 			job := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
@@ -58,5 +65,45 @@ func TestAClusterThatBootsAsAWholeDoesNotWait(t *testing.T) {
 	for id := 1; id <= 3; id++ {
 		cluster.Restart(id)
 	}
+	wantSpentOnce(t, cluster, days)
+}
+
+func TestABootedMachineThatItsGroupNeedsVotesOnAnOperatorsWord(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := spendOnce(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Kill(1)
+	config, err := node.ReadConfig(cluster.ConfigDir(2))
+	must(t, err)
+	for range 2 { // a word holds for one boot
+		cluster.Kill(2)
+		cluster.Reboot(2)
+		// A word that a snapshot brings back counts for nothing.
+		must(t, os.WriteFile(filepath.Join(config.Resolved(cluster.ConfigDir(2)).DataDir, "vouched"), nil, 0o600))
+		words := strings.Count(cluster.Log(2), "voting unconfirmed")
+		cluster.Restart(2)
+		awaitProblem(t, cluster.Through(3), "ration disk vouch --config "+cluster.ConfigDir(2))
+		if strings.Count(cluster.Log(2), "voting unconfirmed") != words {
+			t.Fatal("the node voted before the word was given")
+		}
+		cluster.Run("disk", "vouch", "--config", cluster.ConfigDir(2))
+		_, err = cluster.Through(3).Budget(t.Context(), "visits", days)
+		must(t, err)
+	}
+	cluster.Restart(1)
+	wantSpentOnce(t, cluster, days)
+}
+
+func TestAMachineThatIsNeverRolledBackNeedsNoWordAfterABoot(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Configure: func(config *node.Config) { config.NeverRolledBack = true }})
+	days := spendOnce(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Kill(1)
+	cluster.Kill(2)
+	cluster.Reboot(2)
+	cluster.Restart(2)
+	_, err := cluster.Through(3).Budget(t.Context(), "visits", days)
+	must(t, err)
+	cluster.Restart(1)
 	wantSpentOnce(t, cluster, days)
 }

@@ -227,6 +227,8 @@ func TestOneRolledBackMachineSpendsNothingTwice(t *testing.T) {
 			// A machine that has booted elects nobody who lacks the vault's head, so node 1 is enough to go on.
 			if withMemory {
 				awaitProblem(t, cluster.Admin, "shard 0 decides nothing")
+			} else {
+				awaitProblem(t, cluster.Admin, "the vault has entries that its disks lack")
 			}
 			if cluster.Restart(1); withMemory {
 				// Node 1 exposes node 2, which would drop a restore that it had begun, and the command would ask to be repeated.

@@ -45,9 +45,6 @@ const (
 	closeTimeout                      = 10 * time.Second
 )
 
-// ConfirmWait is the longest that a node which has booted keeps a group with a majority from serving.
-const ConfirmWait = core.ConfirmWait
-
 // LongestClose is how long Host.Close takes if the disk hangs.
 const LongestClose = handOverTimeout + 2*closeTimeout
 
@@ -98,7 +95,7 @@ type Config struct {
 	LogFileBytes int64  // 0 is 64 MiB
 
 	Memory      raftlog.Memory // nil is the machine's
-	ConfirmWait time.Duration  // 0 is ConfirmWait
+	ConfirmWait time.Duration  // as in core.Config
 }
 
 // Host runs a node's replicas and routes messages to the groups' leaders. If its
@@ -129,7 +126,6 @@ func New(config Config) *Host {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.LogFileBytes = cmp.Or(config.LogFileBytes, defaultLogFileBytes)
-	config.ConfirmWait = cmp.Or(config.ConfirmWait, ConfirmWait)
 	memory := &machineMemory{markFile: config.MarkFile, logger: config.Logger}
 	config.Memory = cmp.Or[raftlog.Memory](config.Memory, memory)
 	h := &Host{config: config, memory: memory, stopped: errNotStarted, leaderDue: make(chan struct{}, 1)}
@@ -203,6 +199,13 @@ func (h *Host) Status() []Status {
 		return h.ofPresentEpochs(s.node.Status())
 	}
 	return nil
+}
+
+// Vouch is that of core.Node.
+func (h *Host) Vouch() {
+	if s := h.session.Load(); s != nil {
+		s.node.Vouch()
+	}
 }
 
 // Scrubbed reports whether all of the replicas' state has been read, and found

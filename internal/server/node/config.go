@@ -53,6 +53,8 @@ type Config struct {
 	MarkFile string `yaml:"mark_file"`
 	// Disks says whether an empty DataDir or a missing MarkFile needs an operator's Order. Unless set, it is LastingDisks.
 	Disks DiskKind `yaml:"disks,omitempty"`
+	// NeverRolledBack is an operator's word, for every boot, that this machine is never restored from a snapshot or a backup.
+	NeverRolledBack bool `yaml:"never_rolled_back,omitempty"`
 	// OrderFile may hold an Order as JSON, which the node carries out and deletes.
 	OrderFile string `yaml:"order_file,omitempty"`
 

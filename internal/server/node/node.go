@@ -44,6 +44,7 @@ var ErrRemoved = errors.New("this node was removed from the cluster: unless that
 
 // node is the running parts. It implements httpapi.Cluster.
 type node struct {
+	configDir string
 	config    Config
 	clusterID string
 	logger    *slog.Logger
@@ -112,7 +113,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	if err != nil {
 		return err
 	}
-	n := &node{config: config, clusterID: ClusterID(identity.ReceiptKey), started: time.Now()}
+	n := &node{config: config, configDir: dir, clusterID: ClusterID(identity.ReceiptKey), started: time.Now()}
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
@@ -179,7 +180,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		Dir: replicaFolder, MarkFile: n.config.MarkFile,
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:    func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
-		MayFound: n.mayFound,
+		MayFound: n.mayFound, ConfirmWait: n.config.confirmWait(),
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
 		Vault:    func(ctx context.Context) shipping.Files { return restore.Files(ctx, n.vault) },
 		HasVault: n.vault.Named, LacksVault: n.vault.cannotShip,
@@ -253,6 +254,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.signOn.FollowKeys(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
+	loops.Go(func() { n.followVouchFile(ctx) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.watchAnswers(ctx) })
 	loops.Go(func() { n.watchDisks(ctx, disks, stop) })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -40,17 +41,25 @@ func (n *node) reportExposure(ctx context.Context, exposed replica.NodeID, disk 
 
 // checkConfirmed has nothing at stake of its own, since a node that must confirm it is away.
 func checkConfirmed(node catalog.Node, r report) (found problems) {
-	var waiting, voting []string
+	var waiting, behind, voting []string
 	for _, status := range r.Replicas {
-		if status.Abstaining {
-			waiting = append(waiting, catalog.GroupName(status.Group))
-		} else if status.Unconfirmed {
-			voting = append(voting, catalog.GroupName(status.Group))
+		switch name := catalog.GroupName(status.Group); {
+		case status.Abstaining:
+			waiting = append(waiting, name)
+		case status.BehindVault && status.Leader == 0:
+			behind = append(behind, name)
+		case status.Unconfirmed:
+			voting = append(voting, name)
 		}
 	}
 	if len(waiting) > 0 {
-		found.add(nothing, "node %d has booted or been upgraded, and does not vote yet in %s: it waits up to %.0f minutes for more of its peers to show that it was not rolled back",
-			node.ID, strings.Join(waiting, ", "), replica.ConfirmWait.Minutes())
+		found.add(nothing, "node %d has booted or been upgraded, and does not vote yet in %s: it waits for more of its peers to show that it was not rolled back. "+
+			`Start them. If you can't, and its machine was not put back from a snapshot or a backup, run "ration disk vouch --config %s" there`,
+			node.ID, strings.Join(waiting, ", "), cmp.Or(r.ConfigDir, "DIR"))
+	}
+	if len(behind) > 0 {
+		found.add(nothing, "node %d has booted, and cannot lead %s: the vault has entries that its disks lack. "+
+			`Start the nodes that have them. If no node does, see "ration restore"`, node.ID, strings.Join(behind, ", "))
 	}
 	if len(voting) > 0 {
 		found.add(nothing, "node %d is unconfirmed in %s: it votes, but too few of its peers have shown that it was not rolled back", node.ID, strings.Join(voting, ", "))

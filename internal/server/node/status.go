@@ -30,10 +30,11 @@ const (
 // report is what a node says of itself to the one that gathers a status. It is
 // JSON, so nodes of different versions ignore what they don't know.
 type report struct {
-	Node     apitypes.NodeStatus
-	Replicas []replica.Status
-	Disk     uint64 // that the replicas are on
-	Lineage  uint64
+	Node      apitypes.NodeStatus
+	Replicas  []replica.Status
+	Disk      uint64 // that the replicas are on
+	Lineage   uint64
+	ConfigDir string // for commands that an operator must run on the node
 	// CatalogEpoch is as of Node.CatalogVersion.
 	CatalogEpoch shipping.Epoch
 	// RowsFault is why the node can't store rows. AwaitsMerge says that the files which it lacks are yet to be made.
@@ -59,7 +60,7 @@ func (r report) isReady() bool { return r.Node.Up && r.Node.NotReady == "" }
 
 func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]byte, error) {
 	blocks, view := n.rowsStatus(), n.catalog.View()
-	r := report{BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
+	r := report{ConfigDir: n.configDir, BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: view.Version, BlocksMissing: blocks.Missing,
 	}}

@@ -20,11 +20,8 @@ import (
 // The vault is as good a witness as those voters: outside an outage, it has every entry that a
 // client was told of. So the replica also backs any log that reaches the vault's head.
 //
-// A group with a majority must serve within five minutes, so the test is dropped after a wait
-// (journal/rollback-or-reboot.md).
-
-// ConfirmWait leaves a minute of those five for the election and the jobs.
-const ConfirmWait = 4 * time.Minute
+// Time shows nothing, so only an operator's word ends the test (journal/rollback-or-reboot.md).
+// That is given for one boot by Node.Vouch, or for every boot by Config.ConfirmWait.
 
 // A reach is how far a replica has got: its term, and the end of its log.
 type reach struct{ Term, LastTerm, LastIndex uint64 }
@@ -52,8 +49,8 @@ type confirmation struct {
 	lastTick time.Time
 	waited   time.Duration // since the group could have served
 	led      bool          // a leader has been heard
-	gaveUp   bool
-	saving   bool // it is confirmed, and the disk does not say so yet
+	gaveUp   bool          // it votes on an operator's word
+	saving   bool          // it is confirmed, and the disk does not say so yet
 }
 
 func (r *replica) loadConfirmation() {
@@ -149,6 +146,9 @@ func (r *replica) waitsForPeers() bool {
 	return r.abstaining() && !r.vaultIsWithin(reach{math.MaxUint64, math.MaxUint64, math.MaxUint64})
 }
 
+// isBehindVault reports whether the replica cannot lead, because the vault has entries that it lacks.
+func (r *replica) isBehindVault() bool { return !r.waitsForPeers() && !r.mayStand() }
+
 func (r *replica) vaultIsWithin(limit reach) bool {
 	if r.node.VaultHead == nil {
 		return false
@@ -216,12 +216,15 @@ func (r *replica) tickConfirmation() {
 		c.waited += min(max(0, r.now.Sub(c.lastTick)), time.Second) // a pause is no time to be reached in
 	}
 	c.ticks, c.lastTick = c.ticks+1, r.now
-	if !c.gaveUp && c.waited >= r.node.ConfirmWait {
-		r.node.Logger.Warn("voting unconfirmed: too few peers have shown that this machine was not rolled back", "group", r.group.id)
+	if r.waitsForPeers() && (r.node.vouched.Load() || r.node.ConfirmWait > 0 && c.waited >= r.node.ConfirmWait) {
+		r.node.Logger.Warn("voting unconfirmed, on an operator's word that this machine was not rolled back", "group", r.group.id)
 		c.gaveUp = true
 		r.amendReboot(func(reboot *raftlog.Reboot) { reboot.GaveUp = append(reboot.GaveUp, uint32(r.group.id)) }, func() {})
 	}
 }
+
+// Vouch takes an operator's word that the disk has not gone back, so that the replicas stop waiting for their peers.
+func (n *Node) Vouch() { n.vouched.Store(true) }
 
 func (r *replica) amendReboot(amend func(*raftlog.Reboot), then func()) {
 	r.append(raftlog.Write{Amend: func(standing *raftlog.Standing) { amend(standing.Reboot) }}, func() {}, then)

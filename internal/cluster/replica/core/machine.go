@@ -63,6 +63,7 @@ type Status struct {
 
 	Unconfirmed bool // its machine has booted, and too few peers have shown that it has forgotten nothing
 	Abstaining  bool // it is waiting for them, and does not vote
+	BehindVault bool // it is unconfirmed, and the vault has entries that it lacks
 }
 
 // Member is a replica in a group's configuration.

@@ -36,6 +36,7 @@ type Config struct {
 	// SavepointBytes of applied entries are reason for a savepoint.
 	SavepointBytes int
 	// ConfirmWait is how long an unconfirmed replica keeps a group that has a majority from serving.
+	// 0 is for ever. Any other value is safe only on a machine that is never rolled back.
 	ConfirmWait time.Duration
 	// VaultHead, if set, returns the last entry of a group that the vault had at some moment since the
 	// node started. It does not block, and known is false until the vault has answered.
@@ -52,6 +53,7 @@ type Node struct {
 	Config
 	placement atomic.Pointer[Placement] // never nil, though its map may be
 	retiring  atomic.Bool
+	vouched   atomic.Bool
 	witnesses witnesses
 	testimony testimony
 	founding  founding

@@ -1,14 +1,12 @@
-"""A machine that is rolled back lets a cap be spent twice, if the peer that knows is away for four minutes.
+"""A machine that is rolled back with its memory lets a cap be spent twice, if the peer that knows is away.
 
 lib/rollback.py has the steps. The control doesn't restore the snapshot.
 """
 
-# known: slow
-
 from lab import verdict
 from rollback import Rollback
 
-fault = Rollback(pause=1, with_memory=False)
+fault = Rollback(pause=1)
 verdict(
     fault.sold <= 1,
     f"answers were released for rho {fault.sold:g} on a day whose cap is 1, after {fault.waited:.0f} seconds",
