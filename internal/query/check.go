@@ -129,9 +129,13 @@ func (p *planner) checkDigits() {
 		}
 		p.rules.ChangedIn(expr.Sampler030)
 		if p.rules.Has(expr.Sampler030) {
-			syntax.Refuse(syntax.Unsupported, o.value.Offset, "this can have more digits than a number in an answer keeps, so two groups might look alike: cast it to text, or select its parts")
+			refuseLongKey(o.value)
 		}
 	}
+}
+
+func refuseLongKey(key *expr.Node) {
+	syntax.Refuse(syntax.Unsupported, key.Offset, "this can have more digits than a number in an answer keeps, so two groups might look alike: cast it to text, or select its parts")
 }
 
 // losesDigits tries an expression of the keys, which may have no bounds, on the first groups of each key

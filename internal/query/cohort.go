@@ -14,6 +14,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/bounding"
+	"ration/internal/query/expr"
 	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
@@ -57,7 +58,8 @@ func (s *boundStatement) needsProgram(a *tree.Aggregate) bool {
 }
 
 func (s *boundStatement) requestToLower(a *tree.Aggregate, days day.Range) lower.Request {
-	return lower.Request{Dataset: s.dataset, Aggregate: a, Days: days, CountsByDay: s.limits.RowsPerDay > 0 || s.limits.Days > 0, Spend: s.pauser.count}
+	countsByDay := s.limits.RowsPerDay > 0 || s.limits.Days > 0 || s.limits.Groups > 0 && s.rules.Mends(expr.Sampler050)
+	return lower.Request{Dataset: s.dataset, Aggregate: a, Days: days, CountsByDay: countsByDay, Rules: &s.rules, Spend: s.pauser.count}
 }
 
 // cohortPlanner lowers an aggregate, and returns the planner of its derived table. The zero range of days is for Describe, which needs only types.
@@ -77,6 +79,7 @@ func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *plann
 		derived = lower.Lower(s.requestToLower(a, days))
 	}
 	p := s.newPlanner(derived.Aggregate, derived.TableDays)
+	p.rounded = derived.Rounded
 	p.source = &derivedRows{plan: p, dataset: s.dataset, derived: derived, limits: s.limits}
 	return p
 }

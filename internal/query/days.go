@@ -14,16 +14,13 @@ import (
 // Days returns the first and the last day that WHERE allows, or nil for an end
 // that it leaves open.
 func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err error) {
-	if s, err = s.boundTo(dataset); err != nil {
-		return nil, nil, err
-	} else if s.bound.Outer != nil {
-		return s.daysOfParts()
-	}
-	first, last, err = s.days(dataset, Sampler)
 	// The days name a request, and this may be the retry of one that an earlier release accepted.
 	// If it is not, Prepare refuses it.
-	if _, refused := errors.AsType[*Error](err); refused {
-		return s.days(dataset, 1)
+	for _, sampler := range []uint32{Sampler, expr.Sampler040, expr.Sampler010} {
+		first, last, err = s.Under(sampler).days(dataset)
+		if _, refused := errors.AsType[*Error](err); !refused {
+			break
+		}
 	}
 	return first, last, err
 }
@@ -44,11 +41,16 @@ func (s *Statement) DayColumns(dataset *schema.Dataset) (names []string) {
 	return names
 }
 
-func (s *Statement) days(dataset *schema.Dataset, sampler uint32) (first, last *day.Day, err error) {
+func (s *Statement) days(dataset *schema.Dataset) (first, last *day.Day, err error) {
+	if s, err = s.boundTo(dataset); err != nil {
+		return nil, nil, err
+	} else if s.bound.Outer != nil {
+		return s.daysOfParts()
+	}
 	defer syntax.Catch(s.tree.SQL, &err)
 	// An end in the outermost year comes from a test that recurs, such as one of the month.
 	searched, plausible := day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 12, 31)}, day.Range{First: day.Date(1900, 1, 1), Last: day.Date(2199, 12, 31)}
-	allowed := s.bind(dataset).allowedDays(searched, sampler)
+	allowed := s.bound.allowedDays(searched)
 	if plausible.Contains(allowed.First) {
 		first = &allowed.First
 	}
@@ -58,12 +60,12 @@ func (s *Statement) days(dataset *schema.Dataset, sampler uint32) (first, last *
 	return first, last, nil
 }
 
-func (s *boundStatement) allowedDays(searched day.Range, sampler uint32) day.Range {
+func (s *boundStatement) allowedDays(searched day.Range) day.Range {
 	if a := s.Aggregates[0]; s.needsProgram(a) {
 		return someDays(lower.Days(s.requestToLower(a, searched)), nil)
 	}
 	p := s.planner(searched)
-	p.rules.Sampler, p.unchecked, p.seeksDays = sampler, true, true
+	p.unchecked, p.seeksDays = true, true
 	p.narrowDays(p.rowBinder("WHERE").Condition(p.tree.Where))
 	return p.Days
 }

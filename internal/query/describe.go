@@ -16,6 +16,22 @@ type Column struct {
 	HasInterval bool
 }
 
+// describe calls an integer a Bigint if it may not fit in 32 bits, which is what a driver would read it into.
+func describe(name string, value *expr.Node, noisy bool) Column {
+	if value.MayPassInt32() {
+		return Column{name, expr.Bigint, noisy}
+	}
+	return Column{name, value.Type, noisy && value.Type.IsNumber()}
+}
+
+// valueOfSlot replaces an aggregate that gives one of its argument's values, such as MAX, by that argument.
+func (p *planner) valueOfSlot(n *expr.Node) *expr.Node {
+	if i := n.Reads - p.firstSlot(); n.Op == expr.Variable && i >= 0 && i < len(p.aggregates) && p.aggregates[i].discrete {
+		return p.aggregates[i].argument.StandIn(n.Reads)
+	}
+	return nil
+}
+
 // Describe returns the names and types of a statement's result. Prepare may still refuse the statement.
 func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
@@ -31,14 +47,14 @@ func (s *Statement) Describe(dataset *schema.Dataset) (columns []Column, err err
 	p.rowBinder("WHERE").Condition(p.tree.Where)
 	p.bindResult()
 	for _, o := range p.outputs {
-		columns = append(columns, Column{o.name, o.value.Type, o.noisy && o.value.Type.IsNumber()})
+		columns = append(columns, describe(o.name, o.value.Rewrite(p.valueOfSlot), o.noisy))
 	}
 	return columns, nil
 }
 
 func columnsOf(program *tree.Program) (columns []Column) {
 	for _, c := range program.Columns {
-		columns = append(columns, Column{c.Name, c.Value.Type, c.Noisy && c.Value.Type.IsNumber()})
+		columns = append(columns, describe(c.Name, c.Value, c.Noisy))
 	}
 	return columns
 }
@@ -47,8 +63,9 @@ func columnsOf(program *tree.Program) (columns []Column) {
 func ColumnsOf(dataset *schema.Dataset, name string) (columns []Column) {
 	table := dataset.Table(name)
 	if table == nil {
-		for _, c := range dataset.Lookup(name).Columns {
-			columns = append(columns, Column{Name: c.Name, Type: tree.TypeOf(c.Type)})
+		lookup := dataset.Lookup(name)
+		for i, variable := range tree.VariablesOf(lookup) {
+			columns = append(columns, describe(lookup.Columns[i].Name, variable, false))
 		}
 		return columns
 	}
@@ -57,7 +74,7 @@ func ColumnsOf(dataset *schema.Dataset, name string) (columns []Column) {
 		columns = append(columns, Column{Name: table.Day.Column, Type: expr.Date})
 	}
 	for i := range table.Columns {
-		columns = append(columns, Column{Name: table.Columns[i].Name, Type: tree.TypeOf(table.Columns[i].Type)})
+		columns = append(columns, describe(table.Columns[i].Name, tree.VariableOf(&table.Columns[i], 0, syntax.Nowhere), false))
 	}
 	return columns
 }

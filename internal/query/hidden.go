@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -75,7 +76,7 @@ func (s *Statement) meaningIn(dataset *schema.Dataset) (m meaning) {
 	var err error
 	func() {
 		defer syntax.Catch(s.tree.SQL, &err)
-		m.form = tree.Bind(s.tree, dataset, (&pauser{sharer: s.sharer}).count).String()
+		m.form = tree.Bind(s.tree, dataset, &expr.Rules{Sampler: s.sampler}, (&pauser{sharer: s.sharer}).count).String()
 	}()
 	if fault, ok := errors.AsType[*Error](err); ok {
 		return meaning{fault: *fault}

@@ -131,7 +131,7 @@ func (c Charge) forPart(part *Plan) Charge {
 func combine(statement *Statement, parts []*Plan) *Plan {
 	s, first := statement.bound, parts[0]
 	p := &Plan{Days: first.Days, Slice: first.Slice, table: first.table, unitText: first.unitText, digest: s.digest, normalForm: s.normalForm, parts: parts, query: s.Query}
-	p.rules.Sampler = first.rules.Sampler
+	p.rules.Sampler = first.Sampler()
 	outer := s.Compile(func(a *tree.Aggregate) int { return p.partFor(a).Scan.Groups() }, s.pauser.count)
 	for _, part := range parts {
 		hash := part.Hash()
@@ -144,6 +144,9 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 			}
 		}
 	}
+	if outer.AddsNoise || slices.ContainsFunc(parts, func(part *Plan) bool { return part.rules.IsChangedIn(expr.Sampler050) }) {
+		p.rules.ChangedIn(expr.Sampler050)
+	}
 	if outer.ReadsAcrossRows {
 		p.Notes = append(p.Notes, acrossRowsNote)
 	}
@@ -154,6 +157,9 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 func (p *Plan) setOuter(outer *tree.Program) {
 	p.outer = outer
 	for _, c := range outer.Columns {
+		if !c.Noisy && c.Value.MayLoseDigits() && p.rules.Mends(expr.Sampler050) {
+			refuseLongKey(c.Value)
+		}
 		p.outputs = append(p.outputs, output{c.Name, c.Value, c.Noisy})
 	}
 	p.weighParts()
@@ -217,7 +223,7 @@ func (s *Statement) daysOfParts() (first, last *day.Day, err error) {
 	defer syntax.Catch(s.tree.SQL, &err)
 	first, last = new(expr.LastDay), new(expr.FirstDay)
 	for _, part := range s.parts() {
-		from, to, err := part.Days(s.bound.dataset)
+		from, to, err := part.days(s.bound.dataset)
 		if err != nil {
 			return nil, nil, err
 		}

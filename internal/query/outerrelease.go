@@ -13,9 +13,13 @@ import (
 // releaseParts adds noise to each part's result, and runs the outer query on those.
 func (p *Plan) releaseParts(exact []*column.Partial, seed privacy.Seed, scanned []byte, notes []string) []byte {
 	results := map[*tree.Aggregate][]tree.Row{}
+	added := 0
+	if p.outer.AddsNoise && p.rules.Has(expr.Sampler050) {
+		added = p.Cells
+	}
 	for i, part := range p.parts {
 		// Two parts can have the same hash and the same exact result, and must still not share their draws.
-		results[p.query.Aggregates[i]] = part.addNoise(exact[i], sha256.Sum256(append(seed[:], byte(i))), scanned).rows()
+		results[p.query.Aggregates[i]] = part.addNoise(exact[i], sha256.Sum256(append(seed[:], byte(i))), scanned).rows(added)
 	}
 	rows := p.outer.Run(func(a *tree.Aggregate) []tree.Row { return results[a] })
 	notes = slices.Concat(notes, p.emptyRowsNotes(len(rows), func(row int) bool { return !rows[row].Occupied }))
@@ -33,7 +37,18 @@ func (p *Plan) releaseParts(exact []*column.Partial, seed privacy.Seed, scanned 
 }
 
 // rows returns the result of a part, whose outputs are keys, aggregates and constants.
-func (r *result) rows() []tree.Row {
+//
+// The outer query adds the intervals of up to added totals. One of no width holds for a total
+// alone if noise is rare, but not for their sum. So it stays only if noise is rare among them all.
+func (r *result) rows(added int) []tree.Row {
+	widths := make([]float64, len(r.estimators))
+	for i, e := range r.estimators {
+		if widths[i] = e.halfWidth; widths[i] == 0 && added > 0 && (e.kind == counted || e.kind == summed) {
+			together := *e.aggregate
+			together.picked, together.joint = true, added
+			widths[i] = together.totalMargin(r.Noises)
+		}
+	}
 	rows := make([]tree.Row, r.groups)
 	for group := range rows {
 		r.loadKeys(group)
@@ -45,7 +60,7 @@ func (r *result) rows() []tree.Row {
 				row.Ranges[i] = o.value.Bound(r.ranges)
 			}
 			if index, plain := r.plainTotal(o); plain {
-				row.Ranges[i] = r.estimators[index].total(group, r.estimators[index].halfWidth).interval
+				row.Ranges[i] = r.estimators[index].total(group, widths[index]).interval
 			}
 		}
 		row.Occupied = r.hasPickedIntervals() && !r.mayBeEmpty(int32(group))

@@ -108,6 +108,8 @@ type planner struct {
 	tree   *syntax.Select
 	source rowOrigin
 	merged int // see mergedDays
+	// rounded names the columns of a derived table that hold their values only to the nearest unit.
+	rounded []string
 
 	bindSteps int // left
 	noteSteps int // left, see maySearch
@@ -130,7 +132,7 @@ type planner struct {
 // newPlanner returns the planner of an aggregate whose Input is a Table.
 func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner {
 	table := a.Input.Table
-	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: expr.Rules{Sampler: Sampler}, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
+	plan := &Plan{table: table, digest: s.digest, normalForm: s.normalForm, rules: s.rules, Days: days, limit: a.Select.Limit, skip: a.Select.Skip}
 	p := &planner{
 		filterAlgebra: filterAlgebra{plan, allowance{steps: stepsFor(table) * s.stepsFactor(), pauser: s.pauser}},
 		statement:     s, omitsGroups: !s.flat, tree: a.Select, bindSteps: maxBindSteps,
@@ -149,7 +151,7 @@ func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask
 	} else if statement.bound.Outer != nil {
 		return prepareParts(statement, asked, ask)
 	}
-	return planThen(Sampler, statement, dataset, asked, func(p *planner) {
+	return planThen(statement, dataset, asked, func(p *planner) {
 		p.price(ask, p.timePrice())
 		if slice := p.worthwhileSlice(); slice != "" && !statement.bound.unsliced {
 			syntax.Abandon(p.source.restrictTo(slice))
@@ -164,7 +166,7 @@ func PrepareBeside030(statement *Statement, dataset *schema.Dataset, asked day.R
 	if statement.tree.Needs040 || statement.onlyTable(dataset) == nil {
 		return nil, &Error{Code: syntax.Unsupported, Message: awaitsUpgrade}
 	}
-	return planThen(SamplerBeside030, statement, dataset, asked, func(p *planner) {
+	return planThen(statement.Under(SamplerBeside030), dataset, asked, func(p *planner) {
 		p.price(ask, p.timePrice030())
 		p.Searches = nil
 	})
@@ -172,14 +174,13 @@ func PrepareBeside030(statement *Statement, dataset *schema.Dataset, asked day.R
 
 const awaitsUpgrade = "release 0.3.0 could not finish this query: ask again once every node has been upgraded"
 
-func planThen(sampler uint32, statement *Statement, dataset *schema.Dataset, asked day.Range, price func(*planner)) (plan *Plan, err error) {
+func planThen(statement *Statement, dataset *schema.Dataset, asked day.Range, price func(*planner)) (plan *Plan, err error) {
 	defer syntax.Catch(statement.tree.SQL, &err)
 	// JSON libraries put this character in place of bytes that are not UTF-8.
 	if at := strings.IndexRune(statement.tree.SQL, utf8.RuneError); at >= 0 {
 		syntax.Refuse(syntax.BadSyntax, at, "a character here was lost on its way, since the query was not UTF-8 text: save it as UTF-8")
 	}
 	p := statement.bind(dataset).planner(asked)
-	p.rules.Sampler = sampler
 	p.plan()
 	p.refuseImpossible()
 	price(p)
@@ -207,7 +208,7 @@ const earlierRulesNote = "This job was priced before an upgrade, and is answered
 // came in under an earlier release's limits on work. It fails unless the noises
 // were made for this plan, since they might then protect too little.
 func PrepareCharged(statement *Statement, dataset *schema.Dataset, charge Charge) (*Plan, error) {
-	statement, err := statement.boundTo(dataset)
+	statement, err := statement.Under(charge.Sampler).boundTo(dataset)
 	if err != nil {
 		return nil, err
 	} else if statement.bound.Outer != nil {

@@ -25,6 +25,8 @@ type quantileTree struct {
 	values []expr.Value
 	bands  []column.Band
 	form   linear
+	// slack is how far a value can be from the one that its code stands for.
+	slack float64
 }
 
 const (
@@ -49,6 +51,9 @@ func (p *planner) planQuantile(index int, when *column.Filter) {
 		}
 		key = bandedKey(codes, most, p.table.Columns[variable-1].Min >= 0)
 		key.Column, t.bands, t.form = variable-1, key.Bands, form
+		if slices.Contains(p.rounded, p.table.Columns[variable-1].Name) && p.rules.Mends(expr.Sampler050) {
+			t.slack = form.terms[0].factor.Float() / 2
+		}
 	} else {
 		d, ok := p.partition([]*expr.Node{a.argument}, maxBins)
 		if !ok {

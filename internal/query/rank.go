@@ -124,6 +124,9 @@ func (t *noisyTree) quantile(a *aggregate, nodeMargin float64) estimate {
 	if high := math.Ceil(rank + reach); high < rows {
 		interval.High = t.search(high, rows, lastCrossing)
 	}
+	if t.slack > 0 {
+		interval.Low, interval.High = expr.Real(interval.Low.Float()-t.slack), expr.Real(interval.High.Float()+t.slack)
+	}
 	if a.extreme { // a rank within the noise's reach of an end would often be found among the empty bins
 		inwards := min(math.Ceil(2*reach), math.Floor((rows-1)/2))
 		rank = clamp(rank, inwards, rows-1-inwards)

@@ -48,7 +48,7 @@ func (p *Plan) CostsTheSameGroupedBy(column string, statement *Statement, datase
 	if p.rules.Sampler == SamplerBeside030 {
 		prepare = PrepareBeside030
 	}
-	grouped, err := prepare(&Statement{tree: &tree, sharer: statement.sharer}, dataset, p.Days, ask)
+	grouped, err := prepare(&Statement{tree: &tree, sampler: statement.sampler, sharer: statement.sharer}, dataset, p.Days, ask)
 	asAccurate := func(all, one privacy.Noise) bool {
 		return all.Mechanism == one.Mechanism && all.Scale <= sameWithin*one.Scale
 	}

@@ -14,6 +14,9 @@ import (
 	"ration/internal/query/syntax"
 )
 
+// purchaseSampler is the last one that changed what a purchase stores.
+const purchaseSampler = expr.Sampler040
+
 // Prepare plans and prices the job that buys the shared table for one day.
 func (t *SharedTable) Prepare(of day.Day, cost privacy.Rho) (plan *Plan, err error) {
 	defer syntax.Catch("", &err)
@@ -29,7 +32,7 @@ func (t *SharedTable) PrepareCharged(charge Charge) (plan *Plan, err error) {
 	covers := func(noise privacy.Noise, s statistic) bool {
 		return noise.Sensitivity == s.sensitivity.Bound(noise.Mechanism) && noise.Days >= s.sensitivity.Days
 	}
-	if charge.Sampler != Sampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.statistics, covers) {
+	if charge.Sampler != purchaseSampler || charge.Days != p.Days || !slices.EqualFunc(charge.Noises, p.statistics, covers) {
 		return nil, errOtherNoise
 	}
 	p.Noises, p.Scan.Jitter = charge.Noises, p.timePrice().Jitter(charge.Cost)
@@ -39,7 +42,7 @@ func (t *SharedTable) PrepareCharged(charge Charge) (plan *Plan, err error) {
 func (t *SharedTable) plan(of day.Day) *planner {
 	p := &planner{tree: &syntax.Select{}}
 	p.steps, p.Plan = stepsFor(t.schema), &Plan{
-		table: t.schema, digest: sha256.Sum256([]byte("shared table: " + t.Name)), rules: expr.Rules{Sampler: Sampler}, Days: day.Range{First: of, Last: of},
+		table: t.schema, digest: sha256.Sum256([]byte("shared table: " + t.Name)), rules: expr.Rules{Sampler: purchaseSampler}, Days: day.Range{First: of, Last: of},
 	}
 	p.source = storedRows{p}
 	p.shared, p.where, p.Scan = t, everyRow, &column.Scan{Days: p.Days}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -16,10 +17,19 @@ import (
 
 // Statement is a parsed query. It is immutable.
 type Statement struct {
-	tree   *syntax.Select
-	limits Limits
-	sharer Sharer          // may be nil
-	bound  *boundStatement // see boundTo
+	tree    *syntax.Select
+	limits  Limits
+	sampler uint32
+	sharer  Sharer          // may be nil
+	bound   *boundStatement // see boundTo
+}
+
+// Under returns the statement as a sampler reads it. That of a new statement is Sampler.
+func (s *Statement) Under(sampler uint32) *Statement {
+	if sampler == s.sampler {
+		return s
+	}
+	return &Statement{tree: s.tree, limits: s.limits, sampler: sampler, sharer: s.sharer}
 }
 
 // Parse reads one SELECT statement.
@@ -28,12 +38,12 @@ func Parse(sql string) (*Statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Statement{tree: parsed}, nil
+	return &Statement{tree: parsed, sampler: Sampler}, nil
 }
 
 // ParseSharing is Parse, for a statement whose parsing and planning give way through sharer.
 func ParseSharing(sql string, sharer Sharer) (*Statement, error) {
-	statement := &Statement{sharer: sharer}
+	statement := &Statement{sampler: Sampler, sharer: sharer}
 	var fault error
 	parse := func() { statement.tree, fault = syntax.Parse(sql) }
 	ended := sharer.Compute(time.Duration(len(sql))*byteTime, parse)
@@ -60,6 +70,7 @@ type boundStatement struct {
 	*tree.Query
 	dataset *schema.Dataset
 	limits  Limits
+	rules   expr.Rules
 	pauser  pauser
 	flat    bool // see syntax.Select
 	// digest covers the statement's words, and the lookups that it reads.
@@ -79,6 +90,7 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 		return s.bound
 	}
 	bound := &boundStatement{flat: s.tree.Flat, dataset: dataset, limits: s.limits, pauser: pauser{sharer: s.sharer}, digest: s.tree.Digest, normalForm: s.tree.Digest}
+	bound.rules.Sampler = s.sampler
 	if table := s.onlyTable(dataset); table != nil {
 		bound.Query = &tree.Query{Aggregates: []*tree.Aggregate{{Input: &tree.Relation{Op: tree.Table, Table: table}, Select: s.tree}}}
 		return bound
@@ -86,7 +98,7 @@ func (s *Statement) bind(dataset *schema.Dataset) *boundStatement {
 	if s.ReadsOnlyLookups(dataset) {
 		syntax.Refuse(syntax.OnlyPublic, syntax.Nowhere, "a query of lookups alone is exact and free, so it has no quote or dry run: run it with \"ration query\" or psql")
 	}
-	bound.Query = tree.Bind(s.tree, dataset, bound.pauser.count)
+	bound.Query = tree.Bind(s.tree, dataset, &bound.rules, bound.pauser.count)
 	bound.normalForm = sha256.Sum256(fmt.Append(nil, bound.flat, bound.Query)) // a flat statement lists more groups
 	for _, lookup := range bound.Lookups {
 		rows := lookup.Digest()

@@ -26,15 +26,17 @@ func ReplanWaiting(statement *Statement, dataset *schema.Dataset, ask privacy.As
 	}
 	var mended *Plan
 	if err == nil {
-		priced.Sampler, priced.Waited = Sampler, false
+		priced.Sampler, priced.Waited = statement.sampler, false
 		mended, err = PrepareCharged(statement, dataset, priced)
 	}
 	if errors.Is(err, errOtherNoise) ||
-		err == nil && (!slices.EqualFunc(mended.aggregates, older.aggregates, sameNoise) || mended.hasPickedIntervals() && ask.Error != "") {
+		err == nil && (!slices.EqualFunc(mended.Parts(), older.Parts(), sameNoises) || mended.hasPickedIntervals() && ask.Error != "") {
 		return 0, nil, ErrOutdated
 	}
-	return Sampler, today, err
+	return statement.sampler, today, err
 }
+
+func sameNoises(a, b *Plan) bool { return slices.EqualFunc(a.aggregates, b.aggregates, sameNoise) }
 
 // sameNoise reports whether two aggregates read the same statistics in the same units, so that one's noise fits the other.
 func sameNoise(a, b aggregate) bool {

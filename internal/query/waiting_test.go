@@ -16,9 +16,9 @@ func TestAWaitingJobGetsARightSamplerOrNone(t *testing.T) {
 	}{
 		{"COUNT(*) FROM visits", hugeRho, 1, 1},
 		{"COUNT(*) FROM visits GROUP BY date_trunc('week', visit_date)", hugeRho, 2, 2},
-		{"COUNT(*) FROM visits GROUP BY date_trunc('month', visit_date + stay)", hugeRho, 2, 3},
-		{top, hugeRho, 1, 3},
-		{top, hugeRho, 2, 3},
+		{"COUNT(*) FROM visits GROUP BY date_trunc('month', visit_date + stay)", hugeRho, 2, Sampler},
+		{top, hugeRho, 1, Sampler},
+		{top, hugeRho, 2, Sampler},
 		{top, privacy.Ask{Error: "10"}, 2, 0},
 		{"COUNT(*) FROM visits WHERE age * 0.33333333333333333333 < 1", hugeRho, 1, 0},
 		{"SUM(CASE WHEN readmitted THEN cost ELSE 500 END) FROM visits WHERE NOT readmitted", hugeRho, 1, 0},

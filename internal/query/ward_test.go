@@ -150,6 +150,8 @@ var phrases = map[string][]string{
 		"FIRST_VALUE(amount) OVER ({over})", "MAX(amount) OVER ({over} ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)",
 		"COUNT(*) OVER (PARTITION BY patient_id ORDER BY day RANGE BETWEEN INTERVAL '20 days' PRECEDING AND CURRENT ROW)",
 		"COUNT(*) OVER (PARTITION BY patient_id ORDER BY amount DESC RANGE BETWEEN 3 PRECEDING AND 1 FOLLOWING)",
+		"COUNT(*) OVER (PARTITION BY patient_id ORDER BY amount RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING)",
+		"ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day, code, amount) * (LEAD(day) OVER (PARTITION BY patient_id ORDER BY day, code, amount) - day)",
 	},
 	"set":  {"UNION ALL", "UNION", "INTERSECT", "EXCEPT"},
 	"join": {"JOIN", "LEFT JOIN"},
@@ -159,6 +161,8 @@ var phrases = map[string][]string{
 		"SELECT " + allOf + " FROM ({events}) $a WHERE {test} OR {has}",
 		"SELECT " + allOf + " FROM ({events}) $a WHERE {test}",
 		"({events}) {set} ({events})",
+		"SELECT " + allOf + " FROM ({events}) $a JOIN (SELECT patient_id FROM (SELECT *, MAX(day) OVER (PARTITION BY patient_id ORDER BY day) AS latest " +
+			"FROM (SELECT DISTINCT patient_id, day FROM {table}) $c) $c WHERE day = latest) $b USING (patient_id)",
 		"SELECT DISTINCT " + allOf + " FROM ({events}) $a",
 		"SELECT patient_id, MIN(day) AS day, MAX(code) AS code, {figure} AS amount FROM ({events}) $a GROUP BY patient_id",
 		"SELECT patient_id, day, MIN(code) AS code, {figure} AS amount FROM ({events}) $a GROUP BY 1, 2",

@@ -6,6 +6,7 @@ const (
 	Sampler010 = 1
 	Sampler030 = 2
 	Sampler040 = 3
+	Sampler050 = 4
 )
 
 // Rules says which sampler a query is planned under, and collects the samplers that changed its answer.
@@ -14,7 +15,7 @@ const (
 // because a job that was charged under an older sampler must keep its bytes.
 type Rules struct {
 	Sampler uint32
-	changed [Sampler040 + 1]bool
+	changed [Sampler050 + 1]bool
 }
 
 // Has reports whether the query gets the mends of a sampler.
@@ -23,9 +24,18 @@ func (r *Rules) Has(sampler uint32) bool { return r.Sampler >= sampler }
 // ChangedIn records that the samplers before this one answer the query wrongly.
 func (r *Rules) ChangedIn(sampler uint32) { r.changed[sampler] = true }
 
+// Mends takes both steps: it is ChangedIn, and then Has.
+func (r *Rules) Mends(sampler uint32) bool {
+	r.ChangedIn(sampler)
+	return r.Has(sampler)
+}
+
+// IsChangedIn reports whether ChangedIn was called for a sampler.
+func (r *Rules) IsChangedIn(sampler uint32) bool { return r.changed[sampler] }
+
 // Oldest returns the oldest sampler whose answer to the query is as right as that of r.Sampler.
 func (r *Rules) Oldest() uint32 {
-	sampler := min(r.Sampler, Sampler040)
+	sampler := min(r.Sampler, Sampler050)
 	for sampler > Sampler010 && !r.changed[sampler] {
 		sampler--
 	}
@@ -34,6 +44,6 @@ func (r *Rules) Oldest() uint32 {
 
 // Outdated reports whether a later sampler than r.Sampler mends the query's answer.
 func (r *Rules) Outdated() bool {
-	newest := Rules{Sampler040, r.changed}
+	newest := Rules{Sampler050, r.changed}
 	return newest.Oldest() > r.Sampler
 }

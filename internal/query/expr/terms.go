@@ -76,6 +76,14 @@ func (n *Node) Within(units int64) *Node {
 	return n
 }
 
+// MayPassInt32 reports whether n is an Integer that can lie outside PostgreSQL's type of that name. Ration's has 64 bits.
+func (n *Node) MayPassInt32() bool { return n.Type == Integer && n.terms.above > math.MaxInt32 }
+
+// MayLoseDigits reports whether n is a whole number or a decimal that can have more digits than a float.
+func (n *Node) MayLoseDigits() bool {
+	return (n.Type.isWhole() || n.Type == Numeric && n.Op == Variable && n.places >= 0) && n.terms.above >= 1<<53 && n.terms.fit()
+}
+
 // noteRounding sets what a node with arguments knows of rounding, from theirs.
 func (n *Node) noteRounding() {
 	n.Rounds, n.terms = n.preciseSet != nil, terms{1, 1}

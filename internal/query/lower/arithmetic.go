@@ -96,7 +96,6 @@ func (c compiler) divide(a, b value) value {
 	if divisor := b.number.Value; isNumber(b.number) && divisor > 0 {
 		return multiply(a, value{cohort.Number(b.scale), encoding{scale: divisor, cut: b.cut}})
 	}
-	const coarsestScale = 100_000
 	for scale := int64(finestScale); scale >= coarsestScale; scale /= 10 {
 		factor := product(b.scale, scale)
 		common := expr.GCD(factor, a.scale)
@@ -107,6 +106,27 @@ func (c compiler) divide(a, b value) value {
 	}
 	refuseDigits(syntax.Nowhere)
 	return value{}
+}
+
+// sumOfTerms compiles a chain of additions and subtractions, and also returns its terms.
+func (c compiler) sumOfTerms(n *expr.Node) (sum value, terms []value) {
+	if n.Function != expr.Plus && n.Function != expr.Minus {
+		sum = c.node(n)
+		return sum, []value{sum}
+	}
+	left, leftTerms := c.sumOfTerms(n.Args[0])
+	right, rightTerms := c.sumOfTerms(n.Args[1])
+	return arithmetic[n.Function](c, []value{left, right}), append(leftTerms, rightTerms...)
+}
+
+// snapped takes a sum of some terms that were each cut by less than a unit. If that can have moved
+// it off a number that ends three places sooner, it returns that number. So 1/3 + 2/3 is 1.
+func snapped(sum value, terms *cohort.Expr) value {
+	const step = 1000
+	nearest := times(rounded(value{sum.number, encoding{scale: step}}, 1).number, step)
+	isNear := all(cohort.Apply(cohort.AtMost, minus(sum.number, nearest), terms), cohort.Apply(cohort.AtMost, minus(nearest, sum.number), terms))
+	sum.number = choose(isNear, nearest, sum.number)
+	return sum
 }
 
 func floorAfterAdding(v value, units int64) value {

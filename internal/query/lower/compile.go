@@ -175,6 +175,13 @@ func (c compiler) byOperation(n *expr.Node) value {
 		return c.choice(n)
 	case n.Function == expr.Larger && n.Args[1].Function == expr.Minus && n.Args[1].Args[0].Op == expr.Constant && expr.Equal(n.Args[0], n.Args[1].Args[1]):
 		return c.ofOrdered(cohort.Greatest, n.Args) // ABS, whose two sides are NULL together
+	case n.Function == expr.Plus || n.Function == expr.Minus:
+		sum, terms := c.sumOfTerms(n)
+		cut := slices.DeleteFunc(terms, func(term value) bool { return !term.cut && sum.scale%term.scale == 0 })
+		if len(cut) > 1 && c.rules.Mends(expr.Sampler050) {
+			return snapped(sum, cohort.Number(int64(len(cut))))
+		}
+		return sum
 	}
 	if operation := arithmetic[n.Function]; operation != nil {
 		return operation(c, c.nodes(n.Args...))

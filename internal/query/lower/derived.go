@@ -2,6 +2,7 @@ package lower
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"ration/internal/cohort"
@@ -30,6 +31,7 @@ type deriver struct {
 	table   *schema.Schema
 	program *cohort.Program
 
+	rounded    []string // see Derived
 	replaced   []replacement
 	references []*tree.Expr // to the table's columns, which are bound once the table is complete
 }
@@ -64,17 +66,23 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 
 	s := *original
 	s.Where, s.Items, s.GroupBy, s.OrderBy = nil, slices.Clone(s.Items), slices.Clone(s.GroupBy), slices.Clone(s.OrderBy)
-	for i, key := range s.GroupBy {
-		s.GroupBy[i] = d.ofRow(key, asKey)
+	d.keys = s.GroupBy
+	for i, key := range d.keys {
+		d.keys[i] = d.withPlaces(key)
+	}
+	s.GroupBy = nil
+	for _, key := range d.keys {
+		s.GroupBy = append(s.GroupBy, d.ofRow(key, asKey))
 	}
 	for i := range s.Items {
-		s.Items[i].Expr = d.ofGroup(s.Items[i].Expr)
+		s.Items[i].Expr = d.ofGroup(d.withPlaces(s.Items[i].Expr))
 	}
 	for i := range s.OrderBy {
-		s.OrderBy[i].Expr = d.ofGroup(s.OrderBy[i].Expr)
+		s.OrderBy[i].Expr = d.ofGroup(d.withPlaces(s.OrderBy[i].Expr))
 	}
-	s.Having = d.ofGroup(s.Having)
+	s.Having = d.ofGroup(d.withPlaces(s.Having))
 
+	derived.Rounded = d.rounded
 	d.program.Root, derived.Aggregate = d.root.node, &tree.Aggregate{Input: tree.NewTable(d.table), Select: &s}
 	for _, reference := range d.references {
 		columns := derived.Aggregate.Input.Columns
@@ -104,6 +112,23 @@ func (d *deriver) chooseDay(counted *tree.Column) day.Range {
 		}
 	}
 	return day.Range{First: d.days.First, Last: d.days.First}
+}
+
+// withPlaces writes out the places of each decimal that becomes text. Its derived column has only those that its values need.
+func (d *deriver) withPlaces(e *tree.Expr) *tree.Expr {
+	return e.Rewrite(func(part *tree.Expr) *tree.Expr {
+		if part.Kind != syntax.Cast && !isOperator(part, "||") && part.Text != "concat" || part.Find(tree.IsAggregate) != nil || d.bind(part).Type != expr.Text {
+			return nil
+		}
+		return part.Map(func(arg *tree.Expr) *tree.Expr {
+			n := d.bind(arg)
+			if arg = d.withPlaces(arg); n.Type != expr.Numeric || n.Op == expr.Constant || n.Places() <= 0 || !d.rules.Mends(expr.Sampler050) {
+				return arg
+			}
+			places := &tree.Expr{Kind: syntax.Number, Offset: arg.Offset, Text: strconv.Itoa(n.Places())}
+			return &tree.Expr{Kind: syntax.Call, Offset: arg.Offset, Text: "round", Args: []*tree.Expr{arg, places}}
+		})
+	})
 }
 
 // ofGroup rewrites an expression of keys and aggregates.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/query/expr"
 	"ration/internal/query/tree"
 )
 
@@ -12,6 +13,9 @@ import (
 func (l *lowering) attachFirstRow(r rows, top *tree.Relation, kind tree.JoinKind, above need) (attached rows, fits bool) {
 	isPlain := func(column *tree.Column) bool { return column.Role != tree.Patient }
 	if top.Op != tree.Top || top.Limit != 1 || top.Skip != 0 || top.Partition != nil || !slices.ContainsFunc(outerColumns(top), isPlain) {
+		return r, false
+	}
+	if !l.isOfOnePatient(top.Inputs[0]) && l.rules.Mends(expr.Sampler050) {
 		return r, false
 	}
 	columns := above.among(top.Visible())

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 )
@@ -76,8 +77,15 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 		case cohort.Sum:
 			v.grows = true
 		}
-		if r.values[column] = v; column.Value.Text == "avg" {
-			count := value{add(cohort.Count, argument.number), whole}
+		isMean, drifts := column.Value.Text == "avg", function == cohort.Sum && argument.cut && l.rules.Mends(expr.Sampler050)
+		count := value{encoding: whole}
+		if isMean || drifts {
+			count.number = add(cohort.Count, argument.number)
+		}
+		if drifts {
+			v = snapped(v, count.number)
+		}
+		if r.values[column] = v; isMean {
 			means = append(means, func() { r.values[column] = inside.amongValuesOf(argument, l.on(r).divide(v, count)) })
 		}
 	}

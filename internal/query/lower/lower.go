@@ -32,6 +32,7 @@ type Request struct {
 	Days day.Range
 	// CountsByDay asks that the derived rows keep the day of the rows that are counted, for limits on rows and days to go by.
 	CountsByDay bool
+	Rules       *expr.Rules
 	// Spend is told of each step of work.
 	Spend func(steps int)
 }
@@ -47,7 +48,9 @@ type Derived struct {
 	TableDays day.Range
 	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
 	CountsByDay bool
-	Notes       []string
+	// Rounded names the columns that hold their values only to the nearest unit.
+	Rounded []string
+	Notes   []string
 }
 
 // lowering is the state of one translation.
@@ -56,6 +59,7 @@ type lowering struct {
 	aggregate *tree.Aggregate
 	days      day.Range
 	seeksDays bool // see Days
+	rules     *expr.Rules
 	analysis  *bounding.Analysis
 	spend     func(steps int)
 	outer     outerQuery // around the relation that is being lowered
@@ -73,7 +77,7 @@ type lowering struct {
 func newLowering(request Request) *lowering {
 	steps := 0
 	l := &lowering{
-		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days,
+		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
 	}
 	l.spend = func(more int) {

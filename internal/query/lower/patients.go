@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ration/internal/query/bounding"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 )
@@ -38,7 +39,14 @@ func (l *lowering) checkPatients(relation *tree.Relation) link {
 			return nil
 		}
 	}
-	identifiers := slices.DeleteFunc(slices.Clone(relation.Columns), func(column *tree.Column) bool { return column.Role == tree.Plain })
+	identifiers := slices.DeleteFunc(slices.Clone(relation.Columns), func(column *tree.Column) bool {
+		for i, arm := range relation.Arms {
+			if column.Role != tree.Plain && !l.identifies(arm[column.Position], l.checkPatients(relation.Inputs[i])) {
+				return true
+			}
+		}
+		return column.Role == tree.Plain || column.Value != nil && !l.identifies(column.Value, k)
+	})
 	l.links[relation] = append(append(link{}, k...), identifiers...)
 	return l.links[relation]
 }
@@ -144,15 +152,28 @@ func refusePublicRows(offset int) {
 		"start from a table of patients' rows, JOIN the public one to it, and GROUP BY its column, which lists empty groups too")
 }
 
+// isOfOnePatient reports whether a relation has rows of no patient, or only of the one that an outer row names.
+func (l *lowering) isOfOnePatient(relation *tree.Relation) bool {
+	k := l.checkPatients(relation)
+	return k == nil || k.meets(outerColumns(relation))
+}
+
+// identifies reports whether an ID is that of the rows with some link. It could also repeat one of an outer query, which says nothing of them.
+func (l *lowering) identifies(id *tree.Expr, k link) bool {
+	isForeign := func(column *tree.Column) bool { return !slices.Contains(k, column) }
+	return !slices.ContainsFunc(identifiersOf(id), isForeign) || !l.rules.Mends(expr.Sampler050)
+}
+
 // checkPartition refuses a GROUP BY, a window or a LIMIT that could take the rows of two patients together.
 func (l *lowering) checkPartition(relation *tree.Relation, input rows, keys []*tree.Expr) {
 	below := relation.Inputs[0]
-	if k := l.checkPatients(below); k == nil || k.meets(outerColumns(below)) {
+	if l.isOfOnePatient(below) {
 		return
 	}
 	// The rows of all patients that have NULL in a key would be one partition.
 	if slices.ContainsFunc(keys, func(key *tree.Expr) bool {
-		return tree.RoleOf(key) != tree.Plain && (hasValue(below, key) || l.on(input).domainOf(l.on(input).compile(key)).Null != bounding.DeclaredNull)
+		return tree.RoleOf(key) != tree.Plain && l.identifies(key, l.checkPatients(below)) &&
+			(hasValue(below, key) || l.on(input).domainOf(l.on(input).compile(key)).Null != bounding.DeclaredNull)
 	}) {
 		return
 	}

@@ -47,7 +47,19 @@ func (d *deriver) newColumn(v value, n *expr.Node, purpose use) *tree.Expr {
 	if !fitsColumn(domain) {
 		return nil
 	}
-	return d.numberColumn(v, domain, n)
+	e := d.numberColumn(v, domain, n)
+	if purpose == asRank && v.scale < exact.scale {
+		d.noteRounded(d.references[len(d.references)-1].Text, v.scale, exact.cut)
+	}
+	return e
+}
+
+// noteRounded records that a column for percentiles has fewer digits than its values.
+func (d *deriver) noteRounded(name string, scale int64, isQuotient bool) {
+	if d.rounded = append(d.rounded, name); isQuotient && scale < coarsestScale && d.rules.Mends(expr.Sampler050) {
+		d.note("A quotient here can be so large that its percentile is taken in steps of %s, which the interval covers. Cap it with LEAST for finer steps.",
+			expr.AppendNumber(nil, expr.Fraction(1, scale)))
+	}
 }
 
 func (d *deriver) numberColumn(v value, domain bounding.Domain, n *expr.Node) *tree.Expr {

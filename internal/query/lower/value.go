@@ -39,6 +39,9 @@ var thePatient = value{always, encoding{role: tree.Patient, scale: 1}}
 // finestScale has the nine decimal places that are kept of a number which is not exact.
 const finestScale = 1_000_000_000
 
+// coarsestScale has the five that are kept if it can be huge.
+const coarsestScale = 100_000
+
 // dictionary is a list of different texts.
 type dictionary struct {
 	list      []string

@@ -54,6 +54,11 @@ func (l *lowering) window(relation *tree.Relation, above need) rows {
 	calls := above.among(relation.Columns)
 	above.distinct = false
 	r := l.input(relation.Inputs[0], above, definitions(calls)...)
+	// Each call sorts anew, and breaks ties by all fields, the results of earlier calls too. A row number comes before those, so all see one order.
+	if sensitive := slices.DeleteFunc(definitions(calls), func(call *tree.Expr) bool { return !tree.DependsOnTies(call) }); len(sensitive) > 1 && l.rules.Mends(expr.Sampler050) {
+		r = l.sorted(cohort.Window, r, sensitive[0].Over.Partition, sensitive[0].Over.Order)
+		r.node.Aggregates = []cohort.Aggregate{{Function: cohort.RowNumber}}
+	}
 	for _, column := range calls {
 		call, over := column.Value, column.Value.Over
 		l.checkPartition(relation, r, over.Partition)
@@ -118,7 +123,8 @@ func (l *lowering) withinDistance(r rows, column *tree.Column, frame cohort.Fram
 	if over.Order[0].Descending {
 		key.number = times(key.number, -1)
 	}
-	if l.on(r).domainOf(key).Null != 0 { // rows with NULL tie, farther from any value than a frame can reach
+	hasNull, absent := l.on(r).domainOf(key).Null != 0, isNull(key.number)
+	if hasNull { // rows with NULL tie, farther from any value than a frame can reach
 		far := int64(cohort.MaxValue / 2)
 		if over.Order[0].NullsFirst {
 			far = -far
@@ -126,7 +132,11 @@ func (l *lowering) withinDistance(r rows, column *tree.Column, frame cohort.Fram
 		key.number = cohort.Apply(cohort.Coalesce, key.number, cohort.Number(far))
 	}
 	at := func(distance int) *cohort.Expr {
-		return plus(key.number, cohort.Number(product(int64(distance), key.scale)))
+		end := plus(key.number, cohort.Number(product(int64(distance), key.scale)))
+		if hasNull && (frame.From > 0 || frame.To < 0) && l.rules.Mends(expr.Sampler050) { // no distance leads away from NULL
+			return choose(absent, key.number, end)
+		}
+		return end
 	}
 	if frame.From > -cohort.Unbounded {
 		tests = append(tests, cohort.Apply(cohort.AtMost, at(frame.From), shifted(key.number, width)))

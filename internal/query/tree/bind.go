@@ -24,6 +24,7 @@ const (
 type binder struct {
 	dataset *schema.Dataset
 	query   *Query
+	rules   *expr.Rules
 	spent   func(steps int)
 
 	relations, columns int // made so far
@@ -31,6 +32,7 @@ type binder struct {
 	longest            int // see allowFor
 
 	showsPublic bool // see BindPublic
+	addsNoise   bool // see Program
 
 	// defined has the scope in which each WITH query stands.
 	defined map[*syntax.Common]*scope
@@ -39,8 +41,8 @@ type binder struct {
 }
 
 // Bind gives a statement its meaning in a dataset. It tells spent of its work as it goes, in steps of about 40 ns.
-func Bind(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) *Query {
-	b := newBinder(dataset, spent)
+func Bind(statement *syntax.Select, dataset *schema.Dataset, rules *expr.Rules, spent func(steps int)) *Query {
+	b := newBinder(dataset, rules, spent)
 	result := b.selection(statement, nil)
 	switch offset := result.Items[0].Expr.Offset; {
 	case result.Input.has(Table):
@@ -49,6 +51,7 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, spent func(steps in
 	case !result.Input.has(Noisy):
 		refuseOnlyPublic(offset)
 	}
+	b.breakTiesAlike(result)
 	b.simplify(result)
 	b.finish(result, statement)
 	b.query.Terms = maxTerms - b.terms
@@ -57,7 +60,7 @@ func Bind(statement *syntax.Select, dataset *schema.Dataset, spent func(steps in
 
 // BindPublic is Bind for a statement that names no table of patients. It returns the program that gives its rows, and needs no Results.
 func BindPublic(statement *syntax.Select, dataset *schema.Dataset, spent func(steps int)) *Program {
-	b := newBinder(dataset, spent)
+	b := newBinder(dataset, &expr.Rules{Sampler: expr.Sampler050}, spent)
 	b.showsPublic, b.steps = true, maxPublicSteps
 	b.query.Outer = b.selection(statement, nil)
 	b.compute(b.query.Outer)
@@ -66,9 +69,9 @@ func BindPublic(statement *syntax.Select, dataset *schema.Dataset, spent func(st
 	return program
 }
 
-func newBinder(dataset *schema.Dataset, spent func(steps int)) *binder {
+func newBinder(dataset *schema.Dataset, rules *expr.Rules, spent func(steps int)) *binder {
 	return &binder{
-		dataset: dataset, query: &Query{}, spent: spent, terms: maxTerms, steps: maxSteps,
+		dataset: dataset, query: &Query{sampler: rules.Sampler}, rules: rules, spent: spent, terms: maxTerms, steps: maxSteps,
 		defined: map[*syntax.Common]*scope{}, replaced: map[*Column]*Expr{},
 	}
 }

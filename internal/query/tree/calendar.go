@@ -36,7 +36,7 @@ func (k *selectBinder) withPublicGroups(groups *Result, again *selectBinder, cal
 		// The first form can be looked up, and the second pairs all rows.
 		same := operator("=", key, groups.Items[i].Expr)
 		if slices.Contains(k.eachRow(rows, key), expr.Null) {
-			same = notDistinct(key, groups.Items[i].Expr)
+			same = k.notDistinct(key, groups.Items[i].Expr)
 		}
 		join.Conditions = append(join.Conditions, same)
 	}

@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
 
@@ -42,19 +43,25 @@ func (k *selectBinder) chosenGroups(keys, calls []*Expr) *Result {
 		choice.rewrite(func(e *Expr) *Expr { return e.Rewrite(replace) })
 		groups.Input = k.attach(choice, groups.Input)
 	}
-	if k.choices = nil; len(finer) == len(keys) {
+	// With no key there is a row even if no choice holds, which it takes another Group to give.
+	needsRow := len(finer) == 0 && len(k.choices) > 0 && k.rules.Mends(expr.Sampler050)
+	if k.choices = nil; len(finer) == len(keys) && !needsRow {
 		return groups
 	}
+	adds := func(e *Expr) bool { return e.Text == "count" || e.Text == "sum" }
 	var sums []*Expr
 	for i, e := range calls {
-		if sums = append(sums, call("sum", values[len(finer)+i])); e.Text != "count" && e.Text != "sum" || formOf(e).distinct {
+		if sums = append(sums, call("sum", values[len(finer)+i])); needsRow && !adds(e) {
+			sums[i].Text = "max" // of at most one row
+		} else if !needsRow && (!adds(e) || formOf(e).distinct) {
 			syntax.Refuse(syntax.Subquery, e.Offset, "this does not add up over the values that the subquery chooses: add their column to GROUP BY, or ask for them first and list them")
 		}
 	}
 	groups = k.newGroup(groups.Input, values[:len(keys)], sums)
 	for i, e := range calls {
-		total := &groups.Items[len(keys)+i]
-		total.Expr = cast(orZero(total.Expr), k.typeOf(e).Type)
+		if total := &groups.Items[len(keys)+i]; adds(e) {
+			total.Expr = cast(orZero(total.Expr), k.typeOf(e).Type)
+		}
 	}
 	return groups
 }

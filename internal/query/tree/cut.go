@@ -84,7 +84,7 @@ func (b *binder) countPatients(rows *Result, keys int) bool {
 		return false
 	}
 	others := slices.DeleteFunc(group.all().expressions(), func(e *Expr) bool { return b.indexOf(values[:keys], e) >= 0 })
-	if len(others) != 1 || RoleOf(others[0]) != Patient || mayBeNull(others[0]) || slices.ContainsFunc(values, func(e *Expr) bool {
+	if len(others) != 1 || RoleOf(others[0]) != Patient || b.mayBeNull(others[0]) || slices.ContainsFunc(values, func(e *Expr) bool {
 		return IsAggregate(e) && (e.Text != "count" || len(e.Args) > 0 && !Same(e.Args[0], others[0]))
 	}) {
 		return false

@@ -36,6 +36,8 @@ type Program struct {
 	PublicCells            int // that it keeps
 	// Joint says that the answer's intervals are right only if those of all the noisy results hold together.
 	Joint bool
+	// AddsNoise says that it adds the intervals of several counts or sums.
+	AddsNoise bool
 	// ReadsAcrossRows says that it aggregates or numbers the rows of a result, so that a group without patients can matter.
 	ReadsAcrossRows bool
 	// Run makes the answer. It cannot fail.
@@ -53,10 +55,10 @@ type ProgramColumn struct {
 
 // Compile prepares the query's Outer, given the number of rows that each Aggregate will have.
 func (q *Query) Compile(rows func(*Aggregate) int, spent func(steps int)) *Program {
-	b := &binder{spent: spent, terms: maxTerms, steps: maxSteps}
+	b := &binder{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, terms: maxTerms, steps: maxSteps}
 	last := b.stepOf(q.Outer.Input, rows)
 	items := b.project(last, q.Outer.expressions())
-	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, Run: last.run}
+	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, Run: last.run}
 	for i, item := range items {
 		p.Columns = append(p.Columns, ProgramColumn{q.Outer.Items[i].Name, item.Node, item.noise != exact, shownBy(q.Outer.Items[i].Expr)})
 	}

@@ -38,7 +38,7 @@ func (b *binder) newAggregator(l *layout, call *Expr) *aggregator {
 	a.inputs = append(b.compile(l, subject), b.compileCondition(l, call.Offset, filter...))
 	a.bounded = !l.doubtful && !a.distinct && !isNoisy(a.inputs[1]) && !a.isSpread()
 	if a.inputs[0].noise == additive && a.bounded && (a.name == "sum" || a.name == "avg") {
-		a.noise = additive
+		a.noise, b.addsNoise = additive, true
 	} else if l.doubtful || isNoisy(a.inputs...) {
 		a.noise, l.joint = derived, l.joint || a.bounded
 	}

@@ -132,26 +132,26 @@ func isConstant(e *Expr) bool {
 }
 
 // mayBeNull is false only for a table's patient or day, where no outer join can have padded it.
-func mayBeNull(e *Expr) bool { return mayBeNullUnder(e, 0) }
+func (b *binder) mayBeNull(e *Expr) bool { return b.mayBeNullUnder(e, 0) }
 
 // eitherSide is the Bound of a column of FULL JOIN ... USING. That join never pads both of its sides.
 type eitherSide struct{}
 
 // mayBeNullUnder is mayBeNull before the last few outer joins.
-func mayBeNullUnder(e *Expr, joins int) bool {
+func (b *binder) mayBeNullUnder(e *Expr, joins int) bool {
 	switch column := ColumnOf(e); {
 	case e.Bound == eitherSide{}:
-		return mayBeNullUnder(e.Args[0], joins+1) || mayBeNullUnder(e.Args[1], joins+1)
+		return b.mayBeNullUnder(e.Args[0], joins+1) || b.mayBeNullUnder(e.Args[1], joins+1)
 	case column == nil || column.paddings > joins:
 		return true
 	case column.Of.Op == Table:
 		return column.Position >= FirstDeclared
 	case column.Of.Op == Union:
-		return slices.ContainsFunc(column.Of.Arms, func(arm []*Expr) bool { return mayBeNull(arm[column.Position]) })
+		return slices.ContainsFunc(column.Of.Arms, func(arm []*Expr) bool { return b.mayBeNull(arm[column.Position]) })
 	case column.Of.Op == Compute:
-		return mayBeNullUnder(column.Value, joins)
+		return b.mayBeNullUnder(column.Value, joins) || column.inSets && b.rules.Mends(expr.Sampler050)
 	default:
-		return column.Of.Op != Group || mayBeNull(column.Value)
+		return column.Of.Op != Group || b.mayBeNull(column.Value)
 	}
 }
 

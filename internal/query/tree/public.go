@@ -54,6 +54,9 @@ var parsed = memo.Of(func(lookup *schema.Lookup) *parsedLookup {
 	return p
 })
 
+// VariablesOf returns a variable for each column of a lookup, which can hold its values.
+func VariablesOf(lookup *schema.Lookup) []*expr.Node { return parsed(lookup).variables }
+
 func (b *binder) lookup(lookup *schema.Lookup, offset int) *Relation {
 	if !slices.Contains(b.query.Lookups, lookup) {
 		b.query.Lookups = append(b.query.Lookups, lookup)

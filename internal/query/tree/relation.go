@@ -34,9 +34,6 @@ var types = map[schema.Type]expr.Type{
 	schema.Category: expr.Text, schema.Text: expr.Text, schema.ID: expr.Text,
 }
 
-// TypeOf returns the type that SQL gives to a declared one.
-func TypeOf(declared schema.Type) expr.Type { return types[declared] }
-
 // VariableOf returns a variable that can hold a declared column's values.
 func VariableOf(c *schema.Column, number, offset int) *expr.Node {
 	if t := types[c.Type]; t != expr.Text {
@@ -176,6 +173,11 @@ func (b *binder) equalities(conditions []*Expr, r *Relation) (equal []equality, 
 
 // matchesOnce reports whether at most one row of r can pass some conditions, for any values of the other columns that they read.
 func (b *binder) matchesOnce(r *Relation, conditions []*Expr) bool {
+	return b.seemsToMatchOnce(r, conditions, false) && (b.seemsToMatchOnce(r, conditions, true) || !b.rules.Mends(expr.Sampler050))
+}
+
+// seemsToMatchOnce is matchesOnce if it is strict. Otherwise it has the fault of the samplers before Sampler050.
+func (b *binder) seemsToMatchOnce(r *Relation, conditions []*Expr, strict bool) bool {
 	equal, _ := b.equalities(conditions, r)
 	isLoose := func(key *Expr) bool {
 		return !slices.ContainsFunc(equal, func(e equality) bool { return Same(e.own, key) })
@@ -196,12 +198,13 @@ func (b *binder) matchesOnce(r *Relation, conditions []*Expr) bool {
 	case Filter:
 		conditions = slices.Concat(conditions, r.Conditions)
 	case Join:
-		if r.Kind == Full || r.Kind < Semi && !b.matchesOnce(r.Inputs[1], r.Conditions) {
+		if r.Kind == Full || r.Kind < Semi && !b.seemsToMatchOnce(r.Inputs[1], r.Conditions, strict) {
 			return false
 		}
 	}
 	// A column that r adds, such as a window's value, differs among the input's rows. So a condition that reads one fixes nothing there.
 	input := r.Inputs[0]
 	isAdded := func(e *Expr) bool { return ColumnOf(e) != nil && b.reads(e, r) && !b.reads(e, input) }
-	return b.matchesOnce(input, slices.DeleteFunc(slices.Clone(conditions), func(e *Expr) bool { return e.Find(isAdded) != nil }))
+	below := slices.DeleteFunc(slices.Clone(conditions), func(e *Expr) bool { return strict && e.Find(isAdded) != nil })
+	return b.seemsToMatchOnce(input, below, strict)
 }

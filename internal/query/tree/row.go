@@ -96,7 +96,8 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 		if f.Op == expr.Variable {
 			f.noise = l.noises[f.Reads]
 		} else if f.Find(isNoisy) != nil {
-			f.noise, l.joint = derived, l.joint || f.Reads == expr.ManyVariables && f.Type.IsNumber() && !f.IsSmooth(isNoisy)
+			combines := f.Reads == expr.ManyVariables && f.Type.IsNumber()
+			f.noise, l.joint, b.addsNoise = derived, l.joint || combines && !f.IsSmooth(isNoisy), b.addsNoise || combines
 		}
 	}
 	return formulas

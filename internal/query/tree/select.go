@@ -55,6 +55,11 @@ func (b *binder) newBlock(s *syntax.Select, outer *scope) *selectBinder {
 	k.attachSubqueries()
 	k.Input = b.filter(k.Input, where...)
 
+	if s.Sets != nil {
+		k.scope.markInSets(true)
+		defer k.scope.markInSets(false)
+	}
+
 	// The keys come before the items that they may name, so an item is resolved at its first use.
 	var resolved []bool
 	for _, item := range s.Items {
@@ -101,6 +106,15 @@ func (b *binder) newBlock(s *syntax.Select, outer *scope) *selectBinder {
 	}
 	k.bindOrder(s)
 	return k
+}
+
+// markInSets is for a scope all of whose names stand for columns.
+func (s *scope) markInSets(inSets bool) {
+	for _, table := range append([]namedTable{{columns: s.columns}}, s.tables...) {
+		for _, item := range table.columns {
+			ColumnOf(item.Expr).inSets = inSets
+		}
+	}
 }
 
 // itemNamed returns the index of the item that a term names by its position or alias, or -1.

@@ -24,7 +24,7 @@ func (b *binder) combination(c *syntax.Combination, outer *scope) *Result {
 		}
 		for i := range left.Items {
 			both := b.unified(left.Items[i].Expr, right.Items[i].Expr)
-			left.Items[i].Expr, join.Conditions = b.use(both[0]), append(join.Conditions, notDistinct(both[0], both[1]))
+			left.Items[i].Expr, join.Conditions = b.use(both[0]), append(join.Conditions, b.notDistinct(both[0], both[1]))
 		}
 		left.Input = b.join(join, left.Input, right.Input)
 	}
@@ -35,11 +35,11 @@ func (b *binder) combination(c *syntax.Combination, outer *scope) *Result {
 	return &k.Result
 }
 
-func notDistinct(a, b *Expr) *Expr {
-	if mayBeNull(a) && mayBeNull(b) {
-		return operator("not", operator("is distinct from", a, b))
+func (b *binder) notDistinct(left, right *Expr) *Expr {
+	if b.mayBeNull(left) && b.mayBeNull(right) {
+		return operator("not", operator("is distinct from", left, right))
 	}
-	return operator("=", a, b)
+	return operator("=", left, right)
 }
 
 // union returns the rows of all results, under the names of the first.

@@ -116,7 +116,7 @@ func (k *selectBinder) any(e *Expr, wanted interest) *Expr {
 	switch {
 	case e.Text == "=" && len(operands) == 1 && k.isPublic(rows):
 		return k.inPublic(operands[0], rows, wanted)
-	case wanted == whetherTrue || !slices.ContainsFunc(slices.Concat(operands, rows.expressions()), mayBeNull):
+	case wanted == whetherTrue || !slices.ContainsFunc(slices.Concat(operands, rows.expressions()), k.mayBeNull):
 		return k.mark(e, rows.Input, test)
 	case wanted == whetherFalse:
 		return k.mark(e, rows.Input, k.notFalse(test))
@@ -131,7 +131,7 @@ func (b *binder) notFalse(test *Expr) *Expr {
 	comparisons := conjuncts(test)
 	for i, comparison := range comparisons {
 		for _, side := range comparison.Args {
-			if mayBeNull(side) {
+			if b.mayBeNull(side) {
 				comparisons[i] = operator("or", comparisons[i], operator("is null", b.use(side)))
 			}
 		}

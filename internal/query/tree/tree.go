@@ -29,6 +29,8 @@ type Query struct {
 	Lookups []*schema.Lookup
 	// Terms counts its columns and the parts of its expressions, as a measure of its memory.
 	Terms int
+
+	sampler uint32
 }
 
 // Aggregate is one SELECT of aggregates across patients.
@@ -143,6 +145,8 @@ type Column struct {
 
 	timestamp bool
 	paddings  int // the outer joins above it that can make it NULL
+	// inSets is set while names that a grouping set can make NULL still stand for it.
+	inSets bool
 }
 
 // The positions of a Table's first columns. The declared ones follow in their order.

@@ -1,0 +1,151 @@
+//go:build unix
+
+package query
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"ration/internal/cohort"
+	"ration/internal/privacy"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/schema"
+)
+
+// wantOutdated checks that no answer which release 0.4.0 gave to a query can be reused, and that no new job runs under its rules.
+func wantOutdated(t *testing.T, statement *Statement, dataset *schema.Dataset) {
+	t.Helper()
+	older := must(Prepare(statement.Under(SamplerBeside040), dataset, wardDays, hugeRho))
+	if today, err := Prepare(statement, dataset, wardDays, hugeRho); !older.IsOutdated() || err == nil && today.Fingerprint == older.Fingerprint {
+		t.Errorf("an answer of sampler 3 still serves: %s", statement.tree.SQL)
+	}
+}
+
+func TestWhatSampler3GotWrongAgreesWithPostgreSQL(t *testing.T) {
+	t.Parallel()
+	const (
+		over   = "OVER (PARTITION BY patient_id ORDER BY day)"
+		nobody = "EXISTS (SELECT FROM labs GROUP BY code HAVING COUNT(*) > 1000000)"
+		first  = "WITH w AS (SELECT DISTINCT ON (patient_id) * FROM labs ORDER BY patient_id, day) "
+		ranked = "WITH w AS (SELECT * FROM (SELECT *, ROW_NUMBER() " + over + " place FROM labs) t WHERE place = 1) "
+		// No row has both, whichever is taken of those that tie.
+		neverBoth = "SELECT COUNT(*) FROM (SELECT patient_id FROM w WHERE code = 'a' AND amount > 9 EXCEPT SELECT patient_id FROM w WHERE amount > 9) t"
+	)
+	queries := []string{
+		"SELECT COUNT(*) FROM drugs JOIN (SELECT patient_id FROM (SELECT *, MAX(day) " + over + " latest FROM (SELECT DISTINCT patient_id, day FROM labs) d) t WHERE day = latest) s USING (patient_id)",
+		"SELECT day, COUNT(*) FROM labs GROUP BY ROLLUP (day) HAVING day > ALL (SELECT DATE '2026-12-30')",
+		"SELECT COUNT(*) FROM visits WHERE " + nobody,
+		"SELECT COUNT(DISTINCT patient_id), AVG(amount) FROM visits WHERE " + nobody,
+		"SELECT m::text || ' mg', COUNT(*) FROM (SELECT MAX(amount * 1.0) m FROM drugs GROUP BY patient_id) t GROUP BY m",
+		"SELECT 'to ' || m, COUNT(*) FROM (SELECT MAX(amount * 1.0) m FROM drugs GROUP BY patient_id) t GROUP BY 1",
+		"SELECT COUNT(*) FROM (SELECT COUNT(*) OVER (PARTITION BY patient_id ORDER BY amount RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) n FROM labs) t WHERE n > 0",
+		"SELECT COUNT(*) FROM (SELECT LEAD(day) " + over + " next, ROW_NUMBER() " + over + " place, COUNT(*) OVER (PARTITION BY patient_id) n FROM labs) t WHERE next IS NULL AND place < n",
+		"SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id, day) WHERE b.amount BETWEEN 0 AND a.amount AND 1.0 * b.amount / a.amount + 1.0 * (a.amount - b.amount) / a.amount >= 1",
+		"SELECT COUNT(*) FROM (SELECT patient_id FROM (SELECT patient_id, amount, 1 part FROM drugs UNION ALL SELECT patient_id, amount, amount - 1 FROM drugs) t " +
+			"GROUP BY patient_id HAVING AVG(1.0 * part / amount) >= 0.5) t",
+		first + neverBoth,
+		ranked + neverBoth,
+	}
+	for i, refusal := range compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 300, 1), queries) {
+		if wantOutdated(t, must(Parse(queries[i])), ward); refusal != nil {
+			t.Errorf("%v: %s", refusal, queries[i])
+		}
+	}
+}
+
+func TestAnOuterPatientTiesNoSubqueryToOnePatient(t *testing.T) {
+	for _, source := range []string{
+		"visits v, LATERAL (SELECT patient_id, code FROM labs WHERE day = v.day ORDER BY amount LIMIT 1) l, drugs d WHERE d.patient_id = l.patient_id AND d.patient_id = v.patient_id",
+		"visits v JOIN LATERAL (SELECT v.patient_id, COUNT(*) n FROM labs WHERE day = v.day GROUP BY 1) l ON l.patient_id = v.patient_id WHERE n > 5",
+		"visits v JOIN LATERAL (SELECT patient_id, COUNT(*) OVER (PARTITION BY v.patient_id) n FROM labs WHERE day = v.day) l ON l.patient_id = v.patient_id WHERE n > 5",
+	} {
+		statement := must(Parse("SELECT COUNT(*) FROM " + source))
+		_, err := Prepare(statement, ward, wardDays, hugeRho)
+		if refusal, refused := errors.AsType[*Error](err); !refused || refusal.Code != syntax.CrossesPatients {
+			t.Errorf("%s: got %v", source, err)
+		}
+		wantOutdated(t, statement, ward)
+	}
+}
+
+func TestALimitOnGroupsKeepsTheFirstThatAPatientReaches(t *testing.T) {
+	statement := must(Parse("SELECT code, COUNT(*) FROM drugs WHERE code <> 'x' GROUP BY 1")).Within(Limits{Groups: 1})
+	rows := cohort.Memory{1: {{Day: wardDays.First, Codes: []uint32{1, 0, 0}}, {Day: wardDays.Last, Codes: []uint32{0, 0, 0}}}, 2: nil}
+	if got := fmt.Sprint(runExactly(must(Prepare(statement, ward, wardDays, hugeRho)), ward, rows).Rows); got != "[[a 0] [b 1]]" {
+		t.Errorf("got %s", got)
+	}
+	wantOutdated(t, statement, ward)
+}
+
+func TestAnIntervalCoversTheDigitsThatAPercentileDrops(t *testing.T) {
+	statement := must(Parse("SELECT MEDIAN(share) FROM (SELECT 1.0 * SUM(amount * amount * 10000) / SUM(CASE amount WHEN 1 THEN 30000 ELSE 1 END) share FROM drugs GROUP BY patient_id) t"))
+	rows := make(cohort.Memory, len(ward.Tables))
+	for patient := range uint32(100) {
+		rows[1] = append(rows[1], cohort.Row{Patient: patient, Day: wardDays.First, Codes: []uint32{0, 0, 0}})
+	}
+	if ends := runExactly(must(Prepare(statement, ward, wardDays, hugeRho)), ward, rows).Intervals[0][0]; *ends[0] > 1.0/3 || *ends[1] < 1.0/3 {
+		t.Errorf("a third is not between %v and %v", *ends[0], *ends[1])
+	}
+	wantOutdated(t, statement, ward)
+}
+
+func TestTheIntervalOfASumOfNoisyGroupsHolds(t *testing.T) {
+	statement := must(Parse("SELECT SUM(n) FROM (SELECT day, code, COUNT(*) n FROM visits GROUP BY 1, 2) t")).Within(Limits{RowsPerDay: 1, Days: 1})
+	plan, misses := must(Prepare(statement, ward, wardDays, privacy.Ask{Epsilon: "5"})), 0
+	exact := runParts(plan, ward, make(cohort.Memory, len(ward.Tables)))
+	for try := range byte(40) {
+		if ends := decodeAnswer(plan.ReleaseParts(exact, sha256.Sum256([]byte{try}), nil)).Intervals[0][0]; *ends[0] > 0 || *ends[1] < 0 {
+			misses++
+		}
+	}
+	if width := plan.Noises[0].HalfWidth95(); width != 0 || misses > 2 {
+		t.Errorf("%d of 40 intervals miss, where each group's reaches %v", misses, width)
+	}
+	wantOutdated(t, statement, ward)
+}
+
+func withLongIntegers(values ...string) *schema.Dataset {
+	dataset, drugs := *ward, *ward.Tables[1]
+	drugs.Columns = slices.Clone(drugs.Columns)
+	drugs.Columns[1].Min, drugs.Columns[1].Max = 1<<31-2, 1<<31+2
+	dataset.Tables = []*schema.Schema{ward.Tables[0], &drugs, ward.Tables[2]}
+	dataset.Lookups = []*schema.Lookup{{Name: "concepts", Columns: []schema.LookupColumn{{Name: "id", Type: schema.Integer, Values: values}}}}
+	return &dataset
+}
+
+func TestALookupsIntegerIsNeverShownRounded(t *testing.T) {
+	dataset := withLongIntegers("900000000000207008")
+	for sql, refused := range map[string]bool{"SELECT id FROM concepts": true, "SELECT id::text FROM concepts": false} {
+		if _, _, err := must(Parse(sql)).Browse(dataset); refused != (err != nil) {
+			t.Errorf("%s: got %v", sql, err)
+		}
+	}
+	const labelled = "SELECT id, n FROM concepts, (SELECT COUNT(*) n FROM labs) t"
+	if _, err := Prepare(must(Parse(labelled)), dataset, wardDays, hugeRho); err == nil {
+		t.Error("a count is labelled with a rounded ID")
+	}
+}
+
+func TestAnIntegerThatMayPass32BitsIsDescribedAsABigint(t *testing.T) {
+	dataset := withLongIntegers("2999999999")
+	for sql, want := range map[string]expr.Type{
+		"SELECT id FROM concepts":                                                                    expr.Bigint,
+		"SELECT amount, COUNT(*) FROM drugs GROUP BY 1":                                              expr.Bigint,
+		"SELECT MAX(amount) FROM drugs":                                                              expr.Bigint,
+		"SELECT amount * 1000000000, COUNT(*) FROM labs GROUP BY 1":                                  expr.Bigint,
+		"SELECT m, COUNT(*) FROM (SELECT MAX(amount) m FROM drugs GROUP BY patient_id) t GROUP BY 1": expr.Bigint,
+		"SELECT amount / 10 * 10, COUNT(*) FROM labs GROUP BY 1":                                     expr.Integer,
+		"SELECT MAX(amount) FROM labs":                                                               expr.Integer,
+	} {
+		if got := must(must(Parse(sql)).Describe(dataset))[0].Type; got != want {
+			t.Errorf("%s: got type %v, want %v", sql, got, want)
+		}
+	}
+	if ColumnsOf(dataset, "concepts")[0].Type != expr.Bigint || ColumnsOf(dataset, "drugs")[3].Type != expr.Bigint {
+		t.Error("the catalog lists an integer")
+	}
+}
