@@ -51,11 +51,10 @@ type Options struct {
 	// Repeats says what an appended row is if it equals a stored one in every
 	// declared column that takes more than the day from this file. Unless it is set, a file with both such rows and new ones is refused.
 	// SkipRepeats also lets a load of a Source, or a correction, go on beside stored rows that it can't change.
-	// KeepRepeats also lets a folder have the same rows in several of its files.
+	// KeepRepeats also lets a folder have the same rows in several of its files, and a source's own token load days that have rows without a source.
 	Repeats Repeats
-	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load of a Source must leave each day
-	// with half of that source's rows, and any other that doesn't append may only
-	// add rows, and correct the values of days that the same steward loaded from one file.
+	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load that doesn't append may only add
+	// rows and correct values: those of its Source, or else those of days that the same steward loaded from one file.
 	AllowFewer bool
 	// MaxLossPercent, from 2 to 100, becomes the dataset's public bound on the share of a year's rows that
 	// the limits drop or the bounds clamp. With 0 the bound stays as it is. A load beyond it fails with *ExcessLoss.

@@ -94,6 +94,7 @@ type CommitRequest struct {
 	Clamps      []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
 	AllowFewer  bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
 	SkipRepeats bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
+	KeepRepeats bool            `json:"keep_repeats,omitempty" doc:"For a source's own token: the rows that were loaded on these days with no source are other visits."`
 	Restore     string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	MaxLoss     trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 }
@@ -106,7 +107,7 @@ type LoadCounts struct {
 	Erased       int64 `json:"erased" doc:"Sent rows of erased patients."`
 	BeyondRows   int64 `json:"beyond_rows_per_day" doc:"Sent rows that this limit drops."`
 	BeyondDays   int64 `json:"beyond_days_per_year" doc:"Sent rows that this limit drops."`
-	Changed      int64 `json:"changed" doc:"Stored rows that give way to another row of the same patient and day."`
+	Changed      int64 `json:"changed" doc:"Stored rows that give way to a row with their key, or if they have none, to another of the same patient and day."`
 	Removed      int64 `json:"removed" doc:"Stored rows that give way to nothing."`
 }
 

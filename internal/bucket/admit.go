@@ -47,7 +47,7 @@ func (a *applier) callRoll(sent []DayRows) *roll {
 	a.rolls[0], a.rolls[1] = a.rolls[1], cmp.Or(a.rolls[0], new(roll))
 	r := a.rolls[1]
 	if a.load.Kind != Delete {
-		r.listEntries(sent)
+		r.listEntries(sent, a.usesNoDay)
 		a.spare = slices.Grow(a.spare[:0], len(r.entries))
 		sortByPatient(r.entries, a.spare[:len(r.entries)], a.state.hashes)
 		r.listVisitors(a.state.erased, maskOfDay(sent[0].Day))
@@ -56,7 +56,7 @@ func (a *applier) callRoll(sent []DayRows) *roll {
 }
 
 // admit applies days_per_year to the load's rows of one run, and records the days that pass. It numbers new
-// patients. For each row of each day it returns the patient's number, or beyondDays, or ofErased.
+// patients. For each row of each day it returns the patient's number, or beyondDays, or ofErased. A row that uses no day gets 0.
 func (a *applier) admit(run day.Run, sent []DayRows, r *roll) ([][]uint32, error) {
 	numbers := make([][]uint32, len(sent))
 	if a.load.Kind == Delete {
@@ -137,7 +137,12 @@ func (r *roll) listVisitors(erased erasedPatients, firstDay dayMask) {
 	r.visitors = visitors
 }
 
-func (r *roll) listEntries(sent []DayRows) {
+// usesNoDay reports whether a row is left out of the roll.
+func (a *applier) usesNoDay(sent DayRows, position int) bool {
+	return a.load.Kind == Correct && a.load.follows(KeepsSpansWhole) && a.chooser.isVoid(sent, position)
+}
+
+func (r *roll) listEntries(sent []DayRows, isLeftOut func(DayRows, int) bool) {
 	count := 0
 	for _, rows := range sent {
 		count += len(rows.Patients) + len(rows.Former) + len(rows.Doubted)
@@ -145,7 +150,9 @@ func (r *roll) listEntries(sent []DayRows) {
 	entries, everybody := slices.Grow(r.entries[:0], count), dayMask(0)
 	for i, rows := range sent {
 		for row, patient := range rows.Patients {
-			entries = append(entries, entry{patient, int32(row), int32(i)})
+			if !isLeftOut(rows, row) {
+				entries = append(entries, entry{patient, int32(row), int32(i)})
+			}
 		}
 		for _, patient := range rows.Former {
 			entries = append(entries, entry{patient, formerPatient, int32(i)})

@@ -11,7 +11,7 @@ import (
 )
 
 // Apply returns the State after one more load. It writes files only if the load has too many rows to hold in memory.
-// It doesn't read a segment all of whose rows ReplaceAll removes.
+// Unless the load KeepsPlaces, it doesn't read a segment all of whose rows ReplaceAll removes.
 func (s *State) Apply(load Load, files Files) (*State, error) {
 	if load.Kind.Withdraws() {
 		return s.withdraw(load, files)
@@ -73,6 +73,9 @@ func (a *applier) start(before *State) (err error) {
 	if load.Kind > Adopt && load.Kind != Prepare {
 		return fmt.Errorf("this release doesn't know loads of kind %d", load.Kind)
 	}
+	if load.Rules&^knownRules != 0 {
+		return fmt.Errorf("this release doesn't know the rules %b of a load", load.Rules)
+	}
 	if a.state, err = before.readPatients(a.files); err != nil {
 		return err
 	}
@@ -104,7 +107,14 @@ func (a *applier) apply(before *State) error {
 			return err
 		}
 	}
-	return a.applyRuns()
+	if a.tallies == nil {
+		return a.applyRuns()
+	}
+	a.chooser.departed = &departures{keys: map[patientKey][]*Tally{}, revisedSpans: map[uint64]bool{}}
+	if err := a.applyRuns(); err != nil {
+		return err
+	}
+	return a.countMoved()
 }
 
 // A loadedRun is a load's rows of one run, on their way through applyRuns.
@@ -203,7 +213,7 @@ func (a *applier) storeRun(admitted loadedRun) error {
 	}
 	e := a.state.editAs(a.load.Table, admitted.bound, run, a.files)
 	replacesRun := (a.load.Kind == ReplaceAll || a.load.Kind == Adopt) && e.part.withRows&^maskOf(days) == 0
-	if replacesRun && a.tallies == nil {
+	if replacesRun && a.tallies == nil && !a.load.follows(KeepsPlaces) {
 		e.clear()
 	}
 	lost, bystanders := e.part.lost&^maskOf(days), a.bystanders(e)
@@ -220,7 +230,7 @@ func (a *applier) storeRun(admitted loadedRun) error {
 			continue
 		}
 		before, err := e.day(rows.Day)
-		if err != nil && !replacesRun {
+		if err != nil && (!replacesRun || a.tallies == nil) {
 			return err
 		}
 		if err != nil {

@@ -9,8 +9,8 @@ import (
 )
 
 // A chooser decides what each day holds after a load. A patient has rows_per_day places on the day.
-// First the load's kind removes some stored rows. The others keep their places. Then the load's rows,
-// less the repeats, draw lots for the places that are free. Each patient is decided alone.
+// First the load's kind removes some stored rows. The others keep their places, and so do those that the load brings again.
+// Then the rest of its rows, less the repeats, draw lots for the places that are free. Each patient is decided alone.
 type chooser struct {
 	load       Load
 	firstNulls []uint32
@@ -21,7 +21,11 @@ type chooser struct {
 	keys          map[patientKey]bool // of the load's rows
 	keyedPatients RowSet              // the numbers in keys
 
-	staying, leaving, rivals []row // one patient's rows
+	staying, leaving, rivals, claims []row // one patient's rows
+
+	spanColumns [2]int         // the positions of a span's start and end
+	lostSpans   map[uint64]int // how many of the load's spans with a spanHash the last year had no room for
+	departed    *departures    // nil unless this is a trial
 
 	// Room that each day uses again:
 	sorter numberSorter
@@ -44,12 +48,15 @@ type row struct {
 	lot      uint64
 }
 
+func (r row) isPaired() bool          { return r.paired }
+func (r row) number() uint32          { return r.rows.Patients[r.position] }
 func (r row) value(column int) uint32 { return at(at(r.rows.Values, column), int(r.position)) }
 func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) }
 func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
 
 func newChooser(load Load, firstNulls []uint32) *chooser {
 	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}}
+	c.spanColumns = [2]int{load.Table.Index(load.Table.Day.Span.Start), load.Table.Index(load.Table.Day.Span.End)}
 	for position := range load.Table.Columns {
 		declared := &load.Table.Columns[position]
 		c.allColumns = append(c.allColumns, position)
@@ -113,7 +120,7 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		for end < len(order) && order[end].number == order[start].number {
 			end++
 		}
-		if hasStored := int(order[end-1].position) >= len(numbers); !hasStored && (end-start <= c.load.Table.Unit.RowsPerDay || c.load.Kind == Adopt) {
+		if hasStored := int(order[end-1].position) >= len(numbers); !hasStored && len(c.lostSpans) == 0 && (end-start <= c.load.Table.Unit.RowsPerDay || c.load.Kind == Adopt) {
 			for _, one := range order[start:end] {
 				kept = append(kept, one.position)
 			}
@@ -125,6 +132,7 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 		}
 	}
 	tally.Stored, tally.Dropped = int64(len(kept)), int64(tally.BeyondRows.Len()+tally.BeyondDays.Len())
+	c.noteLostSpans(sent, tally)
 
 	added := c.take(incoming, kept)
 	added.Sources = slices.Repeat([]uint32{c.load.Source}, len(kept))
@@ -193,18 +201,30 @@ func (c *chooser) sortOut(own []placed, incoming *segment.Rows, stored []row) {
 func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 	taken := len(c.staying)
 	free := max(0, c.load.Table.Unit.RowsPerDay-taken)
-	if c.load.Kind != AppendRepeats && taken > 0 {
-		c.leaveOutRepeats(free, tally)
+	var claims []row
+	if c.load.follows(KeepsPlaces) && len(c.leaving) > 0 {
+		claims = c.takeClaims()
 	}
-	winners := c.rivals
-	if len(winners) > free && c.load.Kind != Adopt {
+	if c.load.Kind != AppendRepeats && taken > 0 {
+		c.leaveOutRepeats(free-len(claims), tally)
+	}
+	c.leaveOutLostSpans(patient, tally)
+	isCrowded := len(claims)+len(c.rivals) > free && c.load.Kind != Adopt
+	if isCrowded {
 		c.rankRivals(patient, of, taken)
+	}
+	if isCrowded && c.load.follows(KeepsPlaces) && c.load.Table.HasSpans() {
+		c.preferRevisions()
+	}
+	c.rivals = slices.Insert(c.rivals, 0, claims...)
+	winners := c.rivals
+	if isCrowded {
 		for _, loser := range winners[free:] {
 			tally.BeyondRows.Add(int(loser.position))
 		}
 		winners = winners[:free]
 	}
-	if len(c.leaving) > 0 {
+	if len(c.leaving) > 0 && c.departed != nil {
 		c.countGone(winners, tally)
 	}
 	return winners
@@ -220,8 +240,7 @@ func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
 			tally.Repeats, free = tally.Repeats+1, free-1
 		}
 	}
-	isPaired := func(r row) bool { return r.paired }
-	c.staying, c.rivals = slices.DeleteFunc(c.staying, isPaired), slices.DeleteFunc(c.rivals, isPaired)
+	c.staying, c.rivals = slices.DeleteFunc(c.staying, row.isPaired), slices.DeleteFunc(c.rivals, row.isPaired)
 	switch {
 	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):
 		tally.Unsure += pairOff(c.staying, c.rivals, nil)
@@ -230,22 +249,6 @@ func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
 			tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
 		}
 		tally.Unsure += c.countRecoded()
-	}
-}
-
-// countGone counts the leaving rows that no winner equals.
-func (c *chooser) countGone(winners []row, tally *Tally) {
-	same := pairOff(c.leaving, winners, c.visitColumns)
-	tally.Changed += min(len(c.leaving), len(winners)) - same
-	tally.Removed += max(0, len(c.leaving)-len(winners))
-	for _, r := range c.leaving {
-		if r.paired {
-			continue
-		}
-		if tally.GoneBySource == nil {
-			tally.GoneBySource = map[uint32]int{}
-		}
-		tally.GoneBySource[r.source()]++
 	}
 }
 

@@ -65,6 +65,7 @@ func runHistory(seed uint64, mistake string) error {
 func (h *history) load() error {
 	r := h.random
 	load := Load{Table: h.dataset.Tables[r.IntN(2)], Source: r.Uint32N(3), Kind: Kind(r.IntN(int(Adopt))), Seed: Seed{byte(r.Uint32())}}
+	load.Rules = []Rules{0, UsualRules, UsualRules, UsualRules | KeepsApart}[r.IntN(4)]
 	load.Days.First = historyDays.First + day.Day(26*r.IntN(7)+r.IntN(3))
 	load.Days.Last = min(historyDays.Last, load.Days.First+day.Day([]int{0, 2, 2, 5, 150}[r.IntN(5)]))
 	sent, patients := make([]twinRow, r.IntN(50)), 0
@@ -99,7 +100,7 @@ func (h *history) load() error {
 	}
 	h.hurried = commit.state
 	for i, one := range slices.Concat(tallies, trial.tallies) {
-		got := twinTally{int(one.Stored), int(one.Repeated), one.BeyondRows.Len(), one.BeyondDays.Len(), one.Erased, one.Changed, one.Removed}
+		got := twinTally{int(one.Stored), int(one.Repeated), one.BeyondRows.Len(), one.BeyondDays.Len(), one.Erased, one.Changed, one.Removed, one.Unplaced}
 		if got != want[i%len(want)] {
 			return fmt.Errorf("a load of kind %d has the tally %+v, and the twin's is %+v", load.Kind, got, want[i%len(want)])
 		}
@@ -236,6 +237,7 @@ func TestHistoriesShowPlantedMistakes(t *testing.T) {
 		"the first day never moves", "a removed row frees its day", "a source removes others' rows", "a key reaches another patient",
 		"a correction stays on its day", "an erased patient comes back", "two sources repeat each other",
 		"each source has its own places", "each table has its own days", "old days are forgotten", "later days don't count",
+		"a row that comes again draws lots",
 	} {
 		seed := uint64(0)
 		for seed < histories && runHistory(seed, mistake) == nil {

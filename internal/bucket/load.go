@@ -67,6 +67,7 @@ type Load struct {
 	// Source is 0 for rows that were loaded without a source's name.
 	Source uint32
 	Kind   Kind
+	Rules  Rules
 	Seed   Seed
 	// Stamp must differ from that of every earlier load. It goes into each segment of the load's days.
 	Stamp uint64
@@ -124,13 +125,20 @@ type Tally struct {
 	Unnamed      int  `json:"unnamed,omitempty"`
 	MeetsUnnamed bool `json:"meets_unnamed,omitempty"`
 	// Changed and Removed count the stored rows that go, and that the load doesn't bring again.
-	// A row is changed if another row of its patient takes its place.
+	// A row is changed if it has a successor: see successors.go.
 	Changed int `json:"changed,omitempty"`
 	Removed int `json:"removed,omitempty"`
+	// Unplaced counts the removed rows whose keys the load has on another day, where the limits drop them.
+	Unplaced int `json:"unplaced,omitempty"`
 	// GoneBySource divides Changed plus Removed among the sources whose rows they were.
 	GoneBySource map[uint32]int `json:"gone_by_source,omitempty"`
 	// WasLost says that the day's stored rows were given up as lost.
 	WasLost bool `json:"was_lost,omitempty"`
 	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.
 	Unread bool `json:"unread,omitempty"`
+}
+
+// drops reports whether the limits drop the row at a position.
+func (t *Tally) drops(position int) bool {
+	return t.BeyondRows.Has(position) || t.BeyondDays.Has(position)
 }

@@ -50,3 +50,19 @@ func TestKeepingEachNewYearStaysWithinTheStoredLimit(t *testing.T) {
 		t.Errorf("only %d histories needed the room that was added", beyondStated)
 	}
 }
+
+func TestAVoidSpanUsesNoDay(t *testing.T) {
+	t.Parallel()
+	dataset, files, newYear := newDataset(8, 1), newFiles(), day.Date(2020, 1, 1)
+	spans := dataset.Tables[1]
+	spans.Day = schema.Day{Span: schema.Span{Start: "began", End: "ended"}}
+	spans.Columns = []schema.Column{{Name: "began", Type: schema.Date, Max: 9}, {Name: "ended", Type: schema.Date, Max: 9}}
+	void := visitsOf(newYear, 7)
+	void.Codes[0][0], void.Keys = 9, []uint64{1}
+	correction := loadOf(spans, Correct, files, void)
+	correction.Rules = UsualRules
+	s, _ := try(t, Empty(allHashes), correction, files)
+	if _, tallies := try(t, s, loadOf(dataset.Tables[0], Append, files, visitsOf(newYear+1, 7)), files); tallies[0].Stored != 1 {
+		t.Errorf("the next day's visit has the tally %+v", tallies[0])
+	}
+}

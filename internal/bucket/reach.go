@@ -57,7 +57,7 @@ type keySearch struct {
 
 // FindUnreached searches the State before a load, and returns nil if it finds no such row. The load must list the parcels of all buckets.
 func (s *State) FindUnreached(load Load, files Files) (_ *Unreached, err error) {
-	if load.Table.Key == "" || load.Kind.Withdraws() {
+	if load.Kind.Withdraws() || load.Table.Key == "" && !load.Kind.GoesByKey() { // in a table of patients, no other row can count twice
 		return nil, nil
 	}
 	k := &keySearch{chooser: newChooser(load, nil), files: files}
@@ -243,7 +243,7 @@ func (k *keySearch) suspectDays(prints []uint64, run day.Run) (days dayMask) {
 
 // mayHaveSent reports whether a source's rows can have come from the load's sender. A row or a load without a source can be anybody's.
 func (c *chooser) mayHaveSent(source uint32) bool {
-	return source == c.load.Source || source == 0 || c.load.Source == 0
+	return source == c.load.Source || source == 0 && !c.load.follows(KeepsApart) || c.load.Source == 0
 }
 
 // countUnnamed counts a day's rows that were loaded without a source.

@@ -2,9 +2,11 @@ package bucket
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ration/internal/day"
+	"ration/internal/segment"
 )
 
 // This file has what is special about a span, which has a copy in each of its years. See journal/patients-and-enrolment.md.
@@ -23,9 +25,7 @@ func (c *chooser) isVoid(sent DayRows, position int) bool {
 }
 
 // rankRivals puts the rivals in the order in which they get a patient's free places.
-//
-// Spans that end later come first, and the rest of their order is the same in each year. So those that
-// beat a span in one year beat it in all of its later years, and each year that lacks it counts as a loss.
+// Spans that end later come first, and the rest of their order is the same in each year.
 func (c *chooser) rankRivals(patient uint64, of day.Day, taken int) {
 	_, end, lasts := c.load.Table.Ends()
 	if !lasts {
@@ -34,4 +34,57 @@ func (c *chooser) rankRivals(patient uint64, of day.Day, taken int) {
 	}
 	c.drawLots(patient, 0, 0)
 	slices.SortStableFunc(c.rivals, func(a, b row) int { return cmp.Compare(b.value(end)-1, a.value(end)-1) }) // NULL is 0, which wraps around
+}
+
+// datesOf returns the days from a span's start to its end. One that ends before it starts has the day of its start.
+func (c *chooser) datesOf(span row) day.Range {
+	var dates [2]day.Day
+	for i, column := range c.spanColumns {
+		if dates[i] = math.MaxInt32 / 2; span.value(column) != 0 {
+			dates[i] = day.Day(c.load.Table.Columns[column].Min + int64(span.value(column)) - 1)
+		}
+	}
+	return day.Range{First: dates[0], Last: max(dates[0], dates[1])}
+}
+
+// spanHash is the same for all copies of one patient's span.
+func (c *chooser) spanHash(patient uint64, span row) uint64 {
+	hash := mix(patient+1, span.key())
+	for _, column := range c.visitColumns {
+		hash = mix(hash, uint64(span.value(column))<<1)
+	}
+	return hash
+}
+
+// noteLostSpans remembers the spans that a year has dropped.
+//
+// A job sees a span only by its first copy in the job's range, so it would miss this one in all later years too.
+// Dropping it from those makes each of them count as a loss, and gives every range the same answer.
+func (c *chooser) noteLostSpans(sent DayRows, tally *Tally) {
+	if _, _, lasts := c.load.Table.Ends(); !lasts || !sent.Day.IsNewYear() || !c.load.follows(KeepsSpansWhole) {
+		return
+	}
+	c.lostSpans = map[uint64]int{}
+	rows := &segment.Rows{Keys: sent.Keys, Values: sent.Codes}
+	for position, patient := range sent.Patients {
+		if tally.drops(position) {
+			c.lostSpans[c.spanHash(patient, row{rows: rows, position: int32(position)})]++
+		}
+	}
+}
+
+// leaveOutLostSpans drops the rivals that the year before has dropped.
+func (c *chooser) leaveOutLostSpans(patient uint64, tally *Tally) {
+	if len(c.lostSpans) == 0 {
+		return
+	}
+	c.rivals = slices.DeleteFunc(c.rivals, func(span row) bool {
+		hash := c.spanHash(patient, span)
+		if c.lostSpans[hash] == 0 {
+			return false
+		}
+		c.lostSpans[hash]--
+		tally.BeyondRows.Add(int(span.position))
+		return true
+	})
 }

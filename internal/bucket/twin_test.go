@@ -36,7 +36,7 @@ type twinDay struct {
 	table   int // 0, unless by mistake
 }
 
-type twinTally struct{ stored, repeated, beyondRows, beyondDays, erased, changed, removed int }
+type twinTally struct{ stored, repeated, beyondRows, beyondDays, erased, changed, removed, unplaced int }
 
 func (w twin) apply(load Load, sent []twinRow) (twin, []twinTally) {
 	w.kept = maps.Collect(maps.All(w.kept))
@@ -58,16 +58,29 @@ func (w twin) apply(load Load, sent []twinRow) (twin, []twinTally) {
 		named[twinDay{r.patient, r.day, r.table}] = true
 	}
 	tallies := make([]twinTally, load.Days.Len())
+	var removed, dropped []twinRow
 	for _, one := range slices.SortedFunc(maps.Keys(named), func(a, b twinDay) int { return cmp.Compare(a.day, b.day) }) {
 		own := func(rows []twinRow) []twinRow {
 			found, _ := divide(rows, func(r twinRow) bool { return twinDay{r.patient, r.day, r.table} == one })
 			return found
 		}
 		tally := &tallies[one.day-load.Days.First]
-		winners := w.choose(load, own(w.rows), own(sent), tally)
-		w.rows = append(w.rows, winners...)
-		gone, came := len(without(own(leaving), winners)), len(without(winners, own(leaving)))
-		tally.stored, tally.changed, tally.removed = tally.stored+len(winners), tally.changed+min(gone, came), tally.removed+max(0, gone-came)
+		winners, losers := w.choose(load, own(w.rows), own(leaving), own(sent), tally)
+		w.rows, dropped = append(w.rows, winners...), append(dropped, losers...)
+		gone := without(own(leaving), winners)
+		_, others, unclaimed := claims(own(leaving), winners)
+		keyless, keyed := divide(unclaimed, func(r twinRow) bool { return r.key == 0 })
+		removed = slices.Concat(removed, keyed, keyless[min(len(keyless), len(others)):])
+		tally.stored, tally.changed = tally.stored+len(winners), tally.changed+len(gone)
+	}
+	for _, r := range removed {
+		count := func(rows []twinRow) int {
+			found, _ := divide(rows, func(s twinRow) bool { return r.key != 0 && s.key == r.key && s.patient == r.patient })
+			return len(found)
+		}
+		if tally := &tallies[r.day-load.Days.First]; count(sent) == count(dropped) {
+			tally.changed, tally.removed, tally.unplaced = tally.changed-1, tally.removed+1, tally.unplaced+min(1, count(sent))
+		}
 	}
 	return w, tallies
 }
@@ -89,20 +102,38 @@ func (w twin) removes(load Load, sent []twinRow, r twinRow) bool {
 	return load.Kind == ReplaceAll
 }
 
-func (w twin) choose(load Load, staying, sent []twinRow, tally *twinTally) []twinRow {
+// claims divides a patient-day's sent rows into those that equal a leaving row or have its key, and the others. It also returns the other leaving rows.
+func claims(leaving, sent []twinRow) (claiming, others, unclaimed []twinRow) {
+	unequal := without(sent, leaving)
+	claiming, unclaimed = without(sent, unequal), without(leaving, sent)
+	slices.SortFunc(unequal, func(a, b twinRow) int { return slices.Compare(a.values[:], b.values[:]) })
+	for _, r := range unequal {
+		if i := slices.IndexFunc(unclaimed, func(old twinRow) bool { return old.key == r.key && r.key != 0 }); i >= 0 {
+			claiming, unclaimed = append(claiming, r), slices.Delete(unclaimed, i, i+1)
+		} else {
+			others = append(others, r)
+		}
+	}
+	return claiming, others, unclaimed
+}
+
+func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTally) (winners, losers []twinRow) {
 	switch {
 	case len(sent) == 0:
-		return nil
+		return nil, nil
 	case slices.Contains(w.erased, sent[0].patient) && w.mistake != "an erased patient comes back":
 		tally.erased += len(sent)
-		return nil
+		return nil, nil
 	case !w.keepsDay(load, sent[0]):
 		tally.beyondDays += len(sent)
-		return nil
+		return nil, sent
+	}
+	if load.follows(KeepsPlaces) && w.mistake != "a row that comes again draws lots" {
+		winners, sent, _ = claims(leaving, sent)
 	}
 	if load.Kind != AppendRepeats {
 		comparable, _ := divide(staying, func(r twinRow) bool {
-			return r.source == load.Source || r.source == 0 || load.Source == 0 || w.mistake == "two sources repeat each other"
+			return r.source == load.Source || r.source == 0 && !load.follows(KeepsApart) || load.Source == 0 || w.mistake == "two sources repeat each other"
 		})
 		fresh := without(sent, comparable)
 		tally.repeated, sent = tally.repeated+len(sent)-len(fresh), fresh
@@ -115,14 +146,15 @@ func (w twin) choose(load Load, staying, sent []twinRow, tally *twinTally) []twi
 		equal, _ := divide(sent[:i], func(other twinRow) bool { return other == r })
 		byLot[twinLot(r, len(equal), len(staying))] = r
 	}
-	var winners []twinRow
 	for _, lot := range slices.Sorted(maps.Keys(byLot)) {
 		if len(staying)+len(winners) < load.Table.Unit.RowsPerDay {
 			winners = append(winners, byLot[lot])
+		} else {
+			losers = append(losers, byLot[lot])
 		}
 	}
-	tally.beyondRows += len(sent) - len(winners)
-	return winners
+	tally.beyondRows += len(losers)
+	return winners, losers
 }
 
 // twinLot is the lot of release 0.3.0, for rows that such a release could hold. Both tables start with two columns of two values.

@@ -81,6 +81,20 @@ func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[d
 	}
 }
 
+// HasFed reports whether a source has loaded a table on one of some days. That is public.
+func (d *Dataset) HasFed(table int, source uint32, days day.Range) bool {
+	for range d.FeedDays(table, source, days) {
+		return true
+	}
+	return false
+}
+
+// MayHaveRows reports whether a source has given a table rows, as far as the list of loads can tell. Their days may be retired.
+func (d *Dataset) MayHaveRows(table int, source uint32) bool {
+	index, found := d.feedNumbers[feedName{table, source}]
+	return found && d.feeds[index].mayHaveRows
+}
+
 // StoredRows adds up what all feeds of a table have on a day. It leaves out the rows that were not measured.
 func (d *Dataset) StoredRows(table int, of day.Day) (rows int64) {
 	for source := range uint32(len(d.Sources) + 1) {

@@ -13,6 +13,7 @@ type Delivery struct {
 	// Source is 0 for the rows that no source was named for. Named sources count from 1 in each dataset.
 	Source uint32
 	Kind   bucket.Kind
+	Rules  bucket.Rules
 	// Restore is needed only to replace days that have lost every copy.
 	Restore bucket.Restore
 	// Seed is for any randomness that applying the load needs. It is secret.
@@ -40,7 +41,7 @@ func countFields(c *apitypes.LoadCounts) [8]*int64 {
 }
 
 func encodeDelivery(d Delivery) *catalogpb.Delivery {
-	encoded := &catalogpb.Delivery{Table: uint32(d.Table), Source: d.Source, Kind: uint32(d.Kind), Seed: d.Seed[:], Restore: string(d.Restore)}
+	encoded := &catalogpb.Delivery{Table: uint32(d.Table), Source: d.Source, Kind: uint32(d.Kind), Rules: uint32(d.Rules), Seed: d.Seed[:], Restore: string(d.Restore)}
 	for _, count := range countFields(&d.Counts) {
 		encoded.Counts = append(encoded.Counts, *count)
 	}
@@ -53,7 +54,7 @@ func encodeDelivery(d Delivery) *catalogpb.Delivery {
 }
 
 func decodeDelivery(encoded *catalogpb.Delivery) Delivery {
-	d := Delivery{Table: int(encoded.GetTable()), Source: encoded.GetSource(), Kind: bucket.Kind(encoded.GetKind()), Restore: bucket.Restore(encoded.GetRestore())}
+	d := Delivery{Table: int(encoded.GetTable()), Source: encoded.GetSource(), Kind: bucket.Kind(encoded.GetKind()), Rules: bucket.Rules(encoded.GetRules()), Restore: bucket.Restore(encoded.GetRestore())}
 	for i, count := range countFields(&d.Counts) {
 		if i < len(encoded.GetCounts()) {
 			*count = encoded.Counts[i]

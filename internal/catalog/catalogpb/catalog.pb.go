@@ -2377,7 +2377,9 @@ type Delivery struct {
 	SourceName string                 `protobuf:"bytes,6,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
 	Restore    string                 `protobuf:"bytes,7,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The fields of apitypes.LoadCounts, in order. They come from the rows, so they are secret.
-	Counts        []int64 `protobuf:"varint,8,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Counts []int64 `protobuf:"varint,8,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// See bucket.Rules. They are 0 until every node has release 5.
+	Rules         uint32 `protobuf:"varint,9,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2466,6 +2468,13 @@ func (x *Delivery) GetCounts() []int64 {
 		return x.Counts
 	}
 	return nil
+}
+
+func (x *Delivery) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 // See catalog.Expectation.
@@ -3965,7 +3974,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\atallies\x18F \x03(\v2\x15.ration.catalog.TallyR\atallies\x12\x19\n" +
 	"\bmax_loss\x18G \x01(\rR\amaxLoss\x124\n" +
 	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdeliveryB\x0f\n" +
-	"\r_base_version\"\xe5\x01\n" +
+	"\r_base_version\"\xfb\x01\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +
@@ -3975,7 +3984,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\vsource_name\x18\x06 \x01(\tR\n" +
 	"sourceName\x12\x18\n" +
 	"\arestore\x18\a \x01(\tR\arestore\x12\x16\n" +
-	"\x06counts\x18\b \x03(\x03R\x06counts\"\xbf\x01\n" +
+	"\x06counts\x18\b \x03(\x03R\x06counts\x12\x14\n" +
+	"\x05rules\x18\t \x01(\rR\x05rules\"\xbf\x01\n" +
 	"\rExpectSources\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\rR\x05table\x12\x18\n" +

@@ -97,6 +97,10 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 		if err := checkStops(view.User(c.user.ID)); err != nil {
 			return reply, err
 		}
+		c.follow(view)
+		if err := c.checkOrder(dataset); err != nil {
+			return reply, err
+		}
 		var tried *trial
 		if place.holdDuring(func() { tried, err = s.try(ctx, dataset, c) }); err != nil {
 			return reply, err
@@ -115,6 +119,9 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 			if err == nil && s.isCommittedAs(c, reply.Version) {
 				reply.Outcome = tried.outcome()
 			}
+			if isRefusal(err) { // as of a load that was abandoned, whose trial must leave the same record whatever it found
+				err = cmp.Or(s.noteStop(ctx, c.user), err)
+			}
 			return reply, err
 		}
 		if err := cmp.Or(s.catalog.Confirm(ctx), s.countCopies(ctx, c)); err != nil {
@@ -125,6 +132,11 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 
 func givesUpFiles(trials []segmentstore.Trial) bool {
 	return slices.ContainsFunc(trials, func(found segmentstore.Trial) bool { return found.GivesUpFiles })
+}
+
+func isRefusal(err error) bool {
+	refusal, ok := errors.AsType[*catalog.Error](err)
+	return ok && apitypes.LoadRefusals[refusal.Code] != 0
 }
 
 func isOvertaken(err error) bool {
@@ -172,7 +184,7 @@ func (s *Service) countCopies(ctx context.Context, c *candidate) error {
 
 // Try says what Commit would do now, and changes nothing.
 func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catalog.Dataset, id string, request apitypes.CommitRequest) (reply apitypes.LoadTrial, err error) {
-	dataset, t, err := s.open(ctx, steward, dataset, id)
+	_, t, err := s.open(ctx, steward, dataset, id)
 	if err != nil {
 		return reply, err
 	}
@@ -180,6 +192,9 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 	if err := s.assemble(c); err != nil {
 		return reply, err
 	}
+	view := s.catalog.View()
+	c.follow(view)
+	dataset = view.DatasetByID(t.Dataset)
 	tried, err := s.try(ctx, dataset, c)
 	if err != nil {
 		return reply, explain(err)
@@ -188,7 +203,7 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 	if tried.unreached != nil {
 		reply.StoredKey = tried.unreached.Key
 	}
-	if refusal, ok := errors.AsType[*apitypes.Error](tried.check()); ok {
+	if refusal, ok := errors.AsType[*apitypes.Error](cmp.Or(c.checkOrder(dataset), tried.check())); ok {
 		reply.Stop = &apitypes.Reason{Code: refusal.Code, Message: refusal.Message}
 	}
 	return reply, nil

@@ -37,37 +37,52 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 	return nil
 }
 
-// check returns the reason why a load must stop, or nil.
-func (t *trial) check() error {
-	_, formErr := t.newIDForm()
-	return cmp.Or(t.checkIsNewest(), formErr, t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkReach(), t.checkLosses())
+// checkOrder refuses a load that can't follow the dataset's others. It goes by which loads there were, and by no row.
+func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
+	// A commit that was long on its way must not undo a load that was confirmed meanwhile, or miss a year that was added.
+	if dataset.UndoesLoadAfter(c.load, c.Begun) || c.checkYears(dataset) != nil {
+		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
+	}
+	_, formErr := c.newIDForm(dataset)
+	return cmp.Or(formErr, c.checkUnnamed(dataset))
 }
 
-// checkIsNewest keeps a commit that was long on its way from undoing a load that was confirmed meanwhile.
-func (t *trial) checkIsNewest() error {
-	if t.dataset.UndoesLoadAfter(t.load, t.Begun) {
-		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", t.dataset.Schema.Name)
+// checkUnnamed stands for all checks against the rows without a source, in a load by a source's own token. Those would tell it the rows' values.
+func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
+	switch areOthers := c.Kind == bucket.AppendRepeats || c.request.KeepRepeats && c.load.Rules&bucket.KeepsApart != 0; {
+	case seesCounts(c.user) || areOthers:
+	case dataset.HasFed(c.load.Table, 0, c.Days):
+		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
+			"such loads; load only days that they don't cover, have a steward load the file, or give --repeats keep if their rows are another sender's")
+	case c.Kind.GoesByKey() && !c.request.SkipRepeats && dataset.MayHaveRows(c.load.Table, 0):
+		return stop(apitypes.CodeUnsureRepeats, "other days of %s were loaded without --source, and a source's token can neither search nor change their rows; "+
+			"give --repeats skip if the file is about none of those, or else have a steward load it", c.table(dataset).Name)
 	}
 	return nil
 }
 
+// check returns the reason why a load must stop, or nil.
+func (t *trial) check() error {
+	return cmp.Or(t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkReach(), t.checkLosses())
+}
+
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only
 // add to the form, since under another one a later load would give the same patients other hashes.
-func (t *trial) newIDForm() ([]byte, error) {
+func (c *candidate) newIDForm(dataset *catalog.Dataset) ([]byte, error) {
 	var stored, form ingest.IDForm
-	text := t.request.IDForm
-	_ = json.Unmarshal(t.dataset.IDForm, &stored) // it has passed this check, or is empty
+	text := c.request.IDForm
+	_ = json.Unmarshal(dataset.IDForm, &stored) // it has passed this check, or is empty
 	isReadable := len(text) == 0 || json.Unmarshal(text, &form) == nil
 	switch {
-	case bytes.Equal(text, t.dataset.IDForm):
+	case bytes.Equal(text, dataset.IDForm):
 		return nil, nil
-	case t.dataset.IDFormVersion > t.Begun:
-		return nil, stop(apitypes.CodeLoadConflict, "another load set the form of the IDs of %s after this one began, so this one changed nothing: run it again", t.dataset.Schema.Name)
+	case dataset.IDFormVersion > c.Begun:
+		return nil, stop(apitypes.CodeLoadConflict, "another load set the form of the IDs of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	case isReadable && !form.IsSettled():
 		return nil, nil
-	case !isReadable || !form.Keeps(stored, t.dataset.Schema.Unit):
+	case !isReadable || !form.Keeps(stored, dataset.Schema.Unit):
 		return nil, stop(apitypes.CodeBadIDForm, "a load may only add to the dataset's form of IDs: use the ration command of this cluster's version")
-	case !seesCounts(t.user) && stored.IsSettled():
+	case !seesCounts(c.user) && stored.IsSettled():
 		return nil, stop(apitypes.CodeStewardOnly, "the form of IDs concerns the whole dataset, so only a steward may add to it")
 	}
 	return text, nil
@@ -80,16 +95,19 @@ func (t *trial) checkReplaced() error {
 	}
 	stored := maps.Collect(t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days))
 	for i, tally := range t.days {
-		of, sent := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Repeated
+		of := t.Days.First + day.Day(i)
 		// A steward may change the values in rows that are known to be their own, because their own file brought them all.
 		gone := tally.removed + tally.changed
 		if stored[of].Sender == t.user.ID && tally.goneOfNamed == 0 {
 			gone = tally.removed
 		}
 		switch {
-		case t.Kind == bucket.Replace && tally.removed > 0 && 2*sent < stored[of].Total.Stored():
-			return stop(apitypes.CodeFewerRows, "the file would leave %s with under half of its rows on %s; "+
-				"give --append to keep the stored rows, or --allow-fewer if the file has all that this source should have on these days", t.Source, t.quoteDay(of))
+		case tally.unplaced > 0:
+			return stop(apitypes.CodeFewerRows, "the file moves %s of the rows on %s to days on which the limits on their patients leave no room, "+
+				"so they would be lost; check their dates, or give --allow-fewer", t.quote(int64(tally.unplaced)), t.quoteDay(of))
+		case t.Kind == bucket.Replace && tally.removed > 0:
+			return stop(apitypes.CodeFewerRows, "the file lacks %s of the rows that %s has on %s, and would remove them; give --append to keep them, "+
+				"or --allow-fewer if the file has all that this source should have on these days", t.quote(int64(tally.removed)), t.Source, t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.isUnread && t.request.Restore == "":
 			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
 		case t.Kind == bucket.ReplaceAll && gone > 0:
@@ -132,7 +150,7 @@ func (t *trial) checkReach() error {
 	case t.unreached != nil && t.unreached.IsOwn:
 		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the patient and the key of a stored row of %s, which would stay; "+
 			"to change that row, have its day within --from and --to and don't give --append", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
-	case t.request.SkipRepeats:
+	case t.request.SkipRepeats || !seesCounts(t.user): // see checkUnnamed
 	case t.meetsUnnamed && lacked > 0:
 		return stop(apitypes.CodeUnsureRepeats, "the file has patients and days in common with rows that were loaded without --source, and lacks %s of those rows. "+
 			"It can't replace them, so a corrected row would count twice. If they came from %s, load their days without --source, and give --source only for later days. "+
@@ -160,7 +178,7 @@ func (t *trial) checkRepeats() error {
 				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
 		}
 	}
-	if counts := t.load.Counts; counts.MaybeFurther > 0 && counts.Stored > 0 && !t.request.SkipRepeats {
+	if counts := t.load.Counts; counts.MaybeFurther > 0 && t.addsRows && !t.request.SkipRepeats {
 		return stop(apitypes.CodeUnsureRepeats, "beside %s new rows, the file has %s that equal stored ones in patient, day and every declared column of this file; "+
 			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", t.quote(counts.Stored), t.quote(counts.MaybeFurther))
 	}

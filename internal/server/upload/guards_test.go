@@ -2,11 +2,15 @@ package upload_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"ration/client"
 	"ration/client/load"
+	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/ingest"
 )
 
 func (c *cluster) wouldRemove(_ *load.Report, err error) {
@@ -45,4 +49,124 @@ func TestOnlyTheirOwnStewardCorrectsADaysValues(t *testing.T) {
 	c.client = c.client.WithToken(other.Token)
 	c.wouldRemove(c.loadDay(first, false, visits(first, 1, 4, 7)))
 	c.expect("[[1 5 5 5]]")
+}
+
+func TestASourceLosesNoRowWithoutAFlag(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.useSourcesToken()
+	c.loaded(c.loadDay(first, false, visits(first, 1, 4, 1)))
+	c.wouldRemove(c.loadDay(first, false, visits(first, 1, 3, 1)))  // an export that is cut short
+	c.wouldRemove(c.loadDay(first, false, visits(first, 11, 9, 2))) // late rows
+	c.loaded(c.loadDay(first, false, visits(first, 1, 5, 3)))
+	c.expect("[[3 3 3 3 3]]")
+}
+
+func TestARowWithAKeyIsChangedOnlyByThatKey(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"", "north"} {
+		c := newKeyedCluster(t)
+		c.options.Source = source
+		c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,A"))
+		c.wouldRemove(c.load(t.Context(), 2, false, "1,2020-12-01,2,B"))
+		moved := c.loaded(c.load(t.Context(), 2, false, "1,2020-12-02,3,A"))
+		c.equal(fmt.Sprint(moved.Changed, moved.Removed), "1 0")
+		c.expect("[[] [3]]")
+	}
+}
+
+// manyVisits gives each of 40 patients one row on the first day, with a key that a name sets apart.
+func manyVisits(n int, name string) (rows []string) {
+	for patient := 1; patient <= 40; patient++ {
+		rows = append(rows, fmt.Sprintf("%d,%s,%d,%s%[1]d", patient, first, n, name))
+	}
+	return rows
+}
+
+func TestARowThatComesAgainKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	for _, options := range []load.Options{{}, {AllowFewer: true}, {Source: "north"}, {Correct: true}} {
+		c := newKeyedCluster(t)
+		c.options = options
+		c.loaded(c.loadDay(first, false, manyVisits(1, "a"), manyVisits(2, "b"), manyVisits(3, "c")))
+		c.loaded(c.loadDay(first, false, manyVisits(1, "a"), manyVisits(2, "b"), manyVisits(4, "c"), manyVisits(5, "d")))
+		c.equal(fmt.Sprint(slices.Compact(c.values(c.dataset(), first))), "[1 2 4]")
+	}
+}
+
+func TestACorrectionThatFindsNoRoomStops(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-01,1,A", "1,2020-12-02,2,B", "1,2020-12-02,2,C", "1,2020-12-02,2,D"))
+	c.options.Correct = true
+	c.wouldRemove(c.load(t.Context(), 2, false, "1,2020-12-02,1,A"))
+	c.loaded(c.load(t.Context(), 2, false, "1,2020-12-02,1,A", "1,2020-12-01,2,B"))
+	c.expect("[[2] [1 2 2]]")
+}
+
+func TestAResentFileKeepsItsRowsBesideEqualOnesWithNoSource(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for _, c.options = range []load.Options{{Source: "north"}, {Repeats: load.KeepRepeats}, {Source: "north", Repeats: load.SkipRepeats}} {
+		c.loaded(c.loadDay(first, c.options.Source == "", visits(first, 1, 2, 1)))
+	}
+	c.expect("[[1 1 1 1]]")
+}
+
+func TestASourcesTokenLearnsNoValueOfARowWithNoSource(t *testing.T) {
+	t.Parallel()
+	for _, options := range []load.Options{{}, {Repeats: load.SkipRepeats}, {Repeats: load.KeepRepeats}} {
+		c := newCluster(t)
+		c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,7", "2,2020-12-01,8"))
+		c.useSourcesToken()
+		var heard [2]string
+		for i, guess := range []string{"1,2020-12-01,7", "2,2020-12-01,7"} {
+			c.options = options
+			_, replacing := c.load(t.Context(), 1, false, guess)
+			_, appending := c.load(t.Context(), 1, true, guess, "3,2020-12-01,1")
+			_, emptying := c.load(t.Context(), 1, false, "3,2020-12-01,1")
+			c.options.AllowFewer = true
+			_, _ = c.load(t.Context(), 1, false)
+			heard[i] = fmt.Sprint(replacing, appending, emptying)
+			c.equal(replacing == nil, options.Repeats == load.KeepRepeats)
+		}
+		c.equal(heard[0], heard[1])
+	}
+}
+
+func TestASourcesTokenDoesNotLearnWhoWasErased(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.options.Source = "north"
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,7"))
+	list, err := ingest.ReadPatientList(t.Context(), c.write([]string{"2,2020-12-01,7"}), c.dataset().Schema.Tables[0], c.dataset().HashKey, ingest.Options{})
+	c.check(err)
+	erasure := apitypes.EraseRequest{Patients: list.Hashes, Load: c.begin(apitypes.LoadRequest{}).id}
+	c.check(c.service(c.stores[0], admissiontest.New(2)).Erase(t.Context(), c.admin(), c.dataset(), erasure))
+	c.useSourcesToken()
+	for _, probe := range []string{"2,2020-12-01,7", "3,2020-12-01,7"} {
+		_, err := c.load(t.Context(), 1, true, "1,2020-12-01,7", probe)
+		c.stopsAsUnsure("--repeats", err)
+	}
+}
+
+func TestEachTrialThatLoadsNothingCountsAgainstASourcesToken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.useSourcesToken()
+	refused := func(code string, abandons bool) (isNoted bool) {
+		l := c.begin(apitypes.LoadRequest{Append: abandons})
+		c.loaded(c.loadDay(first, false, visits(first, 1, 1, 1)))
+		if abandons {
+			c.check(c.client.AbandonLoad(t.Context(), "visits", l.id))
+		}
+		c.check(l.upload(c.stores[0]))
+		feed := func() *catalog.User { return c.catalogs.Catalog(1).View().UserNamed("feed") }
+		before := feed()
+		_, err := c.service(c.stores[0], admissiontest.New(2)).Commit(t.Context(), before, c.dataset(), l.id, l.request)
+		c.equal(apitypes.HasCode(err, code), true)
+		return feed().Source != before.Source
+	}
+	c.equal(refused(apitypes.CodeLoadConflict, false), false)
+	c.equal(refused(apitypes.CodeLoadIncomplete, true), true)
 }

@@ -28,10 +28,11 @@ func TestASourceReplacesOnlyItsOwnRows(t *testing.T) {
 	c.loaded(c.loadDay(first, true, visits(first, 11, 4, 2)))
 	c.options.Source = "South"
 	c.wouldRemove(c.loadDay(first, false, visits(first, 11, 1, 2)))
+	c.options.AllowFewer = true
 	c.equal(c.loaded(c.loadDay(first, false, visits(first, 21, 2, 3))).Removed, 4)
 	c.expect("[[1 1 3 3]]")
 
-	c.options.Source = ""
+	c.options = load.Options{}
 	c.wouldRemove(c.loadDay(first, false, visits(first, 1, 2, 1), visits(first, 21, 2, 4)))
 	c.options.AllowFewer = true
 	c.loaded(c.loadDay(first, false, visits(first, 31, 1, 5)))
@@ -265,6 +266,7 @@ func TestAKeyStaysWithOnePatientWhateverTheLoad(t *testing.T) {
 		c.loaded(c.load(t.Context(), 1, false, "2,2020-12-01,2,V"))
 		c.expect("[[2]]")
 	}
+	c.options.AllowFewer = true
 	c.loaded(c.load(t.Context(), 1, false, "3,2020-12-01,3,V")) // a whole day needs no deletion
 	c.options = load.Options{}
 	c.loaded(c.load(t.Context(), 1, true, "4,2020-12-01,4,V")) // another sender's
@@ -272,8 +274,10 @@ func TestAKeyStaysWithOnePatientWhateverTheLoad(t *testing.T) {
 }
 
 // useSourcesToken has all later loads come from the source north's own user.
-func (c *cluster) useSourcesToken() {
-	north, err := c.client.AddUser(c.Context(), client.NewUser{Name: "feed", Roles: []string{"source"}, Dataset: "visits", Source: "north"})
+func (c *cluster) useSourcesToken() { c.useTokenOf("visits") }
+
+func (c *cluster) useTokenOf(dataset string) {
+	north, err := c.client.AddUser(c.Context(), client.NewUser{Name: "feed", Roles: []string{"source"}, Dataset: dataset, Source: "north"})
 	c.check(err)
 	c.client = c.client.WithToken(north.Token)
 }

@@ -9,10 +9,19 @@ import (
 	"ration/internal/day"
 )
 
-// checkYears refuses a load of spans that would leave the copies of one span, in its several years, at odds with each other.
+// checkYears refuses a load of spans that would leave the copies of one span, in its several years, at odds with each other,
+// or that would remove spans of days outside its range.
 func (t ticket) checkYears(dataset *catalog.Dataset) error {
-	table := t.table(dataset)
-	if table.Day.Span.Start == table.Day.Span.End { // then each row has one copy
+	table, source := t.table(dataset), dataset.SourceNumber(t.Source)
+	if !table.HasSpans() {
+		return nil
+	}
+	replaces := t.Kind == bucket.Replace || t.Kind == bucket.ReplaceAll
+	if last := t.lastReplacedDay(dataset); replaces && last > t.Days.Last {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s keeps spans by the calendar year, so this load would also replace those that were loaded "+
+			"for the days up to %s; give --to %[2]s with a file that has them too, or --append to keep them", table.Name, last)
+	}
+	if _, _, lasts := table.Ends(); !lasts { // then each row has one copy
 		return nil
 	}
 	unretired := dataset.UnretiredDays()
@@ -23,12 +32,27 @@ func (t ticket) checkYears(dataset *catalog.Dataset) error {
 		}
 	}
 	years := 0
-	for of := range dataset.FeedDays(int(t.Table), dataset.SourceNumber(t.Source), unretired) {
+	for of := range dataset.FeedDays(int(t.Table), source, unretired) {
 		years += day.Range{First: of, Last: of}.NewYears()
 	}
-	if replaces := t.Kind == bucket.Replace || t.Kind == bucket.ReplaceAll; !replaces && years > 0 && years < t.Days.NewYears() {
+	if !replaces && dataset.MayHaveRows(int(t.Table), source) && years < t.Days.NewYears() {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "stored spans may reach into a year that %s doesn't have yet, "+
 			"so load that year from a file with all spans, and without --append or --correct", table.Name)
 	}
 	return nil
+}
+
+// lastReplacedDay returns the last day, in the load's last year, for which it or any feed that it may replace has been loaded.
+func (t ticket) lastReplacedDay(dataset *catalog.Dataset) day.Day {
+	rest := day.Range{First: t.Days.Last, Last: t.Days.Last.NewYear(1) - 1}
+	last := rest.First
+	if t.Source == "" {
+		for _, loaded := range dataset.TableDays(int(t.Table), rest) {
+			last = loaded.Last
+		}
+	}
+	for of := range dataset.FeedDays(int(t.Table), dataset.SourceNumber(t.Source), rest) {
+		last = max(last, of)
+	}
+	return last
 }

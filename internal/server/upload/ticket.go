@@ -72,7 +72,7 @@ func newTicket(dataset *catalog.Dataset, request apitypes.LoadRequest, begun uin
 	if err := t.check(dataset); err != nil {
 		return t, err
 	}
-	return t, t.checkAhead(dataset)
+	return t, cmp.Or(t.checkAhead(dataset), t.checkYears(dataset))
 }
 
 // FindTable returns the named table. A dataset of one table needs no name.
@@ -141,7 +141,8 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 	case t.table(dataset).IsUndated() && t.Days != day.UndatedRange:
 		return errUnknownLoad
 	case t.table(dataset).HasSpans() && !t.Days.First.IsNewYear():
-		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s keeps spans by the calendar year; give --from %s", t.table(dataset).Name, t.Days.First.NewYear(0))
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s keeps spans by the calendar year; give --from %s, "+
+			"and also --append if the file lacks that year's earlier spans", t.table(dataset).Name, t.Days.First.NewYear(0))
 	case t.Kind == bucket.Delete && dataset.MissingDay(int(t.Table), t.Days) != nil:
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is not loaded, and --delete creates no day; check --from and --to", dataset.MissingDay(int(t.Table), t.Days))
 	case t.Source != "":
@@ -201,5 +202,5 @@ func (t ticket) checkAhead(dataset *catalog.Dataset) error {
 		return apitypes.Errorf(http.StatusBadRequest, apitypes.CodeFutureDay,
 			"%s is %d days after today (%s); check the year, since a loaded day can't be taken back", days.First, int(days.First-today), today)
 	}
-	return cmp.Or(dataset.CheckNotRetired(days), t.checkYears(dataset))
+	return dataset.CheckNotRetired(days)
 }

@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
@@ -40,19 +41,40 @@ type trial struct {
 	unnamed      int64
 	meetsUnnamed bool
 	unreached    *bucket.Unreached
+	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
+	addsRows bool
 }
 
 // A dayTally adds up what the buckets say of one day, beyond its trim.Tally.
 type dayTally struct {
-	unsure, changed, removed, erased int
+	unsure, changed, removed, unplaced, erased int
 	// goneOfNamed counts the changed and removed rows that were a named source's.
 	goneOfNamed int
 	isUnread    bool
 	wasLost     bool
 }
 
-func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidate) (_ *trial, err error) {
-	c.load.Source, c.load.Counts = dataset.SourceNumber(c.Source), apitypes.LoadCounts{}
+// follow makes the candidate's load the next one after a view's.
+func (c *candidate) follow(view *catalog.View) {
+	c.load.Source, c.load.Rules = view.DatasetByID(c.Dataset).SourceNumber(c.Source), 0
+	if view.Allows(catalog.Release050) && !c.prepares() {
+		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) {
+			c.load.Rules |= bucket.KeepsApart
+		}
+	}
+}
+
+func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidate) (*trial, error) {
+	t, err := s.tryOnce(ctx, dataset, c)
+	if err == nil && c.load.Rules&bucket.KeepsPlaces != 0 && slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.isUnread }) {
+		c.load.Rules &^= bucket.KeepsPlaces // or else nobody could apply the load
+		return s.tryOnce(ctx, dataset, c)
+	}
+	return t, err
+}
+
+func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *candidate) (_ *trial, err error) {
+	c.load.Counts = apitypes.LoadCounts{}
 	t := &trial{candidate: c, dataset: dataset, days: make([]dayTally, c.Days.Len()), tallies: make([]trim.Tally, c.Days.Len())}
 	if t.byBucket, err = s.store.Try(ctx, dataset, c.load); err != nil {
 		return nil, err
@@ -84,7 +106,8 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	t.tallies[index] = t.tallies[index].Plus(guarded)
 	sum := &t.days[index]
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
-	sum.erased += tally.Erased
+	sum.erased, sum.unplaced = sum.erased+tally.Erased, sum.unplaced+tally.Unplaced
+	t.addsRows = t.addsRows || tally.Stored > 0 || guarded.Stored > 0 && !seesCounts(t.user)
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
@@ -101,7 +124,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 }
 
 func (t *trial) forCatalog(version uint64) catalog.Trial {
-	form, _ := t.newIDForm() // check has passed it
+	form, _ := t.newIDForm(t.dataset) // checkOrder has passed it
 	maxLoss := t.request.MaxLoss
 	if t.prepares() { // the rows that it was judged by are not stored
 		maxLoss = 0

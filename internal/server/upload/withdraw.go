@@ -126,7 +126,7 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	}
 	var form []byte
 	if w.hashedBy != nil {
-		if form, err = (&trial{candidate: w.hashedBy, dataset: dataset}).newIDForm(); err != nil {
+		if form, err = w.hashedBy.newIDForm(dataset); err != nil {
 			return load, err
 		}
 	}

@@ -1,0 +1,22 @@
+package bucket
+
+// Rules are the ways in which a load is applied otherwise than release 0.4.0 did. Each load carries its own,
+// since every copy of a bucket must keep the same rows, whenever it applies the load. See journal/rows-that-go.md.
+type Rules uint32
+
+// The rules.
+const (
+	// KeepsPlaces gives a removed row's place to the row that brings it again, or corrects it. ReplaceAll must then read what it removes.
+	KeepsPlaces Rules = 1 << iota
+	// KeepsApart takes the rows without a source for another sender's, so that the load is never compared with them.
+	KeepsApart
+	// KeepsSpansWhole drops a span from all years after one that has no room for it. A void span then uses no day.
+	KeepsSpansWhole
+
+	knownRules = 1<<iota - 1
+)
+
+// UsualRules are those of a new load.
+const UsualRules = KeepsPlaces | KeepsSpansWhole
+
+func (l *Load) follows(rule Rules) bool { return l.Rules&rule != 0 }

@@ -1,0 +1,133 @@
+package bucket
+
+import (
+	"slices"
+
+	"ration/internal/day"
+)
+
+// A stored row that a load removes may have a successor among the load's rows of its patient: an equal row, or else the one with its key.
+// A row without a key is succeeded by any other of its day, and a span without one by a span that overlaps it. A row with no successor is lost.
+
+// takeClaims takes from the rivals those that equal a leaving row or have its key, and returns them. It marks those leaving rows.
+func (c *chooser) takeClaims() []row {
+	pairOff(c.leaving, c.rivals, c.visitColumns)
+	pairWhere(c.leaving, c.rivals, hasSameKey)
+	c.claims = c.claims[:0]
+	for _, r := range c.rivals {
+		if r.paired {
+			c.claims = append(c.claims, r)
+		}
+	}
+	c.rivals = slices.DeleteFunc(c.rivals, row.isPaired)
+	return c.claims
+}
+
+// preferRevisions moves to the front the ranked rivals that revise a leaving span.
+func (c *chooser) preferRevisions() {
+	unpair(c.rivals)
+	pairWhere(c.leaving, c.rivals, c.revises)
+	others := slices.DeleteFunc(slices.Clone(c.rivals), row.isPaired)
+	c.rivals = append(slices.DeleteFunc(c.rivals, func(r row) bool { return !r.paired }), others...)
+}
+
+func hasSameKey(stored, sent row) bool { return stored.key() != 0 && stored.key() == sent.key() }
+
+func (c *chooser) revises(stored, sent row) bool {
+	return stored.key() == 0 && (!c.load.Table.HasSpans() || c.datesOf(stored).Intersect(c.datesOf(sent)).Len() > 0)
+}
+
+// pairWhere gives each unpaired row of a load, in order, the first unpaired stored row that passes a test with it.
+func pairWhere(stored, sent []row, test func(stored, sent row) bool) {
+	for j := range sent {
+		for len(stored) > 0 && stored[0].paired {
+			stored = stored[1:]
+		}
+		for i := 0; i < len(stored) && !sent[j].paired; i++ {
+			if !stored[i].paired && test(stored[i], sent[j]) {
+				stored[i].paired, sent[j].paired = true, true
+			}
+		}
+	}
+}
+
+func unpair(rows []row) {
+	for i := range rows {
+		rows[i].paired = false
+	}
+}
+
+// departures are what a trial remembers of the rows that have left earlier days.
+type departures struct {
+	// keys has the rows whose day has no successor for them, each as the tally that counts it. Another day may have one.
+	keys map[patientKey][]*Tally
+	// revisedSpans have no key, and a successor in one year. That stands for their later years too, which it need not reach.
+	revisedSpans map[uint64]bool
+}
+
+// mostDepartedKeys bounds the memory of a load that replaces whole days. Any further rows count as removed.
+const mostDepartedKeys = 1 << 20
+
+// countGone counts the leaving rows that no winner equals.
+func (c *chooser) countGone(winners []row, tally *Tally) {
+	unpair(c.leaving)
+	unpair(winners)
+	pairOff(c.leaving, winners, c.visitColumns)
+	c.leaving = slices.DeleteFunc(c.leaving, row.isPaired)
+	_, _, lasts := c.load.Table.Ends()
+	for i, r := range c.leaving {
+		c.leaving[i].paired = lasts && c.departed.revisedSpans[c.spanHash(uint64(r.number()), r)]
+	}
+	pairWhere(c.leaving, winners, hasSameKey)
+	pairWhere(c.leaving, winners, c.revises)
+	for _, r := range c.leaving {
+		if tally.GoneBySource == nil {
+			tally.GoneBySource = map[uint32]int{}
+		}
+		tally.GoneBySource[r.source()]++
+		if r.paired {
+			if tally.Changed++; lasts && r.key() == 0 {
+				c.departed.revisedSpans[c.spanHash(uint64(r.number()), r)] = true
+			}
+			continue
+		}
+		tally.Removed++
+		if keys := c.departed.keys; r.key() != 0 && (c.load.Kind == Correct || c.load.Kind != Delete && len(keys) < mostDepartedKeys) {
+			key := patientKey{r.number(), r.key()}
+			keys[key] = append(keys[key], tally)
+		}
+	}
+}
+
+// countMoved ends a trial. It counts a removed row as changed if its key is on another day now, and as unplaced if that day had no room for it.
+func (a *applier) countMoved() error {
+	departed, unplaced := a.chooser.departed.keys, map[patientKey]bool{}
+	if len(departed) == 0 {
+		return nil
+	}
+	err := a.eachRun(func(_ day.Run, _ day.Range, sent []DayRows) error {
+		for _, rows := range sent {
+			tally := &a.tallies[rows.Day-a.load.Days.First]
+			for position, hash := range rows.Keys {
+				number, found := a.state.numbers.find(rows.Patients[position])
+				switch key := (patientKey{number, hash}); {
+				case !found || departed[key] == nil:
+				case tally.drops(position) && !a.chooser.isVoid(rows, position):
+					unplaced[key] = true
+				default:
+					for _, left := range departed[key] {
+						left.Changed, left.Removed = left.Changed+1, left.Removed-1
+					}
+					delete(departed, key)
+				}
+			}
+		}
+		return nil
+	})
+	for key := range unplaced {
+		for _, left := range departed[key] {
+			left.Unplaced++
+		}
+	}
+	return err
+}

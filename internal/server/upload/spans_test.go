@@ -1,0 +1,97 @@
+package upload_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ration/client/load"
+	"ration/internal/admission/admissiontest"
+	"ration/internal/apitypes"
+	"ration/internal/budget"
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+const (
+	dateColumn  = `{type: date, min: 2015-01-01, max: 2030-12-31, nullable: true}`
+	spansTable  = `{span: {start: began, end: ended}, rows_per_year: 1, columns: {began: ` + dateColumn + `, ended: ` + dateColumn + `}}`
+	keyedSpans  = `{span: {start: began, end: ended}, rows_per_year: 2, key: plan, columns: {began: ` + dateColumn + `, ended: ` + dateColumn + `, plan: {type: id}}}`
+	monthsTable = `{span: {start: month, end: month}, rows_per_year: 12, columns: {month: ` + dateColumn + `}}`
+)
+
+// newMembers returns a cluster that also has the dataset members, with one table of that name.
+func newMembers(t *testing.T, table, header string) *cluster {
+	c := newCluster(t)
+	declared, err := schema.ParseDataset([]byte(`{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: ` + table + `}}`))
+	c.check(err)
+	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", declared, budget.DefaultSettings())
+	c.check(err)
+	c.header = header
+	return c
+}
+
+// loadMembers loads the days from the start of 2018 to one day.
+func (c *cluster) loadMembers(options load.Options, to day.Day, rows ...string) (*load.Report, error) {
+	options.From, options.To = day.Date(2018, 1, 1), to
+	return load.File(c.Context(), c.client, "members", c.write(rows), options)
+}
+
+var endOf2020 = day.Date(2020, 12, 31)
+
+func TestAMonthIsReplacedOnlyByItself(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"", "payer"} {
+		c, plain := newMembers(t, monthsTable, "id,month"), load.Options{Source: source}
+		january, february := day.Date(2018, 1, 31), day.Date(2018, 2, 28)
+		c.loaded(c.loadMembers(plain, january, "1,2018-01-01"))
+		c.wouldRemove(c.loadMembers(plain, february, "1,2018-02-01"))
+		c.loaded(c.loadMembers(plain, february, "1,2018-01-01", "1,2018-02-01"))
+		_, err := c.loadMembers(load.Options{Source: source, AllowFewer: true}, january, "1,2018-01-01")
+		c.equal(apitypes.HasCode(err, "bad_range") && strings.Contains(err.Error(), "--to 2018-02-28"), true)
+	}
+}
+
+func TestASpanMayEndSoonerButNotGiveWayToAnother(t *testing.T) {
+	t.Parallel()
+	c, payer := newMembers(t, spansTable, "id,began,ended"), load.Options{Source: "payer"}
+	c.loaded(c.loadMembers(payer, endOf2020, "1,2018-02-01,"))
+	ended := c.loaded(c.loadMembers(payer, endOf2020, "1,2018-02-01,2018-05-31", "1,2018-06-01,2018-12-31"))
+	c.equal(fmt.Sprint(ended.Kept, ended.Changed, ended.Removed), "1 3 0")
+	c.wouldRemove(c.loadMembers(payer, endOf2020, "1,2018-01-01,2018-01-31"))
+}
+
+func TestASpanThatAYearDropsIsLostInAllLaterYears(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, spansTable, "id,began,ended")
+	c.loaded(c.loadMembers(load.Options{Source: "old"}, endOf2020, "1,2018-01-01,2018-05-31"))
+	c.equal(c.loaded(c.loadMembers(load.Options{Source: "new"}, endOf2020, "1,2018-06-01,", "2,2018-06-01,")).Kept, int64(3))
+}
+
+func TestChangesOpenNoYearOfSpansAfterARetirement(t *testing.T) {
+	t.Parallel()
+	c, endOf2018 := newMembers(t, keyedSpans, "id,began,ended,plan"), day.Date(2018, 12, 31)
+	c.loaded(c.loadMembers(load.Options{Source: "payer"}, endOf2018, "1,2018-01-01,,A"))
+	c.check(c.service(c.stores[0], admissiontest.New(2)).Retire(t.Context(), c.admin(), c.catalogs.Catalog(1).View().Dataset("members"), endOf2018))
+	changes := load.Options{Source: "payer", Correct: true, From: endOf2018 + 1, To: endOf2018 + 31}
+	_, err := load.File(t.Context(), c.client, "members", c.write([]string{"2,2019-01-01,,B"}), changes)
+	c.equal(apitypes.HasCode(err, "bad_range"), true)
+}
+
+func TestACorrectionStopsAtAPatientsRowThatItCannotChange(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, `{one_row_per: patient, columns: {n: {type: integer, min: 0, max: 9}}}`, "id,n")
+	send := func(options load.Options, row string) error {
+		options.Undated = true
+		_, err := load.File(t.Context(), c.client, "members", c.write([]string{row}), options)
+		return err
+	}
+	c.check(send(load.Options{}, "1,1"))
+	stops := func(words string) {
+		c.stopsAsUnsure(words, send(load.Options{Source: "north", Correct: true}, "1,2"))
+		c.stopsAsUnsure(words, send(load.Options{Source: "north", Delete: true}, "1,2"))
+	}
+	stops("only one of the two loads")
+	c.useTokenOf("members")
+	stops("a source's token")
+}

@@ -1,0 +1,55 @@
+# Which stored rows a load takes away
+
+## The problem
+
+The guard on a source compared sizes: a day had to keep half of the source's rows. So 500 late rows replaced 1,000 stored ones, and an export that was cut short deleted 45% of a day. Any row of the same
+patient passed for a correction, so February's member-months replaced January's. And a row that a load brought again drew lots with the new ones, so a fuller export evicted a third of the stored rows.
+
+## The rule
+
+Each stored row that a load removes is matched with a *successor* among the load's rows of the same patient:
+
+| The stored row | Its successor |
+|---|---|
+| Any | An equal row |
+| With a key | The row with that key, on any of the load's days, if it is stored |
+| An event without a key | Any other row of that day |
+| A span or a month without a key | One that overlaps it. That also stands for the span's later years, so a span may end sooner. |
+
+**A load stops if any row has no successor,** unless it has `--allow-fewer` or `--delete`. **A successor gets the place before any lot is drawn.** So a correction can lose its row only by moving it to a day with no room, and that stops too.
+
+Spans are stored by the year, so a load that replaces them is refused if it ends before a day for which that year was loaded.
+
+| Option | Why not |
+|---|---|
+| A higher ratio than a half | Late rows can outnumber the stored ones. |
+| Stop at changed rows too | Every correction would need the flag, and [scripts would always give it](replacing-rows.md). |
+| Keep the months after `--to` | The command also loads a year's rows that are dated after `--to`, so those would double if they changed. |
+
+One case remains. Late rows without keys, of exactly the stored patients and at least as many for each, are the same bytes as a correction of the day.
+
+## Why it is safe
+
+A successor is found among one patient's rows, so nobody's kept rows depend on another patient's. It takes a place that the load has freed, the rivals are still cut to the free places, and every kind that frees a place folds its days.
+So [the argument for applying loads](applying-loads.md#why-it-is-safe) holds as it stands.
+
+Every copy must keep the same rows, also for loads that 0.4.0 logged. So a load's entry carries its `bucket.Rules`, which are 0 until every node has release 5. A load without a source used not to read what it replaced. Now it does,
+unless its trial could not, and then its entry says so.
+
+## A span that loses a year
+
+A job sees a span by its first copy in the range. A span that lost its place in one year was therefore missing from all later years of a wide range, and only one year counted as a loss. Now it is dropped from those years too.
+Moving its start to the first year with room would keep more, but invents a date, and a second append would store the span twice.
+
+## What a source's token is compared with
+
+A token's rows were compared with all rows that have no source, and a stop told it whether one was equal. Five loads named a diagnosis. Hiding that one stop is not enough: a repeat is not stored, and the token's next load
+shows whether it was, by lacking it. So a token's load is never compared with such rows, by value or by key. To keep a renamed feed from counting twice, it stops on any day that a load without a source has covered. That follows from the list of loads alone.
+
+What is given up: a token that sends, under a new day and without `--correct`, a keyed visit that was loaded with no source is no longer stopped.
+
+A token can still learn whether its own row found room, and so [whether a patient was seen elsewhere](loads-that-do-not-collide.md#what-a-sources-token-learns). The stop on removed rows is one more way to ask that. It is kept, since rows that are lost can't be had back.
+
+## Cost
+
+A source that means to remove a row needs `--allow-fewer`. A trial that finds keyed rows gone reads the load's parcels a second time. Until every node is upgraded, rows draw lots as before.
