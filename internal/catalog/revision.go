@@ -34,15 +34,19 @@ func (d *Dataset) SchemaAt(version uint64) *schema.Dataset {
 	return nil
 }
 
-// SchemaAsOf returns the revision that was the newest at a version of the catalog.
-func (d *Dataset) SchemaAsOf(version uint64) *schema.Dataset {
-	newest := revision{0, d.SchemaAt(0)}
+// RevisionAsOf returns the revision that was the newest at a version of the catalog.
+func (d *Dataset) RevisionAsOf(version uint64) (newest uint64) {
 	for _, r := range append(slices.Clip(d.earlier), revision{d.Revision, d.Schema}) {
-		if newest.version < r.version && r.version <= version {
-			newest = r
+		if r.version <= version {
+			newest = max(newest, r.version)
 		}
 	}
-	return newest.schema
+	return newest
+}
+
+// SchemaAsOf returns the schema of RevisionAsOf.
+func (d *Dataset) SchemaAsOf(version uint64) *schema.Dataset {
+	return d.SchemaAt(d.RevisionAsOf(version))
 }
 
 // Under returns the dataset with the same loads, and another revision as its Schema. It is nil if SchemaAt is.

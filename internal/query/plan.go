@@ -56,6 +56,7 @@ type Plan struct {
 	Notes []string
 
 	table         *schema.Schema
+	columns       []place           // see ReadsColumn
 	unitText      string            // as the answer describes it, if that is not the table's
 	digest        [sha256.Size]byte // see boundStatement
 	normalForm    [sha256.Size]byte
@@ -144,20 +145,24 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 }
 
 // Prepare plans and prices a statement over the days asked for.
-func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (*Plan, error) {
-	statement, err := statement.boundTo(dataset)
-	if err != nil {
+func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (plan *Plan, err error) {
+	if statement, err = statement.boundTo(dataset); err != nil {
 		return nil, err
 	} else if statement.bound.Outer != nil {
-		return prepareParts(statement, asked, ask)
-	}
-	return planThen(statement, dataset, asked, func(p *planner) {
-		p.price(ask, p.timePrice())
-		if slice := p.worthwhileSlice(); slice != "" && !statement.bound.unsliced {
-			syntax.Abandon(p.source.restrictTo(slice))
+		plan, err = prepareParts(statement, asked, ask)
+	} else {
+		plan, err = planThen(statement, dataset, asked, func(p *planner) {
 			p.price(ask, p.timePrice())
-		}
-	})
+			if slice := p.worthwhileSlice(); slice != "" && !statement.bound.unsliced {
+				syntax.Abandon(p.source.restrictTo(slice))
+				p.price(ask, p.timePrice())
+			}
+		})
+	}
+	if err == nil {
+		plan.columns = statement.bound.columns()
+	}
+	return plan, err
 }
 
 // PrepareBeside030 is Prepare for a cluster that still has nodes of release 0.3.0. Such a node

@@ -28,6 +28,11 @@ func (c *Client) AwaitAccess(ctx context.Context, version uint64) error {
 	return c.awaitLiving(ctx, "The change", version)
 }
 
+// AwaitMeanings waits for a change of what queries mean. It can move a name between datasets, so every shard must have it.
+func (c *Client) AwaitMeanings(ctx context.Context, version uint64) error {
+	return c.awaitLiving(ctx, "The schema", version)
+}
+
 // AwaitRotation waits for the receipt key that is in force from this version.
 func (c *Client) AwaitRotation(ctx context.Context, version uint64) error {
 	return c.awaitLiving(ctx, "The new key", version)

@@ -51,12 +51,20 @@ func EqualShare(view *catalog.View, dataset *catalog.Dataset, analyst budget.Ana
 	return budget.Assemble(&budget.Snapshot{Cap: int64(dataset.Schema.DayCap()), Settings: settingsOf(view, dataset)}).Share(analyst)
 }
 
+// MeaningsOf returns a view's Meanings, or 0 while some node could not read that in a shard's log.
+func MeaningsOf(view *catalog.View) uint64 {
+	if !view.Allows(catalog.Release050) {
+		return 0
+	}
+	return view.Meanings()
+}
+
 // changesAfter returns what a shard must log to get from a catalog version to a view, or nil.
 func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {
 		return nil
 	}
-	configure := &pb.Configure{CatalogVersion: view.Version}
+	configure := &pb.Configure{CatalogVersion: view.Version, Meanings: MeaningsOf(view)}
 	if vault := view.Vault; vault != nil {
 		configure.Allowance = &pb.Allowance{Limited: vault.Allowance.Limited, PartsPerMillion: vault.Allowance.PartsPerMillion}
 	}

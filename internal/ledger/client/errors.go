@@ -15,7 +15,7 @@ var (
 	ErrFinishing  = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeFinishing,
 		"The job is paid for, and its answer is not ready yet. Retry with the same ID, which costs nothing more.")
 	ErrBehind = apitypes.Errorf(http.StatusServiceUnavailable, "data_changed",
-		"Data was loaded that this node has not caught up with. Retry with the same ID.")
+		"The data or a schema has changed, and this node has not caught up with that. Retry with the same ID.")
 )
 
 var (

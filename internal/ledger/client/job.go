@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"hash/crc32"
 	"time"
 
@@ -38,18 +37,16 @@ type Request struct {
 	Sampler   uint32
 	// Data is the newest of the job's days that the node knows of.
 	Data Pin
-	// Plan is the hash of the logical plan. It is nil for a job from before format 3.
+	// Plan is the hash of the logical plan. It is nil for a job from before format 3, and for one that ended uncharged before release 0.5.0.
 	Plan []byte
+	// Meanings is MeaningsOf the view that it was planned under. A home with a later one turns a new job away.
+	Meanings uint64
 	// Derived is set if the node has worked the answer out from released ones. It then ends as Reused.
 	Derived *Derived
 }
 
 // Revision returns that of the schema that the job was planned under. It follows the hash in Plan, unless it is 0.
-func (r *Request) Revision() uint64 {
-	const hashBytes = 16
-	revision, _ := binary.Uvarint(r.Plan[min(len(r.Plan), hashBytes):])
-	return revision
-}
+func (r *Request) Revision() uint64 { return pb.RevisionIn(r.Plan) }
 
 // A Search finds a draw under one of its fingerprints whose scales are within its limits.
 type Search struct {
@@ -174,7 +171,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
-		Wholes: r.Wholes.message(), Whole: r.Whole.message(),
+		Wholes: r.Wholes.message(), Whole: r.Whole.message(), Meanings: r.Meanings,
 	}
 }
 

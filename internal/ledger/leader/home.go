@@ -75,7 +75,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 		if *running.submitter != from {
 			running.then(func() { l.submit(from, encoded, given) })
 		}
-	case job.Derived != nil && l.Waiter(key) != nil && !l.IsBehind(job.Claim.Dataset, job.DataVersion):
+	case job.Derived != nil && l.Waiter(key) != nil && !l.IsBehind(job.Claim.Dataset, job.DataVersion) && l.MeansTheSame(&job):
 		l.deriveWaiting(from, key, encoded)
 	case l.Stored(key) != nil:
 		if l.IsMisused(&job) && l.Record(key).Unsent() { // the cancellation came too late for another request
@@ -85,6 +85,8 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 		}
 	case l.IsBehind(job.Claim.Dataset, job.DataVersion):
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_BEHIND})
+	case l.IsStale(&job): // before it claims its ID for this home
+		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_STALE})
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:

@@ -52,7 +52,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 		s.store.Set(numberedKey(prefixRevocation, revocation.User), pb.Encode(revocation))
 	}
 	s.changeAllowance(configure.Allowance)
-	s.epochs = configure.Epochs
+	s.epochs, s.meanings = configure.Epochs, configure.Meanings
 	s.catalogVersion, s.readableFormat = configure.CatalogVersion, max(s.readableFormat, configure.ReadableFormat)
 }
 

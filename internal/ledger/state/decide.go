@@ -31,6 +31,8 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Record: s.finishRevoked(record)}
 	case s.HasLostAccess(job.Claim, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
+	case arrives && s.IsStale(job):
+		return Result{Status: pb.Status_STATUS_STALE}
 	case arrives && job.Claim.Analyst == pb.Buyer:
 		return s.decidePurchase(decide)
 	case job.Derived != nil:
@@ -170,7 +172,9 @@ func (s *Shard) finishRevoked(record *pb.Record) []byte {
 // finish stores the final state of a job that needs no answer computed.
 func (s *Shard) finish(record *pb.Record, state pb.State) []byte {
 	s.leaveQueue(record, state)
-	record.Job.Noise, record.Job.Plan = nil, nil
+	if record.Job.Noise = nil; !s.knowsMeanings() {
+		record.Job.Plan = nil
+	}
 	stored := record.Append(nil)
 	s.setFinal(record)
 	return stored
@@ -201,7 +205,7 @@ func (s *Shard) leaveQueue(record *pb.Record, state pb.State) {
 	}
 	record.State, record.Job.Fingerprint, record.Job.NoiseSize = state, nil, 0
 	record.Job.DataHistory, record.Job.Alikes, record.Job.Scales, record.Job.Searches = 0, nil, nil, nil
-	record.Job.Wholes, record.Job.Whole = nil, nil
+	record.Job.Wholes, record.Job.Whole, record.Job.Meanings = nil, nil, 0
 	if s.format != FormatV1 {
 		record.CatalogVersion = s.catalogVersion
 	}

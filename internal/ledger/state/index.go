@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -43,25 +42,25 @@ func (s *Shard) isIndexOf(job pb.Key) bool {
 	return ledger.IndexShard(job.Analyst, s.shards) == s.index
 }
 
-// IsMisused reports whether the ID of a job that is new here has been claimed for another request.
-func (s *Shard) IsMisused(job *pb.Job) bool { return namesAnother(s.claimsOf(job.Key()), job) }
+// IsMisused reports whether the ID of a job that is new here has been claimed for another job.
+func (s *Shard) IsMisused(job *pb.Job) bool { return s.namesAnother(s.claimsOf(job.Key()), job) }
 
-func namesAnother(claims []*pb.Listing, job *pb.Job) bool {
-	return slices.ContainsFunc(claims, func(claim *pb.Listing) bool { return !bytes.Equal(claim.Digest, job.Digest()) })
+func (s *Shard) namesAnother(claims []*pb.Listing, job *pb.Job) bool {
+	return slices.ContainsFunc(claims, func(claim *pb.Listing) bool { return !s.isSameJob(claim, job.Listing(s.shards)) })
 }
 
 // Standing says whether this shard has a claim already, and returns another request that it knows its ID for, or nil.
 // The claim of a job that its index missed has no rival, since that job is logged.
 func (s *Shard) Standing(listing *pb.Listing) (known bool, rival *pb.Listing) {
 	for _, claim := range s.Find(listing.Key()) {
-		if claim.SameRequest(listing) {
+		if s.isSameJob(claim, listing) {
 			known = true
 		} else if rival == nil {
 			rival = claim
 		}
 	}
 	if !s.isIndexOf(listing.Key()) {
-		if record := s.Record(listing.Key()); record != nil && !record.Unsent() && !bytes.Equal(record.Job.Digest(), listing.Digest) {
+		if record := s.Record(listing.Key()); record != nil && !record.Unsent() && !s.isSameJob(record.Job.Listing(s.shards), listing) {
 			rival = record.Job.Listing(s.shards)
 		}
 	}
@@ -98,7 +97,7 @@ func (s *Shard) listOnce(key pb.Key, home uint32, earlier []*pb.Listing) {
 // reports false if the ID is known to name another request.
 func (s *Shard) listNewJob(job *pb.Job) bool {
 	claims := s.claimsOf(job.Key())
-	if namesAnother(claims, job) && (s.format >= FormatV3 || job.Indexing == pb.Indexing_INDEXING_HERE) {
+	if s.namesAnother(claims, job) && (s.format >= FormatV3 || job.Indexing == pb.Indexing_INDEXING_HERE) {
 		return false
 	}
 	s.listJob(job, claims)

@@ -25,6 +25,7 @@ type Shard struct {
 	format         uint32
 	readableFormat uint32 // by every node
 	catalogVersion uint64
+	meanings       uint64                    // see meaning.go
 	fork           *pb.Fork                  // nil unless the catalog has lost a history
 	revocations    map[uint32]*pb.Revocation // by user
 	datasets       map[uint32]*Dataset
@@ -106,7 +107,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	requireFormat(header.Format)
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
-	s.oldUntold, s.readableFormat = header.OldUntold, header.ReadableFormat
+	s.oldUntold, s.readableFormat, s.meanings = header.OldUntold, header.ReadableFormat, header.Meanings
 	s.allowance, s.edition, s.epoch, s.epochs = header.Allowance, header.Edition, shipping.Epoch(header.Epoch), header.Epochs
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
@@ -158,7 +159,7 @@ func (s *Shard) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(s.dataset
 func (s *Shard) Savepoint() {
 	header := &pb.Header{
 		Format: s.format, ReadableFormat: s.readableFormat, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
-		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(),
+		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Meanings: s.meanings,
 		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
 		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs,
 	}

@@ -11,7 +11,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
-	"ration/internal/server/door"
 	"ration/internal/server/pipeline"
 )
 
@@ -105,7 +104,7 @@ func (s *Server) dataset(c *call) (*catalog.Dataset, error) {
 	if err != nil || c.hiddenIn(dataset) == nil {
 		return dataset, err
 	}
-	return pipeline.CheckAccess(c.context(), s.Catalog, c.user, dataset, nil)
+	return pipeline.CheckAccess(c.context(), s.Catalog, c.user, dataset)
 }
 
 var rangeParameters = []parameter{
@@ -127,7 +126,7 @@ func (s *Server) datasetDays(c *call) (*catalog.Dataset, day.Range, error) {
 			return nil, day.Range{}, badRequest("bad_date", "%s must be a date like 2026-12-01", name)
 		}
 	}
-	if err := door.CheckOrder(asked); err != nil {
+	if err := pipeline.CheckOrder(asked); err != nil {
 		return nil, day.Range{}, err
 	}
 	if err := s.confirmDays(c, asked); err != nil {

@@ -63,6 +63,9 @@ func (s *Server) createDataset(c *call, packed schema.Packed) (apitypes.Dataset,
 	}
 	settings.Immediate = declared.Unlock == schema.Immediate
 	dataset, err := s.Catalog.CreateDataset(c.context(), c.user.Name, declared, settings)
+	if err == nil && s.Catalog.View().SharesNames(dataset) {
+		err = s.Accounts.AwaitMeanings(c.context(), dataset.Created)
+	}
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}
@@ -81,6 +84,9 @@ func (s *Server) updateDataset(c *call, packed schema.Packed) (apitypes.SchemaUp
 		return apitypes.SchemaUpdate{}, err
 	}
 	before, dataset, err := s.Catalog.UpdateDataset(catalog.Setting(c.context(), "the schema of "+file.Name), c.user.Name, file)
+	if err == nil {
+		err = s.Accounts.AwaitMeanings(c.context(), dataset.Revision)
+	}
 	if err != nil {
 		return apitypes.SchemaUpdate{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/server/door"
-	"ration/internal/server/pipeline"
 )
 
 const (
@@ -72,13 +71,11 @@ func (s *Server) submitJob(c *call) error {
 	if served || err != nil {
 		return err
 	}
-	var outcome pipeline.Outcome
 	request, err := s.jobRequest(c)
-	if err == nil {
-		outcome, err = s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
-	} else {
-		outcome, err = s.Jobs.RetryAtDoor(c.context(), c.user, id, request, c.wait, err)
+	if err != nil {
+		return err
 	}
+	outcome, err := s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {
 		outcome, err = s.checks().Browse(c.context(), request.SQL)
 		outcome.ID = id
@@ -161,7 +158,7 @@ func (s *Server) jobRequest(c *call) (apitypes.JobRequest, error) {
 	if err := apitypes.CheckBinding(c.request.PathValue("id"), request); err != nil {
 		return request, err
 	}
-	return s.checks().Complete(c.context(), request)
+	return request, door.CheckFields(request)
 }
 
 // orEmpty makes a nil list encode as [] rather than null.

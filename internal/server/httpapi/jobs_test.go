@@ -35,20 +35,12 @@ func TestAJobPassesThroughUnchanged(t *testing.T) {
 	}
 }
 
-func TestTheRangeComesFromWhere(t *testing.T) {
+func TestAMissingEndOfTheRangeIsLeftToTheQuery(t *testing.T) {
 	f := newFixture(t)
-	for body, want := range map[string]string{
-		`"sql": "SELECT COUNT(*) FROM visits WHERE visit_date BETWEEN '2026-12-03' AND '2026-12-05'"`: "2026-12-03 to 2026-12-05",
-		`"sql": "SELECT COUNT(*) FROM visits WHERE visit_date > '2026-12-03'", "to": "2026-12-09"`:    "2026-12-04 to 2026-12-09",
-		`"sql": "SELECT COUNT(*) FROM visits WHERE visit_date = '2026-12-03'", "from": "2026-12-01"`:  "2026-12-01 to 2026-12-03",
-	} {
-		succeed[apitypes.Job](f, "analyst", "PUT /v1/jobs/a", `{"rho": 1, `+body+`}`)
-		if got := f.jobs.request.Days().String(); got != want {
-			t.Errorf("%s: got %s, want %s", body, got, want)
-		}
+	succeed[apitypes.Job](f, "analyst", "PUT /v1/jobs/a", `{"rho": 1, "sql": "SELECT COUNT(*) FROM visits WHERE visit_date > '2026-12-03'", "to": "2026-12-31"}`)
+	if got := f.jobs.request; got.From != apitypes.FromWhere || got.To != december.Last {
+		t.Errorf("got %+v", got)
 	}
-	f.refuse("analyst", "PUT /v1/jobs/a", `{"sql": "SELECT COUNT(*) FROM visits WHERE visit_date > '2026-12-03'"}`, http.StatusBadRequest, "no_range")
-	f.refuse("analyst", "PUT /v1/jobs/a", `{"sql": "SELECT COUNT(*) FROM nowhere"}`, http.StatusNotFound, "unknown_dataset")
 }
 
 func TestBadJobsNeverReachTheService(t *testing.T) {

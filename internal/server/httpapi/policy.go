@@ -12,7 +12,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/schema"
-	"ration/internal/server/door"
+	"ration/internal/server/pipeline"
 )
 
 func (s *Server) addPolicyRoutes() {
@@ -194,7 +194,7 @@ func (s *Server) unlockEarly(c *call, unlock apitypes.EarlyUnlock) (apitypes.Ear
 		return unlock, badRequest("no_range", "give the days to unlock as from and to")
 	}
 	days := day.Range{First: *unlock.From, Last: *unlock.To}
-	if err := door.CheckOrder(days); err != nil {
+	if err := pipeline.CheckOrder(days); err != nil {
 		return unlock, err
 	}
 	const million = 1e6

@@ -28,7 +28,6 @@ import (
 type Jobs interface {
 	SharedTablesFor(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, hidden schema.Hidden) (apitypes.SharedTables, error)
 	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
-	RetryAtDoor(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration, refusal error) (pipeline.Outcome, error)
 	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)
 	Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error)
 	Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error)
@@ -52,6 +51,7 @@ type Accounts interface {
 	ConfirmToken(ctx context.Context, user *catalog.User) error
 	AwaitRevocation(ctx context.Context, user *catalog.User) error
 	AwaitAccess(ctx context.Context, version uint64) error
+	AwaitMeanings(ctx context.Context, version uint64) error
 	AwaitRotation(ctx context.Context, version uint64) error
 	AwaitSettings(ctx context.Context, dataset *catalog.Dataset) error
 	AwaitUnlock(ctx context.Context, days day.Range, version uint64) error

@@ -51,10 +51,6 @@ func (j *recordingJobs) Submit(_ context.Context, user *catalog.User, id string,
 	return cannedOutcome, nil
 }
 
-func (j *recordingJobs) RetryAtDoor(_ context.Context, _ *catalog.User, _ string, _ apitypes.JobRequest, _ time.Duration, refusal error) (pipeline.Outcome, error) {
-	return pipeline.Outcome{}, refusal
-}
-
 func (j *recordingJobs) AnsweredJobPage(context.Context, *catalog.Dataset, int, string) (apitypes.AnsweredJobs, error) {
 	return apitypes.AnsweredJobs{}, j.err
 }
@@ -129,6 +125,7 @@ func (j *recordingJobs) AwaitLoad(context.Context, *catalog.Dataset, day.Range, 
 
 func (j *recordingJobs) AwaitRevocation(context.Context, *catalog.User) error  { return j.err }
 func (j *recordingJobs) AwaitAccess(context.Context, uint64) error             { return j.err }
+func (j *recordingJobs) AwaitMeanings(context.Context, uint64) error           { return j.err }
 func (j *recordingJobs) AwaitRotation(context.Context, uint64) error           { return j.err }
 func (j *recordingJobs) AwaitSettings(context.Context, *catalog.Dataset) error { return j.err }
 func (j *recordingJobs) AwaitUnlock(context.Context, day.Range, uint64) error  { return j.err }

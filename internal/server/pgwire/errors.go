@@ -11,6 +11,7 @@ import (
 	"ration/internal/query"
 	"ration/internal/query/syntax"
 	"ration/internal/server/door"
+	"ration/internal/server/pipeline"
 )
 
 // PostgreSQL's codes of errors, which it calls SQLSTATEs.
@@ -66,7 +67,7 @@ func (s *session) explain(err error) *refusal {
 	}
 	failure := door.Explain(err, s.Logger, "postgres")
 	detail := "Reason: " + failure.Code + "."
-	if failure.Code == door.CodeNoRange {
+	if failure.Code == pipeline.CodeNoRange {
 		detail += " Give them as in SET ration.from = '2026-01-01'; SET ration.to = '2026-12-31'."
 	}
 	if failure.Retryable() {

@@ -23,6 +23,7 @@ import (
 const waitStep = 5 * time.Second
 
 func (s *session) jobCommand(q question) (command, error) {
+	meanings := s.Catalog.View().Meanings()
 	described, err := s.Describe(s.request.ctx, q.sql)
 	if err != nil {
 		return command{}, err
@@ -39,12 +40,27 @@ func (s *session) jobCommand(q question) (command, error) {
 		if q.limit == 0 {
 			return nil, nil
 		}
-		return s.answer(q, described)
+		if err := s.checkDescribed(q, described, meanings); err != nil {
+			return nil, err
+		}
+		return s.answer(q, described, meanings)
 	}
 	return job, nil
 }
 
-func (s *session) answer(q question, columns []query.Column) ([]row, error) {
+// checkDescribed refuses a query whose columns have changed since the client was told of them, as PostgreSQL does.
+func (s *session) checkDescribed(q question, described []query.Column, meanings uint64) error {
+	if s.Catalog.View().Meanings() == meanings {
+		return nil
+	}
+	columns, err := s.Describe(s.request.ctx, q.sql)
+	if err == nil && !slices.Equal(columns, described) {
+		return refuse(stateUnsupported, "cached plan must not change result type: a schema has changed, so prepare the query again")
+	}
+	return err
+}
+
+func (s *session) answer(q question, columns []query.Column, meanings uint64) ([]row, error) {
 	wanted, interrupt := context.WithCancel(s.wanted)
 	defer interrupt()
 	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {
@@ -61,6 +77,9 @@ func (s *session) answer(q question, columns []query.Column) ([]row, error) {
 	}
 	if door.IsForBrowsing(err) {
 		outcome, err = s.Browse(s.request.ctx, q.sql)
+	}
+	if err == nil {
+		err = s.checkDescribed(q, columns, meanings)
 	}
 	hasIntervals := false
 	if err == nil {
@@ -88,12 +107,11 @@ func (s *session) requestOf(sql string) (apitypes.JobRequest, error) {
 	if patience, err := strconv.ParseFloat(get("ration.patience"), 64); err == nil {
 		request.Patience = &patience
 	}
-	request, err := s.Complete(s.request.ctx, request)
-	if err != nil || request.Rho+request.Epsilon+request.Error != "" {
+	if err := door.CheckFields(request); err != nil || request.Rho+request.Epsilon+request.Error != "" {
 		return request, err
 	}
 	request.ReuseOnly = true
-	return s.Jobs.AtLeastCost(s.request.ctx, request), nil
+	return s.Jobs.AtLeastCost(s.request.ctx, s.user, request), nil
 }
 
 // runJob returns an answered job, or an error.

@@ -49,8 +49,8 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 	} else if limited.SQL += " LIMIT 1"; request.Error == "" || !q.isSorted {
 		return cut{request: request}, nil
 	}
-	if c.top, err = s.Jobs.Plan(ctx, limited); err == nil {
-		c.whole, err = s.Jobs.Plan(ctx, whole)
+	if c.top, err = s.Jobs.Plan(ctx, s.user, limited); err == nil {
+		c.whole, err = s.Jobs.Plan(ctx, s.user, whole)
 	}
 	if fault, ok := errors.AsType[*apitypes.Error](err); ok && !fault.Retryable() {
 		return cut{request: request}, nil // the whole answer would be too large, or the job is to say what is wrong
@@ -64,7 +64,7 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 	if err != nil || !isLimited {
 		return cut{request: c.request}, err
 	}
-	c.whole, err = s.Jobs.Plan(ctx, c.request)
+	c.whole, err = s.Jobs.Plan(ctx, s.user, c.request)
 	return c, err
 }
 

@@ -67,7 +67,7 @@ func (s *session) sharedTablesCommand(name string) command {
 	list := func() (rows []row, err error) {
 		dataset, err := s.Dataset(s.request.ctx, name)
 		if err == nil {
-			dataset, err = pipeline.CheckAccess(s.request.ctx, s.Catalog, s.user, dataset, nil)
+			dataset, err = pipeline.CheckAccess(s.request.ctx, s.Catalog, s.user, dataset)
 		}
 		if err != nil {
 			return nil, err

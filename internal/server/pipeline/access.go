@@ -13,26 +13,29 @@ import (
 	"ration/internal/query"
 )
 
-// CheckAccess refuses a user who may not send a statement or, if that is nil, query any part of a dataset. The node may
-// have missed a grant, so it says so only once the catalog's majority agrees. It returns the dataset as it was checked.
-func CheckAccess(ctx context.Context, from *catalog.Catalog, user *catalog.User, dataset *catalog.Dataset, statement *query.Statement) (*catalog.Dataset, error) {
-	return confirmDenial(ctx, from, user, dataset, func(dataset *catalog.Dataset) error { return denial(user, dataset, statement) })
+// CheckAccess refuses a user who may not query any part of a dataset. It returns the dataset as it was checked.
+func CheckAccess(ctx context.Context, from *catalog.Catalog, user *catalog.User, dataset *catalog.Dataset) (*catalog.Dataset, error) {
+	err := confirmDenial(ctx, from, user, func(view *catalog.View) error {
+		dataset = cmp.Or(view.DatasetByID(dataset.ID), dataset)
+		return denial(user, dataset, nil)
+	})
+	return dataset, err
 }
 
-func confirmDenial(ctx context.Context, from *catalog.Catalog, user *catalog.User, dataset *catalog.Dataset, check func(*catalog.Dataset) error) (*catalog.Dataset, error) {
-	if err := check(dataset); !apitypes.HasCode(err, apitypes.CodeAccessDenied) {
-		return dataset, err
+// confirmDenial runs a check on this node's view. The node may have missed a grant, so it denies access only once the catalog's majority agrees.
+func confirmDenial(ctx context.Context, from *catalog.Catalog, user *catalog.User, check func(*catalog.View) error) error {
+	if err := check(from.View()); !apitypes.HasCode(err, apitypes.CodeAccessDenied) {
+		return err
 	}
 	doubt := from.Recheck(ctx, "grant of access to you")
 	view := from.View()
 	if view.User(user.ID).Standing() > user.Standing() {
-		return nil, catalog.ErrAccessChanged
+		return catalog.ErrAccessChanged
 	}
-	dataset = view.DatasetByID(dataset.ID)
-	if err := check(dataset); err != nil {
-		return nil, cmp.Or(doubt, err)
+	if err := check(view); err != nil {
+		return cmp.Or(doubt, err)
 	}
-	return dataset, nil
+	return nil
 }
 
 func denial(user *catalog.User, dataset *catalog.Dataset, statement *query.Statement) error {
@@ -50,30 +53,40 @@ func denial(user *catalog.User, dataset *catalog.Dataset, statement *query.State
 	return err
 }
 
-// ownJob is inTurn for a job that is to be shown to its analyst. It withholds an answer whose query they may no longer send.
+// ownJob is inTurn for a job that is to be shown to its analyst.
 func (s *Service) ownJob(ctx context.Context, user *catalog.User, id string, ask question) (*client.Job, error) {
 	stored, err := s.inTurn(ctx, user, id, ask)
-	if err != nil || states[stored.State] != apitypes.Answered {
-		return stored, err
-	}
-	dataset, err := s.datasetOf(ctx, &stored.Request)
-	if err != nil || dataset.HiddenFrom(user) == nil {
-		return stored, err
-	}
-	revision := stored.Revision() // the same words can read other columns of a later one
-	if err := s.awaitCatalog(ctx, revision); err != nil {
-		return nil, known(err)
-	}
-	if dataset, err = s.datasetOf(ctx, &stored.Request); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return stored, s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(sqlOf(stored), planning)
-		if err == nil {
-			_, err = confirmDenial(ctx, s.Catalog, user, dataset, func(dataset *catalog.Dataset) error {
-				return denial(user, cmp.Or(dataset.Under(revision), dataset), statement)
-			})
-		}
+	return stored, s.checkReadable(ctx, user, stored)
+}
+
+// checkReadable withholds an answer whose query its analyst may no longer send.
+func (s *Service) checkReadable(ctx context.Context, user *catalog.User, stored *client.Job) error {
+	if states[stored.State] != apitypes.Answered {
+		return nil
+	}
+	return s.checkAccessTo(ctx, user, stored)
+}
+
+// checkAccessTo checks a stored job as it was meant, since the same words can read other columns now, or another dataset.
+func (s *Service) checkAccessTo(ctx context.Context, user *catalog.User, stored *client.Job) error {
+	if dataset, err := s.datasetOf(ctx, &stored.Request); err != nil || dataset.HiddenFrom(user) == nil {
 		return err
+	}
+	planned, err := s.datasetAsPlanned(ctx, stored)
+	if err != nil {
+		return err
+	}
+	return s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(sqlOf(stored), planning)
+		if err != nil {
+			return err
+		}
+		return confirmDenial(ctx, s.Catalog, user, func(view *catalog.View) error {
+			dataset := cmp.Or(view.DatasetByID(planned.ID), planned)
+			return denial(user, cmp.Or(dataset.Under(planned.Revision), dataset), statement)
+		})
 	})
 }

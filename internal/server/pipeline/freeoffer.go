@@ -38,10 +38,10 @@ func (s *Service) freeOffer(ctx context.Context, p prepared, m *stock.Match, ear
 	}
 	*field = nearestAffordable(*field, direction, shortfall, func(amount json.Number) bool {
 		*field = amount
-		plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+		plan, err := s.planOn(ctx, p.dataset, request)
 		return err == nil && !isFree(plan)
 	})
-	plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+	plan, err := s.planOn(ctx, p.dataset, request)
 	if err != nil || !isFree(plan) {
 		return nil
 	}

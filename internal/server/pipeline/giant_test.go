@@ -25,7 +25,7 @@ func TestANodeRefusesForFreeAProductThatItHasNoMemoryFor(t *testing.T) {
 	for gibibytes, want := range map[int64]string{4: syntax.TooLarge, 8: ""} {
 		size := admission.Config{Cores: 2, Processors: 2, MemoryBytes: gibibytes << 30, Descriptors: 1 << 16}
 		node := &Service{Config: Config{Admission: admission.New(size), Catalog: f.catalog, Logger: slog.New(slog.DiscardHandler)}}
-		if _, err := node.prepare(t.Context(), request); codeOf(err) != want || (err == nil) != (want == "") {
+		if _, err := node.prepare(t.Context(), f.user, request); codeOf(err) != want || (err == nil) != (want == "") {
 			t.Errorf("a node of %d GiB says %v", gibibytes, err)
 		}
 	}

@@ -19,12 +19,12 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 		return nil
 	}
 	if offer.Rho > 0 {
-		s.offerLessAccuracy(ctx, offer, claim, request)
+		s.offerLessAccuracy(ctx, dataset, offer, claim, request)
 	}
 	if offer.From != nil {
 		request.From, request.To = *offer.From, *offer.To
 		offer.From, offer.To = nil, nil
-		if plan := s.planWithin(ctx, request, claim); plan != nil { // its WHERE may narrow the days
+		if plan := s.planWithin(ctx, dataset, request, claim); plan != nil { // its WHERE may narrow the days
 			offer.From, offer.To = new(plan.Days.First), new(plan.Days.Last)
 		}
 	}
@@ -35,8 +35,8 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 }
 
 // planWithin returns a request's plan if it costs no more than a claim that fits, both in all and on the base. Otherwise it returns nil.
-func (s *Service) planWithin(ctx context.Context, request apitypes.JobRequest, fits budget.Claim) *query.Plan {
-	plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+func (s *Service) planWithin(ctx context.Context, dataset *catalog.Dataset, request apitypes.JobRequest, fits budget.Claim) *query.Plan {
+	plan, err := s.planOn(ctx, dataset, request)
 	if err != nil || plan.Cost > fits.Cost || plan.Cost-plan.Sliced().Cost > fits.Cost-fits.Sliced.Cost {
 		return nil
 	}
@@ -44,11 +44,11 @@ func (s *Service) planWithin(ctx context.Context, request apitypes.JobRequest, f
 }
 
 // offerLessAccuracy puts an offer's Rho in the unit of the request too. It withdraws a Rho that the query cannot run for.
-func (s *Service) offerLessAccuracy(ctx context.Context, offer *apitypes.Offer, claim budget.Claim, request apitypes.JobRequest) {
+func (s *Service) offerLessAccuracy(ctx context.Context, dataset *catalog.Dataset, offer *apitypes.Offer, claim budget.Claim, request apitypes.JobRequest) {
 	fits := claim.Cheaper(offer.Rho)
 	inRho := request
 	inRho.Rho, inRho.Epsilon, inRho.Error, inRho.MinGroupSize = json.Number(offer.Rho.String()), "", "", 0
-	if s.planWithin(ctx, inRho, fits) == nil {
+	if s.planWithin(ctx, dataset, inRho, fits) == nil {
 		offer.Rho = 0
 		return
 	}
@@ -59,10 +59,10 @@ func (s *Service) offerLessAccuracy(ctx context.Context, offer *apitypes.Offer, 
 		}
 		*field = nearestAffordable(*field, direction, float64(claim.Cost)/float64(fits.Cost), func(amount json.Number) bool {
 			*field = amount
-			plan, _, err := s.plan(ctx, s.Catalog.View(), request)
+			plan, err := s.planOn(ctx, dataset, request)
 			return err == nil && plan.Cost > fits.Cost
 		})
-		if s.planWithin(ctx, request, fits) == nil {
+		if s.planWithin(ctx, dataset, request, fits) == nil {
 			return ""
 		}
 		return *field
@@ -81,13 +81,13 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 	_ = json.Unmarshal(job.Text, &request) // identityOf wrote it
 	offer := s.offer(ctx, user, dataset, job.Claim, request)
 	request.Reuse = &job.Reuse
-	p, err := s.prepareWith(ctx, s.Catalog.View(), request)
+	p, err := s.prepareOn(ctx, dataset.ID, request)
 	if err != nil || !job.Reuse {
 		return offer
 	}
 	var prospect client.Prospect
 	if dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
-		prospect, _ = s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request)) // empty after an error
+		prospect, _ = s.Ledger.Check(ctx, user, p.dataset, p.request(user, "")) // empty after an error
 	}
 	return withFree(offer, s.freeOffer(ctx, p, s.quoteShared(ctx, new(apitypes.Quote), p, user, request), prospect, request))
 }

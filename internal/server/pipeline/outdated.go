@@ -57,7 +57,7 @@ func (w worker) replanWaiting(job *client.Request) (err error) {
 	}
 	sampler, today, err := query.ReplanWaiting(statement, dataset.Schema, askOf(request), priced)
 	if err == nil {
-		job.Sampler, job.Fingerprint, job.Searches = sampler, today.Fingerprint[:], searchesOf(today, dataset, request.SQL)
+		job.Sampler, job.Fingerprint, job.Searches = sampler, today.Fingerprint[:], resolved{today, request, dataset}.searches()
 	}
 	return err
 }

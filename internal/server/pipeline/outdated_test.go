@@ -19,13 +19,13 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	request.SQL = "SELECT COUNT(*) FROM visits HAVING COUNT(*) > 5"
 	view := *f.catalog.View()
 	view.Release = catalog.Release030
-	plan, dataset, err := f.nodes[0].plan(t.Context(), &view, request)
+	plan, err := f.nodes[0].resolve(t.Context(), &view, f.user, request)
 	f.must(err)
-	job := prepared{Plan: plan, dataset: dataset}.request(f.user, "job", request)
+	job := prepared{resolved: plan}.request(f.user, "job")
 	if !(worker{f.nodes[0]}).Replan(job) || job.Sampler != query.Sampler {
 		t.Fatalf("the job has sampler %d", job.Sampler)
 	}
-	repeat, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), request)
+	repeat, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), f.user, request)
 	f.must(err)
 	isSought := func(fingerprint []byte) bool {
 		return slices.ContainsFunc(repeat.Searches[1].Fingerprints, func(other []byte) bool { return bytes.Equal(other, fingerprint) })

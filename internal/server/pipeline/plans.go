@@ -4,6 +4,9 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
+	"ration/internal/apitypes"
+	"ration/internal/budget"
+	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -15,22 +18,29 @@ const (
 	keptPlans, mostKeptPlanBytes = 1024, 32 << 10
 )
 
-// planKey is all that a plan follows from, beside a schema.
+// planKey is all that a plan follows from.
 type planKey struct {
 	sql    string
-	days   day.Range
+	days   day.Range // as they were sent
 	ask    privacy.Ask
 	limits query.Limits
 	// upgraded is set once no node of release 0.3.0 is left.
 	upgraded bool
-	// datasets counts them, since a new one can take over a table's name.
-	datasets int
+	// meanings decides the schema, unless that is given.
+	meanings uint64
+	schema   *schema.Dataset
+}
+
+func keyOfPlan(view *catalog.View, request apitypes.JobRequest) planKey {
+	return planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Allows(catalog.Release040), view.Meanings(), nil}
 }
 
 type keptPlan struct {
-	planKey
-	schema *schema.Dataset
-	plan   *query.Plan
+	key     planKey
+	plan    *query.Plan
+	days    day.Range // with both ends
+	dataset uint32
+	schema  *schema.Dataset
 }
 
 // plans keeps recent plans, since dashboards repeat their questions. A key has one slot, and
@@ -45,16 +55,32 @@ func (p *plans) slot(key planKey) *atomic.Pointer[keptPlan] {
 	return &p.slots[maphash.Comparable(planSeed, key)%keptPlans]
 }
 
-// find returns nil if no plan is kept for a key. The plan's schema may be out of date.
-func (p *plans) find(key planKey) *keptPlan {
-	if kept := p.slot(key).Load(); kept != nil && kept.planKey == key {
-		return kept
+// find returns a kept plan with its dataset in a view. Its request has only the range. It returns nil if no plan is kept for a key.
+func (p *plans) find(view *catalog.View, key planKey) *resolved {
+	kept := p.slot(key).Load()
+	if kept == nil || kept.key != key {
+		return nil
 	}
-	return nil
+	dataset := view.DatasetByID(kept.dataset)
+	if dataset == nil || dataset.Schema != kept.schema || !sharesPlans(dataset) {
+		return nil
+	}
+	return &resolved{kept.plan, apitypes.JobRequest{From: kept.days.First, To: kept.days.Last}, dataset}
 }
 
-func (p *plans) keep(key planKey, schema *schema.Dataset, plan *query.Plan) {
-	if plan.Work.PlanBytes <= mostKeptPlanBytes {
-		p.slot(key).Store(&keptPlan{key, schema, plan})
+// as gives a kept plan to a request with its key.
+func (r resolved) as(request apitypes.JobRequest) resolved {
+	request.From, request.To = r.asked.From, r.asked.To
+	return resolved{r.Plan, request, r.dataset}
+}
+
+func (p *plans) keep(key planKey, r resolved) {
+	if r.Work.PlanBytes <= mostKeptPlanBytes && sharesPlans(r.dataset) {
+		p.slot(key).Store(&keptPlan{key, r.Plan, r.asked.Days(), r.dataset.ID, r.dataset.Schema})
 	}
+}
+
+// A kept plan is quicker, which shows that somebody asked. A steward can forbid that.
+func sharesPlans(dataset *catalog.Dataset) bool {
+	return dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE
 }

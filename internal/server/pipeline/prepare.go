@@ -24,12 +24,11 @@ import (
 	"ration/internal/query/syntax"
 )
 
-// prepared is a request that has been planned and priced against this node's
-// copy of the catalog.
+// prepared is a resolved request whose days are loaded.
 type prepared struct {
-	*query.Plan
-	dataset     *catalog.Dataset
+	resolved
 	dataVersion uint64
+	meanings    uint64 // see client.Request
 }
 
 // notInCatalog is a refusal that a node with a newer catalog might not give.
@@ -41,6 +40,11 @@ type notInCatalog struct {
 
 func (e notInCatalog) Error() string { return e.refusal.Message }
 func (e notInCatalog) Unwrap() error { return e.refusal }
+
+func isNotInCatalog(err error) bool {
+	_, missing := errors.AsType[notInCatalog](err)
+	return missing
+}
 
 // confirmMissing returns a request's refusal only if what it lacks is sure not to exist.
 func (s *Service) confirmMissing(ctx context.Context, user *catalog.User, request apitypes.JobRequest, refusal error) error {
@@ -55,22 +59,21 @@ func (s *Service) confirmMissing(ctx context.Context, user *catalog.User, reques
 		doubt = s.Accounts.ConfirmDays(ctx, user, missing.plan.Days)
 	}
 	if view := s.Catalog.View(); view.Version > missing.version {
-		_, refusal = s.prepareWith(ctx, view, request)
+		_, refusal = s.prepareWith(ctx, view, user, request)
 	}
 	return cmp.Or(doubt, refusal, error(client.ErrBehind))
 }
 
 // prepare plans a request. It asks its peers for a dataset or a day that it lacks. A
 // refusal for that may still be wrong: see confirmMissing.
-func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (prepared, error) {
-	p, err := s.prepareWith(ctx, s.Catalog.View(), request)
-	if _, missing := errors.AsType[notInCatalog](err); missing {
-		s.Catalog.Refresh(ctx)
-		p, err = s.prepareWith(ctx, s.Catalog.View(), request)
-	}
-	if missing, ok := errors.AsType[notInCatalog](err); ok && missing.plan != nil {
-		p.Plan = missing.plan
-	}
+func (s *Service) prepare(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (p prepared, err error) {
+	err = confirmDenial(ctx, s.Catalog, user, func(view *catalog.View) error {
+		if p, err = s.prepareWith(ctx, view, user, request); isNotInCatalog(err) {
+			s.Catalog.Refresh(ctx)
+			p, err = s.prepareWith(ctx, s.Catalog.View(), user, request)
+		}
+		return err
+	})
 	if p.Plan != nil {
 		if crowded := s.Admission.Grow(ctx, p.Work.PlanBytes); crowded != nil {
 			return prepared{}, crowded
@@ -79,66 +82,46 @@ func (s *Service) prepare(ctx context.Context, request apitypes.JobRequest) (pre
 	return p, err
 }
 
-// plan returns a request's plan under a view of the catalog, with its dataset.
-func (s *Service) plan(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (*query.Plan, *catalog.Dataset, error) {
-	key := planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Allows(catalog.Release040), len(view.AllDatasets())}
-	if kept := s.plans.find(key); kept != nil {
-		if dataset := view.Dataset(kept.schema.Name); dataset != nil && dataset.Schema == kept.schema && sharesPlans(dataset) {
-			return kept.plan, dataset, nil
-		}
-	}
-	var plan *query.Plan
-	var dataset *catalog.Dataset
-	err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
-		statement, err := query.ParseSharing(request.SQL, planning)
-		if err != nil {
-			return err
-		}
-		var refusal *apitypes.Error
-		if dataset, refusal = DatasetWith(view, statement.Tables()...); refusal != nil {
-			return notInCatalog{version: view.Version, refusal: refusal}
-		}
-		prepare := prepareWhileUpgrading
-		if key.upgraded {
-			prepare = query.Prepare
-		}
-		plan, err = prepare(statement.Within(key.limits), dataset.Schema, key.days, key.ask)
-		return err
-	})
+// prepareWith returns as much as it has found out, even with an error.
+func (s *Service) prepareWith(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (prepared, error) {
+	r, err := s.resolve(ctx, view, user, request)
 	if err != nil {
-		return nil, nil, refusal(err)
+		return prepared{resolved: r}, err
 	}
-	if sharesPlans(dataset) {
-		s.plans.keep(key, dataset.Schema, plan)
-	}
-	return plan, dataset, nil
+	return s.checkRunnable(view, r)
 }
 
-// A kept plan is quicker, which shows that somebody asked. A steward can forbid that.
-func sharesPlans(dataset *catalog.Dataset) bool {
-	return dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE
-}
-
-func (s *Service) prepareWith(ctx context.Context, view *catalog.View, request apitypes.JobRequest) (prepared, error) {
-	plan, dataset, err := s.plan(ctx, view, request)
+// prepareOn is prepareWith for a stored job's request, which keeps its dataset.
+func (s *Service) prepareOn(ctx context.Context, id uint32, request apitypes.JobRequest) (prepared, error) {
+	view := s.Catalog.View()
+	dataset := view.DatasetByID(id)
+	if dataset == nil {
+		return prepared{}, client.ErrBehind
+	}
+	plan, err := s.planOn(ctx, dataset, request)
 	if err != nil {
 		return prepared{}, err
 	}
-	version, missing := dataset.Version(plan.Days)
-	if refusal := checkLoaded(dataset, plan, missing); refusal != nil {
-		return prepared{}, notInCatalog{refusal, plan, view.Version}
+	return s.checkRunnable(view, resolved{plan, request, dataset})
+}
+
+func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error) {
+	version, missing := r.dataset.Version(r.Days)
+	p := prepared{r, version, client.MeaningsOf(view)}
+	if refusal := checkLoaded(r.dataset, r.Plan, missing); refusal != nil {
+		return p, notInCatalog{refusal, r.Plan, view.Version}
 	}
-	if dataset.KeepsBlocks() && runsProgram(plan) {
-		return prepared{}, errMigrating
+	if r.dataset.KeepsBlocks() && runsProgram(r.Plan) {
+		return p, errMigrating
 	}
-	if most := max(column.MaxCells030, s.Admission.MostCells()); plan.Cells > most {
-		return prepared{}, apitypes.Errorf(http.StatusBadRequest, syntax.TooLarge, "this query has %d totals, and this node's memory allows %d: "+
-			"keep fewer of a key's values with WHERE, or ask the operator for nodes with more memory", plan.Cells, most)
+	if most := max(column.MaxCells030, s.Admission.MostCells()); r.Cells > most {
+		return p, apitypes.Errorf(http.StatusBadRequest, syntax.TooLarge, "this query has %d totals, and this node's memory allows %d: "+
+			"keep fewer of a key's values with WHERE, or ask the operator for nodes with more memory", r.Cells, most)
 	}
-	if plan.IsOutdated() {
-		return prepared{}, errUpgrading
+	if r.IsOutdated() {
+		return p, errUpgrading
 	}
-	return prepared{plan, dataset, version}, nil
+	return p, nil
 }
 
 // refusal turns the planner's error into the API's.
@@ -157,12 +140,8 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 }
 
 // request returns the job as its home is to store it.
-func (p prepared) request(user *catalog.User, id string, request apitypes.JobRequest) *client.Request {
-	identity, plan := identityOf(request), nameOf(p.Plan, p.dataset)
-	fingerprint, searches := p.Fingerprint[:], searchesOf(p.Plan, p.dataset, request.SQL)
-	if len(searches) > 0 {
-		fingerprint = searches[0].Fingerprints[0]
-	}
+func (p prepared) request(user *catalog.User, id string) *client.Request {
+	request := p.asked
 	var wholes, whole query.Search
 	if p.dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
 		if wholes, whole = p.Wholes(); !request.MayReuse() {
@@ -171,11 +150,11 @@ func (p prepared) request(user *catalog.User, id string, request apitypes.JobReq
 	}
 	return &client.Request{
 		Wholes: client.Search(wholes), Whole: client.Search(whole),
-		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identity,
-		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: plan,
+		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings,
+		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
 		Reuse: request.MayReuse(), ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
-		Fingerprint: fingerprint, NoiseSize: ledger.NoiseSize(p.Noises), Searches: searches, Scales: privacy.ScalesOf(p.Noises),
+		Fingerprint: p.fingerprint(), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
 	}
 }
 

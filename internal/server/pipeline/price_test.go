@@ -15,12 +15,12 @@ func TestAJobPaysForALongJitterOnlyOnceEveryNodeGivesIt(t *testing.T) {
 	for _, release := range []catalog.Release{catalog.Release030, catalog.Release040} {
 		view := *f.catalog.View()
 		view.Release = release
-		p, err := f.nodes[0].prepareWith(t.Context(), &view, request)
+		p, err := f.nodes[0].prepareWith(t.Context(), &view, f.user, request)
 		f.must(err)
 		if long := p.Scan.Jitter > 64*time.Microsecond; long != (release == catalog.Release040) {
 			t.Errorf("under release %d the job pays for a jitter of %v", release, p.Scan.Jitter)
 		}
-		finished, err := planCharged(&client.Draw{Request: *p.request(f.user, "job", request)}, p.dataset, unshared{})
+		finished, err := planCharged(&client.Draw{Request: *p.request(f.user, "job")}, p.dataset, unshared{})
 		f.must(err)
 		if got := finished.Scan.Jitter; got < p.Scan.Jitter || release == catalog.Release040 && got != p.Scan.Jitter {
 			t.Errorf("under release %d another node gives it %v for %v", release, got, p.Scan.Jitter)
@@ -34,7 +34,7 @@ func TestNoNewJobGetsAnAnswerThatTheUpgradeWillMend(t *testing.T) {
 	for release, want := range map[catalog.Release]error{catalog.Release030: errUpgrading, catalog.Release040: nil} {
 		view := *f.catalog.View()
 		view.Release = release
-		if _, err := f.nodes[0].prepareWith(t.Context(), &view, request); !errors.Is(err, want) {
+		if _, err := f.nodes[0].prepareWith(t.Context(), &view, f.user, request); !errors.Is(err, want) {
 			t.Errorf("under release %d: got %v", release, err)
 		}
 	}

@@ -14,10 +14,11 @@ import (
 
 // Quote tells what a job would cost and when it would run. It reads no rows.
 func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error) {
-	p, err := s.prepare(ctx, request)
+	p, err := s.prepare(ctx, user, request)
 	if err != nil {
 		return apitypes.Quote{}, s.confirmMissing(ctx, user, request, err)
 	}
+	request = p.asked
 	end, err := s.Admission.Read(ctx)
 	if err != nil {
 		return apitypes.Quote{}, err
@@ -25,7 +26,7 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	defer end()
 	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
 	match := s.quoteShared(ctx, &quote, p, user, request)
-	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, "", request))
+	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, ""))
 	if err != nil {
 		return quote, err
 	}
@@ -85,7 +86,7 @@ func (s *Service) quoteBudget(
 
 // DryRun answers a job from rows made up from the schema, at no cost.
 func (s *Service) DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
-	p, err := s.prepare(ctx, request)
+	p, err := s.prepare(ctx, user, request)
 	if missing, ok := errors.AsType[notInCatalog](err); ok && missing.plan != nil {
 		err = nil // made-up rows need no loaded days
 	}

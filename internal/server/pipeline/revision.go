@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"strings"
@@ -19,12 +20,37 @@ func nameOf(plan *query.Plan, dataset *catalog.Dataset) []byte {
 	return binary.AppendUvarint(hash[:], dataset.Revision)
 }
 
-// searchesOf returns the plan's searches for an answer to reuse. An update can change what the same words
-// ask, so the fingerprints cover each update to something that the SQL names. Other questions stay free.
-func searchesOf(plan *query.Plan, dataset *catalog.Dataset, sql string) []client.Search {
-	updates := updatesNamedIn(sql, dataset)
-	searches := make([]client.Search, len(plan.Searches))
-	for i, search := range plan.Searches {
+// datasetAsPlanned returns a stored job's dataset, under the schema that the job was planned under. Up to
+// release 0.4.0, a job that ended uncharged forgot that, so it is taken to be the newest at the job's end.
+func (s *Service) datasetAsPlanned(ctx context.Context, stored *client.Job) (*catalog.Dataset, error) {
+	revision := stored.Revision()
+	if stored.Plan == nil {
+		revision = stored.CatalogVersion
+	}
+	if err := s.awaitCatalog(ctx, revision); err != nil {
+		return nil, known(err)
+	}
+	dataset, err := s.datasetOf(ctx, &stored.Request)
+	if err != nil {
+		return nil, err
+	}
+	return dataset.Under(dataset.RevisionAsOf(revision)), nil
+}
+
+// fingerprint is the same for requests that ask a dataset the same question, under whichever revisions.
+func (r resolved) fingerprint() []byte {
+	if searches := r.searches(); len(searches) > 0 {
+		return searches[0].Fingerprints[0]
+	}
+	return r.Fingerprint[:]
+}
+
+// searches returns the plan's searches for an answer to reuse. An update can change what the same words
+// ask, so the fingerprints cover each update to something that it reads. Other questions stay free.
+func (r resolved) searches() []client.Search {
+	updates := r.updates()
+	searches := make([]client.Search, len(r.Searches))
+	for i, search := range r.Searches {
 		if searches[i] = client.Search(search); updates == nil {
 			continue
 		}
@@ -37,18 +63,19 @@ func searchesOf(plan *query.Plan, dataset *catalog.Dataset, sql string) []client
 	return searches
 }
 
-// updatesNamedIn describes the columns and lookups whose names occur in the SQL, and that are not as they were
+// updates describes the columns and lookups that the plan reads or its SQL names, and that are not as they were
 // created. It returns nil if there are none. A name that occurs by chance can only cost a reuse.
-func updatesNamedIn(sql string, dataset *catalog.Dataset) (updates []byte) {
+func (r resolved) updates() (updates []byte) {
+	dataset := r.dataset
 	if dataset.Revision == 0 {
 		return nil
 	}
-	sql = strings.ToLower(sql)
+	sql := strings.ToLower(r.asked.SQL)
 	created := dataset.SchemaAt(0)
 	for _, table := range dataset.Schema.Tables {
 		for position := range table.Columns {
 			now, number := &table.Columns[position], table.ColumnNumber(position)
-			if !strings.Contains(sql, now.Name) {
+			if !r.ReadsColumn(table, position) && !strings.Contains(sql, now.Name) {
 				continue
 			}
 			if _, was := created.ColumnByNumber(number); was == nil || was.Groups() != now.Groups() {

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -16,40 +17,60 @@ import (
 )
 
 // A PostgreSQL client cannot name its jobs, so a request has a series of IDs, numbered from 0, that
-// follow from the request alone. A job is obsolete once it has ended uncharged, or its days have been
-// loaded again since its charge. A request runs under the first ID whose job is not obsolete.
+// follow from the request alone. A job is obsolete once it has ended uncharged, its days have been loaded again
+// since its charge, or its text has come to mean something else. A request runs under the first ID whose job is not obsolete.
 //
-// An obsolete job stays so, and no node uses an ID before it has seen that the previous one is
-// obsolete. So a series has one live job at most, and pays once at most for each version of the data.
+// An obsolete job stays so, unless its meaning comes back, and no node uses an ID before it has seen that the
+// previous one is obsolete. So a series pays once at most for each version of the data and of the schema.
 
 // SubmitUnnamed is Submit for a request without an ID. It does not wait for budget.
 func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
-	for number := 0; ; {
-		stored, err := s.submitCaughtUp(ctx, user, idInSeries(request, number), request)
-		if err == nil && !stored.Created && stored.Draw != nil {
-			err = s.Accounts.ConfirmDays(ctx, user, stored.Claim.Days) // or a node that missed a load would give an old answer
+	var asked apitypes.JobRequest
+	var number int
+	id := func(whole apitypes.JobRequest) string {
+		if whole.Days() != asked.Days() { // another range is another series
+			number = 0
+		}
+		asked = whole
+		return idInSeries(asked, number)
+	}
+	for {
+		stored, err := s.submitCaughtUp(ctx, user, id, request)
+		isObsolete := errors.Is(err, client.ErrConflict) // the ID's job has another home
+		if err == nil && !stored.Created && (stored.Draw != nil || stored.State == client.Waiting) {
+			err = s.Accounts.ConfirmDays(ctx, user, stored.Claim.Days) // or a node that missed a load or an update would give an old answer
+		}
+		if err == nil && !stored.Created {
+			isObsolete, err = s.isObsolete(ctx, user, stored.Job, request)
+		}
+		if isObsolete {
+			if number, err = s.firstLive(ctx, user, asked, number); err == nil {
+				continue
+			}
+		}
+		if err == nil && !stored.Created {
+			err = s.checkReadable(ctx, user, stored.Job)
 		}
 		if err != nil {
 			return Outcome{}, known(err)
 		}
-		if stored.Created || !s.isObsolete(stored.Job) {
-			outcome, err := s.outcomeBy(ctx, user, stored, time.Now())
-			outcome.Repeated = !stored.Created && stored.State != client.Waiting
-			return outcome, err
-		}
-		if number, err = s.firstLive(ctx, user, request, number); err != nil {
-			return Outcome{}, err
-		}
+		outcome, err := s.outcomeBy(ctx, user, stored, time.Now())
+		outcome.Repeated = !stored.Created && stored.State != client.Waiting
+		return outcome, err
 	}
 }
 
 // HasUnnamed reports whether SubmitUnnamed would repeat a job, and so pay nothing more.
 func (s *Service) HasUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (bool, error) {
-	stored, err := s.findInSeries(ctx, user, request, 0)
-	if stored != nil && s.isObsolete(stored) {
+	r, err := s.resolve(ctx, s.Catalog.View(), user, request)
+	if err != nil && lacksRange(r.asked) {
+		return false, err
+	}
+	stored, isObsolete, err := s.findInSeries(ctx, user, r.asked, 0)
+	if isObsolete {
 		var number int
-		if number, err = s.firstLive(ctx, user, request, 0); err == nil {
-			stored, err = s.findInSeries(ctx, user, request, number)
+		if number, err = s.firstLive(ctx, user, r.asked, 0); err == nil {
+			stored, _, err = s.findInSeries(ctx, user, r.asked, number)
 		}
 	}
 	return stored != nil, err
@@ -61,23 +82,52 @@ func idInSeries(request apitypes.JobRequest, number int) string {
 }
 
 // findInSeries returns nil if the ID is unused.
-func (s *Service) findInSeries(ctx context.Context, user *catalog.User, request apitypes.JobRequest, number int) (*client.Job, error) {
-	stored, err := s.inTurn(ctx, user, idInSeries(request, number), s.Ledger.Find)
+func (s *Service) findInSeries(ctx context.Context, user *catalog.User, asked apitypes.JobRequest, number int) (stored *client.Job, isObsolete bool, err error) {
+	stored, err = s.inTurn(ctx, user, idInSeries(asked, number), s.Ledger.Find)
 	if errors.Is(err, client.ErrUnknownJob) {
-		return nil, nil
+		return nil, false, nil
+	} else if err == nil {
+		isObsolete, err = s.isObsolete(ctx, user, stored, asked)
 	}
-	return stored, err
+	return stored, isObsolete, err
 }
 
 // firstLive returns the first number whose job is not obsolete, given one whose job is.
-func (s *Service) firstLive(ctx context.Context, user *catalog.User, request apitypes.JobRequest, obsolete int) (int, error) {
+func (s *Service) firstLive(ctx context.Context, user *catalog.User, asked apitypes.JobRequest, obsolete int) (int, error) {
 	return firstFailing(obsolete, func(number int) (bool, error) {
-		stored, err := s.findInSeries(ctx, user, request, number)
-		return err == nil && stored != nil && s.isObsolete(stored), err
+		_, isObsolete, err := s.findInSeries(ctx, user, asked, number)
+		return isObsolete, err
 	})
 }
 
-func (s *Service) isObsolete(stored *client.Job) bool {
+func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *client.Job, request apitypes.JobRequest) (bool, error) {
+	if s.isOver(stored) {
+		return true, nil
+	} else if !s.Catalog.View().MeaningsHaveChanged() {
+		return false, nil
+	}
+	planned, err := s.datasetAsPlanned(ctx, stored)
+	if err != nil {
+		return false, err
+	}
+	now, err := s.resolve(ctx, s.Catalog.View(), user, request)
+	if err != nil || now.dataset.ID != planned.ID || now.dataset.Revision == planned.Revision {
+		return obsoleteIfRefused(err, err == nil && now.dataset.ID != planned.ID)
+	}
+	plan, err := s.planOn(ctx, planned, now.asked)
+	return obsoleteIfRefused(err, err == nil && !bytes.Equal(resolved{plan, now.asked, planned}.fingerprint(), now.fingerprint()))
+}
+
+// obsoleteIfRefused leaves it to the next job of the series to say why its request is refused.
+func obsoleteIfRefused(err error, differs bool) (bool, error) {
+	if isRefusal(err) {
+		return true, nil
+	}
+	return differs, err
+}
+
+// isOver reports whether a job has ended uncharged, or its days have been loaded again.
+func (s *Service) isOver(stored *client.Job) bool {
 	if stored.State == client.Refused || stored.State == client.Cancelled || stored.State == client.Expired {
 		return true
 	}
@@ -117,10 +167,10 @@ func firstFailing(passing int, test func(int) (bool, error)) (int, error) {
 
 // AtLeastCost gives a request the least power of ten that it can have as its rho. Nearly any
 // earlier answer to the same question is as accurate as that.
-func (s *Service) AtLeastCost(ctx context.Context, request apitypes.JobRequest) apitypes.JobRequest {
+func (s *Service) AtLeastCost(ctx context.Context, user *catalog.User, request apitypes.JobRequest) apitypes.JobRequest {
 	for exponent := -12; exponent <= 0; exponent++ {
 		request.Rho = json.Number(fmt.Sprint("1e", exponent))
-		_, err := s.Plan(ctx, request)
+		_, err := s.Plan(ctx, user, request)
 		if !apitypes.HasCode(err, syntax.CostTooLow) && !apitypes.HasCode(err, syntax.BadCost) {
 			break
 		}
@@ -129,7 +179,7 @@ func (s *Service) AtLeastCost(ctx context.Context, request apitypes.JobRequest) 
 }
 
 // Plan returns a request's plan, free of charge.
-func (s *Service) Plan(ctx context.Context, request apitypes.JobRequest) (*query.Plan, error) {
-	plan, _, err := s.plan(ctx, s.Catalog.View(), request)
-	return plan, err
+func (s *Service) Plan(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (*query.Plan, error) {
+	r, err := s.resolve(ctx, s.Catalog.View(), user, request)
+	return r.Plan, err
 }

@@ -166,11 +166,12 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
 		return err
 	}
-	planned := p.request(user, waiting.ID, request)
+	planned := p.request(user, waiting.ID)
 	planned.Text = waiting.Text
-	if planned.Derived, err = s.derive(ctx, p, p.sharedQuestion(user, request)); planned.Derived == nil || p.dataset.Revision != waiting.Revision() {
+	if planned.Derived, err = s.derive(ctx, p, p.sharedQuestion(user, request)); planned.Derived == nil {
 		return err
 	}
+	// The home takes the answer only if no update has changed the question.
 	if _, err = s.Ledger.Submit(ctx, user, planned); catalog.IsOutOfStanding(err) {
 		return nil
 	}
@@ -182,8 +183,8 @@ func (s *Service) prepareAgain(ctx context.Context, job *client.Job) (request ap
 	if json.Unmarshal(job.Text, &request) != nil {
 		return request, prepared{}
 	}
-	p, err := s.prepareWith(ctx, s.Catalog.View(), request)
-	if err != nil || p.dataset.ID != job.Dataset || p.Days != job.Claim.Days {
+	p, err := s.prepareOn(ctx, job.Dataset, request)
+	if err != nil || p.Days != job.Claim.Days {
 		return request, prepared{}
 	}
 	return request, p

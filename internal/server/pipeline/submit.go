@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"net/http"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/bug"
 	"ration/internal/catalog"
-	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 )
 
@@ -41,15 +39,23 @@ func found(stored *client.Job, err error) (job, error) { return job{Job: stored}
 // Submit runs a job or retries it, and waits up to wait for a final state.
 func (s *Service) Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (Outcome, error) {
 	start := time.Now()
-	stored, err := s.submitCaughtUp(ctx, user, id, request)
+	stored, err := s.submitCaughtUp(ctx, user, func(apitypes.JobRequest) string { return id }, request)
+	if err == nil && !stored.Created {
+		err = s.checkReadable(ctx, user, stored.Job)
+	} else if err != nil {
+		stored, err = found(s.retryOfOtherMeaning(ctx, user, id, request, err))
+	}
 	if err != nil {
 		return Outcome{}, known(err)
 	}
 	return s.outcomeBy(ctx, user, stored, start.Add(wait))
 }
 
+// A naming returns the ID of a request that has its whole range.
+type naming func(asked apitypes.JobRequest) string
+
 // submitCaughtUp is submit, with one more try if this node's catalog proves to be behind.
-func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest) (job, error) {
+func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id naming, request apitypes.JobRequest) (job, error) {
 	start := time.Now()
 	stored, err := s.submit(ctx, user, id, request)
 	if errors.Is(err, client.ErrBehind) {
@@ -62,7 +68,7 @@ func (s *Service) submitCaughtUp(ctx context.Context, user *catalog.User, id str
 
 // submit returns the job's first durable state, or on a retry its present one. Nothing is
 // planned before the job has a place in the window, so a refusal costs next to nothing.
-func (s *Service) submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest) (started job, err error) {
+func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, request apitypes.JobRequest) (started job, err error) {
 	place, err := s.Admission.Window(ctx, len(request.SQL))
 	if err != nil {
 		return job{}, err
@@ -74,17 +80,17 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id string, req
 		}
 	}()
 	defer bug.Catch(&err)
-	p, err := s.prepare(ctx, request)
+	p, err := s.prepare(ctx, user, request)
 	if err != nil {
 		t.end()
-		return found(s.retryOfRefused(ctx, user, id, request, err))
+		return found(s.retryOfRefused(ctx, user, id(p.asked), request, p.asked, err))
 	}
 	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
 		return job{}, err
 	}
 	// From here the job keeps its turn though its caller leaves, or leaving would be a way round the window.
 	t.ctx, t.leave = s.Admission.Outlive(ctx, s.ctx)
-	planned := p.request(user, id, request)
+	planned := p.request(user, id(p.asked))
 	deciding, cancel := context.WithTimeoutCause(t.ctx, admission.WorkTimeout, admission.ErrDeadline)
 	defer cancel()
 	if planned.Derived, err = s.derive(deciding, p, p.sharedQuestion(user, request)); err != nil {
@@ -126,38 +132,4 @@ func (s *Service) decide(ctx context.Context, user *catalog.User, p prepared, re
 		s.Admission.Stored(ctx, size)
 	}
 	return stored, err
-}
-
-// retryOfRefused returns the refusal of a request that cannot be planned, unless the
-// ledger has the job from a node with a newer catalog, or from a release that accepted it.
-func (s *Service) retryOfRefused(
-	ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, refusal error,
-) (*client.Job, error) {
-	if _, refused := errors.AsType[*apitypes.Error](refusal); !refused {
-		return nil, refusal
-	}
-	place, err := s.Admission.Lookup(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer place.Release()
-	named := &client.Request{ID: id, Text: identityOf(request)}
-	missing, unknown := errors.AsType[notInCatalog](refusal)
-	if !unknown {
-		return s.Ledger.Unplanned(ctx, user, named, possibleHomes(request, s.Ledger.Shards()), math.MaxUint64, refusal)
-	}
-	var homes []int
-	if missing.plan != nil {
-		homes = []int{s.Ledger.Home(missing.plan.Days)}
-	}
-	stored, err := s.Ledger.Unplanned(ctx, user, named, homes, missing.version, missing)
-	return stored, s.confirmMissing(ctx, user, request, err)
-}
-
-// possibleHomes returns the shards of a request's days, or nil if it leaves those to its query.
-func possibleHomes(request apitypes.JobRequest, shards int) []int {
-	if request.From == apitypes.FromWhere || request.To == apitypes.FromWhere {
-		return nil
-	}
-	return ledger.ShardsOf(request.Days(), shards)
 }

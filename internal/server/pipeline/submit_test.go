@@ -241,9 +241,10 @@ func TestARetryOutlivesARefusalThatItsRequestWouldNowGet(t *testing.T) {
 	f, cheap := newFixture(t, 4, immediate()), count()
 	cheap.Rho = "1e-12"
 	node := f.nodes[0]
-	p, err := node.prepare(t.Context(), count())
+	p, err := node.prepare(t.Context(), f.user, count())
 	f.must(err)
-	logged := p.request(f.user, "job", cheap) // as a release with a lower least cost would have
+	p.asked = cheap
+	logged := p.request(f.user, "job") // as a release with a lower least cost would have
 	_, err = node.Ledger.Submit(t.Context(), f.user, logged)
 	f.must(err)
 	f.answered(1, "job", cheap)

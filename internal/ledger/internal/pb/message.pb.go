@@ -96,7 +96,7 @@ const (
 	Status_STATUS_UNREADABLE Status = 5
 	// A shared table was not bought.
 	Status_STATUS_NO_ROOM Status = 45
-	// The node that answered from shared tables has missed a load or a change of settings, or knows purchases that were forgotten.
+	// The node has missed a change of the schemas. Or it answered from shared tables, and has missed a load or a change of settings, or knows purchases that were forgotten.
 	Status_STATUS_STALE Status = 46
 	// Nothing was logged, since the job can be an excerpt of Reply.original.
 	Status_STATUS_HAS_WHOLE Status = 47

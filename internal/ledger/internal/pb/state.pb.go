@@ -419,7 +419,9 @@ type Job struct {
 	// Finds the whole answers that hold the job's. See journal/excerpts.md.
 	Wholes *Search `protobuf:"bytes,46,opt,name=wholes,proto3" json:"wholes,omitempty"`
 	// If its own answer is whole, the fingerprint and the scales that it is filed under as one.
-	Whole         *Search `protobuf:"bytes,47,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole *Search `protobuf:"bytes,47,opt,name=whole,proto3" json:"whole,omitempty"`
+	// As in Configure, of the catalog that it was planned under. Only a job that is new to its home needs it.
+	Meanings      uint64 `protobuf:"varint,19,opt,name=meanings,proto3" json:"meanings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,13 @@ func (x *Job) GetWhole() *Search {
 		return x.Whole
 	}
 	return nil
+}
+
+func (x *Job) GetMeanings() uint64 {
+	if x != nil {
+		return x.Meanings
+	}
+	return 0
 }
 
 // Derived is an answer that was worked out from released ones.
@@ -1917,6 +1926,7 @@ type Header struct {
 	OldUntold [][]byte `protobuf:"bytes,19,rep,name=old_untold,json=oldUntold,proto3" json:"old_untold,omitempty"`
 	// See Configure.
 	ReadableFormat uint32     `protobuf:"varint,20,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
+	Meanings       uint64     `protobuf:"varint,60,opt,name=meanings,proto3" json:"meanings,omitempty"`
 	Allowance      *Allowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	Epochs         []uint64   `protobuf:"fixed64,51,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// See Ceilings.
@@ -2044,6 +2054,13 @@ func (x *Header) GetOldUntold() [][]byte {
 func (x *Header) GetReadableFormat() uint32 {
 	if x != nil {
 		return x.ReadableFormat
+	}
+	return 0
+}
+
+func (x *Header) GetMeanings() uint64 {
+	if x != nil {
+		return x.Meanings
 	}
 	return 0
 }
@@ -3234,7 +3251,9 @@ type Configure struct {
 	// Absent if no vault is attached.
 	Allowance *Allowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// By shard. It is empty until one has been restored.
-	Epochs        []uint64 `protobuf:"fixed64,51,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []uint64 `protobuf:"fixed64,51,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// See catalog.View.Meanings. It is zero until every node runs 0.5.0.
+	Meanings      uint64 `protobuf:"varint,60,opt,name=meanings,proto3" json:"meanings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3316,6 +3335,13 @@ func (x *Configure) GetEpochs() []uint64 {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *Configure) GetMeanings() uint64 {
+	if x != nil {
+		return x.Meanings
+	}
+	return 0
 }
 
 // Fork has the versions that a history which the catalog has lost may have given out too.
@@ -4055,7 +4081,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb2\x06\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xce\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4082,7 +4108,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05owner\x18\x12 \x01(\aR\x05owner\x120\n" +
 	"\aderived\x18- \x01(\v2\x16.ration.ledger.DerivedR\aderived\x12-\n" +
 	"\x06wholes\x18. \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12+\n" +
-	"\x05whole\x18/ \x01(\v2\x15.ration.ledger.SearchR\x05wholeJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
+	"\x05whole\x18/ \x01(\v2\x15.ration.ledger.SearchR\x05whole\x12\x1a\n" +
+	"\bmeanings\x18\x13 \x01(\x04R\bmeaningsJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
 	"\n" +
@@ -4189,7 +4216,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vpassed_over\x18\x06 \x03(\v2\x17.ration.ledger.OriginalR\n" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xcb\x04\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xe7\x04\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -4205,7 +4232,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"told_bytes\x18\x12 \x03(\rR\ttoldBytes\x12\x1d\n" +
 	"\n" +
 	"old_untold\x18\x13 \x03(\fR\toldUntold\x12'\n" +
-	"\x0freadable_format\x18\x14 \x01(\rR\x0ereadableFormat\x126\n" +
+	"\x0freadable_format\x18\x14 \x01(\rR\x0ereadableFormat\x12\x1a\n" +
+	"\bmeanings\x18< \x01(\x04R\bmeanings\x126\n" +
 	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x18\n" +
 	"\aedition\x184 \x01(\x04R\aedition\x12\x14\n" +
@@ -4296,7 +4324,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xcd\x02\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xe9\x02\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
@@ -4304,7 +4332,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04fork\x18\x04 \x01(\v2\x13.ration.ledger.ForkR\x04fork\x12'\n" +
 	"\x0freadable_format\x18\x05 \x01(\rR\x0ereadableFormat\x126\n" +
 	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
-	"\x06epochs\x183 \x03(\x06R\x06epochs\"6\n" +
+	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x1a\n" +
+	"\bmeanings\x18< \x01(\x04R\bmeanings\"6\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"\xa5\x01\n" +

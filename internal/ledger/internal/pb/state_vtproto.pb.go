@@ -319,6 +319,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Meanings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Meanings))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Owner != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Owner))
@@ -1609,6 +1616,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Meanings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Meanings))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Epoch != 0 {
 		i -= 8
@@ -3009,6 +3023,13 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Meanings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Meanings))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Epochs) > 0 {
 		for iNdEx := len(m.Epochs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3910,6 +3931,9 @@ func (m *Job) SizeVT() (n int) {
 	if m.Owner != 0 {
 		n += 6
 	}
+	if m.Meanings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Meanings))
+	}
 	if m.UntilMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntilMillis))
 	}
@@ -4470,6 +4494,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 10
+	}
+	if m.Meanings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Meanings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5040,6 +5067,9 @@ func (m *Configure) SizeVT() (n int) {
 	}
 	if len(m.Epochs) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Epochs)*8)) + len(m.Epochs)*8
+	}
+	if m.Meanings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Meanings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6301,6 +6331,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Owner = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meanings", wireType)
+			}
+			m.Meanings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Meanings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UntilMillis", wireType)
@@ -10059,6 +10108,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Epoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meanings", wireType)
+			}
+			m.Meanings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Meanings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13048,6 +13116,25 @@ func (m *Configure) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meanings", wireType)
+			}
+			m.Meanings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Meanings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15658,6 +15745,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Owner = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meanings", wireType)
+			}
+			m.Meanings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Meanings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UntilMillis", wireType)
@@ -19395,6 +19501,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Epoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meanings", wireType)
+			}
+			m.Meanings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Meanings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22366,6 +22491,25 @@ func (m *Configure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meanings", wireType)
+			}
+			m.Meanings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Meanings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

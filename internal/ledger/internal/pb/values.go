@@ -3,6 +3,7 @@ package pb
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 
 	"ration/internal/budget"
 	"ration/internal/day"
@@ -39,6 +40,13 @@ func (s *Original) Key() Key { return Key{s.Analyst, s.Id} }
 func (j *Job) Digest() []byte {
 	digest := sha256.Sum256(j.Request)
 	return digest[:16]
+}
+
+// RevisionIn returns the revision of the schema that follows the hash in a job's plan, or 0 if none does.
+func RevisionIn(plan []byte) uint64 {
+	const hashBytes = 16
+	revision, _ := binary.Uvarint(plan[min(len(plan), hashBytes):])
+	return revision
 }
 
 // IndexingAt says how a new job is indexed if nothing fails, given its home.

@@ -1,0 +1,185 @@
+package pipeline
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"ration/internal/admission"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/query"
+	"ration/internal/query/syntax"
+)
+
+// A request is given its meaning here and nowhere else. Its dataset, its range, its access and its plan all
+// come from one view of the catalog, and every key to a free answer follows from them. See journal/one-meaning.md.
+
+// CodeNoRange refuses a request whose days follow neither from its range nor from its query.
+const CodeNoRange = "no_range"
+
+// resolved is a request with its one meaning.
+type resolved struct {
+	*query.Plan
+	// asked has the ends of its range that the request left to its query, unless it was refused before those were found.
+	asked   apitypes.JobRequest
+	dataset *catalog.Dataset
+}
+
+// resolve plans a request under a view of the catalog, if the user may query all that it reads there.
+// A refusal may be wrong if the view is old: see prepare.
+func (s *Service) resolve(ctx context.Context, view *catalog.View, user *catalog.User, request apitypes.JobRequest) (resolved, error) {
+	key, r := keyOfPlan(view, request), resolved{asked: request}
+	if kept := s.plans.find(view, key); kept != nil && kept.dataset.HiddenFrom(user) == nil {
+		return kept.as(request), nil
+	}
+	err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(request.SQL, planning)
+		if err != nil {
+			return err
+		}
+		if r.dataset, err = permitted(view, user, statement); err != nil {
+			return err
+		}
+		if kept := s.plans.find(view, key); kept != nil {
+			r = kept.as(request)
+			return nil
+		}
+		if r.asked, err = withRange(request, statement, r.dataset); err != nil {
+			return err
+		}
+		r.Plan, err = planStatement(view, statement, r.dataset, r.asked)
+		return err
+	})
+	if err != nil {
+		return resolved{asked: r.asked}, refusal(err)
+	}
+	s.plans.keep(key, r)
+	return r, nil
+}
+
+// planOn plans a request that has been resolved to a dataset before, or a variant of one, such as at another cost.
+func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request apitypes.JobRequest) (plan *query.Plan, err error) {
+	view := s.Catalog.View()
+	key := keyOfPlan(view, request)
+	key.schema = dataset.Schema
+	if kept := s.plans.find(view, key); kept != nil {
+		return kept.Plan, nil
+	}
+	err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(request.SQL, planning)
+		if err == nil {
+			plan, err = planStatement(view, statement, dataset, request)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, refusal(err)
+	}
+	s.plans.keep(key, resolved{plan, request, dataset})
+	return plan, nil
+}
+
+func planStatement(view *catalog.View, statement *query.Statement, dataset *catalog.Dataset, request apitypes.JobRequest) (*query.Plan, error) {
+	prepare := prepareWhileUpgrading
+	if view.Allows(catalog.Release040) {
+		prepare = query.Prepare
+	}
+	return prepare(statement.Within(limitsOf(request)), dataset.Schema, request.Days(), askOf(request))
+}
+
+// permitted returns a statement's dataset, if a user may query all that the statement reads.
+// This is the one check of a steward's rules, and it comes before anything else looks at a query.
+func permitted(view *catalog.View, user *catalog.User, statement *query.Statement) (*catalog.Dataset, error) {
+	dataset, refusal := DatasetWith(view, user, statement.Tables()...)
+	if refusal != nil {
+		return nil, notInCatalog{version: view.Version, refusal: refusal}
+	}
+	if err := denial(user, dataset, statement); err != nil {
+		return nil, err
+	}
+	if visible := dataset.VisibleTo(user); visible != dataset.Schema {
+		if _, err := statement.Describe(visible); err != nil { // so that the refusal of a wrong name lists no hidden one
+			return nil, err
+		}
+	}
+	return dataset, nil
+}
+
+// Permitted is the start of resolve, for a statement that makes no job. It refuses one for its dataset or
+// for a steward's rules only once the catalog's majority agrees.
+func Permitted(ctx context.Context, from *catalog.Catalog, user *catalog.User, statement *query.Statement) (dataset *catalog.Dataset, err error) {
+	err = confirmDenial(ctx, from, user, func(view *catalog.View) error {
+		if dataset, err = permitted(view, user, statement); !isNotInCatalog(err) {
+			return err
+		}
+		doubt := from.Recheck(ctx, "dataset")
+		if dataset, err = permitted(from.View(), user, statement); isNotInCatalog(err) {
+			return cmp.Or(doubt, err)
+		}
+		return err
+	})
+	return dataset, err
+}
+
+// DatasetWith returns the one dataset that a query's tables and lookups belong to, or tells a user why there is none.
+func DatasetWith(view *catalog.View, user *catalog.User, names ...string) (*catalog.Dataset, *apitypes.Error) {
+	switch datasets := view.DatasetsWith(names...); {
+	case len(names) == 0:
+		return nil, apitypes.Errorf(http.StatusBadRequest, syntax.BadSyntax, "the query names no table: add FROM, as in SELECT COUNT(*) FROM visits")
+	case len(datasets) == 0:
+		return nil, apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, "There is no dataset %.80q, and no table of that name. List them with: ration dataset list", names[0])
+	case len(datasets) == 1:
+		return datasets[0], nil
+	case slices.ContainsFunc(datasets, func(d *catalog.Dataset) bool { return d.VisibleTo(user) == nil }):
+		return nil, apitypes.Errorf(http.StatusBadRequest, syntax.AmbiguousName, "several datasets have these tables: name one, as in FROM DATASET.%.80s", names[0])
+	default:
+		first, second := datasets[0].Schema.Name, datasets[1].Schema.Name
+		return nil, apitypes.Errorf(http.StatusBadRequest, syntax.AmbiguousName, "the datasets %s and %s both have these tables: name one, as in FROM %[1]s.%.80[3]s", first, second, names[0])
+	}
+}
+
+func lacksRange(request apitypes.JobRequest) bool {
+	return request.From == apitypes.FromWhere || request.To == apitypes.FromWhere
+}
+
+// withRange fills in the missing ends of a request's range. They depend on the query and the
+// schema alone, never on which days are loaded. After an error, the request is as it was.
+func withRange(request apitypes.JobRequest, statement *query.Statement, dataset *catalog.Dataset) (apitypes.JobRequest, error) {
+	if !lacksRange(request) {
+		return request, nil
+	}
+	first, last, err := statement.Days(dataset.Schema)
+	if err != nil {
+		return request, err
+	}
+	whole := request
+	if whole.From == apitypes.FromWhere && first != nil {
+		whole.From = *first
+	}
+	if whole.To == apitypes.FromWhere && last != nil {
+		whole.To = *last
+	}
+	if lacksRange(whole) {
+		advice := "give from and to"
+		if columns := statement.DayColumns(dataset.Schema); columns != nil {
+			advice += ", or bound " + strings.Join(columns, " and ") + " on both sides in WHERE"
+		}
+		return request, apitypes.Errorf(http.StatusBadRequest, CodeNoRange, "say which days to read: %s", advice)
+	}
+	if err := CheckOrder(whole.Days()); err != nil {
+		return request, err
+	}
+	return whole, nil
+}
+
+// CheckOrder refuses a range that ends before it starts.
+func CheckOrder(days day.Range) error {
+	if days.Len() == 0 {
+		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "from (%s) is after to (%s); swap them", days.First, days.Last)
+	}
+	return nil
+}

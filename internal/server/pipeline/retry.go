@@ -1,0 +1,104 @@
+package pipeline
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	"ration/internal/admission"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client"
+	"ration/internal/query"
+)
+
+// A retry is found by its ID, whatever its text would mean now. So no request is refused before the ledger
+// has said that it has no such job.
+
+// retryOfRefused returns the refusal of a request that cannot be planned, unless the
+// ledger has the job from a node with a newer catalog, or from a release that accepted it.
+func (s *Service) retryOfRefused(
+	ctx context.Context, user *catalog.User, id string, request, asked apitypes.JobRequest, refusal error,
+) (*client.Job, error) {
+	if failure, refused := errors.AsType[*apitypes.Error](refusal); !refused || failure.Code == apitypes.CodeAccessDenied {
+		return nil, refusal
+	} else if lacksRange(asked) {
+		return nil, s.confirmMissing(ctx, user, request, refusal)
+	}
+	place, err := s.Admission.Lookup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer place.Release()
+	named := &client.Request{ID: id, Text: identityOf(asked)}
+	missing, unknown := errors.AsType[notInCatalog](refusal)
+	if !unknown {
+		return s.Ledger.Unplanned(ctx, user, named, ledger.ShardsOf(asked.Days(), s.Ledger.Shards()), math.MaxUint64, refusal)
+	}
+	var homes []int
+	if missing.plan != nil {
+		if homes = []int{s.Ledger.Home(missing.plan.Days)}; s.Catalog.View().MeaningsHaveChanged() {
+			homes = ledger.ShardsOf(asked.Days(), s.Ledger.Shards())
+		}
+	}
+	stored, err := s.Ledger.Unplanned(ctx, user, named, homes, missing.version, missing)
+	return stored, s.confirmMissing(ctx, user, request, err)
+}
+
+// retryOfOtherMeaning returns a request's refusal, unless its ID names a job that the same request made
+// when it meant something else. That job may have another range, another home and another dataset.
+func (s *Service) retryOfOtherMeaning(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, refusal error) (*client.Job, error) {
+	isConflict, isDenied := errors.Is(refusal, client.ErrConflict), apitypes.HasCode(refusal, apitypes.CodeAccessDenied)
+	if !isConflict && !isDenied && (!isRefusal(refusal) || !lacksRange(request)) { // retryOfRefused has asked all of the range's shards
+		return nil, refusal
+	}
+	if isConflict { // the job may have come through a node with a newer catalog
+		s.Catalog.Refresh(ctx)
+	}
+	if !s.Catalog.View().MeaningsHaveChanged() {
+		return nil, refusal
+	}
+	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
+	if errors.Is(err, client.ErrUnknownJob) || err == nil && stored.Unsent {
+		return nil, refusal
+	} else if err != nil {
+		return nil, err
+	}
+	if isRetry, err := s.isRetryOf(ctx, stored, request); !isRetry {
+		return nil, cmp.Or(err, refusal)
+	}
+	if isDenied {
+		return stored, s.checkAccessTo(ctx, user, stored)
+	}
+	return stored, s.checkReadable(ctx, user, stored)
+}
+
+// isRetryOf reports whether a request is a stored job's, with any ends of its range as they were under that job's schema.
+func (s *Service) isRetryOf(ctx context.Context, stored *client.Job, request apitypes.JobRequest) (bool, error) {
+	if lacksRange(request) && request.SQL == sqlOf(stored) {
+		dataset, err := s.datasetAsPlanned(ctx, stored)
+		if err != nil {
+			return false, err
+		}
+		err = s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+			statement, err := query.ParseSharing(request.SQL, planning)
+			if err == nil {
+				request, err = withRange(request, statement, dataset)
+			}
+			return err
+		})
+		if err != nil && !isRefusal(refusal(err)) {
+			return false, err
+		}
+	}
+	return !lacksRange(request) && bytes.Equal(stored.Text, identityOf(request)), nil
+}
+
+// isRefusal reports whether an error is one that another try would meet too.
+func isRefusal(err error) bool {
+	failure, refused := errors.AsType[*apitypes.Error](err)
+	return refused && !failure.Retryable()
+}

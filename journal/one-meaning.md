@@ -1,0 +1,40 @@
+# A job has one meaning, fixed once
+
+## The problem
+
+In 0.4.0 the same text can come to mean something else: an update replaces a lookup or adds a value, or a new table takes over a bare name. The door resolved a request
+to check access and find its range, and the pipeline resolved it again to run it. The plan cache, the ledger's claims and PostgreSQL's series each had their own idea of "the same".
+Testers made a retry pay twice, read a hidden dataset, and got answers from replaced lookups.
+
+## The rules
+
+1. **One resolution.** `pipeline.resolve` takes one view of the catalog, and gives the dataset, the range, the check of access and the plan. Doors check only fields.
+2. **One number.** `View.Meanings` is the version of the last creation, update or deletion of a dataset. Views that agree on it read every text alike. It keys the plan cache.
+3. **It binds at the shards.** Each shard logs it, and turns away a new job that was planned under an earlier one. The node catches up and plans again. An update waits for every shard.
+4. **A claim names a home.** The same request with another home is another job, so its ID is refused there. The node then finds the first job by its ID.
+5. **A stored job is judged as it was meant.** Its record keeps its revision even if it was free. Access to its answer, and the range that a retry leaves open, are worked out under that revision.
+6. **One fingerprint.** Reuse, a free answer for a waiting job and PostgreSQL's series all compare `resolved.fingerprint`, within one dataset.
+
+## The argument
+
+An ID pays once if its rival claims meet, which the index already ensures for different requests. Rule 4 only widens what counts as different. A job's text has its whole range,
+so a retry whose range has moved conflicts already. In both cases nothing is logged for the retry, and `Find` asks the claim's home.
+
+A job that is sent after an update has succeeded reaches a home that has logged the update. A deposed leader can commit nothing. So it is decided under that revision or a later one.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Look an ID up before every job | A round trip to another shard for each job, and two copies could still race. |
+| Make the home follow from the range as sent | It moves the homes of stored jobs, and a home must have one of the paid days. |
+| Compare only the revision of the job's dataset | Another dataset's update can take over a name. |
+| Put the revision in PostgreSQL's IDs | Every update, and the upgrade, would make each query pay again where reuse is off. |
+
+## Costs and limits
+
+- An update, and the creation of a dataset that shares a table's name, report `not_in_force` while a shard has no majority.
+- A record of an uncharged job is about 18 bytes longer.
+- Rules 3 to 5 start once every node runs 0.5.0. A free job of 0.4.0 is taken to have the revision that was the newest when it ended.
+- If a try claimed its ID but was never logged, and an update then moves its home, the retry gets 409. Nothing was charged, and a new ID works.
+- As for any two requests under one ID, the claims cannot meet while the index and every shard that has heard of the first job are down.
