@@ -16,7 +16,15 @@ import (
 )
 
 var errUpgrading = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
-	"Release 0.3.0 could not answer this query rightly, so it runs only once every node is upgraded. Retry with the same ID.")
+	"An earlier release could not answer this query rightly, so it runs only once every node is upgraded. Retry with the same ID.")
+
+// newestSampler returns the last that a view's nodes know, or will once none runs release 0.3.0.
+func newestSampler(view *catalog.View) uint32 {
+	if !view.Allows(catalog.Release050) {
+		return query.SamplerBeside040
+	}
+	return query.Sampler
+}
 
 // prepareWhileUpgrading plans a query beside nodes of release 0.3.0. It refuses one for good only if that refusal will still hold after the upgrade.
 func prepareWhileUpgrading(statement *query.Statement, dataset *schema.Dataset, days day.Range, ask privacy.Ask) (*query.Plan, error) {
@@ -30,7 +38,7 @@ func prepareWhileUpgrading(statement *query.Statement, dataset *schema.Dataset, 
 
 var _ client.Replanner = worker{}
 
-func (worker) IsOutdated(sampler uint32) bool { return sampler < query.Sampler }
+func (w worker) IsOutdated(sampler uint32) bool { return sampler < newestSampler(w.Catalog.View()) }
 
 func (w worker) Replan(job *client.Request) bool {
 	err := w.replanWaiting(job)
@@ -42,11 +50,14 @@ func (w worker) Replan(job *client.Request) bool {
 
 func (w worker) replanWaiting(job *client.Request) (err error) {
 	defer bug.Catch(&err)
-	dataset := w.Catalog.View().DatasetByID(job.Dataset)
+	view := w.Catalog.View()
+	dataset := view.DatasetByID(job.Dataset)
+	if dataset != nil {
+		dataset = dataset.Under(job.Revision())
+	}
 	if dataset == nil {
 		return nil // this node is behind, so the job gets no fingerprint, and waits
 	}
-	dataset = dataset.Under(0) // an older release knew no other revision
 	request, priced, err := chargeOf(job)
 	if err != nil {
 		return err
@@ -55,9 +66,14 @@ func (w worker) replanWaiting(job *client.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	sampler, today, err := query.ReplanWaiting(statement, dataset.Schema, askOf(request), priced)
-	if err == nil {
-		job.Sampler, job.Fingerprint, job.Searches = sampler, today.Fingerprint[:], resolved{today, request, dataset}.searches()
+	sampler, plan, err := query.ReplanWaiting(statement.Under(newestSampler(view)).Within(limitsOf(request)), dataset.Schema, askOf(request), priced)
+	if err != nil {
+		return err
 	}
-	return err
+	today := resolved{plan, request, dataset}
+	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprint(), today.searches()
+	if priced.Sampler < query.SamplerBeside040 { // it has no scales, and is filed as its release would file it
+		job.Fingerprint = plan.Fingerprint[:]
+	}
+	return nil
 }

@@ -48,3 +48,26 @@ func TestOnlyAQueryThatWillRunAfterTheUpgradeIsToldToRetry(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobOfRelease040KeepsItsSamplerUntilEveryNodeIsUpgraded(t *testing.T) {
+	f, limited := newFixture(t, 1, immediate()), count()
+	limited.SQL, limited.MaxGroups = "SELECT sex, COUNT(DISTINCT patient) FROM visits GROUP BY sex", 1
+	mixed, node := *f.catalog.View(), f.nodes[0]
+	mixed.Release = catalog.Release040
+	for _, request := range []apitypes.JobRequest{count(), limited} {
+		newer, err := node.resolve(t.Context(), f.catalog.View(), f.user, request)
+		f.must(err)
+		older, err := node.resolve(t.Context(), &mixed, f.user, request)
+		f.must(err)
+		isMended := request.MaxGroups > 0
+		if older.Sampler() != query.SamplerBeside040 || newer.Sampler() != query.Sampler || older.IsOutdated() != isMended {
+			t.Fatalf("%s has the samplers %d and %d", request.SQL, older.Sampler(), newer.Sampler())
+		}
+		job := prepared{resolved: older}.request(f.user, "job")
+		if isRight := (worker{node}).Replan(job); !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
+			t.Errorf("%s is replanned to sampler %d", request.SQL, job.Sampler)
+		} else if isRight && !bytes.Equal(job.Fingerprint, newer.fingerprint()) {
+			t.Errorf("%s is not filed where a new job is", request.SQL)
+		}
+	}
+}

@@ -24,15 +24,15 @@ type planKey struct {
 	days   day.Range // as they were sent
 	ask    privacy.Ask
 	limits query.Limits
-	// upgraded is set once no node of release 0.3.0 is left.
-	upgraded bool
+	// release is that of the oldest node.
+	release catalog.Release
 	// meanings decides the schema, unless that is given.
 	meanings uint64
 	schema   *schema.Dataset
 }
 
 func keyOfPlan(view *catalog.View, request apitypes.JobRequest) planKey {
-	return planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Allows(catalog.Release040), view.Meanings(), nil}
+	return planKey{request.SQL, request.Days(), askOf(request), limitsOf(request), view.Release, view.Meanings(), nil}
 }
 
 type keptPlan struct {

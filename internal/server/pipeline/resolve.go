@@ -3,6 +3,7 @@ package pipeline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -84,11 +85,15 @@ func (s *Service) planOn(ctx context.Context, dataset *catalog.Dataset, request 
 }
 
 func planStatement(view *catalog.View, statement *query.Statement, dataset *catalog.Dataset, request apitypes.JobRequest) (*query.Plan, error) {
-	prepare := prepareWhileUpgrading
-	if view.Allows(catalog.Release040) {
-		prepare = query.Prepare
+	if statement = statement.Within(limitsOf(request)); !view.Allows(catalog.Release040) {
+		return prepareWhileUpgrading(statement, dataset.Schema, request.Days(), askOf(request))
 	}
-	return prepare(statement.Within(limitsOf(request)), dataset.Schema, request.Days(), askOf(request))
+	plan, err := query.Prepare(statement.Under(newestSampler(view)), dataset.Schema, request.Days(), askOf(request))
+	if _, refused := errors.AsType[*query.Error](err); refused && newestSampler(view) < query.Sampler {
+		_, err = query.Prepare(statement, dataset.Schema, request.Days(), askOf(request))
+		return nil, cmp.Or(err, error(errUpgrading))
+	}
+	return plan, err
 }
 
 // permitted returns a statement's dataset, if a user may query all that the statement reads.
