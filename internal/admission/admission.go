@@ -121,6 +121,7 @@ func New(config Config) *Controller {
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
 	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}
+	c.Memory.isGrowable = true
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
 	return c
 }

@@ -3,6 +3,8 @@ package admission
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -17,9 +19,16 @@ const largestTakeParts = 5
 // next. Of those who wait, the user who holds least goes first, and then the one who was last
 // served longest ago. By the age of their takes, a light user would wait behind every backlog.
 // Size gives no priority, or a large take could wait for ever.
+//
+// Requests that hold some and wait for more could fill the pool, and each wait for another. So such a
+// request also goes ahead once it would fit if those held nothing. That, and Count, can overdraw the
+// pool. What a user could not have taken is their debt, which holds up only their own first takes.
 type Pool struct {
 	mutex          sync.Mutex
 	capacity, used int64
+	debt, idle     int64   // the sums of the takers'; used leaves debt out
+	growing        []*take // of requests that hold some already; those that hold most come first
+	isGrowable     bool    // it keeps Request.memory up to date
 	takers         map[uint32]*taker
 	waiting        queue[*taker] // those with takes
 	takes          int           // that wait
@@ -29,6 +38,8 @@ type Pool struct {
 type taker struct {
 	place
 	held   int64
+	debt   int64  // of held
+	idle   int64  // of held, by requests that wait for more
 	served uint64 // its last grant, among the events
 	takes  queue[*take]
 }
@@ -39,7 +50,8 @@ func (h *taker) before(other *taker) bool {
 
 type take struct {
 	place
-	amount  int64
+	*Allotment
+	holding int64 // by its request, as it arrived
 	arrival uint64
 	granted chan struct{}
 }
@@ -50,7 +62,8 @@ func (t *take) before(other *take) bool { return t.arrival < other.arrival }
 type Allotment struct {
 	pool   *Pool
 	taker  *taker
-	amount int64 // guarded by the pool's mutex
+	amount int64  // guarded by the pool's mutex
+	total  *int64 // of its request's allotments, or nil; guarded likewise
 }
 
 // NewPool returns a pool of which nothing is held.
@@ -63,14 +76,16 @@ func (p *Pool) Take(ctx context.Context, amount int64) (*Allotment, error) {
 	caller := callerOf(ctx)
 	p.mutex.Lock()
 	allotment := p.newAllotment(caller.user, amount)
+	if p.isGrowable && caller.request != nil {
+		allotment.total = caller.request.memory
+	}
 	if p.grantAtOnce(allotment) {
 		p.mutex.Unlock()
 		return allotment, nil
 	}
 	p.events++
-	own := &take{amount: allotment.amount, arrival: p.events, granted: make(chan struct{})}
-	allotment.taker.takes.put(own)
-	p.takes++
+	own := &take{Allotment: allotment, arrival: p.events, granted: make(chan struct{})}
+	p.enqueue(own)
 	p.reconsider(allotment.taker)
 	p.mutex.Unlock()
 
@@ -90,10 +105,9 @@ func (p *Pool) Take(ctx context.Context, amount int64) (*Allotment, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if own.queued() {
-		allotment.taker.takes.remove(own)
-		p.takes--
+		p.dequeue(own)
 	} else {
-		p.add(allotment.taker, -own.amount) // it was granted meanwhile
+		p.add(allotment, -own.amount) // it was granted meanwhile
 	}
 	p.reconsider(allotment.taker)
 	return nil, err
@@ -114,14 +128,14 @@ func (p *Pool) tryTake(user uint32, amount int64) *Allotment {
 	return allotment
 }
 
-// Count records an amount that is in use already, so that later takes wait for it.
+// Count records an amount that is in use already, so that later takes wait for it. See Pool for debts.
 func (p *Pool) Count(ctx context.Context, amount int64) *Allotment {
 	user := UserOf(ctx)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	allotment := p.newAllotment(user, 0)
 	allotment.amount = amount
-	p.add(allotment.taker, amount)
+	p.add(allotment, amount)
 	p.reconsider(allotment.taker)
 	return allotment
 }
@@ -137,7 +151,7 @@ func (h *Allotment) Shrink(amount int64) {
 	h.pool.mutex.Lock()
 	defer h.pool.mutex.Unlock()
 	if amount < h.amount {
-		h.pool.add(h.taker, amount-h.amount)
+		h.pool.add(h, amount-h.amount)
 		h.amount = amount
 		h.pool.reconsider(h.taker)
 	}
@@ -150,7 +164,7 @@ func (p *Pool) LargestTake() int64 { return max(1, p.capacity/largestTakeParts) 
 func (p *Pool) Usage() Usage {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Usage{Used: p.used, Capacity: p.capacity, Waiting: p.takes}
+	return Usage{Used: p.used + p.debt, Capacity: p.capacity, Waiting: p.takes}
 }
 
 // The methods below need the mutex.
@@ -166,13 +180,39 @@ func (p *Pool) fits(h *taker, amount int64) bool {
 	return h.held+amount <= p.capacity-p.used-amount
 }
 
-func (p *Pool) add(h *taker, amount int64) {
+func (p *Pool) add(allotment *Allotment, amount int64) {
+	h := allotment.taker
+	debt := max(amount, -h.debt) // what is given back pays that first
 	if amount > 0 {
 		p.events++
 		h.served = p.events
+		debt = max(0, amount-max(0, p.capacity-p.used-(h.held-h.debt))/2)
 	}
-	h.held += amount
-	p.used += amount
+	h.held, h.debt = h.held+amount, h.debt+debt
+	p.used, p.debt = p.used+amount-debt, p.debt+debt
+	if allotment.total != nil {
+		*allotment.total += amount
+	}
+}
+
+func (p *Pool) enqueue(t *take) {
+	t.taker.takes.put(t)
+	p.takes++
+	if t.total != nil && *t.total > 0 {
+		t.holding = *t.total
+		at := sort.Search(len(p.growing), func(i int) bool { return p.growing[i].holding < t.holding })
+		p.growing = slices.Insert(p.growing, at, t)
+		t.taker.idle, p.idle = t.taker.idle+t.holding, p.idle+t.holding
+	}
+}
+
+func (p *Pool) dequeue(t *take) {
+	t.taker.takes.remove(t)
+	p.takes--
+	if t.holding > 0 {
+		p.growing = slices.DeleteFunc(p.growing, func(other *take) bool { return other == t })
+		t.taker.idle, p.idle = t.taker.idle-t.holding, p.idle-t.holding
+	}
 }
 
 func (p *Pool) grantAtOnce(allotment *Allotment) bool {
@@ -180,7 +220,7 @@ func (p *Pool) grantAtOnce(allotment *Allotment) bool {
 	if !first || !p.fits(allotment.taker, allotment.amount) {
 		return false
 	}
-	p.add(allotment.taker, allotment.amount)
+	p.add(allotment, allotment.amount)
 	p.reorder(allotment.taker)
 	return true
 }
@@ -200,16 +240,30 @@ func (p *Pool) reorder(h *taker) {
 }
 
 func (p *Pool) grantWaiting() {
-	for len(p.waiting) > 0 {
-		h := p.waiting[0]
-		next := h.takes[0]
-		if !p.fits(h, next.amount) {
-			return
-		}
-		h.takes.remove(next)
-		p.takes--
-		p.add(h, next.amount)
-		p.reorder(h)
+	for next := p.nextToGrant(); next != nil; next = p.nextToGrant() {
+		p.dequeue(next)
+		p.add(next.Allotment, next.amount)
+		p.reorder(next.taker)
 		close(next.granted)
 	}
+}
+
+func (p *Pool) nextToGrant() *take {
+	if len(p.waiting) > 0 && p.fits(p.waiting[0], p.waiting[0].takes[0].amount) {
+		return p.waiting[0].takes[0]
+	}
+	// Those that have got furthest end first, so that few are half done at once. None waits for another user's own share.
+	var passed []*taker
+	for _, t := range p.growing {
+		switch inUse := t.taker.held - t.taker.idle; {
+		case slices.Contains(passed, t.taker):
+		case inUse+t.amount <= p.capacity-(p.used+p.debt-p.idle)-t.amount:
+			return t
+		case inUse <= 0:
+			return nil
+		default:
+			passed = append(passed, t.taker)
+		}
+	}
+	return nil
 }

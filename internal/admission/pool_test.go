@@ -38,8 +38,8 @@ func TestAUsersLargestTakesLeaveRoomForTheirSmallOnes(t *testing.T) {
 func TestWhoeverHoldsLeastGoesFirstAndThenTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(100)
-		blocker := p.Count(as(t, 9), 100)
 		p.Count(as(t, 1), 10)
+		p.capacity = 0
 		var order []int64
 		for _, c := range []struct {
 			user   uint32
@@ -52,14 +52,64 @@ func TestWhoeverHoldsLeastGoesFirstAndThenTheOldest(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		for left := int64(99); left >= 0; left-- {
-			blocker.Shrink(left)
+		for range 100 {
+			p.mutex.Lock()
+			p.capacity++
+			p.grantWaiting()
+			p.mutex.Unlock()
 			synctest.Wait()
 		}
 		if want := []int64{15, 14, 9, 2}; !slices.Equal(order, want) {
 			t.Errorf("got %v, want %v", order, want)
 		}
 	})
+}
+
+func TestRepliesThatOverdrawThePoolHoldUpOnlyTheirUser(t *testing.T) {
+	p := NewPool(1000)
+	replies := []*Allotment{p.Count(as(t, 1), 700), p.Count(as(t, 1), 700), p.Count(as(t, 2), 2000)}
+	own, others := p.TryTake(as(t, 1), 1), p.TryTake(as(t, 3), 100)
+	if own != nil || others == nil {
+		t.Errorf("its own user got %v, and another %v", own, others)
+	}
+	for _, allotment := range append(replies, others) {
+		allotment.Release()
+	}
+	if p.used != 0 || p.debt != 0 {
+		t.Errorf("%d is still used, and %d owed", p.used, p.debt)
+	}
+}
+
+func TestRequestsThatFillThePoolAndNeedMoreFinishInTurn(t *testing.T) {
+	for _, users := range []uint32{1, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newController()
+			capacity := c.Memory.capacity
+			var requests sync.WaitGroup
+			for i := range uint32(60) {
+				requests.Go(func() {
+					ctx, request, _ := c.Enter(t.Context(), Arrival{User: 1 + i%users, Wait: time.Hour})
+					defer request.Leave()
+					first, _ := c.Memory.Take(ctx, capacity/20)
+					defer first.Release()
+					ctx, end := c.Outlive(ctx, t.Context())
+					defer end()
+					ctx, cancel := context.WithTimeout(ctx, time.Hour)
+					defer cancel()
+					for _, more := range []int64{capacity / 20, capacity / 5} {
+						time.Sleep(time.Second)
+						if err := c.Reserve(ctx, more); err != nil || c.Memory.Usage().Used > 3*capacity {
+							t.Errorf("with %d users: %v, at %+v", users, err, c.Memory.Usage())
+						}
+					}
+				})
+			}
+			requests.Wait()
+			if p := c.Memory; p.used != 0 || p.debt != 0 || p.idle != 0 {
+				t.Errorf("%d is still used, %d owed and %d idle", p.used, p.debt, p.idle)
+			}
+		})
+	}
 }
 
 func TestATakeQueuesForAsLongAsItsCallerOffered(t *testing.T) {

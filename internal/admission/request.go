@@ -15,8 +15,7 @@ import (
 // Strangers is the user that all callers without a valid token count as.
 const Strangers uint32 = 0
 
-// Absentees is the user that charged jobs count as once they have their turn in the Background. So
-// however many analysts they belong to, they have one share of the cores. No user has so high an ID.
+// Absentees is the user that the cluster's own care of stored answers counts as. No user has so high an ID.
 const Absentees uint32 = 1<<32 - 1
 
 // bodyCopies is how many times its size a body takes while it is decoded.
@@ -87,8 +86,9 @@ type Request struct {
 	caller     caller
 	cancel     context.CancelCauseFunc
 	deadline   *time.Timer
-	prepaid    int64 // the pace that Reserve has counted for the reply
-	outlives   bool  // it is from Outlive
+	prepaid    int64  // the pace that Reserve has counted for the reply
+	outlives   bool   // it is from Outlive
+	memory     *int64 // how much of Memory it has taken and still holds, with the work that outlives it; guarded by that pool
 
 	allotments []*Allotment // guarded by the account's mutex
 }
@@ -109,7 +109,7 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 		return nil, nil, cmp.Or(Sleep(ctx, refusalDelay), error(ErrTooManyOpen))
 	}
 	now, queueing := time.Now(), max(arrival.Wait, LeastQueueing)
-	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), allotments: []*Allotment{allotment}}
+	r := &Request{arrival: arrival, controller: c, account: c.accountOf(arrival.User), allotments: []*Allotment{allotment}, memory: new(int64)}
 	r.caller = caller{user: arrival.User, queueUntil: now.Add(queueing), request: r}
 	ctx, r.cancel = context.WithCancelCause(context.WithValue(ctx, callerKey{}, &r.caller))
 	if arrival.Timeout == 0 {
@@ -239,7 +239,7 @@ func (c *Controller) Reserve(ctx context.Context, bytes int64) error {
 	}
 	keep(ctx, allotment)
 	r, requests := callerOf(ctx).request, bytes/2/replyBytesPerPace
-	if r == nil || requests == 0 {
+	if r == nil || r.outlives || requests == 0 {
 		return nil
 	}
 	r.prepaid += requests
@@ -271,8 +271,10 @@ func (c *Controller) Grow(ctx context.Context, bytes int64) error {
 // was cut short would be run again, which shows its time twice for one charge.
 func (c *Controller) Outlive(ctx, parent context.Context) (_ context.Context, end func()) {
 	from := callerOf(ctx)
-	r := &Request{controller: c, account: c.accountOf(from.user), caller: caller{user: from.user}, outlives: true}
+	r := &Request{controller: c, account: c.accountOf(from.user), outlives: true, allotments: []*Allotment{}}
+	r.caller = caller{user: from.user, request: r}
 	if from.request != nil {
+		r.memory = from.request.memory
 		r.arrival = Arrival{Token: from.request.arrival.Token, Bearer: from.request.arrival.Bearer, CatalogVersion: from.request.arrival.CatalogVersion}
 	}
 	ctx, r.cancel = context.WithCancelCause(context.WithValue(parent, callerKey{}, &r.caller))

@@ -52,7 +52,6 @@ func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, 
 	defer bug.Catch(&err)
 	t.place, err = s.Admission.Background(t.ctx)
 	if err == nil {
-		t.ctx = admission.For(s.ctx, admission.Absentees)
 		plan, err = s.replan(t.ctx, draw)
 	}
 	if err == nil {
