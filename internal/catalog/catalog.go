@@ -77,11 +77,14 @@ type Catalog struct {
 	barriers *errand[bool]
 	fetches  sync.Map // from a peer to its *errand[time.Duration]
 
-	mutex   sync.Mutex
+	// accepting is held to change the copy, and until the disk has the change. A disk may hang, so no reader takes it.
+	accepting sync.Mutex
+	whole     fileLists // of the entries that are not thin
+	file      *file
+
+	mutex   sync.Mutex // taken after accepting, and never held while the disk is used
 	entries entryLog
-	whole   fileLists     // of the entries that are not thin
 	changed chan struct{} // closed and replaced when view changes
-	file    *file
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -138,8 +141,8 @@ func (c *Catalog) Close() error {
 	c.stop()
 	c.closing.Unlock()
 	c.loops.Wait()
-	c.mutex.Lock() // a peer's announcement may be in accept
-	defer c.mutex.Unlock()
+	c.accepting.Lock() // a peer's announcement may be in accept
+	defer c.accepting.Unlock()
 	return c.file.close()
 }
 
@@ -193,15 +196,15 @@ func (c *Catalog) awaitLocal(ctx context.Context, version uint64) error {
 // effect at once, and are synced before it, or any other call of it, returns.
 // It reports whether they are of another history than the copy, and then adds none.
 func (c *Catalog) accept(entries [][]byte) (differs bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	view := c.View()
+	c.accepting.Lock()
+	defer c.accepting.Unlock()
+	view, log := c.View(), c.log()
 	var added [][]byte
 	for i, encoded := range entries {
 		entry := decodeEntry(encoded)
 		// Two histories that differ do so up to their ends, so old entries need not all be read from the disk.
 		if entry.Version <= view.Version && (entry.Version+recentEntries > view.Version || i == len(entries)-1) {
-			if id, err := c.entries.idAt(entry.Version); err == nil && !bytes.Equal(entry.Id, id) {
+			if id, err := log.idAt(entry.Version); err == nil && !bytes.Equal(entry.Id, id) {
 				return true
 			}
 		}
@@ -214,19 +217,24 @@ func (c *Catalog) accept(entries [][]byte) (differs bool) {
 		}
 		view = view.replay(entry)
 		c.whole.note(view, entry, len(encoded))
-		c.entries, added = c.entries.with(encoded), append(added, encoded)
+		log, added = log.with(encoded), append(added, encoded)
 	}
 	if len(added) == 0 {
 		return false
 	}
+	c.mutex.Lock()
+	c.entries = log
 	c.view.Store(view)
 	close(c.changed)
 	c.changed = make(chan struct{})
+	c.mutex.Unlock()
 	if err := c.file.append(added, view.Version); err != nil {
 		c.config.Logger.Error("cannot store the catalog; trying again with the next change", "error", err)
-	} else {
-		c.entries = c.entries.trimmed()
+		return false
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = log.trimmed()
 	return false
 }
 

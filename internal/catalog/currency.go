@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
+	"ration/internal/stall"
 )
 
 // Peers leave a node out of announcements while they take it to be down, which
@@ -130,8 +131,8 @@ func (c *Catalog) Current() error {
 	if c.forked.Load() {
 		return refuse(CodeStale, "this node's catalog has changes that the cluster has lost: use another node")
 	}
-	if c.file.isHung() {
-		return refuse(CodeStale, "this node's disk has not finished a write in %s, so its catalog cannot follow: use another node", hungAfter)
+	if c.file.mutex.HeldFor() > stall.HungAfter {
+		return refuse(CodeStale, "this node's disk has not finished a write in %s, so its catalog cannot follow: use another node", stall.HungAfter)
 	}
 	if c.confirmedAt.Load().IsZero() && c.View().Version == 1 {
 		return refuse(CodeStale, "this node is still catching up on the catalog, and has yet to reach a peer that has it: retry, or use another node. "+AdviceOnFounding)
@@ -145,6 +146,9 @@ func (c *Catalog) Current() error {
 	return nil
 }
 
+// IsStalled reports whether the disk keeps the copy from following. It is written at least once a minute.
+func (c *Catalog) IsStalled() bool { return c.file.mutex.HeldFor() > time.Second }
+
 // BehindMark reports whether this node once had a newer version than View.
 func (c *Catalog) BehindMark() bool { return c.View().Version < c.file.markedAtOpen.Load() }
 
@@ -155,8 +159,8 @@ func (c *Catalog) doubtMark() {
 	if c.View().Version >= marked || !c.passBarrier(c.ctx) {
 		return
 	}
-	c.mutex.Lock() // so that no newer version is marked meanwhile
-	defer c.mutex.Unlock()
+	c.accepting.Lock() // so that no newer version is marked meanwhile
+	defer c.accepting.Unlock()
 	if version := c.View().Version; version < marked {
 		c.config.Logger.Warn("the catalog's mark names a version that the cluster does not have; replacing it",
 			"marked", marked, "version", version, "error", c.file.overruleMark(version))

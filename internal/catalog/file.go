@@ -17,6 +17,7 @@ import (
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/stall"
 )
 
 // The files of stored format 3.
@@ -38,8 +39,6 @@ const (
 	headerBytes = 8
 )
 
-const hungAfter = 30 * time.Second
-
 // file is a node's copy of the catalog on disk. The original is the group's Raft log,
 // so a torn or damaged tail is cut off and fetched again.
 type file struct {
@@ -49,12 +48,11 @@ type file struct {
 	// reading keeps entries open while it is read outside mutex. It is taken first.
 	reading sync.RWMutex
 
-	mutex      sync.Mutex
+	mutex      stall.Mutex
 	size       int64   // of the records that are synced
 	index      []int64 // where every indexStep-th record starts
 	unsaved    []byte  // the records that follow, which the disk has refused so far
 	isSetAside bool
-	lockedAt   atomic.Pointer[time.Time] // nil while mutex is free
 
 	// markedAtOpen is the newest version that the node ever had before it started. With an
 	// older one it could accept a token that it has refused.
@@ -145,17 +143,7 @@ func (f *file) close() error { return errors.Join(f.entries.Close(), f.mark.Clos
 
 func (f *file) lock() (unlock func()) {
 	f.mutex.Lock()
-	f.lockedAt.Store(new(time.Now()))
-	return func() {
-		f.lockedAt.Store(nil)
-		f.mutex.Unlock()
-	}
-}
-
-// isHung reports whether a write has been under way for hungAfter. One is made every minute.
-func (f *file) isHung() bool {
-	since := f.lockedAt.Load()
-	return since != nil && time.Since(*since) > hungAfter
+	return f.mutex.Unlock
 }
 
 // append durably adds the entries that lead to a version.

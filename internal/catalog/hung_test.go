@@ -1,41 +1,32 @@
-package catalog_test
+package catalog
 
 import (
-	"os"
-	"path/filepath"
-	"strings"
-	"syscall"
+	"context"
 	"testing"
 	"time"
-
-	"ration/internal/catalog/catalogtest"
 )
 
-func TestANodeWhoseDiskHangsDoesNotAnswerFromItsCopy(t *testing.T) {
-	cluster := catalogtest.New(t, 2, 1, 1)
-	// A write to a pipe hangs until somebody reads it.
-	pipe, note := filepath.Join(t.TempDir(), "pipe"), filepath.Join(cluster.Dir(2), "confirmed.1")
-	must(t, syscall.Mkfifo(pipe, 0o600))
-	must(t, os.Rename(pipe, note))
-	_, err := createVisits(t, cluster.Catalog(1))
-	must(t, err)
-	t.Parallel() // the other tests run while the write hangs
-	await := func(isHung bool) {
-		for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
-			err := cluster.Catalog(2).Current()
-			if isHung == (err != nil && strings.Contains(err.Error(), "disk")) {
-				return
-			}
-			if time.Now().After(deadline) {
-				t.Errorf("hung is %v, and the node says %v", isHung, err)
-				return
-			}
-		}
+func TestAWriteThatHangsHoldsUpNoReader(t *testing.T) {
+	l := newFeedLog(t)
+	c := l.store()()
+	defer c.Close()
+	stored := c.View().Version
+	l.loadNights(1)
+	defer c.file.lock()()
+	go c.accept(l.entries[stored:])
+	for !c.IsStalled() || c.View().Version == stored {
+		time.Sleep(10 * time.Millisecond)
 	}
-	await(true)
-	reader, err := os.OpenFile(note, os.O_RDWR, 0)
-	must(t, err)
-	must(t, os.Remove(note))
-	await(false)
-	must(t, reader.Close())
+	ended := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		ended <- c.awaitLocal(ctx, c.log().version+1)
+	}()
+	select {
+	case err := <-ended:
+		l.equal(err, context.DeadlineExceeded)
+	case <-time.After(30 * time.Second):
+		t.Error("a wait for a later version outlasted its context")
+	}
 }

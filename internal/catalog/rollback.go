@@ -60,8 +60,8 @@ func (c *Catalog) submitBarrier() error {
 
 // noteFork ends the use of the node's copy.
 func (c *Catalog) noteFork() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.accepting.Lock()
+	defer c.accepting.Unlock()
 	if c.forked.Swap(true) {
 		return
 	}

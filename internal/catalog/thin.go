@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/stall"
 )
 
 // Most bytes of the log are lists of files: a load's parcels, and a checkpoint's manifests. A list is dead once the
@@ -109,17 +110,17 @@ func (c *Catalog) keepThin() {
 		seen = c.View().Version
 		if err := c.thin(); err != nil && c.ctx.Err() == nil {
 			c.config.Logger.Warn("cannot yet drop the names of deleted files from the catalog", "error", err)
-			c.sleep(hungAfter)
+			c.sleep(stall.HungAfter)
 		}
 	}
 }
 
 // thin rewrites the node's copy once a fifth of it is dead entries. So the cost of each entry does not grow with the log.
 func (c *Catalog) thin() error {
-	c.mutex.Lock()
+	c.accepting.Lock()
 	view, whole := c.View(), c.whole
 	storedBytes, hasAll := c.file.stored()
-	c.mutex.Unlock()
+	c.accepting.Unlock()
 
 	dead, deadBytes := map[uint64]bool{}, int64(0)
 	for _, list := range whole {
@@ -137,8 +138,8 @@ func (c *Catalog) thin() error {
 		return entry
 	})
 	if isReplaced {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+		c.accepting.Lock()
+		defer c.accepting.Unlock()
 		c.whole = slices.DeleteFunc(c.whole, view.canThin)
 	}
 	return err

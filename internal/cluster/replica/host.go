@@ -96,6 +96,7 @@ type Config struct {
 
 	Memory      raftlog.Memory // nil is the machine's
 	ConfirmWait time.Duration  // as in core.Config
+	Stalled     func() bool    // as in core.Config
 }
 
 // Host runs a node's replicas and routes messages to the groups' leaders. If its

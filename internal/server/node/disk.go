@@ -7,12 +7,17 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/stall"
 )
 
 // diskFault says why the disk cannot be used. It names no file, so anyone may see it.
 func diskFault(err error) string {
 	if missing, isMissing := errors.AsType[missingError](err); isMissing {
 		return missing.Error()
+	}
+	if errors.Is(err, stall.ErrHung) {
+		return stall.ErrHung.Error()
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return "its disk is full"

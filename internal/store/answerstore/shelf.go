@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"ration/internal/cluster/database"
+	"ration/internal/stall"
 	"ration/internal/tally"
 )
 
@@ -48,8 +49,8 @@ type shelf struct {
 	ctx  context.Context // its cause is why the shelf must be closed
 	fail context.CancelCauseFunc
 
-	writing sync.Mutex // held to change the segments or the index
-	buffer  []byte     // for the writer
+	writing stall.Mutex // held to change the segments or the index
+	buffer  []byte      // for the writer
 
 	refused atomic.Pointer[[]record] // the last arrivals that the disk did not take, until it does
 

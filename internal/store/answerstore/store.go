@@ -25,6 +25,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/database"
 	"ration/internal/cluster/transport"
+	"ration/internal/stall"
 	"ration/internal/store/layout"
 	"ration/internal/vault"
 )
@@ -69,12 +70,13 @@ type limits struct {
 	round        time.Duration // between rounds of maintenance that find all well
 	retry        time.Duration // between other rounds, and between tries to open the shelf
 	scrub        time.Duration // between scrubs
+	hung         time.Duration // that a write takes before it is a fault
 	segmentBytes uint32
 	stripeRun    uint64 // answers that a node writes to one stripe before it takes the next
 }
 
 var standardLimits = limits{
-	round: 5 * time.Second, retry: time.Second / 2, scrub: 24 * time.Hour,
+	round: 5 * time.Second, retry: time.Second / 2, scrub: 24 * time.Hour, hung: stall.HungAfter,
 	segmentBytes: 32 << 20, stripeRun: 1024,
 }
 
@@ -108,6 +110,8 @@ type Store struct {
 	using  sync.RWMutex // read-locked by users of the shelf
 	shelf  *shelf       // nil while it is closed
 	closed error        // why it is
+	// writer is the last shelf's lock, for Status, which must not wait.
+	writer atomic.Pointer[stall.Mutex]
 
 	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
 	report   atomic.Pointer[report]
@@ -168,6 +172,7 @@ func (s *Store) supervise(tried func()) {
 	for s.ctx.Err() == nil {
 		shelf, err := openShelf(s.ctx, s.config, s.limits.segmentBytes, s.nudge)
 		if err == nil {
+			s.writer.Store(&shelf.writing)
 			s.setShelf(shelf, nil)
 			tried()
 			s.maintain(shelf)
@@ -234,6 +239,9 @@ func (s *Store) Status() Status {
 	last := s.report.Load()
 	status := last.Status
 	status.Surplus += int(s.standIns.Load() - last.standIns)
+	if writer := s.writer.Load(); writer != nil && writer.HeldFor() > s.limits.hung {
+		status.Fault = stall.ErrHung
+	}
 	return status
 }
 

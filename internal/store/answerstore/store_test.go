@@ -30,7 +30,7 @@ import (
 
 const testDir = "/data/answers"
 
-var testLimits = limits{round: 100 * time.Millisecond, retry: 20 * time.Millisecond, scrub: time.Hour, segmentBytes: 64 << 10, stripeRun: 1}
+var testLimits = limits{round: 100 * time.Millisecond, retry: 20 * time.Millisecond, scrub: time.Hour, hung: time.Hour, segmentBytes: 64 << 10, stripeRun: 1}
 
 // cluster is a set of stores over real sockets, with disks that can lose power.
 // Node 1 decides the catalog, so tests leave it connected.

@@ -38,6 +38,8 @@ type Config struct {
 	// ConfirmWait is how long an unconfirmed replica keeps a group that has a majority from serving.
 	// 0 is for ever. Any other value is safe only on a machine that is never rolled back.
 	ConfirmWait time.Duration
+	// Stalled, if set, reports without blocking whether a leader here would wait for a disk other than the log's.
+	Stalled func() bool
 	// VaultHead, if set, returns the last entry of a group that the vault had at some moment since the
 	// node started. It does not block, and known is false until the vault has answered.
 	VaultHead func(group GroupID) (index, term uint64, known bool)
@@ -139,6 +141,9 @@ func (n *Node) ReceiveSnapshot(from NodeID, payload []byte, store uint64) {
 
 // Tick must be called at the start, and then every TickInterval.
 func (n *Node) Tick(now time.Time) {
+	if n.Stalled != nil && n.Stalled() {
+		n.slowness.noteStall()
+	}
 	n.slowness.tick(now, n.Log.Awaited() != 0)
 	n.tickWitnesses()
 	n.tickFounding(now)

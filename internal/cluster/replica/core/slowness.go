@@ -47,6 +47,7 @@ type slowness struct {
 	mutex          sync.Mutex
 	periodStart    time.Time
 	wakings, syncs meanTime                    // in this period
+	stalled        bool                        // in this period
 	delays         [delayPeriods]time.Duration // of the last periods, newest first
 	slowFor        time.Duration               // for which they have been over slowDelay
 	// tolerated is the delay that the node exceeded when it last had to hand over.
@@ -82,6 +83,13 @@ func (s *slowness) note(kind *meanTime, sample time.Duration) {
 	kind.add(sample)
 }
 
+// noteStall counts this period as one in which the disk hung.
+func (s *slowness) noteStall() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stalled = true
+}
+
 // tick takes the time, and whether any write is waiting for a sync.
 func (s *slowness) tick(now time.Time, writing bool) {
 	s.mutex.Lock()
@@ -96,6 +104,9 @@ func (s *slowness) tick(now time.Time, writing bool) {
 	}
 	copy(s.delays[1:], s.delays[:])
 	s.delays[0] = s.wakings.mean() + s.syncs.mean()
+	if s.stalled {
+		s.delays[0], s.stalled = max(s.delays[0], longestPeriod), false
+	}
 	if s.slowFor += min(elapsed, slowTime/3); s.delays[0] <= slowDelay {
 		s.slowFor = 0
 	}

@@ -89,3 +89,20 @@ func TestOnePauseIsForgivenAndAHabitIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsSlowWhileAnotherOfItsDisksStallsHoweverQuickItsLog(t *testing.T) {
+	var s slowness
+	s.live(1, ms, ms)
+	for start, passed := s.periodStart, TickInterval; passed < 4*time.Second; passed += TickInterval {
+		s.noteStall()
+		s.note(&s.syncs, ms)
+		s.tick(start.Add(passed), true)
+	}
+	seats := []seat{{id: 1}, {id: 2, follower: follower{caughtUp: true, fitTicks: 1, fitness: well}}}
+	if own := s.speed(); !own.slow || quickerSuccessor(1, own.best, seats, nil) != 2 {
+		t.Errorf("in the stall its speed is %+v", own)
+	}
+	if s.live(2, ms, ms); s.speed().slow {
+		t.Error("it is still slow after the stall")
+	}
+}
