@@ -474,6 +474,7 @@ class Shard:
     settled: int
     spent: Totals
     used: Totals  # held or spent
+    base: Totals  # spent, and on no counter
     at: Mark = field(default_factory=Mark)
     blocks: dict[int, tuple[int, int]] = field(default_factory=dict)  # charged and held
     kept: list[int] = field(default_factory=list)  # the length of the log at each restore
@@ -493,6 +494,8 @@ class Ledger:
         self.problem_counts: Counter[str] = Counter()
         self.ended = False
         self.changes = Mark()
+        self.chains: list[bytes] = []  # after each change
+        self.unpriced_count = 0  # of answers that name a forgotten purchase
         self.unit = ""
         self.users: list[str] = []
         self.user_numbers: dict[str, int] = {BUYER_NAME: BUYER}
@@ -568,7 +571,8 @@ class Ledger:
             self.fail("incomplete", "the export has no end line, so it was cut short: export again")
 
     def open_shard(self, head: Mark, settled: int) -> None:
-        self.shards.append(Shard(len(self.shards), head, settled, Totals(self.folds), Totals(self.folds)))
+        spent, used, base = (Totals(self.folds) for _ in range(3))
+        self.shards.append(Shard(len(self.shards), head, settled, spent, used, base))
 
     def terms_of(self, days: range, cost: int, sliced: Sliced | None) -> Terms:
         if sliced:
@@ -650,16 +654,17 @@ class Ledger:
         self.changes = self.changes.after(text)
         if change["version"] != self.changes.length:
             raise ValueError(f"change {self.changes.length} should be here")
-        if self.earlier:
-            self.check_extends(self.changes, self.earlier.changes, "the catalog")
         kind, ours = change["kind"], change.get("dataset") == self.dataset
+        if not kind:
+            raise ValueError("it has no kind")
+        self.follow_earlier(deletes=ours and kind == "delete_dataset")
         if kind == "create_dataset":
             self.datasets.add(change["dataset"])
         if change.get("folds_all"):
             self.folds.add(change["version"], self.loaded)
         if kind in ("found", "add_user"):
-            if change["user"] in self.user_numbers:
-                raise ValueError("it adds a user a second time")
+            if not change["user"] or change["user"] in self.user_numbers:
+                raise ValueError("it adds nobody, or a user a second time")
             self.users.append(change["user"])
             self.user_numbers[change["user"]] = len(self.users)
         elif kind == "restore" and "shard" in change:
@@ -680,6 +685,18 @@ class Ledger:
                 before = self.loaded or days
                 self.loaded = range(min(before.start, days.start), max(before.stop, days.stop))
 
+    def follow_earlier(self, deletes: bool) -> None:
+        """Require the exports to agree on each change that both have, and a charged dataset to remain."""
+        at = len(self.chains)
+        self.chains.append(self.changes.chain)
+        if not self.earlier:
+            return
+        was = self.earlier.chains
+        if at < len(was) and self.chains[at] != was[at] and (at == 0 or self.chains[at - 1] == was[at - 1]):
+            self.fail("rolled_back", f"change {at + 1} of the catalog is not that of the earlier export")
+        if at >= len(was) and deletes and any(shard.head.length for shard in self.earlier.shards):
+            self.fail("rolled_back", f"change {at + 1} deletes a dataset with charges in the earlier export")
+
     def rotate(self, key: bytes, endorsement: bytes) -> None:
         decode_point(key)
         if not is_signed(self.newest_key, b"ration next key " + key.hex().encode(), endorsement):
@@ -694,7 +711,9 @@ class Ledger:
             raise ValueError("its limit on a patient's days is out of range")
         order, epsilon, delta = (float(stated.get(name, 0)) for name in ("order", "epsilon", "delta"))
         cap = self.cap = Cap(to_units(stated["rho"]), order, epsilon, delta, per_year)
-        column, rows = unit["column"], unit["rows_per_day"]
+        column, rows = unit["column"], unit.get("rows_per_day", 0)
+        if not column:
+            raise ValueError("it has no unit")
         self.unit = f"patient-day: the rows of one {column} on one day. Kept of each: at most {rows}"
         if per_year:
             self.unit = f"patient: all rows of one {column}. Kept of each: at most {rows} a day, "
@@ -757,6 +776,8 @@ class Ledger:
         job = self.terms_of(days, cost, sliced)
         for totals in (shard.used, shard.spent) if charged else (shard.used,):
             totals.add(days, cost, None if on_base else job.sliced)
+        if charged:
+            shard.base.add(days, cost - (sliced.cost if sliced and not on_base else 0))
 
         terms = job.pack()
         payment = NO_PAYMENT
@@ -805,7 +826,7 @@ class Ledger:
             if shard == last_shard:
                 self.fail("double_charge", f"shard {shard} charges twice for {self.name_of(*job)}")
             if at_home[0]:
-                payment = at_home
+                payment = terms, at_home
             last_shard, count = shard, count + 1
             shown.add(shard)
             any_charged, any_settled = any_charged or charged, any_settled or settled
@@ -835,7 +856,7 @@ class Ledger:
             )
             self.unseen_home_count += home_is_unseen
         if payment:
-            self.pay(job[1], is_whole, *payment)
+            self.pay(payment[0], is_whole, *payment[1])
         if any_settled and not is_whole:
             self.fail("missing_charge", f"{self.name_of(*job)} is not charged by all of its shards")
 
@@ -914,7 +935,7 @@ class Ledger:
             self.check_extends(shard.at, self.earlier.shards[shard.number].head, name, at_end=True)
         spent = shard.spent.by_day()
         held = shard.used.by_day() - spent
-        for day, amount in (spent - running_sums(shard.spent.steps)).items():
+        for day, amount in (spent - shard.base.by_day()).items():
             if self.shard_of(day) == shard.number:
                 self.on_slices[day] = amount
         for day in sorted({*spent, *held, *shard.blocks}):
@@ -997,7 +1018,8 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             raise ValueError("it is not a job's reply, as it has neither a state nor a receipt")
         if signed is None and reply.get("rows") is None and reply["state"] != "answered":
             return "not_answers"
-        if signed is None and reply.get("id") == "dry-run" and reply["charged"] == 0:
+        has_no_patients = reply.get("id") == "dry-run" or reply.get("unit") == "none: lookups are public"
+        if signed is None and has_no_patients and reply["charged"] == 0:
             return "not_answers"
         if signed is None or signed["format"] not in (1, 2, 3, 4):
             raise ValueError("it is an answer without a receipt of a known format")
@@ -1015,7 +1037,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             sha256(canonical_object(answer).encode()).hex() != release["answer_sha256"]
             or reply["id"] != signed["job"]
             or not math.isclose(reply["charged"], cost / UNITS if charge else 0, rel_tol=1e-15)
-            or (reply.get("from") is not None and to_days(reply) != days)
+            or ((reply.get("from"), reply.get("to")) != (None, None) and to_days(reply) != days)
             or (reply.get("reused") is True and charge)
         ):
             return Problem("altered_answer", "it is not the answer that its receipt was signed for")
@@ -1161,19 +1183,25 @@ def check_purchases(ledger: Ledger, receipt: Receipt, named: Purchases) -> Probl
     """Require a charge for each purchase, with the answer that was read, unless the export may lack it."""
     shards = map(ledger.shard_of, (*receipt.days[::RUN_DAYS], receipt.days[-1]))
     restored = {shard for shard in shards if ledger.is_restored_since(shard, receipt.catalog_version)}
-    marks = []
+    marks, is_unpriced = [], False
     for series, days in named.runs:
         if days[0] not in receipt.days or days[-1] not in receipt.days:
             return Problem("missing_charge", "names shared tables outside its own days")
         for day in days:
             marks.append(ledger.purchases.get((f"{series}.{to_date(day)}", day), b""))
-            if not marks[-1] and day not in ledger.unseen and ledger.shard_of(day) not in restored:
+            if marks[-1] or day in ledger.unseen:
+                continue
+            is_unpriced = True  # nothing says what it cost, but a restore must have written something off
+            if ledger.shard_of(day) not in restored or not (
+                ledger.written_off[day] or day in ledger.exhausted
+            ):
                 lacking = f"is made from a shared table whose charge for {to_date(day)} is not in the export"
                 return Problem("missing_charge", f"{lacking}. {OR_LATER}")
     if not marks:
         return Problem("missing_charge", "names no shared table")
     if all(marks) and not restored and sha256(b"".join(marks)) != named.marks:
         return Problem("two_answers", "is made from other shared tables than their charges paid for")
+    ledger.unpriced_count += is_unpriced
     return None
 
 
@@ -1333,7 +1361,11 @@ def audit(options: argparse.Namespace) -> Json:
         without = ledger.job_count - ledger.unseen_home_count - counts["charged"]
         if options.answers:
             report["answers"] = {**counts, "jobs_without": without}
-        report["not_seen"] = list(list_not_seen(ledger, without, bool(options.key or options.earlier)))
+        is_pinned = bool(options.key or options.earlier)
+        if not is_pinned and not options.answers:
+            untied = "nothing shows that this cluster signed the export: give --key, --earlier or --answers"
+            ledger.fail("not_seen", untied)
+        report["not_seen"] = list(list_not_seen(ledger, without, bool(options.answers) and not is_pinned))
         for gap in report["not_seen"] if options.strict else []:
             ledger.fail("not_seen", gap)
         report["shared_ids"] = [{"analyst": analyst, "id": job_id} for analyst, job_id in shared]
@@ -1341,7 +1373,7 @@ def audit(options: argparse.Namespace) -> Json:
     return {"valid": not ledger.problems} | verdict | report
 
 
-def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterator[str]:
+def list_not_seen(ledger: Ledger, jobs_without: int, has_only_answers: bool) -> Iterator[str]:
     if ledger.absent:
         yield f"shards {ledger.absent} are absent from the export, so their days count as spent to the cap"
     if ledger.may_lack_changes and ledger.earlier and ledger.changes.length < ledger.earlier.changes.length:
@@ -1356,8 +1388,13 @@ def list_not_seen(ledger: Ledger, jobs_without: int, is_pinned: bool) -> Iterato
         )
     if jobs_without > 0:
         yield f"{jobs_without} charged jobs have no answer or receipt in --answers"
-    if not is_pinned:
-        yield "nothing shows that this cluster signed the export: give --key or --earlier"
+    if ledger.unpriced_count:
+        yield (
+            f"{ledger.unpriced_count} answers are from shared tables whose purchases a restore forgot, "
+            "so nothing shows that the write-off is enough"
+        )
+    if has_only_answers:
+        yield "only the answers show that this cluster signed the export: give --key or --earlier too"
 
 
 def summarise(ledger: Ledger, patient_days: list[int] | None) -> Json:

@@ -57,8 +57,12 @@ func newAuditExport() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]string{"file": *out}, func(w io.Writer) {
-			fmt.Fprintf(w, "Saved. Check it with: ration audit verify %s --answers FILE\n", *out)
+		key, err := audit.FirstKey(*out)
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"file": *out, "key": key}, func(w io.Writer) {
+			fmt.Fprintf(w, "Saved. Check it with: ration audit verify %s --answers FILE --key %s\n", *out, key)
 		})
 	})
 }

@@ -31,9 +31,16 @@ func newAuditReceipts() *cobra.Command {
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		ctx, receipts, notes := command.Context(), command.OutOrStdout(), command.ErrOrStderr()
 		// The names are saved first, since a list that is read slowly is more likely to be interrupted.
+		var leftOut []client.AnsweredJob
+		leaveOut := func(job client.AnsweredJob) bool {
+			if *partial && *path != "" {
+				leftOut = append(leftOut, job)
+			}
+			return *partial
+		}
 		collect := func(list func(*json.Encoder) error) error {
 			return withScratchFile(func(names io.Writer) error { return list(json.NewEncoder(names)) }, func(names io.Reader) error {
-				return collectReceipts(ctx, cluster, json.NewDecoder(names), *partial, receipts, notes)
+				return collectReceipts(ctx, cluster, json.NewDecoder(names), leaveOut, receipts, notes)
 			})
 		}
 		if *path == "" {
@@ -46,6 +53,7 @@ func newAuditReceipts() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		mark.LeftOut = leftOut
 		return mark.save(*path, receipts)
 	})
 }
@@ -97,7 +105,8 @@ func listJobs(ctx context.Context, cluster *client.Client, dataset string, parti
 	})
 }
 
-func collectReceipts(ctx context.Context, cluster *client.Client, names *json.Decoder, partial bool, receipts, notes io.Writer) (err error) {
+// collectReceipts asks leaveOut, one at a time, about each job that is unavailable.
+func collectReceipts(ctx context.Context, cluster *client.Client, names *json.Decoder, leaveOut func(client.AnsweredJob) bool, receipts, notes io.Writer) (err error) {
 	const atOnce = 8
 	var writing sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -116,7 +125,7 @@ func collectReceipts(ctx context.Context, cluster *client.Client, names *json.De
 			_, err = fmt.Fprintf(notes, "%s was charged, and has no answer.\n", printable(name.String()))
 		case !refused || refusal.Status != http.StatusServiceUnavailable:
 			err = fmt.Errorf("%s: %w", name, err)
-		case partial:
+		case leaveOut(job):
 			_, err = fmt.Fprintf(notes, "%s is left out: %s\n", printable(name.String()), printable(refusal.Message))
 		default:
 			err = fmt.Errorf("%s, which --partial would leave out: %w", name, err)

@@ -18,6 +18,8 @@ import (
 type bookmark struct {
 	Dataset string `json:"dataset"`
 	client.Bookmark
+	// LeftOut has the jobs before that point whose receipts were unavailable.
+	LeftOut []client.AnsweredJob `json:"left_out,omitempty"`
 }
 
 // readBookmark returns an empty bookmark if there is no file.
@@ -33,8 +35,13 @@ func readBookmark(path, dataset string) (*bookmark, error) {
 	return mark, err
 }
 
-// listNewJobs writes each job that was answered after the bookmark, and moves that on.
+// listNewJobs writes each job that was left out, or answered after the bookmark, and moves that on.
 func (b *bookmark) listNewJobs(ctx context.Context, cluster *client.Client, partial bool, names *json.Encoder, notes io.Writer) error {
+	for _, job := range b.LeftOut {
+		if err := names.Encode(job); err != nil {
+			return err
+		}
+	}
 	for shard := 0; shard < max(1, len(b.Shards)); shard++ {
 		err := cluster.AnsweredJobs(ctx, b.Dataset, shard, &b.Bookmark, func(job client.AnsweredJob) error { return names.Encode(job) })
 		if refusal, ok := errors.AsType[*client.Error](err); ok && partial && refusal.Status == http.StatusServiceUnavailable && b.Shards != nil {

@@ -260,6 +260,7 @@ type evidence struct {
 	answers, moreAnswers []string // two files
 	key                  ed25519.PublicKey
 	strict               bool
+	untied               bool // or else an export that has no other evidence comes with the usual key
 	usualDays            bool // leaves the choice of a patient's days to the verifier
 }
 
@@ -267,6 +268,9 @@ type evidence struct {
 // problem at all if there are none. It returns the Go verifier's report.
 func verifyBoth(t *testing.T, e evidence, codes ...string) *Report {
 	t.Helper()
+	if e.key == nil && e.earlier == "" && e.answers == nil && !e.untied {
+		e.key = publicOf(key)
+	}
 	folder, options := t.TempDir(), Options{PublicKey: e.key, PatientDays: []int{1, 7}}
 	arguments := []string{"../../verifier/verify.py", "--json", "--patient-days=1,7"}
 	if e.usualDays {

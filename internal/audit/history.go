@@ -1,9 +1,11 @@
 package audit
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/go-json-experiment/json" // which, unlike encoding/json, tells "cap" from "CAP"
 
 	"ration/internal/apitypes"
 	"ration/internal/budget"
@@ -15,8 +17,8 @@ import (
 
 // history is what the catalog's changes say about the dataset and its users.
 type history struct {
-	schema   *schema.Dataset
-	names    []string // of users, whose IDs count from 1
+	schema   *schema.Schema // only its Cap and Unit
+	names    []string       // of users, whose IDs count from 1
 	ids      map[string]uint32
 	loads    map[uint64]day.Range // by version
 	datasets map[string]bool      // all that were created
@@ -53,9 +55,10 @@ func (v *verifier) change(text []byte) error {
 	if change.Version != v.changes.length {
 		return fmt.Errorf("it is change %d, where change %d should be", change.Version, v.changes.length)
 	}
-	if v.earlier != nil && v.changes.length == v.earlier.changes.length && v.changes != v.earlier.changes {
-		v.fail(CodeRolledBack, "the catalog's first %d changes are not those of the earlier export", v.changes.length)
+	if change.Kind == "" {
+		return errors.New("it has no kind")
 	}
+	v.followEarlier(change)
 	if change.Kind == "create_dataset" {
 		v.datasets[change.Dataset] = true
 	}
@@ -64,8 +67,8 @@ func (v *verifier) change(text []byte) error {
 	}
 	switch ours := change.Dataset == v.dataset; {
 	case change.Kind == "found" || change.Kind == "add_user":
-		if v.ids[change.User] != 0 {
-			return fmt.Errorf("it adds %q a second time", change.User)
+		if change.User == "" || v.ids[change.User] != 0 {
+			return fmt.Errorf("it adds nobody, or %q a second time", change.User)
 		}
 		v.names = append(v.names, change.User)
 		v.ids[change.User] = uint32(len(v.names))
@@ -77,9 +80,15 @@ func (v *verifier) change(text []byte) error {
 		if v.schema != nil {
 			return fmt.Errorf("it creates %s a second time", v.dataset)
 		}
-		v.schema = new(schema.Dataset)
-		if err := json.Unmarshal(change.Schema, v.schema); err != nil {
+		var declared struct {
+			Cap  privacy.Cap `json:"cap"`
+			Unit schema.Unit `json:"unit"`
+		}
+		if err := json.Unmarshal(change.Schema, &declared); err != nil {
 			return err
+		}
+		if v.schema = (&schema.Schema{Cap: declared.Cap, Unit: declared.Unit}); declared.Unit.Column == "" {
+			return errors.New("it has no unit")
 		}
 		if unit := v.schema.Unit; unit.Burst < 0 || unit.Burst > unit.DaysPerYear || unit.DaysPerYear > schema.YearDays {
 			return fmt.Errorf("its limit on a patient's days is out of range")
@@ -106,6 +115,21 @@ func (v *verifier) change(text []byte) error {
 		v.loaded = day.Range{First: min(v.loaded.First, days.First), Last: max(v.loaded.Last, days.Last)}
 	}
 	return nil
+}
+
+// followEarlier requires the two exports to agree on every change that both have, and a dataset that was charged then to remain.
+func (v *verifier) followEarlier(change apitypes.Change) {
+	at := len(v.chains)
+	if v.chains = append(v.chains, shorten(v.changes.chain[:])); v.earlier == nil {
+		return
+	}
+	was := v.earlier.chains
+	switch {
+	case at < len(was) && v.chains[at] != was[at] && (at == 0 || v.chains[at-1] == was[at-1]):
+		v.fail(CodeRolledBack, "change %d of the catalog is not that of the earlier export", change.Version)
+	case at >= len(was) && change.Kind == "delete_dataset" && change.Dataset == v.dataset && slices.ContainsFunc(v.earlier.heads, func(head mark) bool { return head.length > 0 }):
+		v.fail(CodeRolledBack, "change %d deletes %s, which had charges in the earlier export", change.Version, v.dataset)
+	}
 }
 
 // checkCap requires a full cap to stay within the stated (ε, δ). The order

@@ -97,7 +97,7 @@ func TestEveryCutOfALiveLedgerVerifies(t *testing.T) {
 				*actor = (*actor)[1:]
 			}
 		}
-		report, err := Verify(strings.NewReader(cut.export()), Options{})
+		report, err := Verify(strings.NewReader(cut.export()), Options{PublicKey: publicOf(key)})
 		if must(t, err); !report.Valid {
 			t.Fatalf("seed %d: %v", seed, report.Problems)
 		}

@@ -3,7 +3,9 @@ package audit
 import (
 	"crypto/ed25519"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
+	"os"
 
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
@@ -21,4 +23,18 @@ func (v *verifier) rotate(change apitypes.Change) error {
 	v.keys = append(v.keys, receipt.Key{From: change.Version, Public: successor})
 	v.report.LaterKeys = append(v.report.LaterKeys, hex.EncodeToString(successor))
 	return nil
+}
+
+// FirstKey returns, in hexadecimal, the key that an export's file starts from. It names the cluster only to somebody who knows where the file came from.
+func FirstKey(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	var header struct {
+		Key string `json:"public_key"`
+	}
+	err = json.NewDecoder(file).Decode(&header)
+	return header.Key, err
 }

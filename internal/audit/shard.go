@@ -43,7 +43,9 @@ func (v *verifier) charge(charge ledger.Charge) {
 		return
 	}
 	v.count(charge, s.spent)
-	s.base.add(charge.Days, charge.Cost-charge.Sliced.Cost)
+	if s.base.add(charge.Days, charge.Cost); !charge.OnBase {
+		s.base.add(charge.Days, -charge.Sliced.Cost)
+	}
 	v.addCharge(charge)
 	v.notePurchase(charge)
 }

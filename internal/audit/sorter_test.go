@@ -91,7 +91,7 @@ func TestPythonSortsOnDiskOrSaysThatItCannot(t *testing.T) {
 	must(t, os.WriteFile(path, []byte(b.export()), 0o600))
 	for fileBytes, want := range map[string]string{"0": "set TMPDIR", "100000000": "VERIFIED: 2000 jobs"} {
 		folder := t.TempDir()
-		command := exec.Command("python3", "-B", "-c", pythonWithLittleRoom, path, fileBytes)
+		command := exec.Command("python3", "-B", "-c", pythonWithLittleRoom, path, fmt.Sprintf("--key=%x", publicOf(key)), fileBytes)
 		command.Env = append(os.Environ(), "TMPDIR="+folder)
 		output, err := command.CombinedOutput()
 		if !strings.Contains(string(output), want) || (err == nil) != (fileBytes != "0") {

@@ -14,6 +14,7 @@ type unseen struct {
 	days                  map[day.Day]bool
 	absent, absentEarlier []int // shards
 	catalogUnconfirmed    bool
+	unpriced              int // answers that name a forgotten purchase
 	// Of the jobs whose home is absent: what the answers cost, and what the other shards show.
 	released, shown totals
 	// The same jobs' costs on the base: of the answers, and of what the other shards have charged.
@@ -116,8 +117,11 @@ func (v *verifier) listNotSeen(options Options) {
 	if without > 0 {
 		note("%d charged jobs have no answer or receipt in --answers", without)
 	}
-	if options.PublicKey == nil && options.Earlier == nil {
-		note("nothing shows that this cluster signed the export: give --key or --earlier")
+	if v.unseen.unpriced > 0 {
+		note("%d answers are from shared tables whose purchases a restore forgot, so nothing shows that the write-off is enough", v.unseen.unpriced)
+	}
+	if options.PublicKey == nil && options.Earlier == nil && len(options.Answers) > 0 {
+		note("only the answers show that this cluster signed the export: give --key or --earlier too")
 	}
 }
 

@@ -19,8 +19,7 @@ import (
 	"ration/internal/privacy"
 )
 
-// Options name the evidence from outside the export. All of it is optional, but
-// without any, a ledger that lost whole jobs looks sound.
+// Options name the evidence from outside the export. Without any, the audit fails, since anybody could have made the export.
 type Options struct {
 	// Answers were received before the export began. Each file must have some of this dataset.
 	Answers []AnswerFile
@@ -68,6 +67,10 @@ func Verify(export io.Reader, options Options) (*Report, error) {
 	if err := v.check(export, options); err != nil {
 		return nil, err
 	}
+	if v.ended && options.PublicKey == nil && options.Earlier == nil && len(options.Answers) == 0 {
+		v.fail(CodeNotSeen, "nothing shows that this cluster signed the export: give --key, --earlier or --answers")
+		v.report.Valid = false
+	}
 	return v.report, nil
 }
 
@@ -114,7 +117,8 @@ type marks struct {
 	key     ed25519.PublicKey // the first
 	dataset string
 	changes mark
-	heads   []mark // one for each shard read so far
+	chains  []shortHash // after each change
+	heads   []mark      // one for each shard read so far
 	// kept has, by shard, the length of its log at each restore.
 	kept       map[int][]uint64
 	writtenOff map[day.Day]privacy.Rho

@@ -115,5 +115,5 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 	want("after-waiting", notB, "[[2]]", true)
 
 	cluster.Run("audit", "export", "health", "--out", filepath.Join(folder, "export"))
-	cluster.Run("audit", "verify", filepath.Join(folder, "export"))
+	cluster.VerifyAlone(filepath.Join(folder, "export"))
 }

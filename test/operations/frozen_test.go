@@ -58,7 +58,7 @@ func TestAFrozenShardEndsNeitherRevocationsNorExportsOfOtherDays(t *testing.T) {
 	clustertest.Await(t, func() error { return cluster.Command("user", "revoke", "ada").Run() })
 	export := filepath.Join(t.TempDir(), "export")
 	cluster.Run("audit", "export", "elsewhere", "--out", export)
-	if report := cluster.Run("audit", "verify", export); strings.Contains(report, "absent") {
+	if report := cluster.VerifyAlone(export); strings.Contains(report, "absent") {
 		t.Errorf("a dataset with no day on the frozen shard gave\n%s", report)
 	}
 	cluster.Run("cluster", "rotate-key")
@@ -67,7 +67,7 @@ func TestAFrozenShardEndsNeitherRevocationsNorExportsOfOtherDays(t *testing.T) {
 			t.Errorf("%s gave %v: %s", args, err, said)
 		}
 	}
-	if report := cluster.Run("audit", "verify", export); !strings.Contains(report, "are absent from the export") {
+	if report := cluster.VerifyAlone(export); !strings.Contains(report, "are absent from the export") {
 		t.Errorf("a partial export gave\n%s", report)
 	}
 }
@@ -98,7 +98,7 @@ func TestAnExportCallsNoSilentShardEmptyByAnOldCatalog(t *testing.T) {
 	}
 	export := filepath.Join(t.TempDir(), "export")
 	clustertest.Await(t, func() error { return cluster.Command("audit", "export", "visits", "--out", export, "--partial").Run() })
-	if report := cluster.Run("audit", "verify", export); !strings.Contains(report, "are absent from the export") {
+	if report := cluster.VerifyAlone(export); !strings.Contains(report, "are absent from the export") {
 		t.Errorf("an export without the shard of the newest day gave\n%s", report)
 	}
 }

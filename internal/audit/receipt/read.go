@@ -43,8 +43,8 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 	if !signed.Present() && !reply.Get("rows").Present() && state.Text() != "answered" {
 		return nil, reader.Err()
 	}
-	if !signed.Present() && reply.Get("id").Present() && reply.Get("id").Text() == "dry-run" && reply.Get("charged").Float() == 0 {
-		return nil, reader.Err() // its rows are made up
+	if !signed.Present() && releasesNothing(reply) {
+		return nil, reader.Err()
 	}
 	if !signed.Present() {
 		return nil, errors.New("it is an answer without a receipt")
@@ -73,6 +73,12 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 		return nil, ErrAltered
 	}
 	return opened, nil
+}
+
+// releasesNothing recognises a dry run, whose rows are made up, and a query of lookups alone.
+func releasesNothing(reply canonical.Value) bool {
+	has := func(name, text string) bool { return reply.Get(name).Present() && reply.Get(name).Text() == text }
+	return (has("id", "dry-run") || has("unit", "none: lookups are public")) && reply.Get("charged").Float() == 0
 }
 
 // readRelease reads the fields that came after format 1.
@@ -116,7 +122,7 @@ func (o *Opened) isFor(reply canonical.Value, buffer []byte) bool {
 	gap := reply.Get("charged").Float() - charged
 	return sha256.Sum256(appendAnswer(buffer, reply)) == o.Release.AnswerSHA256 &&
 		reply.Get("id").Text() == o.Job && max(gap, -gap) <= charged*1e-15 &&
-		(!reply.Get("from").Present() || reply.Days() == o.Release.Days) &&
+		(!reply.Get("from").Present() && !reply.Get("to").Present() || reply.Days() == o.Release.Days) &&
 		(!reply.Get("reused").True() || o.Charge == nil)
 }
 

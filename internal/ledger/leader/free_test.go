@@ -59,3 +59,20 @@ func TestAFullQueueTakesAJobThatItsOwnArrivalMakesFit(t *testing.T) {
 		t.Errorf("a job that would wait gets %v", reply)
 	}
 }
+
+func TestAJobIsListedAsAnsweredOnlyOnceItsAnswerIsStored(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	paid := c.submit(newJob("paid", 0, 6, 1))
+	for range 2 { // which give an unfinished job a record in the store
+		c.members[0].machine.Savepoint()
+	}
+	var cursor *pb.RecordCursor
+	for want := range 2 {
+		read := &pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, AnsweredJobs: &pb.ReadAnsweredJobs{Dataset: 1, From: cursor}}
+		page := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: read}}).AnsweredJobs
+		if cursor = page.Next; len(page.Jobs) != want {
+			t.Errorf("got %v, want %d jobs", page.Jobs, want)
+		}
+		c.notifyStored(newJob("paid", 0, 6, 1), paid.Draw.Nonce)
+	}
+}

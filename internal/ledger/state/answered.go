@@ -36,7 +36,10 @@ func (s *Shard) AnsweredJobs(dataset uint32, from *pb.RecordCursor) *pb.Answered
 				found.Next.OldKey, found.More = slices.Clone(key), true
 				return found
 			}
-			read(key, value)
+			// A job that stays unfinished is stored here too, until it moves to the archive.
+			if s.unfinished.byKey[pb.Decode[pb.Record](value).Job.Key()] == nil {
+				read(key, value)
+			}
 		}
 	}
 	page, skipping := s.pageAt(from)

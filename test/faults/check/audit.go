@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"ration/internal/audit"
 	"ration/test/faults/record"
 )
 
@@ -62,6 +63,8 @@ func (r *Report) audit(binary, dir, dataset, answers string) {
 	command := exec.Command(binary, "audit", "verify", record.Export(dir, dataset), "--json")
 	if file, err := os.Stat(answers); err != nil || file.Size() > 0 { // an empty file would be rejected
 		command.Args = append(command.Args, "--answers", answers)
+	} else if key, err := audit.FirstKey(record.Export(dir, dataset)); err == nil { // the record has it from the cluster itself
+		command.Args = append(command.Args, "--key", key)
 	}
 	if _, err := os.Stat(record.EarlierExport(dir, dataset)); err == nil {
 		command.Args = append(command.Args, "--earlier", record.EarlierExport(dir, dataset))

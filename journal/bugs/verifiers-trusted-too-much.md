@@ -1,0 +1,22 @@
+# The verifiers passed forged exports, and failed honest ones
+
+**Found by** testers who edited exports and signed them again. Each row is named for its script.
+
+| How it showed | Cause | Fix, in both verifiers |
+|---|---|---|
+| `anybodys-export-is-verified` | An export carries its own key. | Without `--key`, `--earlier` or `--answers` the audit fails. `ration audit export` prints the key. |
+| `audit-passes-a-cap-raised-by-a-deletion` | A deletion made the verifier forget the cap. | A deletion after an earlier export with charges is `rolled_back`. |
+| `audit-passes-a-rewritten-cap-if-unconfirmed` | Catalogs were compared only at the earlier one's full length. | They are compared at every change that both have. |
+| `verifiers-read-different-caps` | `encoding/json` took `CAP` for `cap`. | Go reads names as they are written. A change needs its kind, user and unit. |
+| `audit-passes-an-answer-with-edited-days` | The days were compared only if the reply had `from`. | Either end asks for both. |
+| `audit-passes-dropped-purchases-after-a-made-up-restore` | A restore excused any missing purchase. | It does so only on a day with a write-off, and the answer is listed as not seen. |
+| `lookup-answer-fails-an-honest-audit` | Only a dry run could lack a receipt. | So can an answer of lookups alone. |
+| `python-verifier-rejects-restored-ledger` | Python took folded counters for the base. | It keeps the base apart. Go no longer counts a sliced charge that went on the base as a counter. |
+
+A test of random forgeries then found that Python compared a receipt with the first shard's part of a job, and Go with its home's. Both rejected such an export, but reported different spend. Both now use the home's.
+
+**Still open.** A forger with the key can claim a restore with a tiny write-off, and so hide a purchase from an audit that has no earlier export and no `--strict`. Receipts would have to state what their purchases cost. Neither verifier fails one ID that paid for one request on two homes: it is listed as a shared ID.
+
+**Cost.** `ration audit verify FILE` with no option now exits 1. A verifier keeps a hash for each change of the catalog.
+
+**Test.** `internal/audit/history_test.go`.
