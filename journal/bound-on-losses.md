@@ -52,3 +52,23 @@ make from a dry run, and the steward still reviews it.
 
 `synth` gave a file one patient for every six rows, whatever its length. Under its own schema 7 days lost 3.6%, 31 days 24%, 90 days 14% and 1,100 days 0.2%. A shorter file is now an
 excerpt of an exchange of 1,100 days. Files of that length or more are unchanged.
+
+## Files that overlap
+
+Counts were not enough. A feed appended the day's first export each time, with 150 late rows that the limit dropped. Each file repeated every stored row, so it was taken to contain all earlier losses, and 15% were lost under a bound of 2%.
+
+| Option | Why not |
+|---|---|
+| Add up the losses of all files that are not the same | A sound feed that sends each day on three nights would treble its count, and stop. |
+| List the dropped rows' hashes | The catalog would then name patients, beyond the reach of an erasure. |
+| **A sketch of 32 cells** | Chosen |
+
+Each dropped row adds a signed weight to one cell. The difference of two sketches estimates how many rows only one file dropped, and the weights make that estimate about 2.3 times too high. Only the rest count as shared.
+So a growing file counts its new losses about 1.7 times, and files with other losses count in full. It is an estimate: for two large sets with nothing in common it falls short about once in 400 comparisons, by a few percent.
+Loads of 0.4.0 have no sketch, and count as they did.
+
+## One file's own losses
+
+A year's bound let one night lose half of its rows. The 200 free rows also hid losses that fall on few people and last: 150 members without a year of coverage, or all true rows of patients whose misdated ones had been removed.
+So a file is also held to a share of its own rows. For events that is 20%, since a sound feed's nights vary and a file of late rows meets full days. For spans, and near days whose rows were removed, it is the bound, from five rows on.
+A steward accepts such a loss by stating the bound, which need not rise.

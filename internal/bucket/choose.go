@@ -23,9 +23,10 @@ type chooser struct {
 
 	staying, leaving, rivals, claims []row // one patient's rows
 
-	spanColumns [2]int         // the positions of a span's start and end
-	lostSpans   map[uint64]int // how many of the load's spans with a spanHash the last year had no room for
-	departed    *departures    // nil unless this is a trial
+	spanColumns [2]int            // the positions of a span's start and end
+	lostSpans   map[uint64]int    // how many of the load's spans with a spanHash the last year had no room for
+	reread      map[day.Day][]int // what Load.Reread has returned
+	departed    *departures       // nil unless this is a trial
 
 	// Room that each day uses again:
 	sorter numberSorter
@@ -55,7 +56,7 @@ func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) 
 func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
 
 func newChooser(load Load, firstNulls []uint32) *chooser {
-	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}}
+	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, reread: map[day.Day][]int{}}
 	c.spanColumns = [2]int{load.Table.Index(load.Table.Day.Span.Start), load.Table.Index(load.Table.Day.Span.End)}
 	for position := range load.Table.Columns {
 		declared := &load.Table.Columns[position]
@@ -133,6 +134,7 @@ func (c *chooser) choose(before openDay, sent DayRows, numbers []uint32, tally *
 	}
 	tally.Stored, tally.Dropped = int64(len(kept)), int64(tally.BeyondRows.Len()+tally.BeyondDays.Len())
 	c.noteLostSpans(sent, tally)
+	c.sketchDrops(sent, tally)
 
 	added := c.take(incoming, kept)
 	added.Sources = slices.Repeat([]uint32{c.load.Source}, len(kept))
@@ -206,7 +208,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 		claims = c.takeClaims()
 	}
 	if c.load.Kind != AppendRepeats && taken > 0 {
-		c.leaveOutRepeats(free-len(claims), tally)
+		c.leaveOutRepeats(of, free-len(claims), tally)
 	}
 	c.leaveOutLostSpans(patient, tally)
 	isCrowded := len(claims)+len(c.rivals) > free && c.load.Kind != Adopt
@@ -231,7 +233,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 }
 
 // leaveOutRepeats lets each stored row that stays cancel one equal rival.
-func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
+func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 	c.staying = slices.DeleteFunc(c.staying, func(r row) bool { return !c.mayHaveSent(r.source()) })
 	tally.MeetsUnnamed = tally.MeetsUnnamed || c.load.Kind == Replace && len(c.staying) > 0
 	tally.Repeated += int64(pairOff(c.staying, c.rivals, c.visitColumns))
@@ -248,7 +250,7 @@ func (c *chooser) leaveOutRepeats(free int, tally *Tally) {
 		if len(c.ownColumns) < len(c.visitColumns) {
 			tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
 		}
-		tally.Unsure += c.countRecoded()
+		tally.Unsure += c.countRecoded(of)
 	}
 }
 

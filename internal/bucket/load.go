@@ -77,6 +77,8 @@ type Load struct {
 	StatedPatients int
 	// Restore is needed only under days_per_year, and while the State has lost days.
 	Restore Restore
+	// Reread is needed only in a trial. It returns the columns whose files may be read otherwise than when a day got its rows.
+	Reread func(day.Day) []int
 	// Revisions is needed only if the Kind withdraws. It has each revision up to the load's own, the newest first.
 	Revisions []*schema.Dataset
 }

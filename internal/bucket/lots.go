@@ -8,6 +8,7 @@ import (
 	"github.com/dchest/siphash"
 
 	"ration/internal/day"
+	"ration/internal/segment"
 )
 
 // drawLots puts the rivals in the order in which they get a patient's free places.
@@ -112,5 +113,18 @@ func (c *chooser) describe(sent DayRows, tally *Tally) {
 			}
 		}
 		tally.Sums = append(tally.Sums, float32(sum))
+	}
+}
+
+// sketchDrops fills in the Drops of a trial's tally. A load without Rules may be tried by nodes that make none.
+func (c *chooser) sketchDrops(sent DayRows, tally *Tally) {
+	if c.departed == nil || c.load.Rules == 0 || tally.Dropped == 0 {
+		return
+	}
+	rows := &segment.Rows{Keys: sent.Keys, Values: sent.Codes}
+	for position, patient := range sent.Patients {
+		if tally.drops(position) {
+			tally.Drops = tally.Drops.With(siphash.Hash(c.rank(patient, sent.Day, row{rows: rows, position: int32(position)}), 0, nil))
+		}
 	}
 }

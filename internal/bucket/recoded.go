@@ -1,26 +1,35 @@
 package bucket
 
-import "slices"
+import (
+	"slices"
+
+	"ration/internal/day"
+)
 
 // An update of the schema changes how the same visit is coded. A column that was added gives it a value
-// where it had NULL, and a code that was added takes the place of NULL or of the column's other. So a feed
-// that sends its last days again after an update has rows that are repeats, but equal no stored row.
+// where it had NULL, and a code that was added takes the place of NULL or of the column's other. A new map, or the like, may
+// change any value. So a feed that sends its last days again after an update has rows that are repeats, but equal no stored row.
 
 // countRecoded counts the rivals that a stored row, which stays, may have turned into through an update.
-func (c *chooser) countRecoded() (count int) {
+func (c *chooser) countRecoded(of day.Day) (count int) {
+	reread, isKnown := c.reread[of]
+	if !isKnown && c.load.Reread != nil {
+		reread = c.load.Reread(of)
+		c.reread[of] = reread
+	}
 	for _, rival := range c.rivals {
-		if !rival.paired && slices.ContainsFunc(c.staying, func(stored row) bool { return c.mayBeRecoded(stored, rival) }) {
+		if !rival.paired && slices.ContainsFunc(c.staying, func(stored row) bool { return c.mayBeRecoded(stored, rival, reread) }) {
 			count++
 		}
 	}
 	return count
 }
 
-func (c *chooser) mayBeRecoded(a, b row) bool {
+func (c *chooser) mayBeRecoded(a, b row, reread []int) bool {
 	for _, column := range c.visitColumns {
 		older, newer := min(a.value(column), b.value(column)), max(a.value(column), b.value(column))
 		wasAdded := newer > at(c.firstNulls, column)
-		if older != newer && (!wasAdded || older != 0 && !c.isOther(column, older)) {
+		if older != newer && !slices.Contains(reread, column) && (!wasAdded || older != 0 && !c.isOther(column, older)) {
 			return false
 		}
 	}

@@ -153,7 +153,7 @@ func (d *Dataset) commitLoad(load Load, change *catalogpb.CommitLoad, sender uin
 	}
 	tallies := decodeTallies(change.Tallies)
 	isMeasured := len(tallies) == load.Days.Len()
-	if load.bound = d.lossBound(); isMeasured {
+	if load.bound = d.NewestLossBound(); isMeasured {
 		load.bound = cmp.Or(trim.Bound(change.MaxLoss), load.bound, trim.Default)
 	}
 	if load.Kind.Withdraws() {

@@ -66,6 +66,15 @@ type Expectation struct {
 type expectations struct {
 	list  []Expectation
 	feeds feedSet // of all in the list
+	// stated has each feed of which a steward has said anything, also that it is not expected.
+	stated feedSet
+}
+
+func (e *expectations) statedFeeds() feedSet {
+	if e == nil {
+		return nil
+	}
+	return e.stated
 }
 
 // Expectations returns what is expected now.
@@ -91,7 +100,7 @@ func (d *Dataset) expectSources(change *catalogpb.ExpectSources) error {
 	if table := d.Schema.Tables[change.Table]; table.IsUndated() {
 		return refuse(CodeInvalid, "%s is a table of patients, so it has no days on which a source could be expected", table.Name)
 	}
-	next := &expectations{list: slices.Clone(d.Expectations())}
+	next := &expectations{list: slices.Clone(d.Expectations()), stated: d.expected.statedFeeds()}
 	for _, name := range change.Sources {
 		source, err := d.addSource(name)
 		if err := cmp.Or(err, CheckSourceName(name)); err != nil {
@@ -102,7 +111,7 @@ func (d *Dataset) expectSources(change *catalogpb.ExpectSources) error {
 			LateAfter: time.Duration(change.LateAfterSeconds) * time.Second, feed: d.addFeed(int(change.Table), source), tableName: d.Schema.Tables[change.Table].Name,
 		}
 		next.list = slices.DeleteFunc(next.list, func(e Expectation) bool { return e.feed == added.feed })
-		if added.Days.Len() > 0 {
+		if next.stated = next.stated.with(added.feed); added.Days.Len() > 0 {
 			next.list = append(next.list, added)
 		}
 	}
@@ -145,7 +154,7 @@ func (d *Dataset) Gaps(days day.Range) []Gap {
 	if last == nil {
 		return nil
 	}
-	return d.sourceGaps(days, last.expected)
+	return append(d.sourceGaps(days, last.expected), d.lapses(days, last.expected.statedFeeds())...)
 }
 
 // HasExpectedSources reports whether a table is loaded on a day, by every source that is now expected to load it.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"ration/internal/day"
@@ -38,4 +40,19 @@ func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) 
 		}
 	}
 	return numbers
+}
+
+// RereadColumns returns the positions of a table's columns that an update has had read in another way since a day was first loaded.
+func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
+	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
+		revisions := d.RevisionsUpTo(math.MaxUint64)
+		for _, earlier := range revisions[:slices.Index(revisions, d.SchemaAsOf(loaded.first.Version))+1] {
+			for i := 0; table < len(earlier.Tables) && i < len(earlier.Tables[table].Columns); i++ {
+				if !earlier.Tables[table].Columns[i].IsReadAs(&d.Schema.Tables[table].Columns[i]) {
+					positions = append(positions, i)
+				}
+			}
+		}
+	}
+	return positions
 }

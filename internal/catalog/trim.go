@@ -10,8 +10,8 @@ import (
 
 // The catalog keeps what loading has trimmed from each feed's days, so that a node can hold a load to the bound on losses.
 
-// lossBound returns the bound in force, or trim.Unknown before the first load that counted its losses.
-func (d *Dataset) lossBound() trim.Bound {
+// NewestLossBound returns the bound in force, or trim.Unknown before the first load that counted its losses.
+func (d *Dataset) NewestLossBound() trim.Bound {
 	if len(d.Loads) == 0 {
 		return trim.Unknown
 	}
@@ -35,10 +35,10 @@ func (d *Dataset) totalsAfter(load Load, tallies []trim.Tally) []trim.Total {
 // ExcessLoss returns the worst loss beyond the bound that a load would leave in a year of its feed, or nil.
 // A stated bound other than 0 replaces the dataset's. If it is lower, every year of every feed must meet it.
 func (d *Dataset) ExcessLoss(load Load, tallies []trim.Tally, stated trim.Bound) *trim.Excess {
-	bound, after := cmp.Or(stated, d.lossBound(), trim.Default), *d
+	bound, after := cmp.Or(stated, d.NewestLossBound(), trim.Default), *d
 	after.recordFeedDays(load, 0, d.totalsAfter(load, tallies))
 	excess := after.checkYears(load.Table, load.Source, load.Days, bound)
-	if bound < d.lossBound() {
+	if bound < d.NewestLossBound() {
 		for _, f := range after.feeds {
 			excess = cmp.Or(excess, after.checkYears(f.table, f.source, f.days.extent(), bound))
 		}
@@ -58,7 +58,7 @@ func (d *Dataset) checkYears(table int, source uint32, changed day.Range, bound 
 func encodeTallies(tallies []trim.Tally) (encoded []*catalogpb.Tally) {
 	for _, t := range tallies {
 		encoded = append(encoded, &catalogpb.Tally{
-			Stored: t.Stored, Repeated: t.Repeated, Dropped: t.Dropped, Clamped: t.Clamped, Displaced: t.Displaced, Sums: t.Sums, Cuts: t.Cuts, RowsHash: t.RowsHash,
+			Stored: t.Stored, Repeated: t.Repeated, Dropped: t.Dropped, Clamped: t.Clamped, Displaced: t.Displaced, Sums: t.Sums, Cuts: t.Cuts, RowsHash: t.RowsHash, Drops: t.Drops,
 		})
 	}
 	return encoded
@@ -67,7 +67,7 @@ func encodeTallies(tallies []trim.Tally) (encoded []*catalogpb.Tally) {
 func decodeTallies(encoded []*catalogpb.Tally) (tallies []trim.Tally) {
 	for _, t := range encoded {
 		tallies = append(tallies, trim.Tally{
-			Stored: t.Stored, Repeated: t.Repeated, Dropped: t.Dropped, Clamped: t.Clamped, Displaced: t.Displaced, Sums: t.Sums, Cuts: t.Cuts, RowsHash: t.RowsHash,
+			Stored: t.Stored, Repeated: t.Repeated, Dropped: t.Dropped, Clamped: t.Clamped, Displaced: t.Displaced, Sums: t.Sums, Cuts: t.Cuts, RowsHash: t.RowsHash, Drops: t.Drops,
 		})
 	}
 	return tallies

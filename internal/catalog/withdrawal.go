@@ -63,6 +63,18 @@ func (v *View) CheckReclaim() error {
 	return nil
 }
 
+// UnreclaimedRemovals returns the recent loads that removed rows from some of a range's days, unless a later reclaim has some of theirs.
+func (d *Dataset) UnreclaimedRemovals(days day.Range) (removals []*Load) {
+	for i := range d.Loads {
+		if load := &d.Loads[i]; load.Kind == bucket.Reclaim {
+			removals = slices.DeleteFunc(removals, func(earlier *Load) bool { return earlier.Days.Intersect(load.Days).Len() > 0 })
+		} else if load.Counts.Removed > 0 && load.Days.Intersect(days).Len() > 0 {
+			removals = append(removals, load)
+		}
+	}
+	return removals
+}
+
 // HasErasedSince reports whether patients were erased after a version.
 func (d *Dataset) HasErasedSince(version uint64) bool { return d.erased > version }
 

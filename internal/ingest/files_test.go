@@ -71,7 +71,7 @@ func TestParquetFromOtherWriters(t *testing.T) {
 		clean += fmt.Sprintf("%d,2026-12-0%d,%s\n", i*2654435761%(1<<32)-1<<31, 1+i%3, x)
 	}
 	for _, name := range []string{"duckdb-v2", "fastparquet-int96", "arrow-int96-zoned", "arrow-lz4-float16"} {
-		expectTwin(t, testSchema(t, smallNumber), "testdata/"+name+".parquet", Options{Midnight: MidnightIsInstant}, clean)
+		expectTwin(t, testSchema(t, "columns: {x: {type: integer, min: 0, max: 99, nullable: true}}"), "testdata/"+name+".parquet", Options{Midnight: MidnightIsInstant}, clean)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ration/internal/column"
 	"ration/internal/day"
 )
 
@@ -60,6 +61,12 @@ func (v *visitCoder) selectYears() error {
 		v.rows += int64(max(0, years-1))
 	}
 	return nil
+}
+
+// isLaterCopy reports whether a row is a span that an earlier year of the load has too.
+func (d *Days) isLaterCopy(rows column.Rows, row int, of day.Day) bool {
+	start, _, lasts := d.plan.schema.Ends()
+	return lasts && of > d.spill.days.First && d.plan.schema.Columns[start].Min+int64(rows.Codes[start][row]) < int64(of)
 }
 
 // voidOutside makes each corrected span that lies outside the load's years run from the last declared date to the first.

@@ -136,7 +136,7 @@ func TestAListedNumberMatchesInAnySpelling(t *testing.T) {
 }
 
 func TestTwoColumnsOfOneSourceAreJudgedApart(t *testing.T) {
-	s := testSchema(t, "columns: {x: {type: integer, min: 0, max: 99}, y: {type: integer, min: 0, max: 9, source: x}}")
+	s := testSchema(t, "columns: {x: {type: integer, min: 0, max: 99, nullable: true}, y: {type: integer, min: 0, max: 9, source: x, nullable: true}}")
 	if _, _, err := readDays(s, write(t, "id,date,x\n"+repeated("%d,2026-12-01,5")+repeated("%d,2026-12-02,")), Options{Days: december}); err != nil {
 		t.Error(err)
 	}

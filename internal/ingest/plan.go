@@ -140,7 +140,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 			case !column.Derived() && column.Type != schema.Date:
 				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable, optional: column.Optional})
 			case !isDay(source):
-				date := field{nullable: column.Nullable, optional: column.Optional, yearAlone: position == 0 && len(column.YearsBetween) > 0, missingDates: column.MissingDates()}
+				date := field{nullable: column.Nullable || options.OnlyKeys, optional: column.Optional, yearAlone: position == 0 && len(column.YearsBetween) > 0, missingDates: column.MissingDates()}
 				if column.Name == s.Day.Span.End && column.Name != s.Day.Span.Start {
 					date.latest = new(day.Day(column.Max))
 				}

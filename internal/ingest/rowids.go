@@ -122,10 +122,7 @@ func (d *Days) checkKeysAreDistinct(ctx context.Context) error {
 		_, keys, err := CheckUploaded(d.plan.schema, rows)
 		var keyed int
 		for row, key := range keys {
-			if key != 0 && d.plan.schema.HasSpans() { // which are in each of their years
-				key += uint64(of)
-			}
-			if key != 0 {
+			if key != 0 && !d.isLaterCopy(rows, row, of) {
 				keys[keyed], lines[keyed], keyed = key, lines[row], keyed+1
 			}
 		}

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"fmt"
+
+	"ration/internal/schema"
 )
 
 // fewRows is the least that shows a pattern.
@@ -40,6 +42,10 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			if l.fields[finding.subject].column == nil {
 				what, advice = what+", or a date that looks like a code for no value", advice+`, list that date in missing with "ration dataset update"`
 			}
+		case Empty:
+			if f := l.fields[finding.subject]; !f.nullable && fewRows <= finding.Count && finding.Count < selected && (f.column == nil || f.column.Type != schema.ID) {
+				what, advice = "an empty "+finding.Column+", and GROUP BY would leave them out", `give the column nullable: true with "ration dataset update"`
+			}
 		case MissingCode:
 			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"
 			advice = "leave such fields empty in the file" + orSchema("missing")
@@ -48,7 +54,11 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			advice = `put a declared value in its place in the file, add a new code, or a map for another spelling, to the schema with "ration dataset update"`
 		default:
 		}
-		if what != "" && (finding.Problem == Undeclared || isMuch(finding.Count, among)) {
+		isNever := finding.Problem == Undeclared
+		if finding.Problem == Unreadable && l.fields[finding.subject].latest != nil {
+			what, isNever = what+", so their spans would never end", true
+		}
+		if what != "" && (isNever || isMuch(finding.Count, among)) {
 			return fmt.Errorf("%d of %d rows, such as %s, have %s; %s, %s",
 				finding.Count, among, finding.firstExample(), what, advice, confirmBadValues)
 		}

@@ -3,6 +3,8 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
 )
 
@@ -55,7 +57,9 @@ func (d *Dataset) updateTable(table, newer *Schema) error {
 	case table.Key != newer.Key:
 		return fmt.Errorf("the key can't be changed; the dataset's is %q", table.Key)
 	}
+	zone := table.Day.Zone // without a day, a table has it from whichever other came first in the file
 	table.Unit.Source, table.Day, table.PatientKey = newer.Unit.Source, newer.Day, newer.PatientKey
+	table.Day.Zone = zone
 	for i := range table.Columns {
 		column := &table.Columns[i]
 		at := newer.Index(column.Name)
@@ -99,6 +103,12 @@ func (c *Column) update(newer Column) error {
 	newer.Number, newer.Optional, newer.Values = c.Number, c.Optional, append(slices.Clip(c.Values), added...)
 	*c = newer
 	return nil
+}
+
+// IsReadAs reports whether two revisions of a column make the same of each field of a file, apart from the codes that one lacks.
+func (c *Column) IsReadAs(other *Column) bool {
+	return c.Source == other.Source && c.Format == other.Format && c.IgnoreCase == other.IgnoreCase && reflect.DeepEqual(c.Other, other.Other) &&
+		slices.Equal(c.YearsBetween, other.YearsBetween) && slices.Equal(c.DaysBetween, other.DaysBetween) && slices.Equal(c.Missing, other.Missing) && maps.Equal(c.Map, other.Map)
 }
 
 // Share makes d use the memory of each code list and lookup that an earlier revision has too.

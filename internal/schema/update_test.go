@@ -113,3 +113,17 @@ func TestAnUpdateKeepsWhatChargesRestOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateMovesNoTableToAnotherZone(t *testing.T) {
+	t.Parallel()
+	const declared = `{name: health, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {%s
+		visits: {day: {column: date, zone: America/New_York}, rows_per_day: 1}, people: {one_row_per: patient}}}`
+	before, err := ParseDataset(fmt.Appendf(nil, declared, ""))
+	file, fileErr := ParseDataset(fmt.Appendf(nil, declared, "claims: {day: {column: date}, rows_per_day: 1},"))
+	if err != nil || fileErr != nil {
+		t.Fatal(err, fileErr)
+	}
+	if after, err := before.Updated(file); err != nil || after.Table("people").Day.Zone != "America/New_York" {
+		t.Errorf("got %+v, %v", after, err)
+	}
+}

@@ -13,7 +13,7 @@ func (t Total) AppendTo(data []byte) []byte {
 	data = appendFloats(appendFloats(appendCounts(data, t.stored, t.dropped, t.clamped), t.sums), t.cuts)
 	for _, rows := range t.counted {
 		data = binary.LittleEndian.AppendUint64(data, rows.hash)
-		data = appendFloats(appendCounts(data, rows.held, rows.dropped, rows.clamped), rows.cuts)
+		data = appendSketch(appendFloats(appendCounts(data, rows.held, rows.dropped, rows.clamped), rows.cuts), rows.drops)
 	}
 	return data
 }
@@ -37,12 +37,22 @@ func appendFloats(data []byte, floats []float32) []byte {
 	return data
 }
 
+// appendSketch lists the cells that are not zero, each after its number plus 1, and then a 0. The first cell is always listed.
+func appendSketch(data []byte, sketch Sketch) []byte {
+	for i, cell := range sketch[:min(len(sketch), sketchCells)] {
+		if cell != 0 || i == 0 {
+			data = binary.AppendVarint(append(data, byte(i+1)), int64(cell))
+		}
+	}
+	return append(data, 0)
+}
+
 // DecodeTotal reads all that AppendTo has written.
 func DecodeTotal(data []byte) Total {
 	r := reader(data)
 	t := Total{stored: r.count(), dropped: r.count(), clamped: r.count(), sums: r.floats(), cuts: r.floats()}
 	for len(r) > 0 {
-		t.counted = append(t.counted, countedRows{binary.LittleEndian.Uint64(r.take(8)), r.count(), r.count(), r.count(), r.floats()})
+		t.counted = append(t.counted, countedRows{binary.LittleEndian.Uint64(r.take(8)), r.count(), r.count(), r.count(), r.floats(), r.sketch()})
 	}
 	return t
 }
@@ -65,4 +75,16 @@ func (r *reader) floats() (floats []float32) {
 		floats = append(floats, math.Float32frombits(binary.LittleEndian.Uint32(r.take(4))))
 	}
 	return floats
+}
+
+func (r *reader) sketch() (sketch Sketch) {
+	for number := r.count(); number != 0; number = r.count() {
+		if sketch == nil {
+			sketch = make(Sketch, sketchCells)
+		}
+		cell, length := binary.Varint(*r)
+		r.take(length)
+		sketch[number-1] = int32(cell)
+	}
+	return sketch
 }

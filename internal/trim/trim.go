@@ -22,6 +22,7 @@ type Tally struct {
 	Sums      []float32 `json:"sums,omitempty" doc:"For each column of numbers, the sum over all of these rows, without signs."`
 	Cuts      []float32 `json:"cuts,omitempty" doc:"For each column of numbers, how far clamping moved its values in all."`
 	RowsHash  uint64    `json:"rows_hash,omitempty" doc:"Tells these rows if they are sent again. With 0 they always count as new."`
+	Drops     Sketch    `json:"drops,omitempty" doc:"Stands for the dropped rows. Release 0.4.0 made none."`
 }
 
 // Validate refuses a tally that no file could have, given the number of columns that hold numbers.
@@ -42,6 +43,7 @@ func (t Tally) Plus(other Tally) Tally {
 		Stored: t.Stored + other.Stored, Repeated: t.Repeated + other.Repeated, Dropped: t.Dropped + other.Dropped,
 		Clamped: t.Clamped + other.Clamped, Displaced: t.Displaced + other.Displaced,
 		Sums: pairwise(t.Sums, other.Sums, sum), Cuts: pairwise(t.Cuts, other.Cuts, sum), RowsHash: t.RowsHash + other.RowsHash,
+		Drops: t.Drops.plus(other.Drops),
 	}
 }
 
@@ -71,14 +73,32 @@ type countedRows struct {
 	hash                   uint64
 	held, dropped, clamped int64 // held counts the file's rows that the day holds
 	cuts                   []float32
+	drops                  Sketch
 }
 
 // resent returns the losses that a file brings again, which are none if it is new.
+func (t Total) resent(file Tally) countedRows {
+	known := t.contained(file)
+	if file.Drops == nil { // as in the loads of earlier releases
+		return known
+	}
+	known.dropped = 0 // to repeat an earlier file's stored rows is not to bring its dropped ones
+	for _, rows := range t.counted {
+		if file.RowsHash != 0 && rows.hash == file.RowsHash {
+			known.dropped = max(known.dropped, rows.dropped)
+		} else if file.RowsHash != 0 {
+			known.dropped = max(known.dropped, file.Drops.shared(file.Dropped, rows.drops, rows.dropped))
+		}
+	}
+	return known
+}
+
+// contained returns the losses of the earlier files whose stored rows a file has.
 //
-// Dropped rows are stored nowhere, so only counts can show this. A file is taken to contain an earlier one if its rows of the day
+// A file is taken to contain an earlier one if its rows of the day
 // are exactly that one's, or if it repeats as many stored rows as that one had, as a feed with overlapping nights does.
 // It contains them all if it repeats every stored row. In any other overlap the total errs high.
-func (t Total) resent(file Tally) countedRows {
+func (t Total) contained(file Tally) countedRows {
 	if file.Repeated > 0 && file.Repeated == t.stored {
 		return countedRows{dropped: t.dropped, clamped: t.clamped, cuts: t.cuts}
 	}
@@ -112,7 +132,7 @@ func (t Total) Add(file Tally) Total {
 		t.sums = pairwise(t.sums, file.Sums, func(a, b float32) float32 { return a + float32(share*b) })
 	}
 	if file.Dropped+file.Clamped > 0 {
-		t.counted = append(slices.Clip(t.counted), countedRows{file.RowsHash, file.Stored + file.Repeated, file.Dropped, file.Clamped, file.Cuts})
+		t.counted = append(slices.Clip(t.counted), countedRows{file.RowsHash, file.Stored + file.Repeated, file.Dropped, file.Clamped, file.Cuts, file.Drops})
 	}
 	return t
 }

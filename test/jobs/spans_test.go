@@ -27,7 +27,7 @@ func TestASpanThatOneYearDropsIsCountedAsLostInItsLaterYears(t *testing.T) {
 	for patient := 1; patient <= 30; patient++ {
 		file += fmt.Sprintf("%d,2025-01-01,2025-02-01\n%[1]d,2025-03-01,2025-04-01\n%[1]d,2025-05-01,\n", patient+10)
 	}
-	if report := p.load("enrolment", file, append(bothYears, "--allow-fewer")...); !strings.Contains(report, "beyond rows_per_year") {
+	if report := p.load("enrolment", file, append(bothYears, "--allow-fewer", "--max-loss", "2%")...); !strings.Contains(report, "beyond rows_per_year") {
 		t.Error("the report names no such limit:", report)
 	}
 	p.expect("SELECT COUNT(*) FROM enrolment WHERE last_day IS NULL", `[[30]]`)
@@ -43,6 +43,8 @@ func TestQuestionsAboutSpansInAnalystsSpellings(t *testing.T) {
 		p.refuses("write last_day >= '2029-12-31'", append([]string{"query", "--rho", "1", count + test}, bothYears...)...)
 	}
 	p.expect(count+"last_day >= '2029-12-31'", `[[1]]`)
+	p.refuses("LEAST(last_day, '2026-12-31')", append([]string{"query", "--rho", "1", count + "last_day - first_day < 36500"}, bothYears...)...)
+	p.expect(count+"last_day - first_day < 200", `[[2]]`)
 	p.expect("SELECT EXTRACT(year FROM AGE(DATE '2026-12-31', first_day)) >= 2, COUNT(*) FROM enrolment GROUP BY 1", `[[false,4],[true,1]]`)
 
 	// With no range, WHERE gives one.

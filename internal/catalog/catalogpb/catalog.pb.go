@@ -2658,6 +2658,7 @@ type Tally struct {
 	Cuts          []float32              `protobuf:"fixed32,6,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
 	RowsHash      uint64                 `protobuf:"fixed64,7,opt,name=rows_hash,json=rowsHash,proto3" json:"rows_hash,omitempty"`
 	Displaced     int64                  `protobuf:"varint,8,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	Drops         []int32                `protobuf:"zigzag32,9,rep,packed,name=drops,proto3" json:"drops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2746,6 +2747,13 @@ func (x *Tally) GetDisplaced() int64 {
 		return x.Displaced
 	}
 	return 0
+}
+
+func (x *Tally) GetDrops() []int32 {
+	if x != nil {
+		return x.Drops
+	}
+	return nil
 }
 
 type UnlockEarly struct {
@@ -4001,7 +4009,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\blast_day\x18\x04 \x01(\x11R\alastDay\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x03R\tsizeBytes\"\xd2\x01\n" +
+	"size_bytes\x18\x06 \x01(\x03R\tsizeBytes\"\xe8\x01\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x03R\x06stored\x12\x1a\n" +
 	"\brepeated\x18\x02 \x01(\x03R\brepeated\x12\x18\n" +
@@ -4010,7 +4018,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x04sums\x18\x05 \x03(\x02R\x04sums\x12\x12\n" +
 	"\x04cuts\x18\x06 \x03(\x02R\x04cuts\x12\x1b\n" +
 	"\trows_hash\x18\a \x01(\x06R\browsHash\x12\x1c\n" +
-	"\tdisplaced\x18\b \x01(\x03R\tdisplaced\"\x8b\x01\n" +
+	"\tdisplaced\x18\b \x01(\x03R\tdisplaced\x12\x14\n" +
+	"\x05drops\x18\t \x03(\x11R\x05drops\"\x8b\x01\n" +
 	"\vUnlockEarly\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x19\n" +

@@ -63,7 +63,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkReach(), t.checkLosses())
+	return cmp.Or(t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkReach(), t.checkLosses(), t.checkOwnLosses())
 }
 
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only
@@ -143,6 +143,8 @@ func (t *trial) checkLostDays() error {
 // checkReach refuses a load that may be meant to change stored rows which it can't remove. They would count beside their corrections.
 func (t *trial) checkReach() error {
 	switch lacked := t.unnamed - t.load.Counts.Repeated; {
+	case t.hasKeyTwice:
+		return stop(apitypes.CodeUnsureRepeats, "two rows of the file have the same key, and a key names one row; keep only the newer row, or export a key that differs between all rows")
 	case t.unreached != nil && t.unreached.IsAnothers:
 		return stop(apitypes.CodeUnsureRepeats, "the key of a row of %s is on another patient's stored row of %s, and a key names one row of a source; "+
 			"to give that row to this patient, first remove it with --delete. If they are two rows, export a key that differs between patients, "+
@@ -174,7 +176,7 @@ func (t *trial) checkRepeats() error {
 				"give --correct in place of --append", t.quote(int64(tally.unsure)), of)
 		case tally.unsure > 0:
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s differ from stored ones only in a column that counts from a date "+
-				"in the patient file, or in codes or columns that were added to the schema, so they may be the same visits; "+
+				"in the patient file, or in what an update of the schema has added or reads otherwise, so they may be the same visits; "+
 				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
 		}
 	}
@@ -201,12 +203,4 @@ func (t *trial) quoteDay(of day.Day) string {
 		return "some day"
 	}
 	return of.String()
-}
-
-func (t *trial) checkLosses() error {
-	if t.excess != nil {
-		return stop(apitypes.CodeTooMuchLoss, "the limits or the bounds of %s would take more from a year of this source's rows than max_loss allows; "+
-			"a steward's --dry-run shows why", t.table(t.dataset).Name)
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package upload_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"ration/client"
@@ -10,7 +11,10 @@ import (
 	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/ingest"
+	"ration/internal/schema"
 )
 
 func (c *cluster) wouldRemove(_ *load.Report, err error) {
@@ -169,4 +173,60 @@ func TestEachTrialThatLoadsNothingCountsAgainstASourcesToken(t *testing.T) {
 	}
 	c.equal(refused(apitypes.CodeLoadConflict, false), false)
 	c.equal(refused(apitypes.CodeLoadIncomplete, true), true)
+}
+
+func TestTheNodesRefuseAKeyThatIsThereTwice(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	for key, patients := range [][]uint64{{7, 7}, {7, 1 << 63}} {
+		l, keys := c.begin(apitypes.LoadRequest{}), []uint32{uint32(key + 1), uint32(key + 1)}
+		body, err := ingest.AppendDay(nil, column.Rows{Patients: patients, Codes: [][]uint32{{1, 2}, keys, keys, keys}})
+		c.check(err)
+		uploaded, err := c.client.UploadDays(t.Context(), "visits", l.id, first, body)
+		c.check(err)
+		l.request.Parts = [][]byte{uploaded.Part}
+		c.stopsAsUnsure("the same key", l.commit(c.stores[0]))
+	}
+}
+
+func TestAnAppendStopsIfAnUpdateMayHaveItsRepeatsReadOtherwise(t *testing.T) {
+	t.Parallel()
+	const declared = `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date}, columns: {n: {type: category, values: [a, b], other: b%s}}}`
+	for _, setting := range []string{", ignore_case: true", ", map: {A: a}", ", missing: [A], nullable: true"} {
+		c := newClusterOf(t, fmt.Sprintf(declared, ""))
+		c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,A"))
+		newer, err := schema.ParseDataset(fmt.Appendf(nil, declared, setting))
+		c.check(err)
+		_, _, err = c.catalogs.Catalog(1).UpdateDataset(t.Context(), "admin", newer)
+		c.check(err)
+		_, err = c.load(t.Context(), 1, true, "1,2020-12-01,A")
+		c.stopsAsUnsure("may be the same visits", err)
+		for _, row := range []string{"1,2020-12-02,a", "1,2020-12-02,b"} { // a day that came after the update
+			c.loaded(c.loadDay(first+1, true, []string{row}))
+		}
+	}
+}
+
+func TestManyEmptyValuesNeedANullableColumn(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	_, err := c.load(t.Context(), 1, false, "1,2020-12-01,1,A", "2,2020-12-01,,B", "3,2020-12-01,,C", "4,2020-12-01,,D", "5,2020-12-01,,E", "6,2020-12-01,,F")
+	c.equal(strings.Contains(fmt.Sprint(err), "nullable: true"), true)
+}
+
+func TestASourceThatLoadedRecentDaysIsMissed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	gaps := func(from, to day.Day) string { return fmt.Sprint(c.dataset().Gaps(day.Range{First: from, Last: to})) }
+	c.options.Source = "south"
+	c.loaded(c.loadDay(first, false))
+	c.options.Source = "north"
+	c.loaded(c.load(t.Context(), 2, false))
+	c.loaded(c.loadDay(first+2, false))
+	c.equal(gaps(first+2, first+2), "[south has not loaded visits for 2020-12-03]")
+	c.loaded(c.load(t.Context(), 40, false))
+	c.equal(gaps(first, first+39), "[south has not loaded visits for 31 days between 2020-12-02 and 2021-01-01]")
+	c.check(c.catalogs.Catalog(1).ExpectSources(t.Context(), "admin", "visits", 0, []string{"south"}, day.Range{First: 1}, 0))
+	c.loaded(c.loadDay(first+2, false))
+	c.equal(gaps(first, first+39), "[]")
 }

@@ -38,10 +38,12 @@ import (
 
 var first = day.Date(2020, 12, 1)
 
-// openLedger stands in for the job service, of which loading needs one method.
+// openLedger stands in for the job service, of which loading needs little.
 type openLedger struct{ httpapi.Accounts }
 
 func (openLedger) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error { return nil }
+
+func (openLedger) AwaitMeanings(context.Context, uint64) error { return nil }
 
 // A cluster is three nodes with real catalogs, segment stores and HTTP servers.
 type cluster struct {

@@ -137,3 +137,33 @@ func TestResumingALoadDoesNotPassTheBound(t *testing.T) {
 	c.equal(excessOf(c.loadDay(first, true, threeEach(first, 300))), "dropped_rows 300 of 900")
 	c.equal(len(c.dataset().Loads), 0)
 }
+
+func TestALoadStopsIfItLosesMuchOfItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.loaded(c.loadDay(first, false, visits(first, 1, 30_000, 1)))
+	c.wouldRemove(c.loadDay(first+1, false, threeEach(first+1, 201)))
+	c.options.MaxLossPercent = 2
+	c.loaded(c.loadDay(first+1, false, threeEach(first+1, 201)))
+}
+
+func TestRemovedRowsCrowdOutNoTrueOnesUnseen(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 8, burst: 1")
+	c.options.AllowFewer = true
+	c.loaded(c.loadDay(first, false, visits(first, 1, 9, 1)))
+	c.loaded(c.loadDay(first, false))
+	c.wouldRemove(c.loadDay(first+1, false, visits(first+1, 1, 9, 1)))
+}
+
+func TestAnAppendCountsEachDroppedRowOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	stored := append(visits(first, 1, 2000, 1), visits(first, 1, 2000, 2)...)
+	c.loaded(c.loadDay(first, false, stored))
+	for late := 100; late <= 130; late += 10 { // a feed whose nights overlap
+		c.loaded(c.loadDay(first, true, stored, visits(first, 1, late, 3)))
+	}
+	_, err := c.loadDay(first, true, stored, visits(first, 1001, 130, 3))
+	c.equal(strings.HasPrefix(excessOf(nil, err), "dropped_rows"), true)
+}

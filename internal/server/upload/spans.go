@@ -56,3 +56,15 @@ func (t ticket) lastReplacedDay(dataset *catalog.Dataset) day.Day {
 	}
 	return last
 }
+
+// checkWholeYears refuses to retire a part of a year that has spans. All of them would go, also those of its later days.
+func checkWholeYears(dataset *catalog.Dataset, through day.Day) error {
+	newYear := through.NewYear(0)
+	for _, table := range dataset.Schema.Tables {
+		if table.HasSpans() && !(through + 1).IsNewYear() && !dataset.IsRetired(newYear) && dataset.MissingDay(table.Position, day.Range{First: newYear, Last: newYear}) == nil {
+			return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s keeps spans by the calendar year, so this would also remove those of the days after %s; "+
+				"retire whole years, as with --through %s", table.Name, through, newYear-1)
+		}
+	}
+	return nil
+}

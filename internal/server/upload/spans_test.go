@@ -14,13 +14,14 @@ import (
 )
 
 const (
-	dateColumn  = `{type: date, min: 2015-01-01, max: 2030-12-31, nullable: true}`
-	spansTable  = `{span: {start: began, end: ended}, rows_per_year: 1, columns: {began: ` + dateColumn + `, ended: ` + dateColumn + `}}`
-	keyedSpans  = `{span: {start: began, end: ended}, rows_per_year: 2, key: plan, columns: {began: ` + dateColumn + `, ended: ` + dateColumn + `, plan: {type: id}}}`
-	monthsTable = `{span: {start: month, end: month}, rows_per_year: 12, columns: {month: ` + dateColumn + `}}`
+	dateColumn    = `{type: date, min: 2015-01-01, max: 2030-12-31, nullable: true}`
+	spansTable    = `{span: {start: began, end: ended}, rows_per_year: 1, columns: {began: ` + dateColumn + `, ended: ` + dateColumn + `}}`
+	keyedSpans    = `{span: {start: began, end: ended}, rows_per_year: 2, key: plan, columns: {began: ` + dateColumn + `, ended: ` + dateColumn + `, plan: {type: id}}}`
+	monthsTable   = `{span: {start: month, end: month}, rows_per_year: 12, columns: {month: ` + dateColumn + `}}`
+	patientsTable = `{one_row_per: patient, columns: {n: {type: integer, min: 0, max: 9}}}, visits: {day: {column: date}, rows_per_day: 1}`
 )
 
-// newMembers returns a cluster that also has the dataset members, with one table of that name.
+// newMembers returns a cluster that also has the dataset members, with a table of that name.
 func newMembers(t *testing.T, table, header string) *cluster {
 	c := newCluster(t)
 	declared, err := schema.ParseDataset([]byte(`{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: ` + table + `}}`))
@@ -80,7 +81,7 @@ func TestChangesOpenNoYearOfSpansAfterARetirement(t *testing.T) {
 
 func TestACorrectionStopsAtAPatientsRowThatItCannotChange(t *testing.T) {
 	t.Parallel()
-	c := newMembers(t, `{one_row_per: patient, columns: {n: {type: integer, min: 0, max: 9}}}`, "id,n")
+	c := newMembers(t, patientsTable, "id,n")
 	send := func(options load.Options, row string) error {
 		options.Undated = true
 		_, err := load.File(t.Context(), c.client, "members", c.write([]string{row}), options)
@@ -94,4 +95,37 @@ func TestACorrectionStopsAtAPatientsRowThatItCannotChange(t *testing.T) {
 	stops("only one of the two loads")
 	c.useTokenOf("members")
 	stops("a source's token")
+}
+
+func TestAKeyNamesOneSpanWhateverItsYears(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, keyedSpans, "id,began,ended,plan")
+	c.loaded(c.loadMembers(load.Options{DryRun: true}, endOf2020, "1,2017-01-01,,A", "1,2019-01-01,,B"))
+	_, err := c.loadMembers(load.Options{}, endOf2020, "1,2018-01-01,2018-12-31,A", "1,2019-01-01,,A")
+	c.equal(strings.Contains(fmt.Sprint(err), "line 2 and line 3"), true)
+}
+
+func TestALoadStopsAtManyLostSpansHoweverFewRowsTheyAre(t *testing.T) {
+	t.Parallel()
+	c, rows := newMembers(t, spansTable, "id,began,ended"), []string{}
+	for patient := range 5 {
+		rows = append(rows, fmt.Sprintf("%d,2018-01-01,2018-05-31", patient), fmt.Sprintf("%d,2018-06-01,", patient))
+	}
+	c.wouldRemove(c.loadMembers(load.Options{}, endOf2020, rows...))
+	c.loaded(c.loadMembers(load.Options{MaxLossPercent: 2}, endOf2020, rows...))
+}
+
+func TestOneUnreadableEndStopsALoad(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, spansTable, "id,began,ended")
+	_, err := c.loadMembers(load.Options{}, endOf2020, "1,2018-01-01,2018-06-31", "2,2018-01-01,2018-06-30")
+	c.equal(strings.Contains(fmt.Sprint(err), "would never end"), true)
+}
+
+func TestAYearOfSpansIsRetiredWhole(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, monthsTable, "id,month")
+	c.loaded(c.loadMembers(load.Options{}, endOf2020, "1,2018-10-01"))
+	_, err := c.client.RetireDays(t.Context(), "members", day.Date(2018, 1, 31))
+	c.equal(apitypes.HasCode(err, "bad_range"), true)
 }

@@ -41,6 +41,7 @@ type trial struct {
 	unnamed      int64
 	meetsUnnamed bool
 	unreached    *bucket.Unreached
+	hasKeyTwice  bool
 	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
 	addsRows bool
 }
@@ -88,7 +89,7 @@ func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *cand
 		}
 	}
 	for _, found := range t.byBucket {
-		t.unreached = t.unreached.Or(found.Unreached)
+		t.unreached, t.hasKeyTwice = t.unreached.Or(found.Unreached), t.hasKeyTwice || found.KeyTwice != 0
 	}
 	t.excess = dataset.ExcessLoss(c.load, t.tallies, c.request.MaxLoss)
 	return t, nil
@@ -101,7 +102,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 		guarded.Displaced = max(guarded.Displaced, int64(tally.Changed+tally.Removed))
 	}
 	if t.load.IsUndated() { // a row is dropped only if its patient has one already, as from another source
-		guarded.Repeated, guarded.Dropped = guarded.Repeated+guarded.Dropped, 0
+		guarded.Repeated, guarded.Dropped, guarded.Drops = guarded.Repeated+guarded.Dropped, 0, nil
 	}
 	t.tallies[index] = t.tallies[index].Plus(guarded)
 	sum := &t.days[index]

@@ -53,7 +53,8 @@ func (s *Service) Retire(ctx context.Context, steward *catalog.User, dataset *ca
 	if loaded := dataset.LoadedDays(); loaded.Len() > 0 && !loaded.Contains(through) {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s is outside the loaded days, %s; check the date", through, loaded)
 	}
-	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Retire, days: func(now *catalog.Dataset) day.Range {
+	check := func(view *catalog.View) error { return checkWholeYears(view.DatasetByID(dataset.ID), through) }
+	return s.withdraw(ctx, withdrawal{steward: steward, dataset: dataset.ID, kind: bucket.Retire, check: check, days: func(now *catalog.Dataset) day.Range {
 		return now.LoadedDays().Intersect(day.Range{First: now.Oldest, Last: max(through, now.UnretiredDays().First-1)})
 	}})
 }

@@ -27,6 +27,8 @@ type Trial struct {
 	Tallies []bucket.Tally // one for each of the load's days
 	// Unreached is set if one of the load's keys, from whichever bucket, would then have two rows.
 	Unreached *bucket.Unreached
+	// KeyTwice is a key that two of the load's own rows have, or 0.
+	KeyTwice uint64
 	// GivesUpFiles says that the trial ran as if GiveUpLostFiles had been called. No commit may rest on such a trial.
 	GivesUpFiles bool
 	// StillLost is the days that such a load would leave lost.
@@ -239,8 +241,13 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 	trial = Trial{Hashes: b.hashes(), GivesUpFiles: asked.GivesUpFiles, Checkpoint: at.base.Number}
 	err = s.work(ctx, IsLarge(load), func() (err error) {
 		files := s.filesOf(ctx, dataset, b, base, load)
-		if after, trial.Tallies, err = before.Try(applied, files); err == nil {
+		judged := applied
+		judged.Reread = func(of day.Day) []int { return dataset.RereadColumns(load.Table, of) }
+		if after, trial.Tallies, err = before.Try(judged, files); err == nil {
 			trial.Unreached, err = before.FindUnreached(withAllParcels(applied, load), anyParcels{files, &load})
+		}
+		if err == nil {
+			trial.KeyTwice, err = before.FindKeyTwice(withAllParcels(applied, load), anyParcels{files, &load})
 		}
 		return err
 	})
