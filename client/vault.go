@@ -14,7 +14,7 @@ const probingTimeout = 90 * time.Second
 // Vault describes the store outside the cluster from which it can be restored.
 type Vault = apitypes.Vault
 
-// AttachVault gives the cluster its vault, for good. The allowance is "default", "none", or the
+// AttachVault gives the cluster its vault, for good. The allowance is "none" (the default), "unlocked", or the
 // fraction of a day's cap that may be spent while the vault is out of reach, such as "0.05".
 func (c *Client) AttachVault(ctx context.Context, url, allowance string) (Vault, error) {
 	body := apitypes.NewVault{URL: url, VaultAllowance: apitypes.VaultAllowance{Allowance: allowance}}

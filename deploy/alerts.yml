@@ -105,7 +105,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Some node cannot reach the vault, so loads fail and jobs can spend only the allowance."
+          summary: "Some node cannot reach the vault, so loads fail and new jobs wait, unless there is an allowance."
       - alert: RationVaultBehind
         expr: max(ration_vault_lag_seconds) > 1 or max(ration_vault_answers_behind + ration_vault_backfilling) > 0
         for: 30m

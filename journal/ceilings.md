@@ -5,6 +5,8 @@
 A restore rebuilds a shard from the vault, which may lack the shard's last entries. If answers had left for those entries, the new group would sell their budget again.
 Waiting for the vault always would mend that, and break the promise that a job needs only a majority of its own shards.
 
+[The default has since become no allowance](default-allowance.md). What this page calls the default is now named `unlocked`.
+
 ## The terms
 
 The **head** is the last entry that the vault has. A day's **ceiling** is an amount in the same record. The **logged ceiling** is the shard's own copy of it, in its Raft log.

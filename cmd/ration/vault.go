@@ -25,17 +25,18 @@ const awaitCopyAdvice = `"ration status --wait 1h" returns once the stored rows 
 
 const allowanceHelp = `The allowance is how much of a day's cap may be spent while the vault is out of reach.
 A restore cannot know whether that much was spent, so it writes all of it off.
+Nodes that are put back from a backup during an outage can spend it twice.
 
-  default  All that is unlocked. An outage stops no job, and a restore loses all unlocked budget.
-  0.05     Any fraction of the cap. In an outage jobs wait once they have spent that much of a
-           day's cap, and a restore loses that much of each day's.
-  none     New jobs wait throughout an outage, and a restore loses no budget.`
+  none      The default. New jobs wait throughout an outage, and a restore loses no budget.
+  0.05      Any fraction of the cap. In an outage jobs wait once they have spent that much of
+            a day's cap, and a restore loses that much of each day's.
+  unlocked  All that is unlocked. Jobs go on in an outage, and a restore loses all of it.`
 
 // explainAllowance says what an allowance, as the API writes it, means.
 func explainAllowance(allowance string) string {
 	switch allowance {
-	case "default":
-		return "With the default allowance, an outage of the vault stops no job, and a restore writes off all unlocked budget."
+	case "unlocked", "default": // a node of release 0.4.0 has the second name for it
+		return "The allowance lets all unlocked budget be spent during an outage of the vault, and a restore writes off all of it."
 	case "none":
 		return "With no allowance, new jobs wait during an outage of the vault, and a restore writes off no budget."
 	}
@@ -116,7 +117,7 @@ func attachVault(ctx context.Context, cluster *client.Client, dir string, config
 
 func newAllowanceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "allowance default|none|FRACTION",
+		Use:   "allowance none|unlocked|FRACTION",
 		Short: "Set how much may be spent while the vault is out of reach (stewards)",
 		Long:  allowanceHelp,
 		Args:  cobra.ExactArgs(1),
@@ -155,7 +156,7 @@ ledger on trust, so if they were rolled back too, budget can be spent twice.`,
 
 func addAllowanceFlag(command *cobra.Command, allowance *string) {
 	command.Flags().StringVar(allowance, "allowance", "",
-		"the `fraction` of a day's cap that may be spent without the vault, and that a restore writes off (default all that is unlocked)")
+		"the `fraction` of a day's cap that may be spent without the vault, and that a restore writes off (default none)")
 }
 
 // vaultFlags are --vault and --allowance, of the commands that make a cluster.

@@ -8,7 +8,7 @@ type NewVault struct {
 
 // VaultAllowance says how much of a day's cap may be spent while the vault is out of reach.
 type VaultAllowance struct {
-	Allowance string `json:"allowance" doc:"default, none, or a fraction of a day's cap such as 0.05. A restore writes off as much."`
+	Allowance string `json:"allowance" doc:"none (the default), unlocked, or a fraction of a day's cap such as 0.05. A restore writes off as much."`
 }
 
 // Vault describes a cluster's vault.

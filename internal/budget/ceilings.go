@@ -11,15 +11,15 @@ import (
 // A day's ceiling is how much of it may be in use while the vault is out of reach. A restore starts
 // the day there. This file sets and encodes ceilings, and journal/ceilings.md argues why they are safe.
 
-// Allowance says how far above a day's balance its ceiling is kept. The zero value is the default:
-// defaultAllowance above what is unlocked or used. A limited one is above what is used alone.
+// Allowance says how far above a day's balance its ceiling is kept. The zero value is unlimited, and keeps it
+// unlockingAllowance above what is unlocked or spent. A limited one is above what is spent alone.
 type Allowance struct {
 	Limited         bool
 	PartsPerMillion uint32
 }
 
 const (
-	defaultAllowance = million / 50
+	unlockingAllowance = million / 50
 	// A ceiling moves in steps of the allowance over stepsPerAllowance, so that few charges change it.
 	stepsPerAllowance = 100
 )
@@ -35,7 +35,7 @@ func (b *Book) ChangeAllowance(allowance Allowance) {
 	first := b.allowance == nil
 	b.UseVault(allowance)
 	for r, i := range b.loadedDays(b.Span()) {
-		if wanted := b.partOfCap(b.wantedCeiling(r, i)); first || wanted < r.ceilings[i] {
+		if wanted := b.partOfCap(b.ceilingOver(r.used[i], r, i)); first || wanted < r.ceilings[i] {
 			r.ceilings[i], r.changed = wanted, true
 		}
 	}
@@ -45,14 +45,17 @@ func (b *Book) partOfCap(partsPerMillion int64) privacy.Rho {
 	return scale(b.cap, partsPerMillion, million)
 }
 
-// wantedCeiling is in millionths of the cap.
-func (b *Book) wantedCeiling(r *run, i int) int64 {
+// wantedCeiling leaves holds out, since they may be refunded, and a ceiling does not fall.
+func (b *Book) wantedCeiling(r *run, i int) int64 { return b.ceilingOver(r.used[i]-r.held[i], r, i) }
+
+// ceilingOver is in millionths of the cap.
+func (b *Book) ceilingOver(balance privacy.Rho, r *run, i int) int64 {
 	if b.allowance.None() || r.versions[i] == 0 {
 		return 0
 	}
-	balance, above := r.used[i], int64(b.allowance.PartsPerMillion)
+	above := int64(b.allowance.PartsPerMillion)
 	if !b.allowance.Limited {
-		balance, above = max(balance, r.unlocked[i]), defaultAllowance
+		balance, above = max(balance, r.unlocked[i]), unlockingAllowance
 	}
 	wanted := int64(scale(balance, million, int64(b.cap))) + above
 	if wanted >= million {

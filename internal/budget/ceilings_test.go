@@ -83,7 +83,7 @@ func TestAnUnshippedClaimCountsWholeAgainstTheCeiling(t *testing.T) {
 		}
 	})
 	b = reopened
-	b.SetOutage(true)
+	b.SetReach(OnAllowance)
 	for _, book := range []*Book{b, Assemble(b.Survey(false))} {
 		if verdict := book.Check(onValue(3)); !verdict.GetAwaitsVault() || verdict.Free != 20 {
 			t.Errorf("a third claim gets %v", verdict)
@@ -114,13 +114,13 @@ func BenchmarkUnderCeilings(b *testing.B) {
 	}
 }
 
-func TestTheDefaultAllowanceCountsClaimsByTheirSlices(t *testing.T) {
+func TestAnUnlimitedAllowanceCountsClaimsByTheirSlices(t *testing.T) {
 	b := openBook(1000, &Settings{Policy: PolicyDPFT, Limits: map[uint32]int64{2: 320}})
 	b.UnlockEarly(b.Span(), million*3/10)
 	b.ChangeAllowance(Allowance{})
 	b.Charge(onValues(1, days(0, 0), 281, 1, 1, 1))
 	ceilings, shipped := b.Ceilings(nil), restart(t, b, map[string][]byte{})
-	b.SetOutage(true)
+	b.SetReach(OnAllowance)
 	for value := range uint32(5) {
 		if verdict := b.Grant(onValues(2, days(0, 0), 281, 1, value+2, value+2)); verdict != nil || !b.UnderCeilings(days(0, 0)) {
 			t.Fatalf("the outage holds back a claim that fits what is unlocked: %v", verdict)
@@ -131,5 +131,22 @@ func TestTheDefaultAllowanceCountsClaimsByTheirSlices(t *testing.T) {
 	shipped.WriteOff(slices.Collect(shipped.Restarts(ceilings, nil)))
 	if verdict := shipped.Bar(unsliced(2, days(0, 0), 36)); verdict.GetObstacle() != Obstacle_OBSTACLE_OVER_LIMIT {
 		t.Errorf("after the restore they can pass their limit: %v", verdict)
+	}
+}
+
+func TestARefundedHoldLeavesNoCeilingRaised(t *testing.T) {
+	b := openBook(1000, &Settings{Immediate: true})
+	b.ChangeAllowance(Allowance{true, million / 20})
+	claim := unsliced(1, days(0, 0), 900)
+	if verdict := b.Hold(claim); verdict != nil {
+		t.Fatal(verdict)
+	}
+	ceilings := b.Ceilings(nil)
+	b.RaiseCeilings(ceilings)
+	b.Refund(claim)
+	for restart := range b.Restarts(b.Ceilings(ceilings), nil) {
+		if restart.Total != 50 {
+			t.Errorf("a restore writes off %d of %s, want the allowance of 50", restart.Total, restart.Day)
+		}
 	}
 }

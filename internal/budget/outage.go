@@ -16,10 +16,10 @@ import (
 type vaulted struct {
 	ceilings amounts // as logged
 	// savings are those of the present period, and of the one before: see StartSavingsPeriod.
-	savings, earlierSavings amounts
-	writtenOff              amounts // the part of what is spent that restores added
-	againstLimits           amounts // the most that any one analyst can have spent, of what restores have forgotten
-	outage, countsWhole     bool    // see SetOutage
+	savings, earlierSavings     amounts
+	writtenOff                  amounts // the part of what is spent that restores added
+	againstLimits               amounts // the most that any one analyst can have spent, of what restores have forgotten
+	outage, barred, countsWhole bool    // see SetReach
 }
 
 // headroom returns how much a day's exposure may still rise.
@@ -31,6 +31,9 @@ func (r *run) headroom(i int) privacy.Rho {
 func (r *run) inOutage(i int, room privacy.Rho, saved slicing.Profile) privacy.Rho {
 	if !r.outage {
 		return room
+	}
+	if r.barred {
+		return min(room, 0)
 	}
 	if r.countsWhole {
 		saved = nil
@@ -76,11 +79,22 @@ func (b *Book) UnderCeilings(days day.Range) bool {
 	return true
 }
 
-// SetOutage says whether advice is to keep claims under the ceilings, here and in the book's snapshots.
-// Like a proposal, an outage is no part of the replicated state.
-func (b *Book) SetOutage(outage bool) {
+// Reach says how a shard's leader stands with the vault.
+type Reach uint8
+
+const (
+	// InReach puts no limit on claims.
+	InReach Reach = iota
+	// OnAllowance is an outage in which claims must stay under the ceilings.
+	OnAllowance
+	// Barred is an outage in which no claim fits.
+	Barred
+)
+
+// SetReach limits advice, here and in the book's snapshots. Like a proposal, an outage is no part of the replicated state.
+func (b *Book) SetReach(reach Reach) {
 	for _, r := range b.runs {
-		r.outage, r.countsWhole = outage, b.countsWhole()
+		r.outage, r.barred, r.countsWhole = reach != InReach, reach == Barred, b.countsWhole()
 	}
 }
 
@@ -102,7 +116,7 @@ func (r *run) stored() *RunState {
 	return state
 }
 
-// shown returns a run as passes and balances see it. Under the default allowance, budget beyond the ceiling unlocks only once the vault is back.
+// shown returns a run as passes and balances see it. Under an unlimited allowance, budget beyond the ceiling unlocks only once the vault is back.
 func (b *Book) shown(r *run) *RunState {
 	if !r.outage {
 		return r.state()
@@ -113,6 +127,9 @@ func (b *Book) shown(r *run) *RunState {
 		for i, ceiling := range r.ceilings {
 			state.Unlocked[i] = min(state.Unlocked[i], int64(ceiling))
 		}
+	}
+	if r.barred {
+		state.Ceilings, state.CountsWhole = nil, true
 	}
 	return state
 }

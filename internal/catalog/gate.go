@@ -80,7 +80,7 @@ func (m *machine) Shipped(index uint64, ceilings []byte) {
 	m.release()
 }
 
-func (m *machine) Outage() { m.outage = true }
+func (m *machine) Outage(bool) { m.outage = true }
 
 // turnAwayInOutage tells the proposers why they get no outcome. Only revocations and barriers are still decided.
 func (m *machine) turnAwayInOutage() {

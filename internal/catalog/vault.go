@@ -15,28 +15,33 @@ type Vault struct {
 	// Attached is the version that attached it, and AllowanceVersion the one that last set Allowance.
 	Attached, AllowanceVersion uint64
 	Allowance                  Allowance
+	// HasOldDefault is true while Allowance is what a release before 0.5.0 gave when none was chosen.
+	HasOldDefault bool
 	// Backfilling is true until the rows and answers from before the version BackfillStarted are in the vault.
 	Backfilling     bool
 	BackfillStarted uint64
 }
 
 // Allowance says how much of a day's cap may be spent while the vault is out of reach, which is
-// also what a restore writes off. The zero value is the default: all that is unlocked.
+// also what a restore writes off. The zero value is all that is unlocked.
 type Allowance struct {
 	// Limited allows only PartsPerMillion of the cap, which may be none, above what is spent.
 	Limited         bool
 	PartsPerMillion uint32
 }
 
-var errAllowance = refuse(CodeInvalid, `an allowance is "default", "none", or a fraction of a day's cap from 0 to 1, such as 0.05`)
+var errAllowance = refuse(CodeInvalid, `an allowance is "none", "unlocked", or a fraction of a day's cap from 0 to 1, such as 0.05`)
 
-// ParseAllowance reads "default", "none" or a fraction, to the nearest millionth. No text is the default.
+// NoAllowance is the default, under which nothing is spent that the vault does not know of.
+var NoAllowance = Allowance{Limited: true}
+
+// ParseAllowance reads "none", "unlocked" or a fraction, to the nearest millionth. No text, like "default", is NoAllowance.
 func ParseAllowance(text string) (Allowance, error) {
 	switch text {
-	case "", "default":
+	case "", "default", "none":
+		return NoAllowance, nil
+	case "unlocked":
 		return Allowance{}, nil
-	case "none":
-		return Allowance{Limited: true}, nil
 	}
 	if fraction, err := strconv.ParseFloat(text, 64); err == nil && fraction >= 0 && fraction <= 1 {
 		return Allowance{true, uint32(math.Round(fraction * wholeCap))}, nil
@@ -47,7 +52,7 @@ func ParseAllowance(text string) (Allowance, error) {
 func (a Allowance) String() string {
 	switch {
 	case !a.Limited:
-		return "default"
+		return "unlocked"
 	case a.PartsPerMillion == 0:
 		return "none"
 	}
@@ -103,7 +108,18 @@ func (v *View) attachVault(change *catalogpb.AttachVault) error {
 		return err
 	}
 	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0, BackfillStarted: v.Version}
-	return v.setAllowance(change.Allowance)
+	err := v.setAllowance(change.Allowance)
+	v.Vault.HasOldDefault = !v.Vault.Allowance.Limited && !v.Allows(Release050)
+	return err
+}
+
+// DropOldDefault sets NoAllowance once every node is upgraded, unless a steward has chosen an allowance.
+func (c *Catalog) DropOldDefault(ctx context.Context, view *View) error {
+	if view.Vault == nil || !view.Vault.HasOldDefault || !view.Allows(Release050) {
+		return nil
+	}
+	_, err := c.obey(ctx, ClusterActor, view, &catalogpb.Entry{Change: &catalogpb.Entry_SetAllowance{SetAllowance: NoAllowance.encode()}})
+	return err
 }
 
 func (v *View) setAllowance(change *catalogpb.Allowance) error {
@@ -113,7 +129,9 @@ func (v *View) setAllowance(change *catalogpb.Allowance) error {
 	case change.GetPartsPerMillion() > wholeCap:
 		return errAllowance
 	}
-	v.alterVault(func(vault *Vault) { vault.Allowance, vault.AllowanceVersion = decodeAllowance(change), v.Version })
+	v.alterVault(func(vault *Vault) {
+		vault.Allowance, vault.AllowanceVersion, vault.HasOldDefault = decodeAllowance(change), v.Version, false
+	})
 	return nil
 }
 

@@ -25,8 +25,9 @@ type Gated interface {
 	// Shipped tells a leader that a swap of its own has landed, or that it has read a record
 	// whose head its log contains. Index is that of the head. It ends an outage.
 	Shipped(index uint64, ceilings []byte)
-	// Outage tells a leader that the vault has been silent for a second.
-	Outage()
+	// Outage tells a leader to wait for the vault no longer. Unless it may use its allowance, nothing
+	// that binds may leave it unshipped. It may be told again, once it may.
+	Outage(mayUseAllowance bool)
 	// Restore turns a machine that has replayed a record's log into the first state of a new
 	// epoch. The same input always gives the same state. With no ceilings, the cap is the ceiling.
 	Restore(epoch Epoch, ceilings []byte)

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// OutageAfter is how long a leader waits for the vault before it tells its machine of an outage.
-	OutageAfter = time.Second
 	// retryPause follows a failed call.
 	retryPause = 250 * time.Millisecond
 	// An idle leader reads its record every idleInterval, to learn of an outage or a restore.
@@ -33,8 +31,8 @@ type Env interface {
 	Report(Status)
 }
 
-// A Starter is an Env that knows when its node has only just started. Its disks may then be a backup,
-// and its first call may be slow. So until a leader there has read its record, it declares no outage.
+// A Starter is an Env that knows when its node has only just started. Its disks may then be a backup, and its
+// first call may be slow. So until a leader there has read its record, it tells nobody anything.
 type Starter interface {
 	Starting() bool
 }
@@ -83,6 +81,7 @@ type Shipper struct {
 	Config
 	history *history
 	leader  *leader // nil unless the replica leads
+	verification
 }
 
 // New opens a Shipper on what its last savepoint left in the store.
@@ -172,13 +171,12 @@ type leader struct {
 	fence     string // why the group is fenced; only a record that the leader may replace ends that
 	fault     string
 
-	shipped      *Note     // the last record that the machine was told of
-	waitingSince time.Time // zero unless the vault owes an answer
-	outage       bool
-	notedSerial  uint64
-	notedAt      time.Time
-	notedFence   string
+	shipped     *Note // the last record that the machine was told of
+	notedSerial uint64
+	notedAt     time.Time
+	notedFence  string
 
+	wait
 	uploads
 }
 
@@ -199,6 +197,7 @@ func (l *leader) passed(duration time.Duration, since time.Time) bool {
 }
 
 func (l *leader) turn(now time.Time) []byte {
+	sinceLastTurn := now.Sub(l.now)
 	l.now = now
 	l.mutex.Lock()
 	finished := l.finished
@@ -213,7 +212,7 @@ func (l *leader) turn(now time.Time) []byte {
 	if !l.calling {
 		l.callRecord()
 	}
-	l.watchForOutage()
+	l.watchForOutage(sinceLastTurn)
 	l.Env.Report(l.status())
 	return l.nextNote()
 }
@@ -245,6 +244,7 @@ func (l *leader) read() {
 	}, func(err error) {
 		if l.calling, l.known = false, nil; err != nil {
 			l.fault = err.Error()
+			l.noteFailure()
 			return
 		}
 		l.unchecked = false
@@ -253,9 +253,10 @@ func (l *leader) read() {
 			l.fence = l.fault
 		}
 		if l.fault != "" {
+			l.noteFailure()
 			return
 		}
-		l.known, l.justRead, l.fence = &found, true, ""
+		l.known, l.justRead, l.fence, l.verified = &found, true, "", true
 		l.adoptFiles(found.Record)
 		// A vault that can be read and not written is still in an outage.
 		if found.GetHead() != nil && (!found.Head.is(l.shipped.GetHead()) || !l.behind()) {
@@ -309,6 +310,7 @@ func (l *leader) swapIfChanged() bool {
 	}, func(err error) {
 		if l.calling = false; err != nil {
 			l.known, l.fault = nil, err.Error()
+			l.noteFailure()
 			return
 		}
 		l.known, l.fault = &landed, ""
@@ -318,27 +320,8 @@ func (l *leader) swapIfChanged() bool {
 }
 
 func (l *leader) tellShipped(record *Record) {
-	l.shipped, l.outage, l.waitingSince = &Note{Serial: record.Serial, Head: record.Head}, false, time.Time{}
+	l.shipped, l.wait = &Note{Serial: record.Serial, Head: record.Head}, wait{}
 	l.Machine.Shipped(record.Head.Index, record.Ceilings)
-}
-
-func (l *leader) watchForOutage() {
-	switch {
-	case l.Fenced() || l.known != nil && !l.calling && !l.behind():
-		l.waitingSince = time.Time{}
-	case l.waitingSince.IsZero():
-		l.waitingSince = l.now
-	case !l.outage && l.passed(OutageAfter, l.waitingSince) && !l.awaitsFirstReading():
-		if l.unchecked = false; l.history.Applied != nil {
-			l.outage = true
-			l.Machine.Outage()
-		}
-	}
-}
-
-func (l *leader) awaitsFirstReading() bool {
-	node, knows := l.Env.(Starter)
-	return l.unchecked && knows && node.Starting()
 }
 
 func (l *leader) nextNote() []byte {
@@ -357,14 +340,11 @@ func (l *leader) nextNote() []byte {
 func (l *leader) status() Status {
 	last := cmp.Or(l.shipped, l.history.Noted)
 	status := Status{
-		Group: l.Group, Serial: last.GetSerial(), Leading: true, Outage: l.outage, Fault: cmp.Or(l.fence, l.fault, l.uploadFault),
+		Group: l.Group, Serial: last.GetSerial(), Leading: true, Waiting: l.waited, Outage: l.outage, Fault: cmp.Or(l.fence, l.fault, l.uploadFault),
 		LagEntries: l.history.Applied.GetIndex() - last.GetHead().GetIndex(), FenceLogged: l.history.Fence != "",
 	}
 	// A leader that was deposed also finds entries that it lacks, but it cannot log that.
 	status.Fenced = l.Fenced() && status.FenceLogged
-	if !l.waitingSince.IsZero() {
-		status.Waiting = l.now.Sub(l.waitingSince).Abs()
-	}
 	status.Checking = l.unchecked || l.Fenced() && !status.Fenced
 	return status
 }

@@ -92,6 +92,7 @@ type diary struct {
 	shipped  uint64
 	resumed  uint64
 	outage   bool
+	spends   bool // its allowance, in that outage
 }
 
 func diaryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
@@ -100,9 +101,9 @@ func (d *diary) Apply(_, index uint64, data []byte) { d.store.Set(diaryKey(index
 func (d *diary) Savepoint()                         {}
 func (d *diary) Attached() bool                     { return !d.detached }
 func (d *diary) Ceilings([]byte) []byte             { return []byte("ceilings") }
-func (d *diary) Shipped(index uint64, _ []byte)     { d.shipped, d.outage = index, false }
+func (d *diary) Shipped(index uint64, _ []byte)     { d.shipped, d.outage, d.spends = index, false, false }
 func (d *diary) Resume(index uint64)                { d.resumed = index }
-func (d *diary) Outage()                            { d.outage = true }
+func (d *diary) Outage(spends bool)                 { d.outage, d.spends = true, spends }
 func (d *diary) Restore(epoch Epoch, ceilings []byte) {
 	d.store.Set(fmt.Append([]byte{'r'}, epoch), ceilings)
 }

@@ -39,6 +39,7 @@ func (l *leader) start(c *chore, work func(Files) error, succeeded func()) {
 	l.call(work, func(err error) {
 		if c.running = false; err != nil {
 			c.failedAt, l.uploadFault = l.now, err.Error()
+			l.noteFailure()
 			return
 		}
 		l.uploadFault = ""

@@ -44,7 +44,7 @@ func (a answered) askAllAgain(through *client.Client) {
 }
 
 func attachThrough(t *testing.T, cluster *clustertest.Cluster, proxy *vaulttest.Proxy) {
-	attach := cluster.Command("vault", "attach", "--dir", cluster.Dir, vaulttest.URL(proxy.Address, "prefix"))
+	attach := cluster.Command("vault", "attach", "--allowance", "unlocked", "--dir", cluster.Dir, vaulttest.URL(proxy.Address, "prefix"))
 	attach.Env = append(attach.Env, vaulttest.Environment...)
 	if output, err := attach.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("allowance")) {
 		t.Fatalf("attaching: %v\n%s", err, output)
@@ -166,7 +166,7 @@ func TestAnUnmountedVaultFiresItsAlerts(t *testing.T) {
 	needPrometheus(t)
 	t.Parallel()
 	folder := filepath.Join(t.TempDir(), "vault")
-	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1, Vault: "file://" + folder, Configure: onDisksOfTheirOwn(t)})
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1, Vault: "file://" + folder, Allowance: "unlocked", Configure: onDisksOfTheirOwn(t)})
 	days := loadVisits(t, cluster)
 	p := startPrometheus(t, cluster, 1)
 	p.awaitQuiet()
@@ -181,7 +181,7 @@ func TestAnUnmountedVaultFiresItsAlerts(t *testing.T) {
 func TestAVaultThatWasLostIsRebuiltOnlyOnAnOrder(t *testing.T) {
 	t.Parallel()
 	folder := filepath.Join(t.TempDir(), "vault")
-	cluster := clustertest.Start(t, clustertest.Options{Vault: "file://" + folder})
+	cluster := clustertest.Start(t, clustertest.Options{Vault: "file://" + folder, Allowance: "unlocked"})
 	jobs := answered{t, loadVisits(t, cluster), map[string]*client.Job{}}
 	jobs.ask(cluster.Through(1), "before")
 	jobs.ask(cluster.Through(2), "before")

@@ -3,8 +3,10 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,23 +16,33 @@ import (
 	"ration/internal/day"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
+	"ration/internal/vault"
 	"ration/internal/vault/vaulttest"
 )
 
 func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 	t.Parallel()
-	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
+	store := vaulttest.MinIO(t)
+	proxy := vaulttest.NewProxy(t, store)
 	cluster, w := start(t, clustertest.Options{Shards: 2, Vault: vaulttest.URL(proxy.Address, ""), Allowance: "0.1"})
 	leaver, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "leaver", Roles: []string{"analyst"}})
 	must(t, err)
 	proxy.Set(vaulttest.Conditions{LoseEvery: 17})
 
-	// crash kills every node, and keeps their machines as they were.
-	var oldMachines []string
+	// crash kills every node. A copy of their machines runs on as another cluster, which reads the vault and is then cut off.
+	oldMachines, forgotten := map[*clustertest.Cluster]*vaulttest.Proxy{}, &witness{t: t, answers: map[string]answer{}}
 	crash := func(lastStep func()) {
 		w.killOutsideAnOutage(cluster, lastStep)
-		oldMachines = append(oldMachines, t.TempDir())
-		must(t, os.CopyFS(oldMachines[len(oldMachines)-1], os.DirFS(cluster.Dir)))
+		folder, link := t.TempDir(), vaulttest.NewProxy(t, store)
+		must(t, os.CopyFS(folder, os.DirFS(cluster.Dir)))
+		for _, id := range nodes {
+			must(t, node.UpdateVaultConfig(filepath.Join(folder, "config", fmt.Sprint("node", id)), vault.Config{URL: vaulttest.URL(link.Address, "")}))
+		}
+		link.Set(vaulttest.Conditions{CutWrites: true})
+		old := clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(folder)})
+		forgotten.mustAnswer(old, loaded, smallCost)
+		link.Set(vaulttest.Conditions{Cut: true})
+		oldMachines[old] = link
 	}
 	stopLoad := w.load(cluster)
 	crash(func() {})
@@ -66,14 +78,13 @@ func TestNoDayPassesItsCapThoughEveryOldGroupComesBack(t *testing.T) {
 	}
 	w.spendAll(cluster)
 
-	// The old machines run as two more clusters. Cut off from the vault, each spends its allowance.
-	for _, folder := range oldMachines {
-		proxy.Set(vaulttest.Conditions{Cut: true})
-		old := clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(folder)})
+	// Each of the old clusters now spends its allowance.
+	maps.Copy(w.answers, forgotten.answers)
+	for old, link := range oldMachines {
 		w.mustAnswer(old, loaded, largeCost)
 		for w.try(old, loaded, largeCost) {
 		}
-		proxy.Set(vaulttest.Conditions{})
+		link.Set(vaulttest.Conditions{})
 		awaitProblem(t, old.Admin, "shard 1 decides nothing, because a restore has replaced it")
 		if w.try(old, late, smallCost) {
 			t.Error("a fenced shard answered")

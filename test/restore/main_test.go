@@ -209,7 +209,7 @@ func (w *witness) checkAudit(cluster *clustertest.Cluster) {
 }
 
 // awaitShipped waits until the vault has every charge of the only shard.
-// With an allowance, a stall of the machine lets answers leave before that.
+// With an allowance, calls that time out on a busy machine let answers leave before that.
 func awaitShipped(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
 	if countOutages(cluster) == 0 {

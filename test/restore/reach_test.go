@@ -77,7 +77,7 @@ func TestARestoreEndsOverAVaultSoSlowThatEachWriteIsAnOutage(t *testing.T) {
 	w.mustAnswer(cluster, loaded, smallCost)
 	awaitShipped(t, cluster)
 	loseDisks(t, cluster, 1)
-	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.OutageAfter * 3 / 2})
+	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.SilentAfter + shipping.OutageAfter/2})
 	cluster.Run("restore", "--config", cluster.ConfigDir(1), "--all", "--yes", "--wait", clustertest.Patience.String())
 	w.checkOldIDs(cluster.Admin)
 }
@@ -85,7 +85,7 @@ func TestARestoreEndsOverAVaultSoSlowThatEachWriteIsAnOutage(t *testing.T) {
 func TestSlicedJobsThatFitRunThroughAnOutage(t *testing.T) {
 	t.Parallel()
 	folder := filepath.Join(t.TempDir(), "vault")
-	cluster, _ := start(t, clustertest.Options{Nodes: 1, Vault: "file://" + folder})
+	cluster, _ := start(t, clustertest.Options{Nodes: 1, Vault: "file://" + folder, Allowance: "unlocked"})
 	cluster.AwaitHealthy()
 	must(t, os.Rename(folder, folder+".away"))
 	awaitProblem(t, cluster.Admin, "have not reached the vault")

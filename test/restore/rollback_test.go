@@ -149,7 +149,7 @@ func TestABootedNodeServesAtOnceWithOnePeer(t *testing.T) {
 func TestInAnOutageOnlyRevocationsBind(t *testing.T) {
 	t.Parallel()
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
-	cluster, w := start(t, clustertest.Options{Nodes: 4, Vault: vaulttest.URL(proxy.Address, "")})
+	cluster, w := start(t, clustertest.Options{Nodes: 4, Vault: vaulttest.URL(proxy.Address, ""), Allowance: "unlocked"})
 	tokens := map[string]string{}
 	for _, name := range []string{"first", "second"} {
 		credential, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})

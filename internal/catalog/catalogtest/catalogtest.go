@@ -49,6 +49,12 @@ type Cluster struct {
 // New starts a cluster whose catalogs are all current, and ends it with the test.
 func New(t testing.TB, nodes, shards, replicas int) *Cluster {
 	t.Helper()
+	return FoundedBy(t, catalog.ThisRelease, nodes, shards, replicas)
+}
+
+// FoundedBy is New for a cluster that an earlier release founded, and whose upgrade is not yet recorded.
+func FoundedBy(t testing.TB, release catalog.Release, nodes, shards, replicas int) *Cluster {
+	t.Helper()
 	c := &Cluster{t: t, dir: t.TempDir(), catalogs: map[transport.NodeID]*catalog.Catalog{}}
 	c.releases, c.store = map[transport.NodeID]catalog.Release{}, kv.Memory{}
 	c.Network = transporttest.New(t, nodes)
@@ -60,6 +66,7 @@ func New(t testing.TB, nodes, shards, replicas int) *Cluster {
 	if c.Founding, c.AdminToken, err = catalog.Found(founders, shards, replicas); err != nil {
 		t.Fatal(err)
 	}
+	c.Founding.Release = uint32(release)
 	t.Cleanup(func() {
 		c.LoseMajority()
 		for _, each := range c.catalogs {
@@ -186,7 +193,7 @@ func (c *Cluster) propose(from transport.NodeID, proposal []byte) bool {
 		c.machine.Apply(1, c.applied, batch)
 	}
 	if gated := c.machine.(shipping.Gated); c.unshipped {
-		gated.Outage()
+		gated.Outage(true)
 	} else if gated.Attached() {
 		gated.Shipped(c.applied, gated.Ceilings(nil))
 	}

@@ -54,7 +54,7 @@ func (e *shippingEnv) Report(status shipping.Status) {
 		e.session.host.config.Logger.Error("the vault has fenced a group, which decides nothing more", "group", status.Group, "why", status.Fault)
 	}
 	if status.Outage && !e.status.Outage {
-		e.session.host.config.Logger.Warn("a group has waited a second for the vault, so an outage begins", "group", status.Group)
+		e.session.host.config.Logger.Warn("a group has waited too long for the vault, so an outage begins", "group", status.Group)
 	}
 	e.status = status
 }

@@ -208,7 +208,7 @@ func (l *leader) conclude(a *attempt) {
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})
 		return
 	}
-	if l.vaultOut {
+	if l.reach != budget.InReach {
 		l.uncount(a) // so that it is judged again: the outage may have started while the others voted
 	}
 	// The log would find out if a job without data can never fit, but one that cannot wait does not get that far.

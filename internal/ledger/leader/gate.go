@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -21,7 +22,7 @@ const ceilingsInterval = 100 * time.Millisecond
 
 type gate struct {
 	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
-	vaultOut      bool
+	reach         budget.Reach
 	parcels       []parcel // oldest first
 
 	vaultCeilings, loggedCeilings []byte // as this leader last heard of them, and logged them
@@ -48,7 +49,7 @@ func (l *leader) atGate(send func(shipped bool)) {
 
 // openGate sends the parcels that need wait no longer.
 func (l *leader) openGate() {
-	for len(l.parcels) > 0 && (l.vaultOut || l.parcels[0].index <= l.head) {
+	for len(l.parcels) > 0 && (l.reach != budget.InReach || l.parcels[0].index <= l.head) {
 		next := l.parcels[0]
 		l.parcels[0], l.parcels = parcel{}, l.parcels[1:]
 		next.send(next.index <= l.head)
@@ -69,7 +70,7 @@ func (l *leader) awaitsCeiling(read *pb.Read) bool {
 // hasAllowance reports whether anything that binds may leave before it is shipped.
 func (l *leader) hasAllowance() bool {
 	allowance, _ := l.Allowance()
-	return !allowance.None()
+	return l.reach != budget.Barred && !allowance.None()
 }
 
 // leaseCharged makes the lease of a job that the entry being applied has charged. It notes at once
@@ -145,14 +146,14 @@ func (l *leader) outcomeTo(to caller) func(pb.Outcome) {
 	return func(outcome pb.Outcome) { l.post(to, &pb.Reply{Outcome: outcome}) }
 }
 
-// setOutage makes advice keep new claims under the ceilings, or stop doing so. Those that do not fit then wait uncharged.
-func (l *leader) setOutage(out bool) {
-	if !out && !l.vaultOut {
+// setReach makes advice admit only the claims whose answers could leave. The others wait uncharged.
+func (l *leader) setReach(reach budget.Reach) {
+	if reach == budget.InReach && l.reach == reach {
 		return
 	}
-	l.vaultOut = out
+	l.reach = reach
 	for _, id := range l.DatasetIDs() {
-		l.Dataset(id).Book().SetOutage(out)
+		l.Dataset(id).Book().SetReach(reach)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 type testVault struct {
 	down       bool
 	slow       bool // it ships nothing, and no outage has started yet
+	barred     bool // the allowance may not be used while it is down
 	head, term uint64
 	state      kv.Memory
 	ceilings   []byte
@@ -32,7 +33,7 @@ func (m *member) ship() {
 	switch v := &m.vault; {
 	case !m.machine.Attached() || v.slow:
 	case v.down:
-		m.machine.Outage()
+		m.machine.Outage(!v.barred)
 	case v.head < m.applied:
 		m.machine.Savepoint()
 		v.head, v.term, v.state, v.ceilings = m.applied, m.term, maps.Clone(m.store), m.machine.Ceilings(v.ceilings)
@@ -303,5 +304,26 @@ func TestAShardWithAVaultFollowsNoCatalogThatHasLostIt(t *testing.T) {
 	c.allow(nil)
 	if got := c.members[0].machine.shard.CatalogVersion(); got != want {
 		t.Errorf("the shard has logged version %d, want %d", got, want)
+	}
+}
+
+func TestALeaderThatMayNotUseItsAllowanceReleasesNothing(t *testing.T) {
+	for down := range 2 {
+		c := newVaultedCluster(t, 2, &pb.Allowance{})
+		vault := &c.members[down].vault
+		vault.slow = true
+		early := c.begin(newJob("early", 0, day.RunDays, 10))
+		c.run(time.Second)
+		vault.slow, vault.down, vault.barred = false, true, true
+		if record := pb.Decode[pb.Record](c.await(early).Record); record.GetDraw().GetSeed() != nil {
+			t.Errorf("a seed left while shard %d was barred", down)
+		}
+		late := newJob("late", 0, day.RunDays, 10)
+		c.wantWaitForVault(c.submit(late))
+		c.run(time.Minute)
+		c.wantWaitForVault(c.lookup(late))
+		vault.barred = false
+		c.run(10 * time.Second)
+		c.wantSeed(c.lookup(late), true)
 	}
 }

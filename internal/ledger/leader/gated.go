@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"ration/internal/budget"
 	"ration/internal/ledger"
 	"ration/internal/shipping"
 )
@@ -20,14 +21,18 @@ func (m *Machine) Ceilings(replaced []byte) []byte { return m.shard.Ceilings(rep
 func (m *Machine) Shipped(index uint64, ceilings []byte) {
 	if l := m.leader; l != nil {
 		l.head, l.vaultCeilings = max(l.head, index), ceilings
-		l.setOutage(false)
+		l.setReach(budget.InReach)
 	}
 }
 
 // Outage tells a leader that the vault is silent.
-func (m *Machine) Outage() {
-	if m.leader != nil {
-		m.leader.setOutage(true)
+func (m *Machine) Outage(mayUseAllowance bool) {
+	switch {
+	case m.leader == nil:
+	case mayUseAllowance:
+		m.leader.setReach(budget.OnAllowance)
+	default:
+		m.leader.setReach(budget.Barred)
 	}
 }
 

@@ -238,7 +238,7 @@ func (l *leader) followCatalog() {
 			l.unsweptTicket = 1
 		}
 		l.wakeDormant()
-		l.setOutage(l.vaultOut) // for the days that are new
+		l.setReach(l.reach) // for the days that are new
 	})
 }
 

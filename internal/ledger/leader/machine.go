@@ -6,6 +6,7 @@ package leader
 import (
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/kv"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
@@ -100,7 +101,7 @@ func (m *Machine) Follow() {
 	if m.leader == nil {
 		return
 	}
-	m.leader.setOutage(false)
+	m.leader.setReach(budget.InReach)
 	m.leader = nil
 	m.env.Report(ledger.Backlog{})
 	for _, id := range m.shard.DatasetIDs() {

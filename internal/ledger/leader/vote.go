@@ -56,7 +56,7 @@ func (l *leader) vote(from caller, round *pb.Round) {
 // refuseUncovered takes back each yes that a restore might not count. Its home then aborts the attempt, which ends the hold.
 func (l *leader) refuseUncovered(round *pb.Round, holding []uint32, reply *pb.Reply) {
 	for _, i := range holding {
-		if claim := round.Reserves[i].Claim; !l.isCovered(claim) {
+		if claim := round.Reserves[i].Claim; !l.hasAllowance() || !l.isCovered(claim) {
 			reply.Refusals = append(reply.Refusals, &pb.Refusal{Reserve: i, Verdict: l.advise(claim)})
 		}
 	}

@@ -40,7 +40,7 @@ func Explain(verdict *budget.Verdict, claim budget.Claim, patience time.Duration
 			days, claim.Cost, free, tightest), 0
 	}
 	if verdict.AwaitsVault {
-		return CodeVaultUnreachable, fmt.Sprintf("The cluster's vault is out of reach, and only so much budget may be spent without it. This job asks for rho %s a day, "+
+		return CodeVaultUnreachable, fmt.Sprintf("The cluster's vault is out of reach, and no more budget may be spent without it. This job asks for rho %s a day, "+
 			"and %s has %s free. Nothing was charged, and the job can run only once the vault is back.", claim.Cost, tightest, free), 0
 	}
 	if verdict.Steps == 0 && verdict.InDoubt {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica/core"
 	"ration/internal/kv"
@@ -54,7 +55,7 @@ func (w *world) disaster(strike func(*disaster)) {
 
 func (w *world) releasesOnlyShipped() bool {
 	vault := w.latest().Vault
-	return !w.model.disaster.outages || vault != nil && vault.Allowance == noAllowance
+	return !w.model.disaster.outages || vault != nil && vault.Allowance == catalog.NoAllowance
 }
 
 func (w *world) demandCoveringSpend() {

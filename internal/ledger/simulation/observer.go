@@ -30,7 +30,7 @@ func (o *observer) ask(request *pb.Request, inOutage bool) *pb.Reply {
 	o.replies = nil
 	o.machine.Lead(math.MaxUint16)
 	if o.machine.Shipped(math.MaxUint64, nil); inOutage {
-		o.machine.Outage()
+		o.machine.Outage(true)
 	}
 	o.machine.Receive(1, pb.Encode(&pb.Message{Requests: []*pb.Request{request}}))
 	o.machine.Turn(time.Time{})

@@ -54,10 +54,8 @@ func (w *world) forAWhile(inForce *int) {
 	w.undoLater(func() { *inForce-- })
 }
 
-var noAllowance = catalog.Allowance{Limited: true}
-
 func (w *world) drawAllowance() catalog.Allowance {
-	return pick(w, catalog.Allowance{}, noAllowance,
+	return pick(w, catalog.Allowance{}, catalog.NoAllowance,
 		catalog.Allowance{Limited: true, PartsPerMillion: 30_000}, catalog.Allowance{Limited: true, PartsPerMillion: 150_000})
 }
 
@@ -68,7 +66,7 @@ func (w *world) setAllowance(allowance catalog.Allowance) {
 	}
 }
 
-// longVaultOutage holds the cluster to promises 2 and 5 under the default allowance, while leaders come and go.
+// longVaultOutage holds the cluster to promises 2 and 5 under the allowance "unlocked", while leaders come and go.
 func (w *world) longVaultOutage() {
 	w.count("fault: vault down for over five minutes")
 	w.setAllowance(catalog.Allowance{})

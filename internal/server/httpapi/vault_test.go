@@ -26,7 +26,7 @@ func TestAStewardSetsTheAllowanceOfAnAttachedVault(t *testing.T) {
 		f.refuse("steward", "PATCH /v1/vault", `{"allowance": "`+text+`"}`, http.StatusBadRequest, catalog.CodeInvalid)
 	}
 	for text, want := range map[string]catalog.Allowance{
-		"0": {Limited: true}, "none": {Limited: true}, "0.05": {Limited: true, PartsPerMillion: 50_000}, "default": {},
+		"0": {Limited: true}, "none": {Limited: true}, "0.05": {Limited: true, PartsPerMillion: 50_000}, "default": {Limited: true}, "unlocked": {},
 	} {
 		reply := f.ask("steward", "PATCH /v1/vault", `{"allowance": "`+text+`"}`)
 		if got := f.Catalog.View().Vault.Allowance; reply.Status != http.StatusOK || got != want {

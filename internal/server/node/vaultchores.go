@@ -28,6 +28,7 @@ func (n *node) tendVault(ctx context.Context) {
 	for aim, do := range map[string]chore{
 		"copy recent answers to the vault":         func(*catalog.View) error { return n.jobs.SaveUnvaulted(ctx, n.answers) },
 		"copy older rows and answers to the vault": n.ifCatalogLeader(n.backfiller(ctx)),
+		"replace the old default allowance":        n.ifCatalogLeader(func(view *catalog.View) error { return n.catalog.DropOldDefault(ctx, view) }),
 		"fetch answers from the vault":             n.refiller(ctx),
 		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
 	} {

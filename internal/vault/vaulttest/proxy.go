@@ -18,6 +18,8 @@ type Conditions struct {
 	// Cut closes the connection of each request. Silent leaves it open and unanswered until the
 	// conditions change. Neither passes the request on.
 	Cut, Silent bool
+	// CutWrites is Cut for the requests that would change a file.
+	CutWrites bool
 	// LoseEvery, if it is n, passes every nth write on and then closes its connection with no reply.
 	LoseEvery int64
 	// IgnoreConditions reports success for a write whose condition failed, as some stores do.
@@ -71,10 +73,11 @@ func (p *Proxy) serve(w http.ResponseWriter, r *http.Request) {
 	for conditions.Silent && p.conditions.Load() == conditions && r.Context().Err() == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
-	if conditions.Cut || conditions.Silent {
+	writes := r.Method == http.MethodPut || r.Method == http.MethodDelete
+	if conditions.Cut || conditions.Silent || conditions.CutWrites && writes {
 		panic(http.ErrAbortHandler)
 	}
-	if r.Method == http.MethodPut || r.Method == http.MethodDelete {
+	if writes {
 		time.Sleep(conditions.WriteDelay)
 		if count := p.Writes.Add(1); conditions.LoseEvery > 0 && count%conditions.LoseEvery == 0 {
 			p.forward.ServeHTTP(httptest.NewRecorder(), r)

@@ -53,7 +53,7 @@ func (s shipped) Turn(now time.Time) []byte {
 
 func (s shipped) Abstains() bool {
 	machine, mayAbstain := s.machine.(Abstainer)
-	return mayAbstain && machine.Abstains()
+	return s.shipper.Abstains() || mayAbstain && machine.Abstains()
 }
 
 // AskForTurn gives a group's machine a Turn soon, if this node leads the group.

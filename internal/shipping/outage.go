@@ -1,0 +1,89 @@
+package shipping
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A leader may use its allowance only if the vault has really failed, and its own log is known not to be a
+// backup. Mere silence lets it say why jobs wait, and nothing more. See journal/default-allowance.md.
+
+const (
+	// OutageAfter is how long calls must keep failing for an outage to begin.
+	OutageAfter = time.Second
+	// SilentAfter is how long a leader waits for a vault whose calls have not failed.
+	SilentAfter = 3 * time.Second
+	// longestTurnGap is the most that the time between two turns counts for, so that a node's own stall is no outage.
+	longestTurnGap = 250 * time.Millisecond
+)
+
+// A wait is the time since the vault last owed a leader nothing.
+type wait struct {
+	owed     bool // at the last turn
+	waited   time.Duration
+	failures int
+	failed   bool // a call has failed that was not the first, or that was long overdue
+
+	outage, mayUseAllowance bool // as the machine was told
+}
+
+func (w *wait) noteFailure() {
+	w.failures++
+	w.failed = w.failed || w.failures > 1 && w.waited >= OutageAfter || w.waited >= SilentAfter
+}
+
+func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
+	if l.Fenced() || l.known != nil && !l.calling && !l.behind() {
+		l.owed, l.waited, l.failures, l.failed = false, 0, 0, false
+		return
+	}
+	if l.owed {
+		l.waited += min(sinceLastTurn.Abs(), longestTurnGap)
+	}
+	l.owed = true
+	if !l.failed && l.waited < SilentAfter || l.awaitsFirstReading() {
+		return
+	}
+	l.unchecked = false
+	mayUseAllowance := l.failed && l.isVerified()
+	if l.history.Applied != nil && (!l.outage || mayUseAllowance && !l.mayUseAllowance) {
+		l.outage, l.mayUseAllowance = true, mayUseAllowance
+		l.Machine.Outage(mayUseAllowance)
+	}
+}
+
+func (l *leader) awaitsFirstReading() bool {
+	node, knows := l.Env.(Starter)
+	return l.unchecked && knows && node.Starting()
+}
+
+// A verification shows that a replica's log has all that the vault had at some time since the replica opened.
+// Followers make one too, so that they can take over in an outage.
+type verification struct {
+	verified bool
+	reading  atomic.Bool
+	record   atomic.Pointer[Record] // one that has a head, without its entries
+}
+
+// isVerified starts to read the record if it needs one.
+func (s *Shipper) isVerified() bool {
+	if s.verified || s.history.Applied == nil {
+		return s.verified
+	}
+	if record := s.record.Load(); record != nil {
+		s.verified = record.Epoch == s.history.Epoch && (record.Serial <= s.history.Noted.GetSerial() || s.history.contains(record.Head))
+	} else if s.leader == nil && s.reading.CompareAndSwap(false, true) {
+		s.Env.Do(func(files Files) {
+			if found, err := Read(files, s.Group); err == nil && found.GetHead() != nil {
+				s.record.Store(&Record{Epoch: found.Epoch, Serial: found.Serial, Head: found.Head})
+			}
+		}, func() { s.reading.Store(false) })
+	}
+	return s.verified
+}
+
+// Abstains reports whether another replica had better lead, since this one could not use its allowance.
+// A follower must be asked regularly.
+func (s *Shipper) Abstains() bool {
+	return s.history.Applied != nil && !s.isVerified() && (s.leader == nil || s.leader.outage)
+}

@@ -1,0 +1,86 @@
+package shipping
+
+import (
+	"testing"
+	"time"
+)
+
+// idle lets time pass while no call returns.
+func (m *member) idle(duration time.Duration) {
+	for until := m.now.Add(duration); m.now.Before(until); {
+		m.turn()
+	}
+}
+
+// follow lets a replica be asked whether it could lead, as at each heartbeat.
+func (m *member) follow() *member {
+	m.shipper.Follow()
+	for range 10 {
+		m.shipper.Abstains()
+		m.runOne()
+	}
+	return m
+}
+
+func TestASlowVaultNeverLetsTheAllowanceBeUsed(t *testing.T) {
+	for _, latency := range []time.Duration{600 * time.Millisecond, 2 * time.Second, 20 * time.Second} {
+		m := startShipping(t)
+		for range 20 {
+			m.idle(latency)
+			if m.log(); m.spends || m.outage && latency < time.Second {
+				t.Fatalf("calls that take %v give the status %+v, and the allowance is in use: %t", latency, m.status, m.spends)
+			}
+			for len(m.pending) > 0 {
+				m.runOne()
+			}
+		}
+	}
+}
+
+func TestSilenceIsAnOutageWhoseAllowanceWaitsForAFailure(t *testing.T) {
+	m := startShipping(t)
+	m.log()
+	if m.idle(SilentAfter + time.Second); !m.outage || m.spends {
+		t.Errorf("in the silence, outage: %t, allowance: %t", m.outage, m.spends)
+	}
+	m.files.failRate = 1
+	if !m.settle().spends {
+		t.Error("the allowance is not used though calls fail")
+	}
+}
+
+func TestANodesOwnStallIsNoOutage(t *testing.T) {
+	m := startShipping(t)
+	m.log()
+	m.turn()
+	m.now, m.files.readOnly = m.now.Add(time.Minute), true // so its write has timed out
+	m.runOne()
+	m.files.readOnly = false
+	for range 100 {
+		m.turn()
+		if m.runOne(); m.outage {
+			t.Fatalf("the status is %+v", m.status)
+		}
+	}
+}
+
+func TestOnlyAReplicaThatHasSeenItsRecordUsesTheAllowance(t *testing.T) {
+	m := startShipping(t)
+	backup := m.copy()
+	m.log()
+	m.settle()
+	for name, test := range map[string]struct {
+		replica *member
+		spends  bool
+	}{
+		"a leader that has just opened":       {m.copy(), false},
+		"a follower that lacks the head":      {backup.follow(), false},
+		"a follower that has seen its record": {m.copy().follow(), true},
+	} {
+		m.files.failRate = 1
+		r := test.replica
+		if r.shipper.Lead(); !r.settle().outage || r.spends != test.spends || r.shipper.Abstains() == test.spends {
+			t.Errorf("%s has an outage: %t, uses the allowance: %t, hands over: %t", name, r.outage, r.spends, r.shipper.Abstains())
+		}
+	}
+}
