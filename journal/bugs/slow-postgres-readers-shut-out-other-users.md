@@ -6,6 +6,6 @@
 
 **Cause.** Decoded rows take up to eight times the JSON that was reserved for. They were counted afterwards with no limit, so one user held more than the whole pool.
 
-**Fix.** What is counted beyond a user's share is that user's debt, and holds up nobody else, on any protocol.
+**Fix.** The rows' memory is reserved before they are decoded. And what is counted beyond a user's share is that user's debt, and holds up nobody else, on any protocol.
 
 **Test.** `TestRepliesThatOverdrawThePoolHoldUpOnlyTheirUser`

@@ -199,7 +199,10 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q que
 	}
 	var bounds struct{ Intervals [][][2]cell }
 	var err error
-	const byteTime = 10 * time.Nanosecond
+	const byteTime, rowsGrowth = 10 * time.Nanosecond, 8 // for each byte of the answer
+	if err := s.Admission.Reserve(s.request.ctx, rowsGrowth*int64(len(outcome.Answer))); err != nil {
+		return nil, err
+	}
 	ended := s.Admission.Cores.Compute(s.request.ctx, byteTime*time.Duration(len(outcome.Answer)), func() {
 		if err = json.Unmarshal(outcome.Answer, &answer); err == nil && q.withIntervals {
 			err = json.Unmarshal(outcome.Answer, &bounds)
