@@ -17,6 +17,8 @@ const (
 	mostStateBytes = 1 << 30
 	// A batch has up to mostBatchRows shelved rows before its last patient, and fewer if they could need over usualBatchWords.
 	mostBatchRows, usualBatchWords = 2048, 1 << 21
+	// A row usually takes one part in usualShare of its price, which is for the worst case.
+	usualShare = 4
 )
 
 var errNoDays = errors.New("check program: it reads no table with days")
@@ -39,11 +41,33 @@ type Checked struct {
 // Check checks and compiles a program for a dataset's tables. It reads no row, and the program may change afterwards.
 // The bounds on time and memory hold for patients whose rows are within the tables' limits.
 func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
+	return check(tables, given, false)
+}
+
+// LeastTime estimates one core's time for a program, if each table has so many rows a day and no patient has two in one.
+// So it counts the rows that a program makes of each stored one, and no pairs of a patient's rows.
+func LeastTime(tables []*schema.Schema, given *Program, rowsPerDay int64) (time.Duration, error) {
+	c, err := check(tables, given, true)
+	if err != nil {
+		return 0, err
+	}
+	var passing int64
+	for _, r := range c.readings {
+		if hasDays(r.Table) {
+			passing += r.passing(rowsPerDay * int64(r.Days.Len()))
+		}
+	}
+	const leastShare = 2 * usualShare // the estimate is rough, and errs low
+	return time.Duration(times(passing/int64(len(c.readings)), c.nanoseconds.total/leastShare)), nil
+}
+
+// check prices the program for the worst patient, or for one with a single row in each reading.
+func check(tables []*schema.Schema, given *Program, single bool) (*Checked, error) {
 	p, err := normalized(tables, given)
 	if err != nil {
 		return nil, err
 	}
-	c := &compiler{tables: tables, steps: map[*Node]*step{}}
+	c := &compiler{tables: tables, steps: map[*Node]*step{}, single: single}
 	var tests criteria
 	if p.Root = tests.take(tables, p.Root); countsOnlyPatients(p) {
 		p.Root = withoutRepeats(p.Root, map[*Node]*Node{})
@@ -174,12 +198,15 @@ func (c *Checked) Bytes(patients, rounds int, rows func(*Reading) int64) int64 {
 	return bytes + reading + 3*slabBytes + c.tableBytes + c.output.bytes
 }
 
-// Time estimates how long one Add takes, for Bytes' arguments. It supposes that a filter passes a tenth of the rows.
+// passing supposes that a filter passes a tenth of the rows.
+func (r *Reading) passing(rows int64) int64 { return rows / choose(r.Where == nil, 1, 10) }
+
+// Time estimates how long one Add takes, for Bytes' arguments.
 func (c *Checked) Time(patients int, rows func(*Reading) int64) time.Duration {
 	var all, passing, perDay int64
 	for _, r := range c.readings {
-		all, passing, perDay = all+rows(r), passing+rows(r)/choose(r.Where == nil, 1, 10), perDay+r.rows().perDay
+		all, passing, perDay = all+rows(r), passing+r.passing(rows(r)), perDay+r.rows().perDay
 	}
-	const usualShare, mostPerRow = 4, 200 // of the price, which is for the worst patient
+	const mostPerRow = 200
 	return time.Duration(all/4 + passing*min(c.nanoseconds.perDay/perDay/usualShare, mostPerRow) + int64(patients*(c.steps+len(c.readings))))
 }

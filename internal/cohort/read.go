@@ -28,6 +28,7 @@ type Reading struct {
 	identity        string
 	shelved         bool // whether any step needs the rows themselves
 	usesDays        bool
+	single          bool // as in compiler
 	folds           []*fold
 }
 
@@ -41,14 +42,24 @@ func daysOf(table *schema.Schema, n *Node) day.Range {
 }
 
 // days bounds the days on which one patient has rows in the reading.
-func (r *Reading) days() amount { return amount{1, int64(r.Table.MostDays(r.Days))} }
+func (r *Reading) days() amount {
+	if r.single {
+		return once
+	}
+	return amount{1, int64(r.Table.MostDays(r.Days))}
+}
 
-func (r *Reading) rows() amount { return r.days().times(int64(max(1, r.Table.Unit.RowsPerDay))) }
+func (r *Reading) rows() amount {
+	if r.single {
+		return once
+	}
+	return r.days().times(int64(max(1, r.Table.Unit.RowsPerDay)))
+}
 
 // reading returns the reading that serves a Read, and the places of the Read's columns in it.
 func (c *compiler) reading(n *Node) (*Reading, []int) {
 	table := c.tables[n.Table]
-	r := &Reading{Table: table, Days: daysOf(table, n), Where: n.Stored, index: len(c.readings), position: n.Table, identity: string(record(nil).rows(n))}
+	r := &Reading{Table: table, Days: daysOf(table, n), Where: n.Stored, index: len(c.readings), position: n.Table, identity: string(record(nil).rows(n)), single: c.single}
 	if at := slices.IndexFunc(c.readings, func(other *Reading) bool { return other.identity == r.identity }); at >= 0 {
 		r = c.readings[at]
 	} else {

@@ -15,6 +15,7 @@ type compiler struct {
 	readings []*Reading
 	folds    int       // of all readings
 	trial    *compiler // whose steps never run
+	single   bool      // it only prices the program, for a patient with one row in each reading
 
 	preparations []func()
 	tableBytes   int64 // that those take

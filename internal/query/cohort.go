@@ -152,11 +152,20 @@ func measuredRows(scan *column.Scan) *column.Filter {
 func (d *derivedRows) check() {
 	p := d.plan
 	var err error
-	p.pauser.compute(time.Duration(p.pauser.total)*stepTime, func() { d.checked, err = cohort.Check(d.dataset.Tables, p.Program) })
+	var programTime time.Duration
+	p.pauser.compute(2*time.Duration(p.pauser.total)*stepTime, func() {
+		if d.checked, err = cohort.Check(d.dataset.Tables, p.Program); err == nil && !p.accepted {
+			programTime, err = cohort.LeastTime(d.dataset.Tables, p.Program, nominalRows)
+		}
+	})
 	if errors.Is(err, cohort.ErrTooLarge) {
 		syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "%v", err)
 	}
 	syntax.Abandon(err)
+	if p.Work.ScanTime += programTime; p.Work.ScanTime > MaxScanTime && !p.accepted {
+		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work on each row for %d days, and can cover about %d: "+
+			"ask for fewer days, or join each row to fewer others", p.Days.Len(), p.Work.daysInTime(p.Days.Len()))
+	}
 }
 
 func (d *derivedRows) exposure() privacy.Exposure {

@@ -194,6 +194,10 @@ func (p *Plan) checkOuter(ask privacy.Ask) {
 		refuseMeasures(syntax.Nowhere)
 	}
 	p.checkOuterSize()
+	if days := p.Days.Len(); p.Work.ScanTime > MaxScanTime {
+		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "together the SELECTs are too much work for %d days, and can cover about %d: ask for fewer days, or send them as several jobs",
+			days, p.Work.daysInTime(days))
+	}
 	for _, c := range p.outer.Columns {
 		if ask.Error != "" && c.Noisy && c.Shows == nil {
 			syntax.Refuse(syntax.ErrorTarget, c.Value.Offset, "an error cannot be promised for what an outer query computes: select the aggregates themselves, or give the cost as rho or epsilon")

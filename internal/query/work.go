@@ -102,12 +102,15 @@ func checkAnswerBytes(bytes int64, rows int) {
 	}
 }
 
+// daysInTime returns how many of a plan's days it could scan within MaxScanTime.
+func (w Work) daysInTime(days int) int { return int(MaxScanTime * time.Duration(days) / w.ScanTime) }
+
 func (p *Plan) checkWork(w Work, rows int) {
 	checkAnswerBytes(w.AnswerBytes, rows)
 	if w.ScanTime > MaxScanTime {
 		syntax.Refuse(syntax.TooSlow, syntax.Nowhere, "this is too much work for %d days, and can cover at most %d: "+
 			"ask for fewer days or fewer aggregates; each COUNT(DISTINCT ...) weighs most",
-			p.Days.Len(), int(MaxScanTime/w.Scan.Time(nominalRows)))
+			p.Days.Len(), w.daysInTime(p.Days.Len()))
 	}
 }
 

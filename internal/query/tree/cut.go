@@ -175,8 +175,12 @@ func (a *Aggregate) IsPlain() bool {
 		if isOperator(e, "and", "or", "not") {
 			return nil
 		}
-		mixesDates = mixesDates || has(e, func(first *Column) bool {
-			return isDate(first) && has(e, func(other *Column) bool { return isDate(other) && other != first })
+		var first *Column
+		mixesDates = mixesDates || has(e, func(c *Column) bool {
+			if first == nil && isDate(c) {
+				first = c
+			}
+			return isDate(c) && c != first
 		})
 		return e
 	})
