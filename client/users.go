@@ -51,9 +51,10 @@ func (c *Client) AddToken(ctx context.Context, name string, token NewToken) (Cre
 	if token.Replace && apitypes.HasCode(err, "token_revoked") {
 		// A first try whose reply was lost may have replaced the caller's own token.
 		again, againErr := order[Credential](ctx, c.WithToken(token.Token), add)
-		if !apitypes.HasCode(againErr, "unknown_token") {
-			issued, err = again, againErr
+		if apitypes.HasCode(againErr, "unknown_token") { // as it is until the vault has the replacement
+			return Credential{Name: name, Token: token.Token, Expires: token.Expires}, err
 		}
+		issued, err = again, againErr
 	}
 	if failure, ok := errors.AsType[*apitypes.Error](err); err == nil || ok && !failure.Retryable() && failure.Code != "not_ration" {
 		return issued, err

@@ -13,8 +13,9 @@ func newDrillCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drill --config DIR",
 		Short: "Check that the cluster could be restored from the vault, and change nothing",
-		Long: `Replays the catalog and every shard from the vault, in memory, and reads every row and
-answer there. It needs no running node, and fails if anything is missing or damaged.`,
+		Long: `Replays the catalog and every shard from the vault, and reads every row and answer
+that they name. It needs no running node, and fails if any is missing or damaged.
+A large ledger is replayed in a folder under TMPDIR, or else /var/tmp.`,
 		Args: cobra.NoArgs,
 	}
 	dir := addNodeConfigFlag(command)

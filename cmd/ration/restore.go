@@ -70,7 +70,7 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 			chosen := *all || group == catalog.Group && *withCatalog || slices.Contains(*shards, catalog.ShardOf(group))
 			return !chosen
 		})
-		plans, err := planRestore(command, restorer, groups)
+		_, plans, err := planRestore(command, restorer, groups)
 		if err != nil {
 			return err
 		}
@@ -92,16 +92,16 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 }
 
 // planRestore says on standard error what a restore would write off.
-func planRestore(command *cobra.Command, restorer restore.Restorer, groups []replica.GroupID) ([]restore.Plan, error) {
+func planRestore(command *cobra.Command, restorer restore.Restorer, groups []replica.GroupID) (*catalog.View, []restore.Plan, error) {
 	view, plans, err := restorer.Plan(command.Context(), groups)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	printPlans(command.ErrOrStderr(), plans)
 	if view.Vault.Backfilling {
 		fmt.Fprintln(command.ErrOrStderr(), "ration:", restore.ErrBackfilling)
 	}
-	return plans, nil
+	return view, plans, nil
 }
 
 func carryOutRestore(ctx context.Context, restorer restore.Restorer, groups []replica.GroupID, wait time.Duration) error {
@@ -115,7 +115,7 @@ func carryOutRestore(ctx context.Context, restorer restore.Restorer, groups []re
 
 // restoreLocal is "ration up --restore", once the nodes have started.
 // A command line that is merely repeated must not write budget off again.
-func restoreLocal(command *cobra.Command, local *deploy.Cluster, configDir string, emptied bool) error {
+func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool) error {
 	if !emptied {
 		switch serves, err := everyGroupServes(command.Context(), local); {
 		case err != nil:
@@ -125,11 +125,19 @@ func restoreLocal(command *cobra.Command, local *deploy.Cluster, configDir strin
 			return nil
 		}
 	}
-	restorer, err := node.OpenRestorer(configDir)
+	restorer, err := node.OpenRestorer(local.Nodes[0].ConfigDir())
 	if err != nil {
 		return err
 	}
-	if _, err := planRestore(command, restorer, restorer.Groups()); err != nil {
+	view, _, err := planRestore(command, restorer, restorer.Groups())
+	if err != nil {
+		return err
+	}
+	// A node that was removed while it was down does not know that yet, and would exit with the order.
+	claimant := slices.IndexFunc(local.Nodes, func(process deploy.Process) bool {
+		return slices.ContainsFunc(view.NodesIn(catalog.Active), func(member catalog.Node) bool { return int(member.ID) == int(process.ID) })
+	})
+	if restorer, err = node.OpenRestorer(local.Nodes[max(claimant, 0)].ConfigDir()); err != nil {
 		return err
 	}
 	return carryOutRestore(command.Context(), restorer, restorer.Groups(), defaultRestoreWait)

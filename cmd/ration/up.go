@@ -35,8 +35,8 @@ With an existing DIR, the cluster comes back as it was.`,
 			}
 			options.Prepare = func(cluster *deploy.Cluster) error { return vault.apply(command, cluster, options) }
 			if restoring {
-				options.Restore = func(cluster *deploy.Cluster, configDir string, emptied bool) error {
-					return restoreLocal(command, cluster, configDir, emptied)
+				options.Restore = func(cluster *deploy.Cluster, emptied bool) error {
+					return restoreLocal(command, cluster, emptied)
 				}
 			}
 			cluster, err := startLocal(command, options)

@@ -131,29 +131,6 @@ func newAllowanceCommand() *cobra.Command {
 	})
 }
 
-func newRebuildCommand() *cobra.Command {
-	var lost bool
-	command := &cobra.Command{
-		Use:   "rebuild --lost",
-		Short: "Fill a vault that has lost its files, from the running cluster",
-		Long: `Makes the vault anew at its URL, and copies everything to it. Use it only if the vault's files are
-gone for good, and never if it is only unmounted or out of reach. The new vault takes the nodes'
-ledger on trust, so if they were rolled back too, budget can be spent twice.`,
-		Args: cobra.NoArgs,
-	}
-	command.Flags().BoolVar(&lost, "lost", false, "confirm that the vault's files are gone for good, and that the nodes were not rolled back")
-	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
-		if !lost {
-			return errors.New(`read "ration vault rebuild --help", and then confirm with --lost`)
-		}
-		rebuilt, err := cluster.RebuildVault(command.Context())
-		if err != nil {
-			return err
-		}
-		return printResult(command, rebuilt, func(w io.Writer) { fmt.Fprintln(w, awaitCopyAdvice) })
-	})
-}
-
 func addAllowanceFlag(command *cobra.Command, allowance *string) {
 	command.Flags().StringVar(allowance, "allowance", "",
 		"the `fraction` of a day's cap that may be spent without the vault, and that a restore writes off (default none)")

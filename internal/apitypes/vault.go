@@ -11,6 +11,11 @@ type VaultAllowance struct {
 	Allowance string `json:"allowance" doc:"none (the default), unlocked, or a fraction of a day's cap such as 0.05. A restore writes off as much."`
 }
 
+// Rebuild is an order to fill a vault that has lost files.
+type Rebuild struct {
+	OnOwnDisk bool `json:"on_own_disk,omitempty" doc:"The vault's folder always was on a node's own disk, so it cannot be a mount point whose storage is away."`
+}
+
 // Vault describes a cluster's vault.
 type Vault struct {
 	URL string `json:"url"`

@@ -28,9 +28,9 @@ type Options struct {
 	Port  int
 	Shape
 	Binary string // the ration executable
-	// Restore, if set, is given a node's configuration folder once the nodes have started, and restores the cluster.
+	// Restore, if set, restores the cluster once the nodes have started.
 	// Emptied says that no node had any data.
-	Restore func(cluster *Cluster, configDir string, emptied bool) error
+	Restore func(cluster *Cluster, emptied bool) error
 	// Prepare, if set, runs once the cluster serves, and before ManifestFile says so.
 	Prepare func(*Cluster) error
 }

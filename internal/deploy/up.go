@@ -54,6 +54,9 @@ type Cluster struct {
 	running sync.WaitGroup
 }
 
+// ConfigDir returns the node's configuration folder.
+func (p Process) ConfigDir() string { return p.configDir }
+
 // Exit is the end of a node's process.
 type Exit struct {
 	Process
@@ -89,7 +92,7 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	if options.Restore != nil {
-		if err := options.Restore(c, c.Nodes[0].configDir, !c.hadData); err != nil {
+		if err := options.Restore(c, !c.hadData); err != nil {
 			return nil, err
 		}
 	}

@@ -105,7 +105,7 @@ func chunksOf(files Files, r Reading) (chunks []string, err error) {
 	}
 	for end := r.Sealed.label(); !inSnapshot(end); end = starts[end] {
 		if starts[end] == "" {
-			return nil, fmt.Errorf("%s in the vault lacks some entries between %d and %d", r.Group.chunkFolder(), r.Snapshot.At.Index, r.Sealed.Index)
+			return nil, fmt.Errorf("%w: some entries between %d and %d, under %s", ErrLacksFiles, r.Snapshot.At.Index, r.Sealed.Index, r.Group.chunkFolder())
 		}
 		chunks = append(chunks, r.Group.chunkFolder()+end+"-"+starts[end])
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,9 @@ import (
 
 // Format numbers the layout of a group's files in the vault.
 const Format = 1
+
+// ErrDamaged is matched by the error of a Get whose file is not what was written.
+var ErrDamaged = errors.New("the file is damaged")
 
 // Files is the vault. Its calls block. A write that fails may have happened, or may yet.
 type Files interface {

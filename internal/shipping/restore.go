@@ -124,3 +124,15 @@ func AskForRecord(files Files, group Group, epoch Epoch, nonce uint64) error {
 	}
 	return err
 }
+
+// GiveUpRecord is AskForRecord for a group whose record is of no use, if it has one.
+func GiveUpRecord(files Files, group Group, epoch Epoch, nonce uint64) error {
+	found, err := Read(files, group)
+	if errors.Is(err, ErrDamaged) { // so it has no tag to swap it by
+		found, err = Reading{Group: group}, files.Delete(group.recordName())
+	}
+	if err == nil {
+		_, err = found.replace(files, &Record{Epoch: uint64(epoch), Stage: Stage_STAGE_WANTED}, nonce)
+	}
+	return err
+}

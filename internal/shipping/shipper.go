@@ -72,6 +72,7 @@ type Status struct {
 	Outage     bool
 	Checking   bool   // it will soon know whether it is fenced
 	Fenced     bool   // the vault has a history that this group lacks, so the group decides nothing
+	LacksFiles bool   // that its record names, so the group could not be restored until its next snapshot
 	Fault      string // why the group is fenced, or the last call failed
 }
 
@@ -237,6 +238,9 @@ func (l *leader) callRecord() {
 
 func (l *leader) read() {
 	var found Reading
+	if l.known == nil { // after a failure, as while a store is emptied
+		l.checkedAt = time.Time{}
+	}
 	l.calling, l.calledAt = true, l.now
 	l.call(func(files Files) (err error) {
 		found, err = Read(files, l.Group)
@@ -270,7 +274,7 @@ func (l *leader) read() {
 func (l *leader) judge(record *Record) (fenced bool, fault string) {
 	noted := max(l.history.Noted.GetSerial(), l.shipped.GetSerial())
 	switch {
-	case record == nil && noted == 0, record.GetStage() == Stage_STAGE_WANTED && record.Epoch == l.history.Epoch:
+	case record == nil && noted == 0, record.GetStage() == Stage_STAGE_WANTED && record.Epoch <= l.history.Epoch: // a restart may have followed
 		return false, ""
 	case record == nil:
 		return false, "its record is missing from the vault"
@@ -345,6 +349,7 @@ func (l *leader) status() Status {
 	}
 	// A leader that was deposed also finds entries that it lacks, but it cannot log that.
 	status.Fenced = l.Fenced() && status.FenceLogged
+	status.LacksFiles = l.lacksFiles()
 	status.Checking = l.unchecked || l.Fenced() && !status.Fenced
 	return status
 }

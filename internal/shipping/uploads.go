@@ -24,6 +24,7 @@ type uploads struct {
 	snapshotting, sealing, trimming chore
 	trimmed                         uint64 // the index of the last snapshot whose older files are gone
 	uploadFault                     string
+	checks
 }
 
 // A chore is a kind of upload. One of each kind runs at a time, and a pause follows a failure.
@@ -80,6 +81,7 @@ func (l *leader) extendDraft(added link) {
 
 // upload starts the chores that are due.
 func (l *leader) upload() {
+	l.checkFiles()
 	if l.isFree(l.snapshotting) && l.needsSnapshot() {
 		l.snapshot()
 	}
@@ -94,7 +96,7 @@ func (l *leader) upload() {
 // needsSnapshot lets the chunks grow as large as the state, so snapshots at most double what is uploaded.
 func (l *leader) needsSnapshot() bool {
 	d := l.draft
-	return d == nil || d.snapshot == nil || d.chunkBytes > max(uint64(l.Sizes.Log), d.snapshot.Bytes) ||
+	return d == nil || d.snapshot == nil || l.spoiled != nil && d.snapshot.Id == l.spoiled.Id || d.chunkBytes > max(uint64(l.Sizes.Log), d.snapshot.Bytes) ||
 		!d.snapshot.At.is(l.history.Applied) && l.passed(maxSnapshotAge, time.UnixMilli(d.snapshot.UnixMillis))
 }
 

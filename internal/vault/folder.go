@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,8 @@ const (
 	draftsFolder = ".drafts"
 	// A draft of this age was left by a crash.
 	draftLifetime = 24 * time.Hour
+	// Folders down to this depth are few, and stay when they are empty. So a writer can always make one in them.
+	lastingDepth = 2
 	// A call to a hung mount holds a thread until the mount is back.
 	maxFolderCalls = 128
 )
@@ -41,10 +44,15 @@ func newFolder(path string) *folder {
 
 // prepare turns a folder, which need not exist, into a store.
 func (f *folder) prepare() error {
-	if err := os.MkdirAll(filepath.Join(f.path, draftsFolder), 0o700); err != nil {
+	if err := os.MkdirAll(f.path, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncFolder(vfs.Default, f.path), durable.SyncFolder(vfs.Default, filepath.Dir(f.path)))
+	root, err := os.OpenRoot(f.path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return errors.Join(f.makeFolder(root, draftsFolder), f.syncParent(draftsFolder), durable.SyncFolder(vfs.Default, filepath.Dir(f.path)))
 }
 
 // inFolder runs work if the store is there. It returns when ctx ends, even if the work hangs.
@@ -82,13 +90,17 @@ func inFolder[T any](ctx context.Context, f *folder, work func(*os.Root) (T, err
 }
 
 func (f *folder) Put(ctx context.Context, name string, data []byte) error {
-	_, err := inFolder(ctx, f, func(root *os.Root) (any, error) {
-		return nil, f.write(root, draftsFolder, name, data, func(string) error { return nil })
-	})
-	return err
+	for {
+		_, err := inFolder(ctx, f, func(root *os.Root) (any, error) {
+			return nil, f.write(root, draftsFolder, name, data, func(string) error { return nil })
+		})
+		if !errors.Is(err, errDraftGone) {
+			return err
+		}
+	}
 }
 
-// errDraftGone means that a draft was deleted before it could take its file's place.
+// errDraftGone means that a draft, or its file's empty folder, was deleted before it could take its file's place.
 var errDraftGone = errors.New("a file vanished from the vault while it was being written")
 
 // write makes a draft in the folder drafts, and renames it to name if approve allows that.
@@ -101,6 +113,7 @@ func (f *folder) write(root *os.Root, drafts, name string, data []byte, approve 
 		return err
 	}
 	defer func() { _ = draft.Cleanup() }() // a rival may have deleted it
+	share(root, path.Join(drafts, filepath.Base(draft.Name())))
 	if _, err := draft.Write(data); err != nil {
 		return err
 	}
@@ -125,7 +138,35 @@ func (f *folder) makeFolder(root *os.Root, name string) error {
 	if err := root.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	share(root, name)
 	return f.syncParent(name)
+}
+
+// share opens a new file or folder to all who may write to the store's own folder, since the commands and the nodes may
+// run as different users. It does what it can: only root may give a file away, and some file systems have no modes.
+func share(root *os.Root, name string) {
+	top, topErr := root.Stat(".")
+	made, err := root.Stat(name)
+	if topErr != nil || err != nil {
+		return
+	}
+	mode := 0o700 | top.Mode()&fs.ModeSetgid
+	for _, class := range []fs.FileMode{0o070, 0o007} {
+		if top.Mode()&class&0o022 != 0 {
+			mode |= class
+		}
+	}
+	if !made.IsDir() {
+		mode &= 0o666
+	}
+	if wanted, owner := top.Sys().(*syscall.Stat_t), made.Sys().(*syscall.Stat_t); wanted.Uid != owner.Uid || wanted.Gid != owner.Gid {
+		if root.Chown(name, int(wanted.Uid), int(wanted.Gid)) != nil {
+			_ = root.Chown(name, -1, int(wanted.Gid))
+		}
+	}
+	if mode != made.Mode()&^fs.ModeType {
+		_ = root.Chmod(name, mode)
+	}
 }
 
 func (f *folder) syncParent(name string) error {
@@ -216,7 +257,7 @@ func (f *folder) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 				switch {
 				case err != nil:
 					return ignoreMissing(err)
-				case name == draftsFolder || name == "lost+found":
+				case name == draftsFolder && prefix != Drafts || name == "lost+found":
 					return fs.SkipDir
 				case !entry.IsDir() && strings.HasPrefix(name, prefix):
 					names = append(names, name)
@@ -228,14 +269,17 @@ func (f *folder) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 	})
 }
 
-// Delete also clears away the drafts that crashes have left.
+// Delete also clears away the folder that it empties, and the drafts that crashes have left.
 func (f *folder) Delete(ctx context.Context, name string) error {
 	_, err := inFolder(ctx, f, func(root *os.Root) (any, error) {
 		if err := root.Remove(name); err != nil {
 			return nil, ignoreMissing(err)
 		}
 		_ = root.Remove(swapDrafts(name)) // most files have no such folder, and one that is in use must stay
-		return nil, errors.Join(f.syncParent(name), deleteDrafts(root, draftsFolder, func(draft fs.DirEntry) bool {
+		if parent := path.Dir(name); strings.Count(parent, "/") >= lastingDepth && root.Remove(parent) == nil {
+			name = parent
+		}
+		return nil, errors.Join(ignoreMissing(f.syncParent(name)), deleteDrafts(root, draftsFolder, func(draft fs.DirEntry) bool {
 			info, err := draft.Info()
 			return err == nil && time.Since(info.ModTime()) > draftLifetime
 		}))

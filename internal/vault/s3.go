@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -24,6 +25,8 @@ type s3Store struct {
 	prefix string // empty, or ends with a slash
 	// written has the Tag that this store's last Swap gave each file, by name.
 	written sync.Map
+	// keepsVersions says that the last write got a version's ID.
+	keepsVersions atomic.Bool
 }
 
 func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
@@ -56,6 +59,9 @@ func (s *s3Store) put(ctx context.Context, name string, data []byte, options min
 	sum := sha256.Sum256(data)
 	options.DisableContentSha256 = true // sign the whole body's hash, since not every store takes signed chunks
 	info, err := s.client.PutObject(ctx, s.name, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
+	if err == nil {
+		s.keepsVersions.Store(info.VersionID != "" && info.VersionID != "null")
+	}
 	return Tag(info.ETag), translate(err)
 }
 
@@ -125,10 +131,13 @@ func translate(err error) error {
 	if err == nil {
 		return nil
 	}
-	switch minio.ToErrorResponse(err).Code {
+	switch reply := minio.ToErrorResponse(err); reply.Code {
 	case minio.NoSuchKey:
+		if reply.XMLName.Local == "" { // the library gives this code to any 404
+			return errors.New("the vault's S3 endpoint replies with a 404 that is not S3's, as a gateway does while its store is away")
+		}
 		return ErrNotFound
-	case minio.PreconditionFailed:
+	case minio.PreconditionFailed, "ConditionalRequestConflict":
 		return ErrChanged
 	}
 	return fmt.Errorf("the vault's S3 bucket: %w", err)

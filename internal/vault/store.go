@@ -14,6 +14,10 @@ type Tag string
 // Absent is the Tag of a file that does not exist.
 const Absent Tag = ""
 
+// Drafts is the prefix of the files that a store has yet to name, or that a crash has left so. Only a listing of this
+// very prefix has them. Each has the last part of its future name in its own. Deleting one only slows its writer.
+const Drafts = draftsFolder + "/"
+
 var (
 	// ErrNotFound means that the store answered, and has no such file.
 	ErrNotFound = errors.New("the vault has no such file")
@@ -31,7 +35,7 @@ type Store interface {
 	// Swap writes a file only if its Tag is still old. Only Absent creates a file.
 	Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error)
 	Get(ctx context.Context, name string) ([]byte, Tag, error)
-	// List yields the names that start with prefix, in order. An error ends it.
+	// List yields the names that start with prefix, in any order. An error ends it.
 	List(ctx context.Context, prefix string) iter.Seq2[string, error]
 	// Delete succeeds if there is no such file.
 	Delete(ctx context.Context, name string) error

@@ -27,6 +27,7 @@ func namesIn(t *testing.T, store Store, prefix string) (names []string) {
 		expect(t, "listing", err, nil)
 		names = append(names, name)
 	}
+	slices.Sort(names)
 	return names
 }
 

@@ -13,6 +13,9 @@ import (
 // ID, encrypted like any other file, so only that cluster can read it. It is written once.
 const labelName = "label"
 
+// unfilledName is a file that lies in a vault from before it is labelled a second time, until the catalog has noted that it must be filled.
+const unfilledName = "unfilled"
+
 var (
 	// ErrNone means that the cluster has no vault.
 	ErrNone = errors.New("no vault is attached")
@@ -20,6 +23,9 @@ var (
 	ErrNoLabel = errors.New("the store holds no vault: check its URL, and that nobody has emptied it")
 	// ErrForeign means that a store is not this cluster's vault.
 	ErrForeign = errors.New("another cluster uses this vault: give each cluster a folder or prefix of its own")
+	// ErrKeepsVersions means that a bucket cannot be a vault, since nothing would ever leave it.
+	ErrKeepsVersions = errors.New("this bucket keeps old versions of its files, so each job would leave one, and erased rows would stay: " +
+		"suspend its versioning, or use a bucket without it")
 )
 
 // Vault is one cluster's encrypted Store. Its calls fail unless the last Check found the cluster's
@@ -29,6 +35,7 @@ type Vault struct {
 	plain, files Store  // without the check of the label; plain is also without encryption
 	id           string // from Config
 	labelled     atomic.Bool
+	unfilled     atomic.Bool
 }
 
 // Open returns the vault of the cluster whose first receipt key is given. It reads and writes nothing.
@@ -53,6 +60,18 @@ func (v *Vault) Claim(ctx context.Context) (id string, err error) {
 	if err := Probe(ctx, v.files); err != nil {
 		return "", err
 	}
+	if bucket, ok := v.plain.(*s3Store); ok && bucket.keepsVersions.Load() {
+		return "", ErrKeepsVersions
+	}
+	if v.id != "" {
+		_, err := v.Check(ctx)
+		if err == ErrNoLabel {
+			err = v.files.Put(ctx, unfilledName, nil)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
 	if _, err := swapSurely(ctx, v.files, labelName, Absent, cmp.Or(v.id, rand.Text())); err != nil && !errors.Is(err, ErrDamaged) {
 		return "", err
 	}
@@ -72,8 +91,36 @@ func (v *Vault) Check(ctx context.Context) (id string, err error) {
 	case err != nil:
 		return "", err // which says nothing of the label
 	}
+	if err == nil && (!v.labelled.Load() || v.unfilled.Load()) {
+		unfilled, err := IsUnfilled(ctx, v.files)
+		if err != nil {
+			return "", err
+		}
+		v.unfilled.Store(unfilled)
+	}
 	v.labelled.Store(err == nil)
 	return string(label), err
+}
+
+// IsUnfilled reports whether a vault was made anew, and nobody has undertaken to fill it.
+func IsUnfilled(ctx context.Context, store Store) (bool, error) {
+	_, _, err := store.Get(ctx, unfilledName)
+	if err != nil && !IsLost(err) {
+		return false, err
+	}
+	return !errors.Is(err, ErrNotFound), nil
+}
+
+// Unfilled is IsUnfilled as of the last Check.
+func (v *Vault) Unfilled() bool { return v.unfilled.Load() }
+
+// NoteFilling ends Unfilled.
+func (v *Vault) NoteFilling(ctx context.Context) error {
+	err := v.Delete(ctx, unfilledName)
+	if err == nil {
+		v.unfilled.Store(false)
+	}
+	return err
 }
 
 func (v *Vault) checked(ctx context.Context) (_ Store, err error) {

@@ -5,11 +5,17 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ration/internal/format"
 	"ration/internal/vault/vaulttest"
@@ -153,5 +159,113 @@ func (c careless) Swap(ctx context.Context, name string, old Tag, data []byte) (
 func TestTheProbeTriesBothConditions(t *testing.T) {
 	for _, whenCreating := range []bool{true, false} {
 		expect(t, "probing", Probe(t.Context(), careless{NewMemory(), whenCreating}), ErrIgnoresConditions)
+	}
+}
+
+// hasty tests a Swap's condition as it arrives. The write takes effect a while later.
+type hasty struct {
+	*Memory
+	whenCreating bool
+}
+
+func (h hasty) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error) {
+	if (old == Absent) != h.whenCreating {
+		return h.Memory.Swap(ctx, name, old, data)
+	}
+	if _, tag, _ := h.Get(ctx, name); tag != old {
+		return Absent, ErrChanged
+	}
+	time.Sleep(time.Millisecond)
+	return tagOf(data), h.Put(ctx, name, data)
+}
+
+func TestTheProbeRacesBothConditions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, whenCreating := range []bool{true, false} {
+			expect(t, "probing", Probe(t.Context(), hasty{NewMemory(), whenCreating}), ErrIgnoresConditions)
+		}
+	})
+}
+
+func TestOnlyS3sOwnReplySaysThatAFileIsMissingOrChanged(t *testing.T) {
+	var status int
+	var body string
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, status) }))
+	defer server.Close()
+	store := must(openStore(Config{URL: vaulttest.URL(server.Listener.Addr().String(), ""), Keys: testKeys}))
+	status, body = http.StatusNotFound, "404 page not found"
+	expectOutage(t, store)
+	status, body = http.StatusConflict, "<Error><Code>ConditionalRequestConflict</Code></Error>"
+	_, err := store.Swap(t.Context(), "record", Absent, nil)
+	expect(t, "a swap that meets another", err, ErrChanged)
+}
+
+func TestABucketThatKeepsVersionsIsRefused(t *testing.T) {
+	t.Parallel()
+	config := Config{URL: vaulttest.URL(vaulttest.MinIO(t), ""), Keys: testKeys}
+	bucket := must(openStore(config)).(*s3Store).client
+	expect(t, "enabling", bucket.EnableVersioning(t.Context(), vaulttest.Bucket), nil)
+	vault := must(Open(config, keyOf(1)))
+	_, err := vault.Claim(t.Context())
+	expect(t, "claiming", err, ErrKeepsVersions)
+	expect(t, "suspending", bucket.SuspendVersioning(t.Context(), vaulttest.Bucket), nil)
+	must(vault.Claim(t.Context()))
+}
+
+func TestAFolderIsSharedWithAllWhoMayWriteToIt(t *testing.T) {
+	for mode, want := range map[fs.FileMode]fs.FileMode{0o755: 0o700, 0o775: 0o770, 0o777: 0o777} {
+		path := t.TempDir()
+		expect(t, "opening the folder", os.Chmod(path, mode), nil)
+		vault := must(Open(Config{URL: "file://" + path}, keyOf(1)))
+		must(vault.Claim(t.Context()))
+		must(vault.Swap(t.Context(), "groups/1/record", Absent, nil))
+		expect(t, "walking", filepath.Walk(path, func(name string, info fs.FileInfo, err error) error {
+			if got := info.Mode().Perm(); name != path && (info.IsDir() && got != want || !info.IsDir() && got != want&0o666) {
+				t.Errorf("in a folder of mode %v, %s has %v", mode, name, got)
+			}
+			return err
+		}), nil)
+	}
+}
+
+func TestAFolderGoesWithItsLastFileAndTakesNoWriteWithIt(t *testing.T) {
+	store := newFolder(t.TempDir())
+	expect(t, "preparing", store.prepare(), nil)
+	var writers sync.WaitGroup
+	for _, name := range []string{"segments/1/load/a", "segments/1/load/b", "segments/1/load/c"} {
+		writers.Go(func() {
+			for range 100 {
+				written := store.Put(t.Context(), name, nil)
+				_, _, read := store.Get(t.Context(), name)
+				if err := errors.Join(written, read, store.Delete(t.Context(), name)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if left := must(os.ReadDir(filepath.Join(store.path, "segments/1"))); len(left) > 0 {
+		t.Errorf("%v is left", left)
+	}
+}
+
+func TestAVaultThatIsMadeAnewSaysSoUntilSomebodyFillsIt(t *testing.T) {
+	config := Config{URL: "file://" + t.TempDir()}
+	config.ID = must(must(Open(config, keyOf(1))).Claim(t.Context()))
+	isUnfilled := func() bool {
+		other := must(Open(config, keyOf(1)))
+		must(other.Check(t.Context()))
+		return other.Unfilled()
+	}
+	vault := must(Open(config, keyOf(1)))
+	if must(vault.Claim(t.Context())); isUnfilled() {
+		t.Error("a vault that has lost nothing is unfilled")
+	}
+	expect(t, "emptying", os.RemoveAll(config.Folder()), nil)
+	if must(vault.Claim(t.Context())); !isUnfilled() {
+		t.Error("a new vault is not unfilled")
+	}
+	if expect(t, "filling", vault.NoteFilling(t.Context()), nil); isUnfilled() {
+		t.Error("it is still unfilled")
 	}
 }

@@ -130,8 +130,11 @@ func TestAttachingRefusesAStoreThatIsNoVault(t *testing.T) {
 	taken := "file://" + t.TempDir()
 	clustertest.Start(t, clustertest.Options{Nodes: 1, Vault: taken})
 	cluster := clustertest.Start(t, clustertest.Options{})
+	link := filepath.Join(t.TempDir(), "link")
+	must(t, os.Symlink(cluster.Node(1).Dir, link))
 	for url, want := range map[string]string{
-		taken: "another cluster", "file://" + cluster.Node(2).Dir + "/vault": "other storage", "/mnt/vault": "three slashes",
+		"file://" + link + "/new/vault": "other storage",
+		taken:                           "another cluster", "file://" + cluster.Node(2).Dir + "/vault": "other storage", "/mnt/vault": "three slashes",
 	} {
 		if _, err := cluster.Through(1).AttachVault(t.Context(), url, ""); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("attaching %s gave %v", url, err)
@@ -191,7 +194,7 @@ func TestAVaultThatWasLostIsRebuiltOnlyOnAnOrder(t *testing.T) {
 	if _, err := os.Stat(folder); err == nil {
 		t.Fatal("a second vault was made without an order")
 	}
-	cluster.Run("vault", "rebuild", "--lost", "--retry-for", clustertest.Patience.String())
+	cluster.Run("vault", "rebuild", "--lost", "--on-own-disk", "--retry-for", clustertest.Patience.String())
 	cluster.AwaitHealthy()
 	loseRowsAndAnswers(t, cluster)
 	jobs.askAllAgain(cluster.Admin)

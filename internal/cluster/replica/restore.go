@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -106,11 +110,28 @@ func fill(ctx context.Context, db *store.DB, id uint64, at *pb.SnapshotMetadata,
 	return err
 }
 
-// Rehearse gives a Filler a store like a replica's, but in memory, and then drops it.
-func Rehearse(ctx context.Context, write Filler) error {
+// mostRehearsedInMemory is the size up to which a rehearsal leaves nothing on any disk.
+const mostRehearsedInMemory = 32 << 20
+
+// Rehearse gives a Filler a store like a replica's, and then drops it. If that is to get many bytes, it lies in a
+// temporary folder, unless none can be made.
+func Rehearse(ctx context.Context, sizeBytes uint64, write Filler) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	db, err := store.Open(vfs.NewMem(), stateName, slog.New(slog.DiscardHandler), fail)
+	fs, path := vfs.FS(vfs.NewMem()), stateName
+	if sizeBytes > mostRehearsedInMemory {
+		// /tmp is often in memory.
+		if folder, err := os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "ration-rehearsal-"); err == nil {
+			fs, path = vfs.Default, folder
+		}
+	}
+	defer func() {
+		if errors.Is(err, syscall.ENOSPC) {
+			err = fmt.Errorf("%w: set TMPDIR to a folder with more room", err)
+		}
+		err = errors.Join(err, fs.RemoveAll(path))
+	}()
+	db, err := store.Open(fs, path, slog.New(slog.DiscardHandler), fail)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,12 @@
 package state
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/tally"
 )
 
 // A job is unvaulted if its answer is stored in the cluster, but the vault did not take it. Such a job is
@@ -69,4 +71,27 @@ func (s *Shard) Unvaulted(roomBytes int) (records [][]byte, end uint64) {
 		}
 	}
 	return records, s.unvaulted.GetFirst() + uint64(len(records))
+}
+
+// VaultedAnswers passes on each stored answer that a restore could not compute again, in no order. It reads every record.
+func (s *Shard) VaultedAnswers(use func(tally.Key)) {
+	seeded := map[tally.Key]bool{}
+	for _, record := range s.unvaultedRecords() {
+		key, _ := answerOf(pb.Decode[pb.Record](record))
+		seeded[key] = true
+	}
+	unlessSeeded := func(key tally.Key, _ answerLocation) {
+		if !seeded[key] {
+			use(key)
+		}
+	}
+	list := &answerList{records: s.records, nextOldKey: firstRecordKey}
+	for !bytes.Equal(list.nextOldKey, pastRecordKeys) {
+		for _, key := range list.takeOldKeys() {
+			list.read(answerLocation{oldKey: key}, unlessSeeded)
+		}
+	}
+	for page := range s.records.archive.OpenPage() + 1 {
+		list.read(answerLocation{page: page}, unlessSeeded)
+	}
 }

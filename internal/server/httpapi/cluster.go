@@ -21,7 +21,7 @@ type Cluster interface {
 	RaiseReplicas(ctx context.Context, actor string, replicas int) error
 	AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error)
 	AttachVault(ctx context.Context, actor, url string, allowance catalog.Allowance) error
-	RebuildVault(ctx context.Context, actor string) error
+	RebuildVault(ctx context.Context, actor string, order apitypes.Rebuild) error
 	// AwaitVault returns once every shard has logged the vault and its allowance.
 	AwaitVault(ctx context.Context) error
 	// CheckVaultKnown fails if the node must run no jobs, because its catalog lacks its vault.

@@ -20,10 +20,10 @@ func (s *Server) addVaultRoutes() {
 	})
 
 	handleJSON(s, route{
-		name: "rebuildVault", method: http.MethodPost, path: "/v1/vault/rebuilds", roles: catalog.Operator,
+		name: "rebuildVault", method: http.MethodPost, path: "/v1/vault/rebuilds", roles: catalog.Operator, bodyIsOptional: true,
 		summary: "Fill a vault that has lost its files from the running cluster",
-	}, func(c *call, _ none) (apitypes.Vault, error) {
-		return s.vaultInForce(c, s.Cluster.RebuildVault(c.context(), c.user.Name))
+	}, func(c *call, order apitypes.Rebuild) (apitypes.Vault, error) {
+		return s.vaultInForce(c, s.Cluster.RebuildVault(c.context(), c.user.Name, order))
 	})
 
 	handleChange(s, route{

@@ -5,12 +5,13 @@ import (
 	"net/http"
 	"testing"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 )
 
 func (idleCluster) AttachVault(context.Context, string, string, catalog.Allowance) error { return nil }
 
-func (idleCluster) RebuildVault(context.Context, string) error { return nil }
+func (idleCluster) RebuildVault(context.Context, string, apitypes.Rebuild) error { return nil }
 
 func (idleCluster) AwaitVault(context.Context) error { return nil }
 

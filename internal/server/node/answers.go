@@ -11,6 +11,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/store/answerstore"
 )
 
 const (
@@ -78,15 +79,19 @@ type missingAnswers struct {
 	silent []transport.NodeID // which could not be asked
 }
 
-// findMissing compares the ledger's list with the answers of all nodes but one, which may be 0.
-// No retry can reach a frozen shard, so its answers are left out.
-func (n *node) findMissing(ctx context.Context, view *catalog.View, reports []report, without transport.NodeID) (found missingAnswers, err error) {
+// answerList leaves out the answers of a frozen shard, which no retry can reach.
+func (n *node) answerList(view *catalog.View, reports []report) answerstore.List {
 	var shards []int
 	for shard := range view.Shards {
 		if !frozen(view, catalog.ShardGroup(shard), reports) {
 			shards = append(shards, shard)
 		}
 	}
+	return n.ledger.AnswerList(shards)
+}
+
+// findMissing compares the ledger's list with the answers of all nodes but one, which may be 0.
+func (n *node) findMissing(ctx context.Context, view *catalog.View, reports []report, without transport.NodeID) (found missingAnswers, err error) {
 	var asked []transport.NodeID
 	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
 		switch r := reports[node.ID-1]; {
@@ -105,11 +110,9 @@ func (n *node) findMissing(ctx context.Context, view *catalog.View, reports []re
 	if without == 0 {
 		until = time.Now().Add(-storingTime)
 	}
-	missing, err := n.answerChecker.Check(ctx, n.ledger.AnswerList(shards), asked, until)
-	charged := func(millis int64) string { return time.UnixMilli(millis).UTC().Format("2006-01-02 15:04:05.000") }
-	loss := fmt.Sprintf("%s: %d, charged from %s to %s UTC", catalog.LostAnswers, missing.Count, charged(missing.First), charged(missing.Last))
-	if missing.Count > 0 && loss != view.AcceptedLoss {
-		found.count, found.loss = missing.Count, loss
+	missing, err := n.answerChecker.Check(ctx, n.answerList(view, reports), asked, until)
+	if missing.Count > 0 && missing.Loss() != view.AcceptedLoss {
+		found.count, found.loss = missing.Count, missing.Loss()
 	}
 	if err == nil && without == 0 {
 		n.missingAnswers.Store(int64(found.count))

@@ -5,16 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
-	"ration/internal/server/restore"
-	"ration/internal/shipping"
 	"ration/internal/vault"
 )
 
@@ -49,31 +47,6 @@ func (n *node) attachVault(ctx context.Context, actor, url string, allowance cat
 	return n.catalog.AttachVault(ctx, actor, catalog.Attachment(url, id, allowance))
 }
 
-// RebuildVault starts to fill a vault that has lost its files. It leaves every record that is still there, so
-// a group that is fenced off stays so. Where a record is gone, the group's present ledger is taken on trust.
-func (n *node) RebuildVault(ctx context.Context, actor string) error {
-	view, opened := n.catalog.View(), n.vault.reopen()
-	if view.Vault == nil {
-		return catalog.ErrNoVault
-	}
-	err := opened.err
-	if err == nil {
-		_, err = opened.vault.Claim(ctx)
-	}
-	if err == nil {
-		err = n.offerVault(ctx, vaultOffer{opened.config.URL, view.Vault.ID})
-	}
-	for group := range view.Placement {
-		if err == nil {
-			err = shipping.AskForRecord(restore.Files(ctx, opened.vault), shipping.Group(group), view.EpochOf(group), rand.Uint64())
-		}
-	}
-	if err != nil {
-		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "the vault cannot be rebuilt: %v", err)
-	}
-	return n.catalog.StartBackfill(ctx, actor)
-}
-
 // AwaitVault needs a vault to be attached.
 func (n *node) AwaitVault(ctx context.Context) error {
 	return n.ledger.AwaitVault(ctx, n.vault.attached())
@@ -82,11 +55,23 @@ func (n *node) AwaitVault(ctx context.Context) error {
 // CheckVaultPlace refuses a folder that would be lost or rolled back with a node's own.
 func CheckVaultPlace(config vault.Config, nodeFolders ...string) error {
 	for _, folder := range nodeFolders {
-		if config.Folder() != "" && within(folder, config.Folder()) {
+		if config.Folder() != "" && within(resolve(folder), resolve(config.Folder())) {
 			return fmt.Errorf("a vault in %s would be lost or rolled back with the nodes: choose a folder on other storage", folder)
 		}
 	}
 	return nil
+}
+
+// resolve follows the symbolic links in a path, as far as it exists.
+func resolve(path string) string {
+	path, _ = filepath.Abs(path) // which fails only if the working folder is gone
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolve(parent), filepath.Base(path))
+	}
+	return path
 }
 
 // openOffered opens a vault that is not attached yet, with this node's keys.

@@ -49,7 +49,8 @@ func RecoverAdmin(ctx context.Context, dir string) (token string, err error) {
 			return token, nil
 		}
 	}
-	return "", errors.Join(errors.New("no token was issued: the node must be running, and reach a majority of the catalog"), os.Remove(path))
+	return "", errors.Join(errors.New("no token was issued: the node must be running, and reach a majority of the catalog and any vault. "+
+		`If the vault is lost, first run "ration vault rebuild --lost --config DIR"`), os.Remove(path))
 }
 
 func (n *node) followRecoveryFile(ctx context.Context, configDir string) {

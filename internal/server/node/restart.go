@@ -11,6 +11,8 @@ import (
 	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
+	"ration/internal/server/restore"
+	"ration/internal/shipping"
 )
 
 // RestartShard gives a frozen shard a new epoch without a vault. The shard starts with no
@@ -48,6 +50,11 @@ func (n *node) restartShard(ctx context.Context, actor string, view *catalog.Vie
 	if err != nil {
 		return err
 	}
+	if view.Vault != nil { // or what is left of its log there would fence the new group
+		if err := shipping.GiveUpRecord(restore.Files(ctx, n.vault), shipping.Group(group), view.Epoch(shard), rand.Uint64()); err != nil {
+			return err
+		}
+	}
 	// The old group copies nothing from a catalog that has this change. So every day that it can charge is in the view that follows.
 	if _, err := n.catalog.RecordRestore(ctx, actor, shard, epoch, true); err != nil {
 		return err
@@ -74,7 +81,7 @@ func (n *node) checkRestart(ctx context.Context, view *catalog.View, shard int) 
 		return apitypes.Errorf(http.StatusConflict, "shard_not_frozen",
 			"shard %d is not known to have lost most of its disks: start the nodes that are down, with empty disks if theirs are lost", shard)
 	case view.Vault != nil:
-		if record, err := n.restores.Read(ctx, group); err != nil || record.GetHead() != nil {
+		if restorable, err := shipping.CanRestore(restore.Files(ctx, n.vault), shipping.Group(group)); err != nil || restorable {
 			return apitypes.Errorf(http.StatusConflict, catalog.CodeVaultExists, `the vault may have shard %d: use "ration restore", which keeps its jobs`, shard)
 		}
 	}

@@ -30,12 +30,14 @@ const (
 	survivorWait = 10 * time.Second
 )
 
-// catalogRestoreIsOrdered reports whether an operator has just ordered that, and so said that empty disks are lost ones.
-func (n *node) catalogRestoreIsOrdered(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
-	defer cancel()
-	record, _ := n.restores.Read(ctx, catalog.Group) // it is asked again
-	return record.GetStage() == shipping.Stage_STAGE_ORDERED
+// siteRestoreIsOrdered reports whether an operator has just ordered a restore of every group, and so said that empty disks are lost ones.
+func (n *node) siteRestoreIsOrdered(ctx context.Context) bool {
+	return !slices.ContainsFunc(n.restores.Groups(), func(group replica.GroupID) bool {
+		ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+		defer cancel()
+		record, _ := n.restores.Read(ctx, group) // it is asked again
+		return record.GetStage() != shipping.Stage_STAGE_ORDERED
+	})
 }
 
 // followRestores runs a restorer for each group. It stops the node if a restore has left its machine behind.
@@ -226,7 +228,7 @@ func (r *restorer) found(ctx context.Context) error {
 	return r.host.Found(replica.Restoration{
 		Group: r.group, Epoch: shipping.Epoch(record.Epoch), Index: record.Head.Index, Term: record.Head.Term,
 		Fill: func(store kv.Store, flush func()) error {
-			_, err := shipping.Replay(restore.Files(ctx, r.vault), record, store, r.newReplayer, flush)
+			_, err := shipping.Replay(restore.Files(ctx, vault.Patient(r.vault)), record, store, r.newReplayer, flush)
 			if err != nil {
 				if now, _ := r.restores.Read(ctx, r.group); now.Record == nil || now.Epoch == record.Epoch {
 					r.claimed = &record

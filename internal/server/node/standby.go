@@ -68,9 +68,9 @@ func (n *node) standBy(ctx context.Context, clients net.Listener, fault error, d
 			return nil
 		case <-time.After(diskInterval):
 		}
-		if _, isMissing := errors.AsType[missingError](now); isMissing && n.catalogRestoreIsOrdered(ctx) {
+		if _, isMissing := errors.AsType[missingError](now); isMissing && n.siteRestoreIsOrdered(ctx) {
 			missing, err := disks.obey(Order{})
-			n.logger.Warn("taking the disks for new ones, since a restore of the catalog is ordered", "missing", missing, "error", err)
+			n.logger.Warn("taking the disks for new ones, since a restore of the whole cluster is ordered", "missing", missing, "error", err)
 		}
 	}
 	return errStartAgain

@@ -94,6 +94,8 @@ type vaultLink struct {
 	reached   atomic.Bool                 // by the last check, or there was no vault to reach
 	// unwritable is set while the vault can be read, and refuses this node's writes.
 	unwritable atomic.Pointer[vaultOutage]
+	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
+	lacksRows, lacksAnswers atomic.Bool
 }
 
 type openedVault struct {

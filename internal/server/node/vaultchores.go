@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/store/answerstore"
+	"ration/internal/store/segmentstore"
 )
 
 const (
@@ -31,9 +33,14 @@ func (n *node) tendVault(ctx context.Context) {
 		"replace the old default allowance":        n.ifCatalogLeader(func(view *catalog.View) error { return n.catalog.DropOldDefault(ctx, view) }),
 		"fetch answers from the vault":             n.refiller(ctx),
 		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
+		"finish the vault's rebuild":               n.rebuildFinisher(ctx),
+		"list the vault's segments":                n.ifCatalogLeader(n.rowLister(ctx)),
+		"read the vault's segments":                n.ifCatalogLeader(n.rowScrubber(ctx)),
+		"check the vault's answers":                n.ifCatalogLeader(n.answerScrubber(ctx)),
 	} {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
 	}
+	loops.Go(func() { repeat(ctx, recoveryInterval, func() { n.obeyRebuildOrders(ctx) }) })
 	n.watchVault(ctx)
 }
 
@@ -68,15 +75,22 @@ func (n *node) ifCatalogLeader(do chore) chore {
 // backfiller copies what the cluster had stored before its vault was attached or rebuilt.
 func (n *node) backfiller(ctx context.Context) chore {
 	var answers *answerstore.Backfill
+	var rows *segmentstore.VaultScrub // nil once it has read all that the vault still had
 	var started uint64
 	return func(view *catalog.View) error {
 		if !view.Vault.Backfilling {
 			return nil
 		}
 		if started != view.Vault.BackfillStarted {
-			answers, started = n.answers.NewBackfill(), view.Vault.BackfillStarted
+			answers, rows, started = n.answers.NewBackfill(), n.segments.NewVaultScrub(), view.Vault.BackfillStarted
 		}
-		if err := errors.Join(n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers)); err != nil {
+		if rows != nil && started != view.Vault.Attached {
+			if _, err := rows.Step(ctx, math.MaxInt64); err != nil {
+				return err
+			}
+			rows = nil
+		}
+		if err := errors.Join(n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(view.Datasets(), func(dataset *catalog.Dataset) bool { return !dataset.OnSegments() }) {
@@ -100,29 +114,40 @@ func (n *node) backfillAnswers(ctx context.Context, view *catalog.View, answers 
 
 // refiller has the catalog's leader fetch the vault's answers if some are on no node. If that brings none of them back, it does not try again.
 func (n *node) refiller(ctx context.Context) chore {
-	return func(*catalog.View) error {
+	var refill *answerstore.VaultWalk
+	var sought int64
+	return func(view *catalog.View) error {
 		missing := n.missingAnswers.Load()
 		if n.host.Leader(catalog.Group) != n.transport.Self() {
 			missing = 0
 		}
 		if missing > n.refilledFor.Load() {
-			if err := n.answers.RefillFromVault(ctx); err != nil {
+			ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
+			defer cancel()
+			if missing > sought { // some may lie before where the walk has got to
+				refill = n.answers.NewRefill()
+			}
+			sought = missing
+			if err := refill.Run(ctx, n.answerList(view, n.gather(ctx, view))); err != nil {
 				return err
 			}
 		}
 		n.refilledFor.Store(missing)
+		sought = 0
 		return nil
 	}
 }
 
-// segmentTidier deletes the files that are no longer needed, and replaces any that have gone missing. It does so after each checkpoint, and hourly.
+// segmentTidier deletes the files that are no longer needed, and replaces any that have gone missing. It does so after each checkpoint,
+// hourly, and when rowLister asks.
 func (n *node) segmentTidier(ctx context.Context) chore {
 	cleaner := n.segments.NewVaultCleaner()
 	var tidied uint64
-	var dueAt time.Time
+	var dueAt, triedAt time.Time
 	return func(view *catalog.View) error {
 		isChanged := func(dataset *catalog.Dataset) bool { return dataset.OnSegments() && dataset.Storage.Changed > tidied }
-		if !slices.ContainsFunc(view.AllDatasets(), isChanged) && time.Now().Before(dueAt) {
+		isUrgent := n.vault.lacksRows.Load() && time.Since(triedAt) > tidyRetryInterval
+		if !slices.ContainsFunc(view.AllDatasets(), isChanged) && time.Now().Before(dueAt) && !isUrgent {
 			return nil
 		}
 		// A cluster that is fenced off would otherwise put back what the restored one has deleted.
@@ -131,7 +156,10 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 		}
 		err := cleaner.Clean(ctx)
 		if !view.Vault.Backfilling {
-			err = errors.Join(err, n.segments.FillVault(ctx))
+			unfilled := n.segments.FillVault(ctx)
+			if err, triedAt = errors.Join(err, unfilled), time.Now(); unfilled == nil {
+				n.vault.lacksRows.Store(false)
+			}
 		}
 		if tidied, dueAt = view.Version, time.Now().Add(tidyInterval); err != nil {
 			dueAt = time.Now().Add(tidyRetryInterval)

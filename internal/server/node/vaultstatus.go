@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
 )
 
 // vaultReport is what one node says of the vault.
@@ -17,6 +18,8 @@ type vaultReport struct {
 	Outage time.Duration
 	// Unknown is true if the node's configuration names a vault, and its catalog does not.
 	Unknown bool
+	// Lacks names what the node has found missing or damaged there, and is being copied again.
+	Lacks []string
 
 	// Of the groups that the node leads:
 	LagEntries    uint64
@@ -27,12 +30,25 @@ type vaultReport struct {
 func (n *node) reportVault() (r vaultReport) {
 	for _, group := range n.host.Shipping() {
 		r.LagEntries, r.Lag = r.LagEntries+group.LagEntries, max(r.Lag, group.Waiting)
+		if group.LacksFiles {
+			r.Lacks = append(r.Lacks, "part of the log of "+catalog.GroupName(replica.GroupID(group.Group)))
+		}
 		if group.Outage && !group.Fenced {
 			r.Fault, r.Outage = cmp.Or(group.Fault, "it does not answer"), max(r.Outage, group.Waiting)
 		}
 	}
 	if outage := cmp.Or(n.vault.outage.Load(), n.vault.unwritable.Load()); outage != nil {
 		r.Fault, r.Outage = outage.cause.Error(), time.Since(outage.since)
+	}
+	leads := n.host.Leader(catalog.Group) == n.transport.Self()
+	for what, isLacking := range map[string]bool{
+		"the rows and answers from before it was rebuilt": n.vault.isUnfilled(),
+		"some rows":    leads && n.vault.lacksRows.Load(),
+		"some answers": leads && n.vault.lacksAnswers.Load(),
+	} {
+		if isLacking {
+			r.Lacks = append(r.Lacks, what)
+		}
 	}
 	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Backlog().Unvaulted
 	return r
@@ -60,7 +76,9 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 	status := &apitypes.VaultStatus{OutOfReach: []uint32{}, Backfilling: view.Vault.Backfilling}
 	status.URL, status.Allowance = view.Vault.URL, view.Vault.Allowance.String()
 	var fault string
+	var lacks []string
 	for i, r := range reports {
+		lacks = append(lacks, r.Vault.Lacks...)
 		status.LagEntries += r.Vault.LagEntries
 		status.AnswersBehind += r.Vault.AnswersBehind
 		status.LagSeconds = max(status.LagSeconds, r.Vault.Lag.Round(time.Millisecond).Seconds())
@@ -71,6 +89,9 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 	}
 	if fault != "" {
 		found.add(nothing, "nodes %v have not reached the vault for up to %v s: %s", status.OutOfReach, status.OutageSeconds, fault)
+	}
+	for _, what := range slices.Compact(slices.Sorted(slices.Values(lacks))) {
+		found.add(nothing, "the vault lacks %s, which the nodes have yet to copy again", what)
 	}
 	if status.AnswersBehind > 0 {
 		found.add(nothing, "the vault has yet to get %d answers", status.AnswersBehind)
@@ -84,7 +105,7 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 func (n *node) measureVault(gauge func(name, help string, value float64, labels prometheus.Labels)) {
 	attached, r := n.vault.attached(), n.reportVault()
 	gauge("vault_attached", "Whether the cluster has a vault.", oneIf(attached != nil), nil)
-	gauge("vault_backfilling", "Whether the vault lacks rows or answers from before it was attached.", oneIf(attached != nil && attached.Backfilling), nil)
+	gauge("vault_backfilling", "Whether the vault lacks files from before it was attached, or that it has lost.", oneIf(attached != nil && attached.Backfilling || r.Lacks != nil), nil)
 	gauge("vault_outage_seconds", "For how long this node has not reached the vault.", r.Outage.Seconds(), nil)
 	gauge("vault_lag_entries", "Log entries that the vault has yet to get, of the groups that this node leads.", float64(r.LagEntries), nil)
 	gauge("vault_lag_seconds", "The longest time for which one of those groups has waited for the vault.", r.Lag.Seconds(), nil)

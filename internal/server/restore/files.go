@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"ration/internal/shipping"
@@ -35,8 +36,16 @@ func (f files) Get(name string) ([]byte, string, error) {
 	if errors.Is(err, vault.ErrNotFound) {
 		return nil, "", nil
 	}
+	if errors.Is(err, vault.ErrDamaged) {
+		err = damagedError{err}
+	}
 	return data, string(tag), err
 }
+
+// damagedError is vault.ErrDamaged, and also shipping.ErrDamaged.
+type damagedError struct{ error }
+
+func (e damagedError) Unwrap() []error { return []error{e.error, shipping.ErrDamaged} }
 
 func (f files) Put(name string, data []byte) error {
 	ctx, cancel := f.toWrite(data)
@@ -66,5 +75,6 @@ func (f files) List(prefix string) (names []string, err error) {
 		}
 		names = append(names, name)
 	}
+	slices.Sort(names)
 	return names, nil
 }

@@ -53,7 +53,7 @@ func (r Restorer) Read(ctx context.Context, group replica.GroupID) (shipping.Rea
 func (r Restorer) Catalog(ctx context.Context, record shipping.Reading) (_ catalog.Replayer, err error) {
 	defer core.CatchFailure(func(cause error) { err = cause })
 	open := func(store kv.Store) catalog.Replayer { return catalog.NewReplayer(r.Founding, store) }
-	return shipping.Replay(Files(ctx, r.Store), record, kv.Memory{}, open, func() {})
+	return shipping.Replay(Files(ctx, vault.Patient(r.Store)), record, kv.Memory{}, open, func() {})
 }
 
 // Order starts a new epoch of each group. From then on the old ones can ship nothing.

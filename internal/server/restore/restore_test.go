@@ -3,6 +3,8 @@ package restore
 import (
 	"context"
 	"errors"
+	"iter"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -76,5 +78,18 @@ func TestAnOrderWithNoReplySucceedsOnlyIfItHasLandedOnce(t *testing.T) {
 		if now, _ := r.Read(t.Context(), 1); (err == nil) != (restores > 0) || shipping.Epoch(now.GetEpoch()).Restores() != restores {
 			t.Errorf("through store %d, the order gave %v and left %v", restores, err, now.Record)
 		}
+	}
+}
+
+// backwards is a store that lists its files in reverse.
+type backwards struct{ vault.Store }
+
+func (backwards) List(context.Context, string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) { _ = yield("b", nil) && yield("a", nil) }
+}
+
+func TestAListingIsSortedForAReplay(t *testing.T) {
+	if names, err := Files(t.Context(), backwards{}).List(""); err != nil || !slices.Equal(names, []string{"a", "b"}) {
+		t.Errorf("the listing is %q: %v", names, err)
 	}
 }

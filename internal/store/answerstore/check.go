@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	pb "ration/internal/store/answerstore/answerstorepb"
 	"ration/internal/tally"
@@ -37,6 +38,12 @@ type List interface {
 type Missing struct {
 	Count       int
 	First, Last int64 // their earliest and latest Key.Millis
+}
+
+// Loss describes them as the catalog does once a steward has acknowledged their loss.
+func (m Missing) Loss() string {
+	charged := func(millis int64) string { return time.UnixMilli(millis).UTC().Format("2006-01-02 15:04:05.000") }
+	return fmt.Sprintf("%s: %d, charged from %s to %s UTC", catalog.LostAnswers, m.Count, charged(m.First), charged(m.Last))
 }
 
 func (m Missing) plus(other Missing) Missing {

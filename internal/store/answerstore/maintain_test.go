@@ -150,7 +150,7 @@ func TestDrainingNodesTakeAnswersUntilTheirReplacementsHaveRun(t *testing.T) {
 
 	isolateReplacements(true) // the old nodes were found empty, and may be removed at any moment
 	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 100)
-	if _, _, err := c.stores[1].putUnder(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
+	if _, err := c.stores[1].putUnder(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("a write gave %v", err)
 	}
 }

@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"ration/internal/format"
 	"ration/internal/tally"
@@ -106,39 +103,4 @@ func findPack(ctx context.Context, store vault.Store, key recordKey) ([]record, 
 		}
 	}
 	return nil, vault.ErrNotFound
-}
-
-// readAllPacks passes on the records of each pack, from several goroutines, and counts the packs that are damaged.
-func readAllPacks(ctx context.Context, store vault.Store, use func(context.Context, []record) error) (damaged int, err error) {
-	var unreadable atomic.Int64
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(parallelPacks)
-	for name, err := range store.List(ctx, vaultFolder) {
-		readers.Go(func() error {
-			if err != nil {
-				return err
-			}
-			records, err := readPack(ctx, store, name)
-			switch {
-			case vault.IsLost(err):
-				unreadable.Add(1)
-				return nil
-			case err != nil:
-				return err
-			}
-			return use(ctx, records)
-		})
-	}
-	err = readers.Wait()
-	return int(unreadable.Load()), err
-}
-
-// CheckVault reads every pack in a vault. It counts the answers, some of which may be there twice, and the damaged packs.
-func CheckVault(ctx context.Context, store vault.Store) (answers, damagedPacks int, err error) {
-	var count atomic.Int64
-	damagedPacks, err = readAllPacks(ctx, store, func(_ context.Context, records []record) error {
-		count.Add(int64(len(records)))
-		return nil
-	})
-	return int(count.Load()), damagedPacks, err
 }

@@ -36,7 +36,8 @@ type write struct {
 // theirs. It may be repeated, through any node, and should be after ErrUnavailable.
 // A repeat may return another key, and every key that was returned stays valid.
 func (s *Store) Put(ctx context.Context, millis int64, sha256 [32]byte, answer []byte) (_ Key, storedBytes int, err error) {
-	return s.putUnder(ctx, Key{Millis: millis, SHA256: sha256, Stripe: 1 + s.nextStripe()}, answer)
+	stored, err := s.putUnder(ctx, Key{Millis: millis, SHA256: sha256, Stripe: 1 + s.nextStripe()}, answer)
+	return stored.Key, stored.Bytes, err
 }
 
 // Stored describes an answer that has its copies.
@@ -69,17 +70,17 @@ func (s *Store) enqueue(w *write) {
 	}
 }
 
-func (s *Store) putUnder(ctx context.Context, key Key, answer []byte) (_ Key, storedBytes int, err error) {
-	var size int
+func (s *Store) putUnder(ctx context.Context, key Key, answer []byte) (Stored, error) {
+	var outcome Stored
 	result := make(chan error, 1)
 	s.beginPut(ctx, key, answer, func(stored Stored, err error) {
-		size = stored.Bytes
+		outcome = stored
 		result <- err
 	})
 	if err := s.await(ctx, result); err != nil {
-		return Key{}, 0, err
+		return Stored{}, err
 	}
-	return key, size, nil
+	return outcome, nil
 }
 
 // await returns the result of a write.

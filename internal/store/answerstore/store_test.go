@@ -149,8 +149,9 @@ func (c *cluster) despiteFalseAlarms(node transport.NodeID, call func() error) e
 // putOne repeats a write under the same stripe, so that a failed one leaves no spare copy to count.
 func (c *cluster) putOne(node transport.NodeID, key Key, answer []byte) (stored Key, size int, err error) {
 	key.Stripe = 1 + c.stores[node].nextStripe()
-	err = c.despiteFalseAlarms(node, func() (err error) {
-		stored, size, err = c.stores[node].putUnder(c.t.Context(), key, answer)
+	err = c.despiteFalseAlarms(node, func() error {
+		outcome, err := c.stores[node].putUnder(c.t.Context(), key, answer)
+		stored, size = outcome.Key, outcome.Bytes
 		return err
 	})
 	return stored, size, err

@@ -2,6 +2,8 @@ package answerstore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,9 +59,10 @@ func (s *Store) getFromVault(ctx context.Context, key Key) (answer []byte, err e
 	return s.unpack(ctx, records[slices.Index(keysOf(records), key.recordKey())], key)
 }
 
-// RefillFromVault gives every answer in the vault to its keepers.
-func (s *Store) RefillFromVault(ctx context.Context) error {
-	damaged, err := readAllPacks(ctx, s.config.Vault, func(ctx context.Context, records []record) error {
+// NewRefill returns a walk that gives the vault's answers to their keepers.
+func (s *Store) NewRefill() *VaultWalk {
+	w := newVaultWalk(s.config.Vault)
+	w.use = func(ctx context.Context, records []record) error {
 		results := make(chan error, len(records))
 		s.Hurry()
 		for _, r := range records {
@@ -71,16 +74,38 @@ func (s *Store) RefillFromVault(ctx context.Context) error {
 			}
 		}
 		return nil
-	})
-	if damaged > 0 {
-		s.config.Logger.Error("some packs of answers in the vault are damaged", "packs", damaged)
 	}
-	return err
+	return w
 }
 
-// PutAgain stores an answer whose copies were lost, under the key that it had.
+// ErrVaultLacks means that the vault has lost answers which the nodes have, and has not taken them again.
+var ErrVaultLacks = errors.New("the vault lacks some answers")
+
+// NewVaultScrub returns a walk that copies from the nodes the answers which the vault lacks, or has damaged.
+// One that no running node has either is for a Checker to report.
+func (s *Store) NewVaultScrub() *VaultWalk {
+	w := newVaultWalk(s.config.Vault)
+	w.lacks = func(ctx context.Context, keys []recordKey) error {
+		for page := range slices.Chunk(keys, pageKeys) {
+			if _, err := s.copyFromNodes(ctx, page, silence{}); err != nil {
+				return fmt.Errorf("%w: %w", ErrVaultLacks, err)
+			}
+		}
+		return nil
+	}
+	return w
+}
+
+// PutAgain stores an answer whose copies were lost, under the key that it had, on the nodes and in the vault.
 func (s *Store) PutAgain(ctx context.Context, key Key, answer []byte) error {
 	s.Hurry()
-	_, _, err := s.putUnder(ctx, key, answer)
+	stored, err := s.putUnder(ctx, key, answer)
+	if err != nil || stored.InVault {
+		return err
+	}
+	left, err := s.copyFromNodes(ctx, []recordKey{key.recordKey()}, silence{})
+	if err == nil && len(left) > 0 {
+		return ErrUnavailable
+	}
 	return err
 }

@@ -1,12 +1,17 @@
 package answerstore
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/tally"
 	"ration/internal/vault"
 )
 
@@ -40,7 +45,7 @@ func TestAnswersOutliveAllDisksInTheVault(t *testing.T) {
 	c.loseAllDisks()
 	c.getAll(2)
 
-	must(t, c.despiteFalseAlarms(3, func() error { return c.stores[3].RefillFromVault(t.Context()) }))
+	must(t, c.despiteFalseAlarms(3, func() error { return c.stores[3].NewRefill().Run(t.Context(), c.list()) }))
 	c.vault.SetFault(vaultIsDown)
 	c.getAll(2)
 	if _, err := c.stores[1].Get(t.Context(), unknown); !errors.Is(err, ErrUnavailable) {
@@ -72,5 +77,93 @@ func TestABackfillCopiesEveryOlderAnswer(t *testing.T) {
 		if !packed[key.recordKey()] {
 			t.Fatalf("the vault lacks %v", key)
 		}
+	}
+}
+
+func TestAnswersThatTheVaultHasLostOrDamagedAreFoundAndPutBack(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.attach()
+	c.put(1, 20)
+	scrub := c.stores[1].NewVaultScrub()
+	for _, spoil := range []func(name string) error{
+		func(name string) error { return c.vault.Delete(t.Context(), name) },
+		func(name string) error { return c.vault.Put(t.Context(), name, nil) },
+	} {
+		for name, err := range c.vault.List(t.Context(), vaultFolder) {
+			must(t, errors.Join(err, spoil(name)))
+		}
+		if missing, err := CheckVault(t.Context(), c.vault, c.list()); missing.Count != len(c.answers) || err != nil {
+			t.Fatalf("of %d lost answers, %d are missed: %v", len(c.answers), missing.Count, err)
+		}
+		c.eventually("the vault has them again", func() bool {
+			must(t, scrub.Run(t.Context(), c.list()))
+			missing, err := CheckVault(t.Context(), c.vault, c.list())
+			return missing.Count == 0 && err == nil
+		})
+	}
+}
+
+func TestAWalkOfTheVaultCarriesOnAfterFailuresAndPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packs = 500
+		store, list := vault.NewMemory(), new(plainList)
+		for i := range int64(packs) {
+			var records []record
+			for _, millis := range []int64{i * i * 50_000, i*i*50_000 + i%3*i*i*1000 + 1} { // so the packs are at every level
+				records = append(records, newRecord(recordKey{millis: millis}, nil))
+				list.keys = append(list.keys, tally.NewKey(millis, nil, 0))
+			}
+			must(t, writePacks(t.Context(), store, records))
+		}
+		began, reads := time.Now(), 0
+		store.SetFault(func(vault.Operation, string) (bool, error) {
+			if reads++; reads%50 == 0 || time.Since(began)%time.Minute > 40*time.Second {
+				return vaultIsDown("", "")
+			}
+			return false, nil
+		})
+		var used, failures atomic.Int64
+		w := newVaultWalk(store)
+		w.use = func(context.Context, []record) error {
+			time.Sleep(time.Second)
+			used.Add(1)
+			return nil
+		}
+		w.lacks = func(_ context.Context, keys []recordKey) error {
+			t.Errorf("%d answers were missed", len(keys))
+			return nil
+		}
+		for steps := 0; ; steps++ {
+			_, err := w.Step(t.Context(), list, 1<<20)
+			if err != nil {
+				failures.Add(1)
+			} else if w.next == 0 {
+				break
+			}
+			if steps > packs {
+				t.Fatal("the walk never ends")
+			}
+		}
+		if used.Load() < packs || used.Load() > 3*packs || failures.Load() == 0 {
+			t.Errorf("with %d failures, %d packs were read %d times", failures.Load(), packs, used.Load())
+		}
+	})
+}
+
+func TestAnAnswerIsPutAgainOnlyOnceTheVaultHasIt(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.attach()
+	c.vault.SetFault(vaultIsDown)
+	c.put(1, 1)
+	for key := range c.answers {
+		answer, err := c.stores[1].Get(t.Context(), key)
+		if must(t, err); c.stores[1].PutAgain(t.Context(), key, answer) == nil {
+			t.Error("its seed would be forgotten, though the vault has no copy")
+		}
+		c.vault.SetFault(nil)
+		c.eventually("it is stored", func() bool { return c.stores[1].PutAgain(t.Context(), key, answer) == nil })
+	}
+	if missing, err := CheckVault(t.Context(), c.vault, c.list()); missing.Count > 0 || err != nil {
+		t.Errorf("the vault lacks it: %v", err)
 	}
 }

@@ -186,7 +186,7 @@ func TestAFileThatFitsNoMessageIsCopied(t *testing.T) {
 		c.attachVault()
 		s := c.node(1).store
 		c.must(errors.Join(c.node(1).Await(s.ctx, c.view().Version), s.FillVault(s.ctx)))
-		if _, lost, err := CheckVault(s.ctx, c.vault, c.view()); lost != nil || err != nil {
+		if _, lost, err := c.checkVault(); lost != nil || err != nil {
 			c.t.Errorf("the vault lacks %v: %v", lost, err)
 		}
 	}, func(c *cluster) { c.limits.pieceBytes = 4000 })

@@ -13,10 +13,11 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/store/segmentstore/segmentstorepb"
+	"ration/internal/vault"
 )
 
 // Once the oldest checkpoint includes an erasure, only files that are not live can hold the erased rows.
-// Maintenance and the vault's cleaner delete those anyway. This file only finds out whether they have.
+// Maintenance and the vault's cleaner delete those anyway. This file finds out whether they have.
 
 // leftovers has the names of the files that were not live when a place was first examined after a withdrawal, and are still so.
 // Later loads leave such files all the time, and those don't make the withdrawal incomplete again.
@@ -25,6 +26,8 @@ type leftovers struct {
 	names map[leftoverKey]map[string]bool
 	// lastTasks maps a withdrawal to the last task that had begun when this node was first asked about it.
 	lastTasks sync.Map
+	// draftsCleared has each withdrawal for which the vault's drafts were deleted after every node had confirmed it.
+	draftsCleared sync.Map
 }
 
 type leftoverKey struct {
@@ -76,10 +79,27 @@ func (s *Store) Purge(ctx context.Context, id uint32) apitypes.Erasure {
 		if status.Nodes != nil { // which may yet ship old files
 			defer s.leftovers.forget(place)
 		}
-		status.Vault = err != nil || s.hasLeftovers(dataset, place, names, liveFile.vaultName)
+		status.Vault = err != nil || s.hasLeftovers(dataset, place, names, liveFile.vaultName) ||
+			status.Nodes == nil && s.clearVaultDrafts(ctx, &s.leftovers.draftsCleared, dataset.Withdrawn) != nil
 	}
 	status.Complete = status.Nodes == nil && !status.Vault
 	return status
+}
+
+// clearVaultDrafts deletes the files of rows that a crash left unnamed in the vault, unless done has the withdrawal. Nobody can
+// tell those from the ones that are being written, whose writers start again. So it is not done more often than it must be.
+func (s *Store) clearVaultDrafts(ctx context.Context, done *sync.Map, withdrawal uint64) error {
+	if _, isDone := done.Load(withdrawal); isDone {
+		return nil
+	}
+	names, err := s.listVault(ctx, vault.Drafts)
+	if err == nil {
+		err = s.deleteFromVault(ctx, those(slices.Collect(maps.Keys(names)), hashText.MatchString))
+	}
+	if err == nil {
+		done.Store(withdrawal, nil)
+	}
+	return err
 }
 
 // taskPatience is how long a question about an erasure waits for earlier scans and trials.

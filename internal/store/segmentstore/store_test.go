@@ -347,7 +347,7 @@ func TestTheVaultKeepsJustTheLiveFiles(t *testing.T) {
 			c.settle()
 			time.Sleep(c.limits.lease)
 			c.must(cleaner.Clean(s.ctx))
-			live, lost, err := CheckVault(s.ctx, c.vault, c.view())
+			live, lost, err := c.checkVault()
 			if names := must(s.listVault(s.ctx, "")); err != nil || lost != nil || len(names) != live+uncommitted {
 				c.t.Fatalf("the vault has %d files, of which %d are live, and lacks %v: %v", len(names), live, lost, err)
 			}
@@ -361,7 +361,7 @@ func TestTheVaultKeepsJustTheLiveFiles(t *testing.T) {
 		files, _ := s.liveFiles(c.dataset(), firstBucket)
 		oldest := those(files, func(file liveFile) bool { return file.isSegment })[0]
 		c.must(c.vault.Delete(s.ctx, oldest.vaultName()))
-		if _, lost, _ := CheckVault(s.ctx, c.vault, c.view()); !slices.Equal(lost, []LostDays{{"visits", oldDays}}) {
+		if _, lost, _ := c.checkVault(); !slices.Equal(lost, []LostDays{{"visits", oldDays}}) {
 			c.t.Errorf("a drill finds %v lost", lost)
 		}
 		if text := (namelessError{errors.New(oldest.vaultName())}).Error(); !strings.HasSuffix(text, "/…") {
@@ -419,7 +419,7 @@ func TestTheVaultsCleanerSparesACheckpointThatItHasNotHeardOf(t *testing.T) {
 		c.eventually("the load was merged", func() bool { return !headOf(c.dataset()).isDerived() })
 		behind := c.node(3).store
 		c.must(behind.NewVaultCleaner().Clean(behind.ctx))
-		if _, lost, err := CheckVault(behind.ctx, c.vault, c.view()); lost != nil || err != nil {
+		if _, lost, err := c.checkVault(); lost != nil || err != nil {
 			c.t.Errorf("the vault lacks %v: %v", lost, err)
 		}
 	})

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -151,19 +149,30 @@ func (s *Store) serveShip(ctx context.Context, manifests []key) error {
 	})
 }
 
-// FillVault gives the vault every live file that it lacks, unless all copies are lost.
+// FillVault gives the vault every live file that it lacks or is known to have damaged, unless all copies are lost.
 func (s *Store) FillVault(ctx context.Context) (err error) {
 	for _, dataset := range datasetsOf(s.view()) {
-		live := map[bucketID][]liveFile{}
-		for _, b := range bucketsOf(dataset) {
-			lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
-			err = cmp.Or(err, s.learnUnlessLost(ctx, dataset, b))
-			files, _ := s.liveFiles(dataset, b)
-			live[b] = those(files, func(file liveFile) bool { return !lost[file.key] })
-		}
-		err = cmp.Or(err, s.copyAbsent(ctx, dataset, fmt.Sprintf(datasetFolderPattern, dataset.ID), live))
+		live, unlearnt := s.filesForVault(ctx, dataset)
+		err = cmp.Or(err, unlearnt, s.copyAbsent(ctx, dataset, fmt.Sprintf(datasetFolderPattern, dataset.ID), live))
 	}
 	return err
+}
+
+// filesForVault returns a dataset's live files, but for those of which all copies are lost. After an error the list is incomplete.
+func (s *Store) filesForVault(ctx context.Context, dataset *catalog.Dataset) (live map[bucketID][]liveFile, err error) {
+	live = map[bucketID][]liveFile{}
+	for _, b := range bucketsOf(dataset) {
+		lost := s.doubts.of(bucketKey{dataset.ID, b}).lost
+		err = cmp.Or(err, s.learnUnlessLost(ctx, dataset, b))
+		files, _ := s.liveFiles(dataset, b)
+		live[b] = those(files, func(file liveFile) bool { return !lost[file.key] })
+	}
+	return live, err
+}
+
+func (s *Store) isDamagedInVault(file liveFile) bool {
+	_, isDamaged := s.damagedInVault.Load(file.key)
+	return isDamaged
 }
 
 // learnUnlessLost is learnManifests, but fails only if another try may do better.
@@ -182,13 +191,17 @@ func (s *Store) copyAbsent(ctx context.Context, dataset *catalog.Dataset, prefix
 		if err != nil {
 			return err
 		}
-		err = forEachFile(ctx, those(files, func(file liveFile) bool { return !present[file.vaultName()] }), func(ctx context.Context, file liveFile) error {
+		absent := those(files, func(file liveFile) bool { return !present[file.vaultName()] || s.isDamagedInVault(file) })
+		err = forEachFile(ctx, absent, func(ctx context.Context, file liveFile) error {
 			data, err := s.download(ctx, dataset, b, file)
 			if err != nil {
 				isUnfound.Store(true)
 				return nil
 			}
-			return s.config.Vault.Put(ctx, file.vaultName(), data)
+			if err = s.config.Vault.Put(ctx, file.vaultName(), data); err == nil {
+				s.damagedInVault.Delete(file.key)
+			}
+			return err
 		})
 	}
 	if err == nil && isUnfound.Load() {
@@ -215,11 +228,18 @@ func (s *Store) downloadFromVault(ctx context.Context, view *catalog.View, file 
 	}
 	ctx, cancel := context.WithTimeout(ctx, file.timeToCopy())
 	defer cancel()
+	data, _ := s.readNotingDamage(ctx, file)
+	return data
+}
+
+func (s *Store) readNotingDamage(ctx context.Context, file liveFile) ([]byte, error) {
 	data, err := readFromVault(ctx, s.config.Vault, file)
 	if errors.Is(err, vault.ErrDamaged) {
 		s.damagedInVault.Store(file.key, nil)
+	} else if err == nil {
+		s.damagedInVault.Delete(file.key)
 	}
-	return data
+	return data, err
 }
 
 // notInVault returns the keys of those of one dataset's files that the vault is known to lack.
@@ -231,51 +251,6 @@ func (s *Store) notInVault(view *catalog.View, files []liveFile) []key {
 	defer cancel()
 	present, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, files[0].dataset))
 	return keysOf(those(files, func(file liveFile) bool {
-		_, isDamaged := s.damagedInVault.Load(file.key)
-		return isDamaged || err == nil && !present[file.vaultName()]
+		return s.isDamagedInVault(file) || err == nil && !present[file.vaultName()]
 	}))
-}
-
-// CheckVault reads from a vault every file that a view's newest rows need. It returns their number, and the days of those that are missing or damaged.
-func CheckVault(ctx context.Context, store vault.Store, view *catalog.View) (count int, lost []LostDays, err error) {
-	for _, dataset := range datasetsOf(view) {
-		var mutex sync.Mutex
-		var files []liveFile
-		check := func(ctx context.Context, file liveFile) error {
-			data, err := readFromVault(ctx, store, file)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if count++; vault.IsLost(err) {
-				days := LostDays{dataset.Schema.Name, dataset.LoadedDays()}
-				if file.days.Len() > 0 {
-					days.Days = days.Days.Intersect(file.days)
-				}
-				if !slices.Contains(lost, days) {
-					lost = append(lost, days)
-				}
-				return nil
-			}
-			if err != nil || file.kind != manifestFile {
-				return err
-			}
-			m, err := decodeManifest(dataset.ID, data)
-			if err == nil {
-				files = append(files, m.files...)
-			}
-			return err
-		}
-		var roots []liveFile
-		for _, b := range bucketsOf(dataset) {
-			if roots = append(roots, parcelsOf(dataset.ID, b, headOf(dataset).loads(dataset)...)...); dataset.Storage.Newest.Number > 0 {
-				roots = append(roots, manifestFileOf(dataset.ID, dataset.Storage.Newest, b))
-			}
-		}
-		if err = forEachFile(ctx, roots, check); err == nil {
-			err = forEachFile(ctx, files, check)
-		}
-		if err != nil {
-			break
-		}
-	}
-	return count, lost, err
 }

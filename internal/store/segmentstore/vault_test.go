@@ -2,6 +2,8 @@ package segmentstore
 
 import (
 	"errors"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,11 @@ import (
 )
 
 func vaultIsDown(vault.Operation, string) (bool, error) { return false, errors.New("down") }
+
+func (c *cluster) checkVault() (files int, lost []LostDays, _ error) {
+	found, err := NewVaultCheck(c.vault).Run(c.t.Context(), c.view())
+	return found.Files, found.Lost, err
+}
 
 func TestALoadIsConfirmedOnlyWithItsParcelsInTheVault(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
@@ -28,7 +35,7 @@ func TestALoadIsConfirmedOnlyWithItsParcelsInTheVault(t *testing.T) {
 		}
 		c.vault.SetFault(nil)
 		c.must(c.finish(1, load))
-		if live, lost, err := CheckVault(s.ctx, c.vault, c.view()); live != len(load.Parcels) || lost != nil || err != nil {
+		if live, lost, err := c.checkVault(); live != len(load.Parcels) || lost != nil || err != nil {
 			c.t.Errorf("of %d live files, the vault lacks %v: %v", live, lost, err)
 		}
 	})
@@ -93,5 +100,70 @@ func TestACleanerThatCannotTellWhichFilesAreLiveSaysSo(t *testing.T) {
 		c.settle()
 		c.must(s.NewVaultCleaner().Clean(s.ctx))
 		c.expectPurged(true, "after the next pass")
+	})
+}
+
+func TestAFileThatTheVaultHasLostOrDamagedIsPutBack(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		s := c.node(1).store
+		name, scrub := s.vaultFilesOf(s.ctx, c.dataset())[0].vaultName(), s.NewVaultScrub()
+		for _, spoil := range []func() error{
+			func() error { return c.vault.Delete(s.ctx, name) },
+			func() error { return c.vault.Put(s.ctx, name, []byte("damaged")) },
+		} {
+			c.must(spoil())
+			for range s.vaultFilesOf(s.ctx, c.dataset()) {
+				must(scrub.Step(s.ctx, 1))
+			}
+			if !must(s.VaultLacksFiles(s.ctx)) {
+				c.t.Fatal("the scrub has found nothing")
+			}
+			c.must(s.FillVault(s.ctx))
+			must(scrub.Step(s.ctx, math.MaxInt64))
+			if _, lost, err := c.checkVault(); lost != nil || err != nil || must(s.VaultLacksFiles(s.ctx)) {
+				c.t.Errorf("the vault still lacks %v: %v", lost, err)
+			}
+		}
+	})
+}
+
+func TestACheckOfTheVaultCoversPinnedRowsAndReadsNothingTwice(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		s, check := c.node(1).store, NewVaultCheck(c.vault)
+		earlier := s.vaultFilesOf(s.ctx, c.dataset())
+		must(check.Run(s.ctx, c.view()))
+		c.charge()
+		c.must(c.load(1, allDays, bucket.Replace))
+		c.eventually("the load was merged", func() bool { return !headOf(c.dataset()).isDerived() })
+		c.must(c.vault.Delete(s.ctx, those(earlier, func(file liveFile) bool { return file.isSegment })[0].vaultName()))
+		if found := must(check.Run(s.ctx, c.view())); found.Lost != nil {
+			c.t.Error("a file was read twice")
+		}
+		check = NewVaultCheck(c.vault)
+		for _, isLasting := range []bool{false, true} {
+			if found := must(check.Run(s.ctx, c.view())); found.Lost == nil || found.IsLasting != isLasting {
+				c.t.Errorf("without rows that a job has pinned, the check finds %+v", found)
+			}
+		}
+	})
+}
+
+func TestAnErasureLeavesNoDraftInTheVault(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		s, cleaner := c.node(1).store, c.node(1).store.NewVaultCleaner()
+		c.must(c.load(1, allDays, bucket.Erase))
+		c.settle()
+		for step, purge := range []func(){func() { c.must(cleaner.Clean(s.ctx)) }, func() { c.expectPurged(true, "with a draft") }} {
+			c.must(c.vault.Put(s.ctx, vault.Drafts+"."+strings.Repeat("ab", 32)+"123", nil))
+			if purge(); len(must(s.listVault(s.ctx, vault.Drafts))) > 0 {
+				c.t.Errorf("step %d has left a draft", step)
+			}
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"ration/internal/apitypes"
@@ -20,10 +21,14 @@ type VaultCleaner struct {
 	store *Store
 	// uncommitted has the time at which each parcel of an undecided load was first listed.
 	uncommitted map[string]time.Time
+	// draftsCleared has each withdrawal after which this cleaner has deleted the vault's drafts.
+	draftsCleared sync.Map
 }
 
 // NewVaultCleaner returns a cleaner that has listed nothing yet.
-func (s *Store) NewVaultCleaner() *VaultCleaner { return &VaultCleaner{s, map[string]time.Time{}} }
+func (s *Store) NewVaultCleaner() *VaultCleaner {
+	return &VaultCleaner{store: s, uncommitted: map[string]time.Time{}}
+}
 
 // Clean makes one pass. After an error, another may delete more.
 func (c *VaultCleaner) Clean(ctx context.Context) error {
@@ -34,6 +39,11 @@ func (c *VaultCleaner) Clean(ctx context.Context) error {
 	clear(c.uncommitted)
 	for _, dataset := range those(s.view().AllDatasets(), (*catalog.Dataset).OnSegments) {
 		names, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, dataset.ID))
+		if err == nil && dataset.IsDeleted() && len(names) > 0 {
+			err = s.clearVaultDrafts(ctx, &c.draftsCleared, dataset.Storage.Changed)
+		} else if err == nil && dataset.Withdrawn != 0 && dataset.Storage.Oldest.Version >= dataset.Withdrawn {
+			err = s.clearVaultDrafts(ctx, &c.draftsCleared, dataset.Withdrawn)
+		}
 		if err != nil {
 			maps.Copy(c.uncommitted, earlier)
 			return err

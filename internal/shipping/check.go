@@ -1,0 +1,93 @@
+package shipping
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A record is of use only with the files that it names. A store may lose or damage those, and even take a
+// swap of a record that it has lost. So a leader keeps checking them, and replaces them all with a new snapshot.
+
+const (
+	// A check lists the files, and reads the next of them. The pause after it grows with what it has read.
+	leastCheckPause       = 10 * time.Second
+	checkedBytesPerSecond = 16 << 10
+)
+
+// ErrLacksFiles means that the vault has answered, and has no sound copy of some file that a record names.
+var ErrLacksFiles = errors.New("the vault lacks part of the log")
+
+// checks is what a leader knows of its record's files.
+type checks struct {
+	checking    bool
+	checkedAt   time.Time // zero if a check is due
+	checkPause  time.Duration
+	checksBegun int
+	spoiled     *Snapshot // that of the last record which lacked a file
+}
+
+// lacksFiles reports whether the record that the vault has is of no use.
+func (l *leader) lacksFiles() bool {
+	return l.spoiled != nil && l.known != nil && l.known.GetSnapshot().GetId() == l.spoiled.Id
+}
+
+// checkFiles starts a check if one is due.
+func (l *leader) checkFiles() {
+	record, turn, readBytes := *l.known, l.checksBegun, 0
+	if record.GetHead() == nil || l.checking || l.lacksFiles() || !l.passed(l.checkPause, l.checkedAt) {
+		return
+	}
+	l.checking, l.checkedAt, l.checksBegun = true, l.now, turn+1
+	l.call(func(files Files) error {
+		names, err := FilesOf(files, record)
+		if err != nil {
+			return err
+		}
+		data, _, err := files.Get(names[turn%len(names)])
+		readBytes = len(data)
+		return err
+	}, func(err error) {
+		l.checking, l.checkPause = false, max(leastCheckPause, time.Duration(readBytes/checkedBytesPerSecond)*time.Second)
+		// The files of a record that has been replaced since may rightly be gone.
+		isCurrent := l.draft == nil || l.draft.snapshot.GetId() == record.Snapshot.Id
+		if isCurrent && (errors.Is(err, ErrLacksFiles) || errors.Is(err, ErrDamaged)) {
+			l.spoiled = record.Snapshot
+		}
+	})
+}
+
+// FilesOf returns the names of the files that a record with a head needs, if a listing has them all.
+func FilesOf(files Files, r Reading) ([]string, error) {
+	listed, err := files.List(r.Group.snapshotFolder())
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for part := range r.Snapshot.Parts {
+		name := r.Group.partName(r.Snapshot, part)
+		if _, isListed := slices.BinarySearch(listed, name); !isListed {
+			return nil, fmt.Errorf("%w: %s", ErrLacksFiles, name)
+		}
+		names = append(names, name)
+	}
+	chunks, err := chunksOf(files, r)
+	return append(names, chunks...), err
+}
+
+// CanRestore reads all of a group's files, and reports whether the vault has a sound copy of each.
+func CanRestore(files Files, group Group) (bool, error) {
+	record, err := Read(files, group)
+	var names []string
+	if record.GetHead() != nil {
+		names, err = FilesOf(files, record)
+	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		_, _, err = files.Get(names[i])
+	}
+	if errors.Is(err, ErrLacksFiles) || errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	return err == nil && record.GetHead() != nil, err
+}

@@ -1,0 +1,76 @@
+package segmentstore
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"ration/internal/catalog"
+	"ration/internal/vault"
+)
+
+// A VaultScrub reads the vault's live files in turn, so that FillVault replaces those that are damaged. It is for one goroutine.
+type VaultScrub struct {
+	store *Store
+	read  sync.Map // has the name of each file that this round has read
+}
+
+// leastReadBytes is what the reading of a small file counts as.
+const leastReadBytes = 16 << 10
+
+// NewVaultScrub returns one that has read nothing yet.
+func (s *Store) NewVaultScrub() *VaultScrub { return &VaultScrub{store: s} }
+
+// Step reads about so many bytes of the files that this round has left, and returns their number. Once
+// none is left, the next call begins a new round. After an error it carries on.
+func (v *VaultScrub) Step(ctx context.Context, mostBytes int64) (readBytes int64, _ error) {
+	var due []liveFile
+	isLast := true
+	for _, dataset := range datasetsOf(v.store.view()) {
+		for _, file := range v.store.vaultFilesOf(ctx, dataset) {
+			if _, wasRead := v.read.Load(file.vaultName()); !wasRead && readBytes < mostBytes {
+				due, readBytes = append(due, file), readBytes+max(file.sizeBytes, leastReadBytes)
+			} else if !wasRead {
+				isLast = false
+			}
+		}
+	}
+	err := forEachFile(ctx, due, func(ctx context.Context, file liveFile) error {
+		if _, err := v.store.readNotingDamage(ctx, file); err != nil && !vault.IsLost(err) {
+			return err
+		}
+		v.read.Store(file.vaultName(), nil)
+		return nil
+	})
+	if err == nil && isLast {
+		v.read.Clear()
+	}
+	return readBytes, err
+}
+
+// vaultFilesOf leaves out the files of a manifest that is out of reach.
+func (s *Store) vaultFilesOf(ctx context.Context, dataset *catalog.Dataset) []liveFile {
+	live, _ := s.filesForVault(ctx, dataset)
+	return slices.Concat(slices.Collect(maps.Values(live))...)
+}
+
+// VaultLacksFiles reports whether FillVault has anything to do. It changes nothing.
+func (s *Store) VaultLacksFiles(ctx context.Context) (bool, error) {
+	for _, dataset := range datasetsOf(s.view()) {
+		present, err := s.listVault(ctx, fmt.Sprintf(datasetFolderPattern, dataset.ID))
+		if err != nil {
+			return false, err
+		}
+		lacking := setOf(keysOf(those(s.vaultFilesOf(ctx, dataset), func(file liveFile) bool {
+			return !present[file.vaultName()] || s.isDamagedInVault(file)
+		})))
+		// A merge may have replaced some during the listing.
+		if now := s.view().DatasetByID(dataset.ID); len(lacking) > 0 && !now.IsDeleted() &&
+			slices.ContainsFunc(s.vaultFilesOf(ctx, now), func(file liveFile) bool { return lacking[file.key] }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,43 @@
+package restore
+
+import (
+	"os"
+	"testing"
+
+	"ration/internal/server/node"
+	"ration/internal/testing/clustertest"
+)
+
+func TestARestoreOfTheCatalogLeavesALateDiskAlone(t *testing.T) {
+	t.Parallel()
+	lasting := func(config *node.Config) { config.Disks = node.LastingDisks }
+	cluster, w := start(t, clustertest.Options{Vault: "file://" + t.TempDir(), Configure: lasting})
+	w.mustAnswer(cluster, loaded, largeCost)
+	cluster.Kill(3)
+	disk := cluster.Node(3).Dir
+	must(t, os.Rename(disk, disk+".unmounted"))
+	must(t, os.Mkdir(disk, 0o700))
+	cluster.Restart(3)
+	awaitProblem(t, cluster.Through(1), "its data_dir is empty")
+	restore(cluster, "--catalog")
+	cluster.Kill(3)
+	must(t, os.Remove(disk)) // which fails unless it is still empty
+	must(t, os.Rename(disk+".unmounted", disk))
+	cluster.Restart(3)
+	cluster.AwaitHealthy()
+	w.checkOldIDs(cluster.Admin)
+}
+
+func TestUpRestoresWithoutANodeThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Nodes: 4, Vault: "file://" + t.TempDir()})
+	w.mustAnswer(cluster, loaded, largeCost)
+	cluster.Kill(1)
+	cluster.Run("cluster", "drain", "1")
+	cluster.Run("cluster", "remove", "1", "--wait", clustertest.Patience.String())
+	cluster.AwaitHealthy()
+	each([]int{2, 3, 4}, cluster.Kill)
+	each([]int{1, 2, 3, 4}, func(id int) { must(t, os.RemoveAll(cluster.Node(id).Dir)) })
+	defer runUp(t, cluster, "--restore")()
+	w.checkOldIDs(cluster.Admin)
+}
