@@ -36,7 +36,7 @@ and a node that can't reach the queue goes ahead.
 The cost is that a backfill's trial holds up the feeds' commits. Their rows would have waited for it anyway, since holders apply loads in order.
 
 One refusal still depends on another load. A load that may remove rows is refused if those very rows, of the same source, table and day, were loaded after it began. Otherwise a commit that had waited in a frozen node
-could undo a confirmed load. The command then starts again by itself. Appends are never refused in this way.
+could undo a confirmed load. The command then starts again by itself. An append is refused only after a load that may have removed its rows.
 
 ## Figures
 
@@ -89,7 +89,7 @@ A source also learns the schema, the loaded days, and the form of the dataset's 
 ## When a source's own file may remove rows
 
 A load that names no source stops if it would remove any stored row, because [those may be another sender's](replacing-rows.md). A named source can remove only its own, and sending a day again is how most
-feeds correct it. If each such load needed `--allow-fewer`, scripts would always give it. So it stops only if it would leave a day with under half of the source's rows, as a cut or an empty export does.
+feeds correct it. If each such load needed `--allow-fewer`, scripts would always give it. So it stopped only if it would leave a day with under half of the source's rows. That lost rows, and [another rule](rows-that-go.md) has replaced it.
 
 ## Expected sources
 

@@ -41,6 +41,14 @@ unless its trial could not, and then its entry says so.
 A job sees a span by its first copy in the range. A span that lost its place in one year was therefore missing from all later years of a wide range, and only one year counted as a loss. Now it is dropped from those years too.
 Moving its start to the first year with room would keep more, but invents a date, and a second append would store the span twice.
 
+## A patient whom two sources send
+
+A table of patients kept the first row and dropped the other. When the first source stopped listing the patient, they left every join, though the second still had them. Now each source's row is kept.
+All but one lie on the day after the table's own, in the same segment, and no job reads that day. When the shown row goes, the reserve of the source that was named first takes over, in the same load.
+
+The table still shows one row of a patient, chosen from that patient's rows alone, and it changes only with a load of the table. So [its argument](patients-and-enrolment.md#a-table-of-patients) holds. An erasure clears both days.
+A note, or a stop that names the other source, would tell a token whom others have sent. Rows that 0.4.0 dropped come back only when their source sends them again.
+
 ## What a source's token is compared with
 
 A token's rows were compared with all rows that have no source, and a stop told it whether one was equal. Five loads named a diagnosis. Hiding that one stop is not enough: a repeat is not stored, and the token's next load

@@ -110,7 +110,7 @@ func (a *applier) apply(before *State) error {
 	if a.tallies == nil {
 		return a.applyRuns()
 	}
-	a.chooser.departed = &departures{keys: map[patientKey][]*Tally{}, revisedSpans: map[uint64]bool{}}
+	a.chooser.departed = newDepartures()
 	if err := a.applyRuns(); err != nil {
 		return err
 	}
@@ -212,7 +212,7 @@ func (a *applier) storeRun(admitted loadedRun) error {
 		return err
 	}
 	e := a.state.editAs(a.load.Table, admitted.bound, run, a.files)
-	replacesRun := (a.load.Kind == ReplaceAll || a.load.Kind == Adopt) && e.part.withRows&^maskOf(days) == 0
+	replacesRun := (a.load.Kind == ReplaceAll || a.load.Kind == Adopt) && e.part.withRows&^maskOf(days)&^reserveMask(run) == 0
 	if replacesRun && a.tallies == nil && !a.load.follows(KeepsPlaces) {
 		e.clear()
 	}
@@ -238,6 +238,12 @@ func (a *applier) storeRun(admitted loadedRun) error {
 		}
 		if a.tallies != nil && a.load.Kind == Replace {
 			tally.Unnamed = before.countUnnamed()
+		}
+		if rows.Day == Undated && a.load.follows(KeepsReserves) {
+			if err := a.storePatients(e, before, rows, numbers[i], tally); err != nil {
+				return err
+			}
+			continue
 		}
 		switch after, changed := a.chooser.choose(before, rows, numbers[i], tally); {
 		case changed && a.addsBeside() && after.extends(before):

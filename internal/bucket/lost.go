@@ -115,7 +115,7 @@ func (s *State) Lose(dataset *schema.Dataset, loaded []day.Range, later []Load, 
 		if lacks(part.file) || lacksErased {
 			e := next.edit(dataset.Tables[key.table], key.run, files)
 			e.clear()
-			e.setLost(loadedIn[key.run] | part.withRows)
+			e.setLost(loadedIn[key.run] | part.withRows&^reserveMask(key.run))
 			e.finish()
 		}
 	}

@@ -91,7 +91,7 @@ func (k *keySearch) daysToSearch(part *Part) dayMask {
 	if covered := part.Days().Intersect(k.load.Days); k.load.Kind == ReplaceAll && covered.Len() > 0 {
 		return part.withRows &^ maskOf(covered)
 	}
-	return part.withRows
+	return part.withRows &^ reserveMask(part.run)
 }
 
 func (k *keySearch) seek(sent DayRows) error {

@@ -12,11 +12,13 @@ const (
 	KeepsApart
 	// KeepsSpansWhole drops a span from all years after one that has no room for it. A void span then uses no day.
 	KeepsSpansWhole
+	// KeepsReserves keeps a source's row in a table of patients that shows another source's.
+	KeepsReserves
 
 	knownRules = 1<<iota - 1
 )
 
 // UsualRules are those of a new load.
-const UsualRules = KeepsPlaces | KeepsSpansWhole
+const UsualRules = KeepsPlaces | KeepsSpansWhole | KeepsReserves
 
 func (l *Load) follows(rule Rules) bool { return l.Rules&rule != 0 }

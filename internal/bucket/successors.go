@@ -65,6 +65,10 @@ type departures struct {
 	revisedSpans map[uint64]bool
 }
 
+func newDepartures() *departures {
+	return &departures{map[patientKey][]*Tally{}, map[uint64]bool{}}
+}
+
 // mostDepartedKeys bounds the memory of a load that replaces whole days. Any further rows count as removed.
 const mostDepartedKeys = 1 << 20
 

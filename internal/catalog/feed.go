@@ -29,19 +29,42 @@ type feedName struct {
 // A FeedDay is what one source's loads have left in one table on one day.
 type FeedDay struct {
 	Version uint64 // of the last of those loads
+	// removed is the version of the last that may have removed rows, and cleared of the last that replaced every source's.
+	removed, cleared uint64
 	// Sender is the ID of the user whose file is all that the feed holds on the day, or 0 if it holds several files.
 	Sender uint32
 	Total  trim.Total // it comes from the rows, so it is secret
 }
 
 func (f FeedDay) appendTo(data []byte) []byte {
-	return f.Total.AppendTo(binary.AppendUvarint(binary.AppendUvarint(data, f.Version), uint64(f.Sender)))
+	for _, number := range [...]uint64{f.Version, f.Version - f.removed, f.cleared, uint64(f.Sender)} {
+		data = binary.AppendUvarint(data, number)
+	}
+	return f.Total.AppendTo(data)
 }
 
 func decodeFeedDay(data []byte) FeedDay {
-	version, versionBytes := binary.Uvarint(data)
-	sender, senderBytes := binary.Uvarint(data[versionBytes:])
-	return FeedDay{version, uint32(sender), trim.DecodeTotal(data[versionBytes+senderBytes:])}
+	var numbers [4]uint64
+	for i := range numbers {
+		number, length := binary.Uvarint(data)
+		numbers[i], data = number, data[length:]
+	}
+	return FeedDay{numbers[0], numbers[0] - numbers[1], numbers[2], uint32(numbers[3]), trim.DecodeTotal(data)}
+}
+
+// versionsAfter returns the versions that a feed's day has after a load. encoding is what it had before, if anything.
+func versionsAfter(encoding []byte, load *Load) (f FeedDay) {
+	if len(encoding) > 0 && load.Kind != bucket.ReplaceAll {
+		before := decodeFeedDay(encoding)
+		f.removed, f.cleared = before.removed, before.cleared
+	}
+	if f.Version = load.Version; !load.Appends {
+		f.removed = load.Version
+	}
+	if load.Kind == bucket.ReplaceAll {
+		f.cleared = load.Version
+	}
+	return f
 }
 
 func splitFeedPage(page *[]byte) (encodings [pageDays][]byte) {
@@ -113,14 +136,15 @@ func (l *Load) touches(f *feed) bool {
 	return f.table == l.Table && (f.source == l.Source || l.Kind == bucket.ReplaceAll)
 }
 
-// UndoesLoadAfter reports whether a load may remove rows that were loaded after a version.
+// UndoesLoadAfter reports whether a load may remove rows that were loaded after a version, or add rows where a load after it has removed some.
 func (d *Dataset) UndoesLoadAfter(load Load, version uint64) bool {
 	for _, f := range d.feeds {
-		if load.Appends || !load.touches(f) {
+		isTouched := load.touches(f)
+		if !isTouched && f.feedName != (feedName{load.Table, 0}) {
 			continue
 		}
 		for _, stored := range d.FeedDays(f.table, f.source, load.Days) {
-			if stored.Version > version {
+			if stored.cleared > version || isTouched && (stored.removed > version || !load.Appends && stored.Version > version) {
 				return true
 			}
 		}
@@ -147,9 +171,11 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 			encodings := splitFeedPage(old)
 			for of := within.First; of <= within.Last; of++ {
 				if encoding := &encodings[placeInPage(of)]; index == own {
-					*encoding = FeedDay{load.Version, sender, totals[of-load.Days.First]}.appendTo(make([]byte, 0, 64))
+					next := versionsAfter(*encoding, &load)
+					next.Sender, next.Total = sender, totals[of-load.Days.First]
+					*encoding = next.appendTo(make([]byte, 0, 64))
 				} else if len(*encoding) > 0 {
-					*encoding = FeedDay{Version: load.Version}.appendTo(nil)
+					*encoding = FeedDay{Version: load.Version, removed: load.Version}.appendTo(nil)
 				}
 			}
 			return joinFeedPage(&encodings)

@@ -84,7 +84,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},
 	OverDays:       {"over_days", "beyond days_per_year: dropped"},
 	OverSpans:      {"over_spans", "beyond rows_per_year: dropped"},
-	OthersPatient:  {"others_patient", "the patient's row is another source's, and only that source can change it: dropped"},
+	OthersPatient:  {"others_patient", "the patient's row is another source's: this one counts only once that is gone"},
 }
 
 // String says what was wrong and what was done about it.

@@ -73,9 +73,16 @@ class Rows:
     def __init__(self) -> None:
         self.parts: dict[tuple[str, str], dict[Any, tuple]] = defaultdict(dict)  # by table and source
         self.erased: set[int] = set()
+        self.shown: dict[int, str] = {}  # whose row of a patient the table of patients shows
 
-    def table(self, name: str) -> set[tuple]:
-        return {row for (table, _), part in self.parts.items() if table == name for row in part.values()}
+    def visible(self, name: str) -> set[tuple[str, tuple]]:
+        """The rows of a table that jobs see, each with its source."""
+        return {
+            (source, row)
+            for (table, source), part in self.parts.items()
+            for row in (part.values() if table == name else ())
+            if name != "patients" or self.shown[row[0]] == source
+        }
 
     def apply(self, change: dict[str, Any]) -> None:
         if change["kind"] == "erase":
@@ -90,15 +97,16 @@ class Rows:
         part = self.parts[table, change["source"]]
         if kind == "replace":
             _remove(part, lambda row: "day" not in COLUMNS[table] or change["from"] <= row[1] <= change["to"])
-        taken = set(self.erased)
-        if table == "patients":  # of two sources' rows, the first stays
-            taken |= {row[0] for row in self.table(table)} - set(part)
         for row in map(tuple, change["rows"]):
             key = {"patients": row[0], "enrolment": row}.get(table, row[2])
             if kind == "delete":
                 part.pop(key, None)
-            elif row[0] not in taken:
+            elif row[0] not in self.erased:
                 part[key] = row
+        if table == "patients":  # of two sources' rows, the first shows for as long as it stays
+            sent = {source: part for (name, source), part in self.parts.items() if name == table}
+            staying = {patient: source for patient, source in self.shown.items() if patient in sent[source]}
+            self.shown = {patient: source for source, part in sent.items() for patient in part} | staying
 
 
 def _remove(part: dict[Any, tuple], unwanted: Any) -> None:

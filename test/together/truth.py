@@ -29,9 +29,7 @@ class Truth:
             rows.apply(change)
             for table in [change["table"]] if "table" in change else model.COLUMNS:
                 # Two sources may send equal spans, so each row goes with its source.
-                now = {
-                    (key, row) for key, part in rows.parts.items() if key[0] == table for row in part.values()
-                }
+                now = rows.visible(table)
                 lives[table] += [(*old[1], born[table].pop(old), version) for old in born[table].keys() - now]
                 born[table] |= dict.fromkeys(now - born[table].keys(), version)
         for table, columns in model.COLUMNS.items():

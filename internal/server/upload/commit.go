@@ -24,11 +24,11 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	if reply.Version = published(dataset, t); reply.Version == 0 {
 		reply, err = s.decide(ctx, &candidate{ticket: t, user: user, request: request})
 	}
-	if refusal, ok := errors.AsType[*apitypes.Error](explain(err)); ok && apitypes.LoadRefusals[refusal.Code] != 0 {
+	if refusal, ok := errors.AsType[*apitypes.Error](s.explainCommit(t, err)); ok && apitypes.LoadRefusals[refusal.Code] != 0 {
 		reply.Version, err = s.refuse(ctx, user, t, &catalog.Error{Code: refusal.Code, Message: refusal.Message})
 	}
 	if err != nil {
-		return reply, explain(err)
+		return reply, s.explainCommit(t, err)
 	}
 	s.catalog.Announce(ctx, reply.Version)
 	dataset = s.catalog.View().DatasetByID(t.Dataset)
@@ -46,6 +46,15 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	err = s.ledger.AwaitLoad(ctx, dataset, changed, reply.Version)
 	reply.Ready = err == nil
 	return reply, err
+}
+
+// explainCommit is explain, and also makes it final that a retirement has overtaken the load.
+func (s *Service) explainCommit(t ticket, err error) error {
+	refusal, ok := errors.AsType[*catalog.Error](err)
+	if ok && refusal.Code == catalog.CodeInvalid && s.catalog.View().DatasetByID(t.Dataset).CheckNotRetired(t.Days) != nil {
+		return stop(apitypes.CodeLoadConflict, "%s", refusal.Message)
+	}
+	return explain(err)
 }
 
 // published returns the version of a load, or of another that resumes the same. It is 0 if this node knows of none.

@@ -160,9 +160,10 @@ func TestEachTrialThatLoadsNothingCountsAgainstASourcesToken(t *testing.T) {
 	c.useSourcesToken()
 	refused := func(code string, abandons bool) (isNoted bool) {
 		l := c.begin(apitypes.LoadRequest{Append: abandons})
-		c.loaded(c.loadDay(first, false, visits(first, 1, 1, 1)))
 		if abandons {
 			c.check(c.client.AbandonLoad(t.Context(), "visits", l.id))
+		} else {
+			c.loaded(c.loadDay(first, false, visits(first, 1, 1, 1)))
 		}
 		c.check(l.upload(c.stores[0]))
 		feed := func() *catalog.User { return c.catalogs.Catalog(1).View().UserNamed("feed") }
@@ -229,4 +230,29 @@ func TestASourceThatLoadedRecentDaysIsMissed(t *testing.T) {
 	c.check(c.catalogs.Catalog(1).ExpectSources(t.Context(), "admin", "visits", 0, []string{"south"}, day.Range{First: 1}, 0))
 	c.loaded(c.loadDay(first+2, false))
 	c.equal(gaps(first, first+39), "[]")
+}
+
+func TestALateCommitAddsNoRowWhereALaterLoadRemovedSome(t *testing.T) {
+	t.Parallel()
+	for late, later := range map[apitypes.LoadRequest]load.Options{
+		{Source: "north", Append: true}: {Source: "north"}, {Source: "north"}: {}, {Source: "south", Append: true}: {}, {Append: true}: {},
+	} {
+		c := newCluster(t)
+		l := c.begin(late)
+		c.check(l.upload(c.stores[0]))
+		c.options = later
+		c.loaded(c.loadDay(first, false))
+		c.loaded(c.loadDay(first, true, visits(first, 1, 1, 1)))
+		c.equal(apitypes.HasCode(l.commit(c.stores[0]), apitypes.CodeLoadConflict), true)
+	}
+}
+
+func TestALoadThatARetirementOvertakesIsRefusedForGood(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.loaded(c.loadDay(first, false))
+	l := c.begin(apitypes.LoadRequest{})
+	c.check(l.upload(c.stores[0]))
+	c.check(c.service(c.stores[0], admissiontest.New(2)).Retire(t.Context(), c.admin(), c.dataset(), first))
+	c.equal(apitypes.HasCode(l.commit(c.stores[0]), apitypes.CodeLoadConflict), true)
 }

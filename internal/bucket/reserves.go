@@ -1,0 +1,96 @@
+package bucket
+
+import (
+	"cmp"
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/segment"
+)
+
+// A table of patients shows one row of each. Other sources' rows of that patient wait in reserve, and one takes over when
+// the shown row goes. They lie in the same segment, on a day that no job reads. See journal/rows-that-go.md.
+const reserveDay = Undated + 1
+
+// reserveMask returns reserveDay if a run has it.
+func reserveMask(run day.Run) dayMask {
+	if run != reserveDay.Run() {
+		return 0
+	}
+	return maskOfDay(reserveDay)
+}
+
+// storePatients is what storeRun does for a day, for the one day of a table of patients. before is what that shows.
+func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers []uint32, tally *Tally) error {
+	reserved, err := e.day(reserveDay)
+	if err != nil && !tally.Unread {
+		return err
+	}
+	others := sent
+	others.Codes = nil
+	for _, codes := range sent.Codes {
+		others.Codes = append(others.Codes, slices.Clone(codes))
+	}
+	shown, _ := a.chooser.choose(before, sent, numbers, tally)
+	var waiting openDay
+	if a.load.Kind != ReplaceAll {
+		waiting = a.chooseReserves(reserved, others, numbers, shown.joined(), tally)
+		shown, waiting = promote(shown, waiting.joined())
+	}
+	e.set(Undated, before, shown)
+	e.set(reserveDay, reserved, waiting)
+	return nil
+}
+
+// chooseReserves applies the load to the reserves, with those of its rows whose patients show another source's.
+func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32, shown segment.Rows, tally *Tally) openDay {
+	var showsOwn RowSet
+	for position, number := range shown.Patients {
+		if at(shown.Sources, position) == a.load.Source {
+			showsOwn.Add(int(number))
+		}
+	}
+	numbers = slices.Clone(numbers)
+	for i, number := range numbers {
+		if showsOwn.Has(int(number)) {
+			numbers[i] = ofErased
+		}
+	}
+	load, table := a.load, *a.load.Table
+	load.Table, table.Unit.RowsPerDay = &table, before.len()+len(numbers)
+	load.Rules |= KeepsApart
+	if load.Kind == AppendRepeats { // a source has one row of a patient
+		load.Kind = Append
+	}
+	c := newChooser(load, a.chooser.firstNulls)
+	if c.keys, c.keyedPatients = a.chooser.keys, a.chooser.keyedPatients; a.tallies != nil {
+		c.departed = newDepartures()
+	}
+	var own Tally
+	after, _ := c.choose(before, sent, numbers, &own)
+	tally.Unsure, tally.Changed, tally.Removed = tally.Unsure+own.Unsure, tally.Changed+own.Changed, tally.Removed+own.Removed
+	return after
+}
+
+// promote shows, for each patient who has only reserves, the one whose source was named first.
+func promote(shown openDay, reserves segment.Rows) (_, waiting openDay) {
+	var isShown RowSet
+	for _, number := range shown.joined().Patients {
+		isShown.Add(int(number))
+	}
+	positions := make([]int32, len(reserves.Patients))
+	for i := range positions {
+		positions[i] = int32(i)
+	}
+	slices.SortFunc(positions, func(a, b int32) int { return cmp.Compare(at(reserves.Sources, int(a)), at(reserves.Sources, int(b))) })
+	var promoted, others []int32
+	for _, position := range positions {
+		if number := int(reserves.Patients[position]); isShown.Has(number) {
+			others = append(others, position)
+		} else {
+			isShown.Add(number)
+			promoted = append(promoted, position)
+		}
+	}
+	return shown.with(appendRows(segment.Rows{}, &reserves, promoted)), waiting.with(appendRows(segment.Rows{}, &reserves, others))
+}

@@ -1,0 +1,40 @@
+# A load that one patient stops
+
+## The problem
+
+A tester of privacy compared datasets that differ in one patient, and an analyst told them apart by free quotes:
+
+| The patient's rows | Then |
+|---|---|
+| have a code that the schema lacks | the night's load stops, and its day doesn't exist |
+| pass `rows_per_day` once the year's 200 dropped rows are used | just the nights of their visits stop |
+| are the only ones on a day after today | the load goes through only with them |
+
+The privacy argument said that nobody else's kept rows differ between neighbours. That holds only among the same *committed* loads.
+
+## What was tried
+
+The stops stay, since each guards against rows that are lost or wrong for good. So I tried to hide them.
+
+| Option | Why it is no fix |
+|---|---|
+| A stopped load still creates its days, empty | The day then counts 0 in place of 3,000. The cheapest paid count shows that, and it is now a wrong answer too. |
+| Create each day by the clock, and refuse jobs until it is loaded | The refusal shows the same bit. |
+| Show days only after a delay, in which a steward can mend the file | It hides the stops that somebody mends in time, and none of an unattended feed. Every answer is then late by that delay. |
+| Keep out only the offending patient, and go on | That is `--allow-bad-values`. A new code then becomes NULL in every row that has it, with exit 0. |
+| Cap each patient's part of the losses, and add noise to the bound | One patient may lose any number of rows, so the bound that answers quote would be false. |
+| Let days after today be empty | A mistyped `--to` would create days that can't be taken back, and unlock the budget of earlier ones. |
+| Ask for a flag for every day after today, whatever its rows | That ends the third case alone. It refuses every sound file of such days, and a script that always gives the flag has no guard. |
+
+## No design keeps such a stop and hides it
+
+Take a file of *N* other patients' rows that loads, and the same file with one more patient, which stops. Afterwards a count of that day is either refused in the second case, which is free to see, or it is answered.
+If it is answered, it is about *N* in the first case. In the second it can't be, or the rows would be in. A count whose noise is far below *N* costs a ρ of about 1/*N*², and tells the two apart. So the loss of privacy has no bound in ρ.
+
+A stop could be random in place of exact. If it hides a patient at ε, one patient multiplies its chance by at most e^ε. A guard that stops a sound file once in 1,000 nights then stops a file with one bad row at most 3 times in 1,000, at ε = 1.
+So a guard either ignores what one patient's rows show, or leaks it.
+
+## What is promised now
+
+[The guarantee](../docs/privacy.md#the-protected-unit) is between datasets whose loads had the same outcomes, and it is a [known issue](../docs/known-issues.md#leaks-about-patients). What leaks is one bit for each stop, to somebody who knows that no other row
+could have caused it. A day after today shows that somebody has a row on it.
