@@ -41,7 +41,7 @@ These are single runs on a busy machine.
 
 ## Reuse and shared tables
 
-A released answer is not taken back. A purchase of a shared table names the last load *of its table*, and an erasure is of no table. So shared tables stay in use and none is bought again, and a free answer from them still includes the patients, under its noise.
+A released answer is not taken back. Up to 0.4.0, shared tables stayed in use too. They now end, and none is bought again: see [that bug](bugs/new-free-answer-counts-erased-patients.md).
 Reuse goes by the days' version, so it ends. Keeping it would need a second version in the ledger, and a steward who checks an erasure by asking again would get the old count.
 
 ## When it is complete

@@ -49,6 +49,16 @@ func (d *Dataset) SchemaAsOf(version uint64) *schema.Dataset {
 	return d.SchemaAt(d.RevisionAsOf(version))
 }
 
+// FirstDeclared returns the table at a position, as the first revision that has it declares it.
+func (d *Dataset) FirstDeclared(table int) *schema.Schema {
+	for _, r := range d.earlier {
+		if table < len(r.schema.Tables) {
+			return r.schema.Tables[table]
+		}
+	}
+	return d.Schema.Tables[table]
+}
+
 // Under returns the dataset with the same loads, and another revision as its Schema. It is nil if SchemaAt is.
 func (d *Dataset) Under(version uint64) *Dataset {
 	if version == d.Revision {

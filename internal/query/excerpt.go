@@ -62,10 +62,13 @@ func (p *Plan) Excerpt(whole *Plan, answer []byte, notes ...string) ([]byte, err
 // It returns nil if the whole plan adds up something else.
 func (p *Plan) groupsIn(whole *Plan, own, theirs shape) []int {
 	openedKey, codes := -1, []int(nil)
-	name := theirs.name(whole)
-	if !bytes.Equal(own.name(p), name) {
+	meaning := p.meaningSince(whole.table, p.table)
+	name := theirs.name(whole, meaningOf(whole.table))
+	if p.table.Name != whole.table.Name {
+		return nil
+	} else if !bytes.Equal(own.name(p, meaning), name) {
 		openable := p.openable()
-		at := slices.IndexFunc(openable, func(condition int) bool { return bytes.Equal(p.opened(own, condition).name(p), name) })
+		at := slices.IndexFunc(openable, func(condition int) bool { return bytes.Equal(p.opened(own, condition).name(p, meaning), name) })
 		if at < 0 {
 			return nil
 		}

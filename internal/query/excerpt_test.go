@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"ration/internal/privacy"
+	"ration/internal/schema"
 )
 
 func findsWhole(job, whole *Plan) bool {
-	search, _ := job.Wholes()
-	_, filed := whole.Wholes()
+	search, _ := job.Wholes(func(int) *schema.Schema { return job.table })
+	_, filed := whole.Wholes(func(int) *schema.Schema { return whole.table })
 	return filed.Fingerprints != nil && filed.Limits.Within(search.Limits) &&
 		slices.ContainsFunc(search.Fingerprints, func(name []byte) bool { return bytes.Equal(name, filed.Fingerprints[0]) })
 }

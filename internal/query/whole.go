@@ -9,6 +9,7 @@ import (
 	"ration/internal/column"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
+	"ration/internal/schema"
 )
 
 // An answer is whole if it shows every group, and every aggregate as it is. Another query's answer
@@ -35,8 +36,7 @@ type shape struct {
 }
 
 // name is the same for shapes that differ only in order.
-func (s shape) name(p *Plan) []byte {
-	meaning := meaningOf(p.table)
+func (s shape) name(p *Plan, meaning digest) []byte {
 	text := binary.BigEndian.AppendUint32(append([]byte("whole"), meaning[:]...), uint32(p.Days.First))
 	text = binary.BigEndian.AppendUint32(text, uint32(p.Days.Last))
 	for _, list := range [][]digest{s.conditions, s.keys, s.aggregates} {
@@ -47,6 +47,17 @@ func (s shape) name(p *Plan) []byte {
 	}
 	sum := sha256.Sum256(text)
 	return sum[:wholeFingerprintBytes]
+}
+
+// meaningSince hashes a table as it was first declared, and each column that the plan reads if it differs in a later revision.
+func (p *Plan) meaningSince(first, later *schema.Schema) digest {
+	meaning := digest(meaningOf(first))
+	for i := range later.Columns {
+		if c := &later.Columns[i]; p.ReadsColumn(later, i) && (i >= len(first.Columns) || c.Size() != first.Columns[i].Size() || c.Nullable != first.Columns[i].Nullable) {
+			meaning = sha256.Sum256(appendNumbers(meaning[:], int64(i), int64(c.Size()), int64(c.Groups())))
+		}
+	}
+	return meaning
 }
 
 // canExcerpt reports whether the plan has only counts, sums and means. No other's interval can be widened from what an answer shows.
@@ -79,7 +90,8 @@ func (p *Plan) IsWhole() bool {
 
 // Wholes returns the search for the whole answers that hold the plan's, and how its own answer is
 // filed if that is whole. In both, statistics are in the order of their digests. Either may be empty.
-func (p *Plan) Wholes() (search, filed Search) {
+// firstOf returns the table at a position as it was first declared, so that an update of other columns changes neither.
+func (p *Plan) Wholes(firstOf func(table int) *schema.Schema) (search, filed Search) {
 	if !p.canExcerpt() || p.Program != nil || len(p.Searches) == 0 { // a derived table's columns mean nothing outside its plan
 		return search, filed
 	}
@@ -90,15 +102,21 @@ func (p *Plan) Wholes() (search, filed Search) {
 		}
 		return ordered
 	}
-	search.Fingerprints = [][]byte{own.name(p)}
+	meaning := p.meaningSince(firstOf(p.table.Position), p.table)
+	shapes := []shape{own}
 	if p.IsWhole() && p.Scan.Groups()*len(p.aggregates) > 1 {
 		scales := privacy.ScalesOf(p.Noises)
-		filed = Search{search.Fingerprints[:1:1], privacy.Scales{Gaussian: inOrder(scales.Gaussian, 1), Laplace: inOrder(scales.Laplace, 1)}}
+		filed = Search{[][]byte{own.name(p, meaning)}, privacy.Scales{Gaussian: inOrder(scales.Gaussian, 1), Laplace: inOrder(scales.Laplace, 1)}}
 	}
 	slack := 1.0
 	for _, condition := range p.openable() {
-		if search.Fingerprints = append(search.Fingerprints, p.opened(own, condition).name(p)); p.pricedError == "" {
+		if shapes = append(shapes, p.opened(own, condition)); p.pricedError == "" {
 			slack = timeSlack
+		}
+	}
+	for _, meaning := range slices.Compact([]digest{meaning, meaningOf(p.table)}) { // release 0.4.0 filed answers under the second
+		for _, s := range shapes {
+			search.Fingerprints = append(search.Fingerprints, s.name(p, meaning))
 		}
 	}
 	limits := p.Searches[0].Limits

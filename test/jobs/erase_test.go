@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/catalog"
@@ -124,7 +125,7 @@ func TestAnErasedPatientLeavesEveryCopyAndStaysOut(t *testing.T) {
 	c.passesAudit(before, after)
 }
 
-func TestAnErasureKeepsSharedTablesAndTellsASourceNothing(t *testing.T) {
+func TestAnErasureEndsSharedTablesAndTellsASourceNothing(t *testing.T) {
 	c := startQuarter(t, "immediate", clustertest.Options{Nodes: 1})
 	c.Run("dataset", "shared-tables", "clinic", "--declare", "count by code", "--rho", "5000", "--days", "2")
 	clustertest.Await(t, func() error {
@@ -133,20 +134,17 @@ func TestAnErasureKeepsSharedTablesAndTellsASourceNothing(t *testing.T) {
 		}
 		return nil
 	})
-	before, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1"))
-	if clustertest.Must(t, err); bytes.Contains(c.stored(before.ID), []byte("erased")) {
-		t.Errorf("before the erasure the job got %s", c.stored(before.ID))
-	}
 	spent := c.spent()
 	c.Run("erase", "clinic", "--patients", c.file("id\nP02\n"), "--wait")
-	free, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1"))
-	if clustertest.Must(t, err); !bytes.Contains(c.stored(free.ID), []byte("still counts them")) {
-		t.Errorf("after the erasure the job got %s", c.stored(free.ID))
-	}
+	time.Sleep(time.Second) // ten of the buyer's beats
 	if now := c.spent(); !slices.Equal(now, spent) {
 		t.Errorf("the days had spent %v, and now %v", spent, now)
 	}
-	c.passesAudit(free)
+	after, err := c.Admin.Query(t.Context(), c.request(countByCode, last(2, quarter), "1"))
+	if clustertest.Must(t, err); after.Reused {
+		t.Errorf("after the erasure the job got %s", c.stored(after.ID))
+	}
+	c.passesAudit(after)
 
 	for _, patient := range []string{"P02", "P09"} {
 		flood := "id,date,code\n" + string(bytes.Repeat([]byte(patient+",2024-03-30,A\n"), 1000))

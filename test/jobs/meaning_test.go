@@ -162,3 +162,17 @@ func TestAColumnThatIsReadByPositionEndsReuseWhenItGainsAValue(t *testing.T) {
 	s.declare("update", strings.Replace(seasonalSchema, "[B, D]", "[B, D, E]", 1))
 	s.want("after", request, `[["B",1],["D",1],["E",0]]`, true)
 }
+
+func TestAnExcerptOutlastsOnlyUpdatesOfOtherColumns(t *testing.T) {
+	s := startSeasonal(t)
+	withWard := strings.Replace(seasonalSchema, "[B, D]}", "[B, D]}, ward: {type: category, values: [north], nullable: true}", 1)
+	s.want("whole", overBothDays("SELECT code, COUNT(*) FROM visits GROUP BY code"), `[["B",1],["D",1]]`, true)
+	s.declare("update", withWard)
+	s.want("row", overBothDays("SELECT COUNT(*) FROM visits WHERE code = 'B'"), "[[1]]", false)
+
+	// NULL has the code that the next value will get.
+	s.want("no-ward", overBothDays("SELECT code, COUNT(*) FROM visits WHERE ward IS NULL GROUP BY code"), `[["B",1],["D",1]]`, true)
+	s.declare("update", strings.Replace(withWard, "[north]", "[north, south]", 1))
+	s.want("south", overBothDays("SELECT code, COUNT(*) FROM visits WHERE ward = 'south' GROUP BY code"), `[["B",0],["D",0]]`, true)
+	s.want("other-row", overBothDays("SELECT COUNT(*) FROM visits WHERE code = 'D'"), "[[1]]", false)
+}

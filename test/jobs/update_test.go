@@ -100,17 +100,28 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 		t.Errorf("a retry got %s, and not %s", retried.body, before.body)
 	}
 
-	// A job waits for a locked day, which gains a code and a row meanwhile.
+	// Jobs wait for a locked day, which gains a code and a row meanwhile.
 	cluster.Run("dataset", "policy", "health", "--unlock", "paced")
-	first, cost = first+1, "30000"
+	first, cost = first+1, "20000"
 	load("visits", "patient_id,day,code\n1,2026-03-02,D\n")
-	submit(t, cluster.Admin, "waiting", client.JobRequest{SQL: notB, From: first, To: first, Rho: cost}, http.StatusAccepted)
+	const onlyD = "SELECT COUNT(*) FROM visits WHERE code = 'D'"
+	for id, sql := range map[string]string{"waiting": notB, "waiting-for-d": onlyD, "waiting-for-all": total} {
+		submit(t, cluster.Admin, id, client.JobRequest{SQL: sql, From: first, To: first, Rho: cost}, http.StatusAccepted)
+	}
 	cluster.Run("dataset", "update", write("health.yaml", strings.Replace(grown, "C, D]", "C, D, E]", 1)))
 	load("visits", "patient_id,day,code\n2,2026-03-02,E\n", "--append")
 	clustertest.Must(t, cluster.Admin.UnlockEarly(t.Context(), "health", day.Range{First: first, Last: first}, 1))
-	if got := want("waiting", notB, "[[1]]", true); !strings.Contains(strings.Join(got.Notes, " "), "Values were added to visits.code") {
-		t.Errorf("the notes are %q", got.Notes)
-	}
+	want("waiting-for-d", onlyD, "[[1]]", true)
+	want("waiting-for-all", total, "[[2]]", true)
+	clustertest.Await(t, func() error {
+		reply, err := cluster.Admin.SubmitRaw(t.Context(), "waiting", client.JobRequest{SQL: notB, From: first, To: first, Rho: cost}, 0)
+		if reply.Status == http.StatusOK {
+			t.Fatalf("a job that cannot count the new code got %s", reply.Body)
+		} else if err == nil && (reply.Status != http.StatusGone || !bytes.Contains(reply.Body, []byte("gained values"))) {
+			err = fmt.Errorf("%s", reply.Body)
+		}
+		return err
+	})
 	cost = "1000"
 	want("after-waiting", notB, "[[2]]", true)
 

@@ -118,7 +118,7 @@ type Obstacle struct {
 	Verdict     *budget.Verdict
 	Unreachable []uint32 // shards
 	NoData      bool     // no copy of some of its days is within reach
-	Outdated    bool     // it waited through an upgrade, and cannot be answered rightly for its price
+	Outdated    bool     // it waited through an upgrade or for later values, and cannot be answered rightly for its price
 }
 
 // Head identifies all of one shard's charges on one dataset up to a point.

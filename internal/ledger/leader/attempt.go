@@ -50,6 +50,8 @@ type attempt struct {
 	reserve *pb.Reserve // its Attempt is set once it may hold
 	asked   []int       // the shards that were asked to hold
 	unasked []int       // those that come next, if it is ordered
+	// checkedVersion is that of the data when a waiting job was found to be right for it.
+	checkedVersion uint64
 	// settingsVersion is what the other shards must have before they hold.
 	settingsVersion uint64
 
@@ -245,6 +247,10 @@ func (l *leader) conclude(a *attempt) {
 func (l *leader) pinFor(a *attempt) *pb.Pin {
 	version := l.DataVersion(a.claim)
 	if a.obstacle != nil || a.submitter != nil && a.dataVersion == version {
+		return nil
+	}
+	if l.isUnchecked(a, version) {
+		a.block()
 		return nil
 	}
 	pin := l.env.Pin(a.claim, version)

@@ -9,14 +9,17 @@ import (
 
 // A job can wait through an upgrade that mends its query. So before the home charges a waiting job of an older sampler,
 // or gives it a stored answer, it has the job planned again. The job then gets an answer that is right, or is cancelled.
+// The same goes for a job whose days have since been loaded with values that its schema lacks.
 
 // Replanner is what an Env also does if its node can plan queries.
 type Replanner interface {
 	// IsOutdated reports, without blocking, whether the node has a later sampler than this.
 	IsOutdated(sampler uint32) bool
-	// Replan gives a waiting job the sampler, the fingerprint and the searches that are right for it, or reports that no
-	// sampler is. It leaves the job without a fingerprint if it cannot tell yet. It may block.
-	Replan(job *pb.Job) bool
+	// PredatesValues reports, without blocking, whether a version of a job's data may have values that its schema lacks.
+	PredatesValues(job *pb.Job, dataVersion uint64) bool
+	// Replan gives a waiting job the sampler, the fingerprint and the searches that are right for it on a version of its data, or
+	// reports that none are. It leaves the job without a fingerprint if it cannot tell yet. It may block.
+	Replan(job *pb.Job, dataVersion uint64) bool
 }
 
 // maxReplanBatches is how many batches a Replanner has at once. The field busy keeps it so.
@@ -31,13 +34,20 @@ type replanning struct {
 // startWaiting is start for a job that has waited.
 func (l *leader) startWaiting(a *attempt, job *pb.Job) {
 	replanner, plans := l.env.(Replanner)
-	if l.isPast(job.UntilMillis) || !plans || !replanner.IsOutdated(job.Sampler) {
+	a.checkedVersion = l.DataVersion(job.Claim)
+	if l.isPast(job.UntilMillis) || !plans || !replanner.IsOutdated(job.Sampler) && !replanner.PredatesValues(job, a.checkedVersion) {
 		l.start(a, job)
 		return
 	}
 	a.key, a.claim, a.startedAt = job.Key(), job.Claim, l.now
 	l.attempts[a.key], l.replanning.unplanned = a, append(l.replanning.unplanned, a)
 	l.replanBatch(replanner)
+}
+
+// isUnchecked reports whether a load has come during a waiting job's attempt, for which it must be replanned.
+func (l *leader) isUnchecked(a *attempt, dataVersion uint64) bool {
+	replanner, plans := l.env.(Replanner)
+	return plans && a.submitter == nil && dataVersion != a.checkedVersion && replanner.PredatesValues(pb.Decode[pb.Job](a.encoded), dataVersion)
 }
 
 func (l *leader) replanBatch(replanner Replanner) {
@@ -50,7 +60,7 @@ func (l *leader) replanBatch(replanner Replanner) {
 		jobs, right := make([]*pb.Job, len(batch)), make([]bool, len(batch))
 		for i, a := range batch {
 			jobs[i] = pb.Decode[pb.Job](a.encoded)
-			right[i] = replanner.Replan(jobs[i])
+			right[i] = replanner.Replan(jobs[i], a.checkedVersion)
 		}
 		finished <- func() {
 			for i, a := range batch {

@@ -13,7 +13,14 @@ const mendable, unmendable, mended = 101, 102, 103
 
 func (m *member) IsOutdated(sampler uint32) bool { return sampler == mendable || sampler == unmendable }
 
-func (m *member) Replan(job *pb.Job) bool {
+// A job with the sampler narrow lacks a value of any load after its own.
+const narrow = 77
+
+func (m *member) PredatesValues(job *pb.Job, dataVersion uint64) bool {
+	return job.Sampler == narrow && dataVersion > job.DataVersion
+}
+
+func (m *member) Replan(job *pb.Job, _ uint64) bool {
 	right := job.Sampler == mendable
 	job.Sampler, job.Fingerprint = mended, []byte("mended")
 	return right
@@ -62,4 +69,31 @@ func TestAMendedJobTakesNoOldAnswerAndGivesItsOwnFree(t *testing.T) {
 	repeat.Fingerprint, repeat.Reuse = []byte("mended"), true
 	c.wantState(c.submit(repeat), pb.State_STATE_REUSED)
 	c.wantBalance(0, 6, 0, 600)
+}
+
+func TestAWaitingJobIsNotChargedForALoadOfValuesThatItLacks(t *testing.T) {
+	for _, isDuringAttempt := range []bool{false, true} {
+		c, job := newCluster(t, 2, locked()), newJob("job", 0, 40, 500)
+		c.catalog.ReadableFormat = state.FormatV4
+		c.change(func(uint64, *pb.DatasetChange) {})
+		job.Sampler = narrow
+		c.wantState(c.submit(job), pb.State_STATE_WAITING)
+		if isDuringAttempt {
+			isHolding := false
+			c.lose = func(_ int, request *pb.Request) bool {
+				holds := len(reserves(request)) > 0 && reserves(request)[0].Attempt != nil
+				isHolding = isHolding || holds
+				return holds
+			}
+			for c.unlockEarly(1_000_000); !isHolding; {
+				c.run(10 * time.Millisecond)
+			}
+		}
+		c.reload(0, 40)
+		c.lose = nil
+		c.unlockEarly(1_000_000)
+		c.run(time.Minute)
+		c.wantState(c.lookup(job), pb.State_STATE_CANCELLED)
+		c.wantBalance(0, 40, 0, 0)
+	}
 }

@@ -160,8 +160,8 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 			return &apitypes.Reason{Code: "cancelled", Message: "The ID was cancelled before any job had it, so none ever will. Nothing was charged."}
 		}
 		if stored.Obstacle.Outdated {
-			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade, after which its query is refused or has another price. " +
-				"Nothing was charged. Send it again with a new ID."}
+			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade, after which its query is refused or has another price, " +
+				"or its days were loaded again after a column that it reads had gained values. Nothing was charged. Send it again with a new ID."}
 		}
 		if stored.Revoked {
 			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked, or expired, while it waited, " +

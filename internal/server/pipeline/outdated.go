@@ -40,22 +40,35 @@ var _ client.Replanner = worker{}
 
 func (w worker) IsOutdated(sampler uint32) bool { return sampler < newestSampler(w.Catalog.View()) }
 
-func (w worker) Replan(job *client.Request) bool {
-	err := w.replanWaiting(job)
+// PredatesValues is true while this node's catalog is too old to tell.
+func (w worker) PredatesValues(id uint32, revision, dataVersion uint64) bool {
+	view := w.Catalog.View()
+	dataset := view.DatasetByID(id)
+	if view.Version < dataVersion || dataset == nil {
+		return true
+	}
+	planned, loaded := dataset.SchemaAt(revision), dataset.RevisionAsOf(dataVersion)
+	return loaded > revision && planned != nil && query.HasMoreValues(planned, dataset.SchemaAt(loaded))
+}
+
+var errMissesRows = errors.New("the job's days may have values that its schema lacks")
+
+func (w worker) Replan(job *client.Request, dataVersion uint64) bool {
+	err := w.replanWaiting(job, dataVersion)
 	if err != nil {
-		w.Logger.Debug("a job that waited through an upgrade cannot be answered rightly", "analyst", job.Claim.Analyst, "job", job.ID)
+		w.Logger.Debug("a job that has waited cannot be answered rightly", "analyst", job.Claim.Analyst, "job", job.ID)
 	}
 	return err == nil
 }
 
-func (w worker) replanWaiting(job *client.Request) (err error) {
+func (w worker) replanWaiting(job *client.Request, dataVersion uint64) (err error) {
 	defer bug.Catch(&err)
 	view := w.Catalog.View()
 	dataset := view.DatasetByID(job.Dataset)
 	if dataset != nil {
 		dataset = dataset.Under(job.Revision())
 	}
-	if dataset == nil {
+	if dataset == nil || view.Version < dataVersion {
 		return nil // this node is behind, so the job gets no fingerprint, and waits
 	}
 	request, priced, err := chargeOf(job)
@@ -66,9 +79,14 @@ func (w worker) replanWaiting(job *client.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	sampler, plan, err := query.ReplanWaiting(statement.Under(newestSampler(view)).Within(limitsOf(request)), dataset.Schema, askOf(request), priced)
+	statement = statement.Under(newestSampler(view)).Within(limitsOf(request))
+	sampler, plan, err := query.ReplanWaiting(statement, dataset.Schema, askOf(request), priced)
 	if err != nil {
 		return err
+	}
+	if loaded := dataset.RevisionAsOf(dataVersion); loaded > dataset.Revision &&
+		plan.MayMissRows(statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {
+		return errMissesRows
 	}
 	today := resolved{plan, request, dataset}
 	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprint(), today.searches()

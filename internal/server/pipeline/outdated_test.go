@@ -22,7 +22,7 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	plan, err := f.nodes[0].resolve(t.Context(), &view, f.user, request)
 	f.must(err)
 	job := prepared{resolved: plan}.request(f.user, "job")
-	if !(worker{f.nodes[0]}).Replan(job) || job.Sampler != query.Sampler {
+	if !(worker{f.nodes[0]}).Replan(job, 0) || job.Sampler != query.Sampler {
 		t.Fatalf("the job has sampler %d", job.Sampler)
 	}
 	repeat, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), f.user, request)
@@ -64,7 +64,7 @@ func TestAJobOfRelease040KeepsItsSamplerUntilEveryNodeIsUpgraded(t *testing.T) {
 			t.Fatalf("%s has the samplers %d and %d", request.SQL, older.Sampler(), newer.Sampler())
 		}
 		job := prepared{resolved: older}.request(f.user, "job")
-		if isRight := (worker{node}).Replan(job); !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
+		if isRight := (worker{node}).Replan(job, 0); !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
 			t.Errorf("%s is replanned to sampler %d", request.SQL, job.Sampler)
 		} else if isRight && !bytes.Equal(job.Fingerprint, newer.fingerprint()) {
 			t.Errorf("%s is not filed where a new job is", request.SQL)

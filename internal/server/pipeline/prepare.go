@@ -144,7 +144,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 	request := p.asked
 	var wholes, whole query.Search
 	if p.dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
-		if wholes, whole = p.Wholes(); !request.MayReuse() {
+		if wholes, whole = p.Wholes(p.dataset.FirstDeclared); !request.MayReuse() {
 			wholes = query.Search{}
 		}
 	}

@@ -92,9 +92,10 @@ func (r resolved) updates() (updates []byte) {
 }
 
 // laterValuesNotes warns of each column in the SQL that gained values between a job's submission and the loads that it pins.
+// Only release 0.4.0 charged a job that could miss such rows, and its answer must keep its bytes.
 func laterValuesNotes(pinned *catalog.Dataset, draw *client.Draw) (notes []string) {
 	loaded := pinned.SchemaAsOf(draw.Data.Version)
-	if loaded == pinned.Schema {
+	if loaded == pinned.Schema || draw.Request.Sampler > query.SamplerBeside040 {
 		return nil
 	}
 	request, _, _ := chargeOf(&draw.Request) // it has been planned

@@ -85,7 +85,7 @@ func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
 			return false
 		}
 		has := s.stock.Days(dataset, day.Range{First: of, Last: of})[0]
-		if slices.ContainsFunc(has.Usable, fits) {
+		if slices.ContainsFunc(has.Bought, fits) {
 			continue
 		}
 		isDue := dataset.Settings.Sharing.Percent > 0 && purchaseDue(dataset, table, dataset.RhythmOf(table), of, has).Before(time.Now())

@@ -103,7 +103,7 @@ func (r *round) buyRun(ctx context.Context, days day.Range) error {
 	buys.SetLimit(budget.MaxOrders) // each mostly waits for its answer to be stored
 	for _, block := range slices.Backward(book.Blocks(days)) {
 		has := known[block.Day-days.First]
-		of := sharedtable.Day{Block: block, Age: int(r.dataset.Newest - block.Day), Settling: settling, Purchases: has.Usable}
+		of := sharedtable.Day{Block: block, Age: int(r.dataset.Newest - block.Day), Settling: settling, Purchases: has.Bought}
 		for _, lack := range of.Lacks(r.dataset.Settings, orders) { // so a table that is loaded first leaves room for the others
 			table := r.stock.Parse(r.dataset.Schema, lack.Name).Position()
 			switch due := purchaseDue(r.dataset, table, rhythms[table], block.Day, has); {

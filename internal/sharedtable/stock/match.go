@@ -71,17 +71,6 @@ func (d Day) readableSince(unixNanos int64) (kept Day) {
 	return kept
 }
 
-const erasedNote = "Some of those shared tables were bought before patients were erased, so this answer still counts them, " +
-	"and its intervals are for the rows as they were. To leave them out, pay for new noise with reuse set to false."
-
-// Release is the blend's. It adds a note if the answer counts patients who have since been erased.
-func (m *Match) Release(totals []query.Totals, notes ...string) []byte {
-	if slices.ContainsFunc(m.purchases, func(p *purchase) bool { return m.dataset.HasErasedSince(p.version) }) {
-		notes = append(notes, erasedNote)
-	}
-	return m.Blend.Release(totals, notes...)
-}
-
 // Names returns the purchases that an answer reads, as its receipt names them, and the Key of each shared table among them.
 func (m *Match) Names() (purchases []byte, keys []uint64) {
 	named := make([]receipt.Purchase, len(m.purchases))

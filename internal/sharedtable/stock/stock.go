@@ -70,6 +70,8 @@ type sortedRun struct {
 type Day struct {
 	// Usable has those that are of its present rows, and that the settings allow.
 	Usable []query.Purchase
+	// Bought also has those that only an erasure has ended. They are not bought again, or routine erasures would use up the cap.
+	Bought []query.Purchase
 
 	usable, all []*purchase
 }
@@ -84,8 +86,8 @@ func (d Day) Earlier(name string) (count int) {
 	return count
 }
 
-// HasEnded reports whether some of the day's purchases are of no more use.
-func (d Day) HasEnded() bool { return len(d.all) > len(d.usable) }
+// HasEnded reports whether some of the day's purchases may be bought again.
+func (d Day) HasEnded() bool { return len(d.all) > len(d.Bought) }
 
 // AddSpend adds the ρ that the day has spent on each shared table.
 func (d Day) AddSpend(byName map[string]float64) {
@@ -189,15 +191,20 @@ func (s *Stock) sorted(dataset *catalog.Dataset, run day.Run) *sortedRun {
 	for _, p := range all {
 		of := &sorted.days[p.From-run.Days().First]
 		of.all = append(of.all, p)
-		if shared := s.Parse(dataset.Schema, p.Name); shared != nil && s.isUsable(dataset, shared, p) {
-			of.Usable, of.usable = append(of.Usable, query.Purchase{Shared: shared, Cost: p.cost, Variance: p.variance}), append(of.usable, p)
+		shared := s.Parse(dataset.Schema, p.Name)
+		if shared == nil || !s.stillStands(dataset, shared, p) {
+			continue
+		}
+		bought := query.Purchase{Shared: shared, Cost: p.cost, Variance: p.variance}
+		if of.Bought = append(of.Bought, bought); !dataset.HasErasedSince(p.version) {
+			of.Usable, of.usable = append(of.Usable, bought), append(of.usable, p)
 		}
 	}
 	r.sorted.Store(sorted)
 	return sorted
 }
 
-func (s *Stock) isUsable(dataset *catalog.Dataset, shared *query.SharedTable, p *purchase) bool {
+func (s *Stock) stillStands(dataset *catalog.Dataset, shared *query.SharedTable, p *purchase) bool {
 	isAllowed := dataset.Settings.GetReuse() == budget.Reuse_REUSE_ANYONE || sharedtable.IsDeclared(dataset.Settings, p.Name)
 	if !isAllowed || p.answer == nil || dataset.SchemaAt(p.revision) == nil || p.Load != lastLoad(dataset, shared, p.From) {
 		return false

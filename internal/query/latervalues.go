@@ -1,0 +1,51 @@
+package query
+
+import (
+	"slices"
+
+	"ration/internal/column"
+	"ration/internal/day"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+)
+
+// A plan knows only the values of its own revision, and leaves out a row with a later one: see column/revision.go.
+
+// HasMoreValues reports whether a column of a schema has more values in a later revision.
+func HasMoreValues(planned, later *schema.Dataset) bool {
+	return slices.ContainsFunc(planned.Tables, func(table *schema.Schema) bool {
+		for i := range table.Columns {
+			if later.Tables[table.Position].Columns[i].Size() > table.Columns[i].Size() {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// MayMissRows reports whether a plan of a statement could leave out rows that it should count, if they were loaded under a later revision.
+func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset, days day.Range, ask privacy.Ask) bool {
+	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at place) bool { return at.in(later).Size() == at.in(planned).Size() })
+	if len(grown) == 0 {
+		return false
+	}
+	withValues := *later
+	withValues.Lookups = planned.Lookups
+	knowing, err := Prepare(statement, &withValues, days, ask)
+	return err != nil || slices.ContainsFunc(knowing.Parts(), func(part *Plan) bool {
+		return slices.ContainsFunc(grown, func(at place) bool {
+			return !part.rulesOut(at, at.in(planned).Size(), at.in(later).Size()-1)
+		})
+	})
+}
+
+func (at place) in(dataset *schema.Dataset) *schema.Column {
+	return &dataset.Tables[at.table].Columns[at.column]
+}
+
+// rulesOut reports whether one of the conditions of a plain scan fails for each of a column's codes from first to last.
+func (p *Plan) rulesOut(at place, first, last uint32) bool {
+	return p.Program == nil && p.table.Position == at.table && slices.ContainsFunc(p.conditions(), func(f *column.Filter) bool {
+		return f.Op == column.OpIn && f.Column == at.column && len(intersection(f.Spans, []column.Span{{First: first, Last: last}})) == 0
+	})
+}
