@@ -249,15 +249,13 @@ class Checker:
         truth, covered = Truth(dataset, changes), Counter()
         for reply in answers:
             answer, request = reply["answer"], reply["request"]
-            release, shared = answer["receipt"]["release"], source_of(answer) == "shared"
+            release = answer["receipt"]["release"]
             confirmed = [(version, c) for version, c in changes if c["time"] < reply["decided_after"]]
             if any(change["kind"] == "retire" and change["to"] >= answer["from"] for _, change in confirmed):
                 self.broken("retired_served", reply)
             pinned = release["data_version"]
             for rule, version in (("wrong_value", pinned), ("stale_value", max(pinned, confirmed[-1][0]))):
-                # Shared tables go on counting patients who were erased after they were bought.
-                least, most = truth.at(version, request), truth.at(version, request, unerased=shared)
-                misses, inside = compare(answer, request["sql"], least, most)
+                misses, inside = compare(answer, request["sql"], truth.at(version, request))
                 if misses:
                     self.broken(rule, f"at version {version}, {misses[:4]}: {reply | {'answer': None}}")
                     break
@@ -365,35 +363,27 @@ def spend(releases: Events, changes: Changes) -> Counter[str]:
     return spent
 
 
-def compare(
-    answer: dict[str, Any], sql: str, least: list[tuple], most: list[tuple]
-) -> tuple[list[Any], list[bool]]:
+def compare(answer: dict[str, Any], sql: str, truth: list[tuple]) -> tuple[list[Any], list[bool]]:
     """Returns the cells that noise can't explain, and whether each cell's interval has the truth."""
     keys = len(re.split(r"COUNT\(|SUM\(|AVG\(", sql)[0].split(",")) - 1
-    lows, highs = ({tuple(map(str, row[:keys])): row[keys:] for row in rows} for rows in (least, most))
+    exact = {tuple(map(str, row[:keys])): row[keys:] for row in truth}
     misses, inside = [], []
     least_scale = min((noise["scale"] for noise in answer["receipt"]["release"]["noise"]), default=0)
     for row, intervals in zip(answer["rows"], answer["intervals"], strict=True):
         key, empty = tuple(map(str, row[:keys])), [None] * (len(row) - keys)
-        cells = (
-            answer["columns"][keys:],
-            row[keys:],
-            intervals[keys:],
-            lows.pop(key, empty),
-            highs.get(key, empty),
-        )
-        for name, value, interval, low, high in zip(*cells, strict=True):
-            if value is None or None in interval or (name == "avg" and low is None):
+        cells = (answer["columns"][keys:], row[keys:], intervals[keys:], exact.pop(key, empty))
+        for name, value, interval, right in zip(*cells, strict=True):
+            if value is None or None in interval or (name == "avg" and right is None):
                 continue
             slack = SLACK * (max(value - interval[0], interval[1] - value) + (name != "avg") * 0.5)
             if interval[0] == interval[1] and name != "avg":
                 slack = max(slack, SLACK_SCALES * min(least_scale, MOST_SCALE_WITH_NO_WIDTH))
-            inside.append(interval[0] <= (low or 0) <= interval[1])
-            if not (low or 0) - slack <= value <= (high or 0) + slack:
-                misses.append((key, value, interval, low))
+            inside.append(interval[0] <= (right or 0) <= interval[1])
+            if abs(value - (right or 0)) > slack:
+                misses.append((key, value, interval, right))
     if not re.search("HAVING|LIMIT", sql):
         # A job keeps the schema that it was sent under, which may lack the newer facilities.
-        misses += [(key, "missing") for key in lows if not any(part.startswith("N") for part in key)]
+        misses += [(key, "missing") for key in exact if not any(part.startswith("N") for part in key)]
     return misses, inside
 
 

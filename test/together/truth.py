@@ -18,10 +18,6 @@ class Truth:
         self.dataset, self.versions = dataset, [version for version, _ in changes]
         self.database = duckdb.connect(config={"threads": 1})
         self.count = functools.cache(self._count)
-        for prefix, kept in (("", changes), ("unerased_", [c for c in changes if c[1]["kind"] != "erase"])):
-            self._store(prefix, kept)
-
-    def _store(self, prefix: str, changes: list[tuple[int, dict[str, Any]]]) -> None:
         rows = model.Rows()
         born: dict[str, dict[tuple, int]] = {table: {} for table in model.COLUMNS}
         lives: dict[str, list[tuple]] = {table: [] for table in model.COLUMNS}
@@ -38,22 +34,20 @@ class Truth:
                 "frame", pandas.DataFrame(lives[table], columns=[*columns, "came", "went"])
             )
             typed = ", ".join(f"{name}::DATE AS {name}" if name in model.DATES else name for name in columns)
-            self.database.execute(
-                f"CREATE TABLE all_{prefix}{table} AS SELECT {typed}, came, went FROM frame"
-            )
+            self.database.execute(f"CREATE TABLE all_{table} AS SELECT {typed}, came, went FROM frame")
 
-    def at(self, version: int, request: dict[str, Any], unerased: bool = False) -> list[tuple]:
+    def at(self, version: int, request: dict[str, Any]) -> list[tuple]:
         """The rows of a query before any are picked."""
         sql = re.sub(r" (HAVING|ORDER BY) .*", "", request["sql"]).replace(self.dataset + ".", "")
         version = self.versions[bisect.bisect_right(self.versions, version) - 1]
-        return self.count(version, sql, request["from"], request["to"], "unerased_" if unerased else "")
+        return self.count(version, sql, request["from"], request["to"])
 
-    def _count(self, version: int, sql: str, first: str, last: str, prefix: str) -> list[tuple]:
+    def _count(self, version: int, sql: str, first: str, last: str) -> list[tuple]:
         alive = f"came <= {version} AND went > {version}"
         in_range = f"day BETWEEN '{first}' AND '{last}'"
         overlaps = f"start_date <= '{last}' AND (end_date IS NULL OR end_date >= '{first}')"
         tables = ", ".join(
-            f"{table} AS (FROM all_{prefix}{table} WHERE {alive} AND {condition})"
+            f"{table} AS (FROM all_{table} WHERE {alive} AND {condition})"
             for table, condition in zip(model.COLUMNS, (in_range, in_range, "true", overlaps), strict=True)
             if table in sql
         )
