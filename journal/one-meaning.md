@@ -22,6 +22,10 @@ so a retry whose range has moved conflicts already. In both cases nothing is log
 
 A job that is sent after an update has succeeded reaches a home that has logged the update. A deposed leader can commit nothing. So it is decided under that revision or a later one.
 
+`TestJobsKeepOneMeaningUnderUpdatesAndFaults` checks this through both doors, while nodes are paused and killed around each update.
+
+A query of lookups alone, and the refusal of an unknown column, reach no home. So the node first makes sure that it has every confirmed update.
+
 ## Options that lost
 
 | Option | Why not |

@@ -18,7 +18,7 @@ const sameWithin = 1.02
 // ColumnOfOneValue returns the column of which the plan counts just one value, or nil.
 // Of several such columns it returns the one with the most values.
 func (p *Plan) ColumnOfOneValue() *schema.Column {
-	if p.Program != nil {
+	if slices.ContainsFunc(p.Parts(), func(part *Plan) bool { return part.Program != nil }) {
 		return nil
 	}
 	slice := p.Slice

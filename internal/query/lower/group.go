@@ -70,6 +70,9 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 	var means []func()
 	for _, column := range calls {
 		function, argument := inside.argumentOf(column.Value)
+		if function == cohort.CountDistinct && r.node.Op == cohort.Window {
+			syntax.Refuse(syntax.Unsupported, column.Value.Offset, "a window cannot count DISTINCT values: count them in a subquery with GROUP BY the patient, and join that")
+		}
 		v := value{add(function, argument.number), argument.encoding}
 		switch function {
 		case cohort.Count, cohort.CountDistinct, cohort.RowNumber, cohort.Rank, cohort.DenseRank:

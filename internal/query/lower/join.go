@@ -17,7 +17,7 @@ func (l *lowering) join(relation *tree.Relation, above need) rows {
 	// A side is only tested if its rows may be repeated at will, and all that is read of them is that they are there.
 	isOnlyTested := func(side *tree.Relation) bool {
 		return above.distinct && side.Op != tree.Public && !slices.ContainsFunc(above.among(side.Visible()), func(column *tree.Column) bool {
-			return !hasValue(side, column.At(0)) || column.Role != tree.Patient && (kind != tree.Left || l.isValueRead(column, relation))
+			return !l.hasValue(side, column.At(0)) || column.Role != tree.Patient && (kind != tree.Left || l.isValueRead(column, relation))
 		})
 	}
 	if kind == tree.Inner && !relation.Lateral && right.Op != tree.Public && isOnlyTested(left) {

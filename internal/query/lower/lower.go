@@ -98,7 +98,7 @@ func Lower(request Request) *Derived {
 	wanted := needOf(request.Aggregate)
 	var counted *tree.Column
 	if request.CountsByDay {
-		if counted = countedDay(input); counted != nil {
+		if counted = l.countedDay(input); counted != nil {
 			wanted = wanted.with(counted)
 		}
 	}
@@ -140,7 +140,7 @@ func termsOf(condition *tree.Expr) (terms []*tree.Expr) {
 }
 
 // countedDay returns the day of the first table whose rows a relation passes on, or groups by that day. It is nil if there is none.
-func countedDay(relation *tree.Relation) *tree.Column {
+func (l *lowering) countedDay(relation *tree.Relation) *tree.Column {
 	var isOwnDay func(*tree.Column) bool
 	isOwnDay = func(column *tree.Column) bool {
 		switch {
@@ -154,15 +154,15 @@ func countedDay(relation *tree.Relation) *tree.Column {
 		return column.Of.Op == tree.Table && column.Position == tree.DayPosition && column.Of.Table.HasEvents()
 	}
 	for _, column := range relation.Visible() {
-		if isOwnDay(column) && hasValue(relation, column.At(0)) {
+		if isOwnDay(column) && l.hasValue(relation, column.At(0)) {
 			return column
 		}
 	}
-	return dayOfUnion(relation)
+	return l.dayOfUnion(relation)
 }
 
 // dayOfUnion gives a Union, or the first one that a relation passes on, a column for the day that each arm counts. Nothing else may have read it.
-func dayOfUnion(relation *tree.Relation) *tree.Column {
+func (l *lowering) dayOfUnion(relation *tree.Relation) *tree.Column {
 	for ; relation.Op != tree.Union; relation = relation.Inputs[0] {
 		if relation.Op == tree.Group || relation.Inputs == nil {
 			return nil
@@ -170,7 +170,7 @@ func dayOfUnion(relation *tree.Relation) *tree.Column {
 	}
 	var days []*tree.Column
 	for _, arm := range relation.Inputs {
-		days = append(days, countedDay(arm))
+		days = append(days, l.countedDay(arm))
 	}
 	if slices.Contains(days, nil) {
 		return nil

@@ -173,7 +173,7 @@ func (l *lowering) checkPartition(relation *tree.Relation, input rows, keys []*t
 	// The rows of all patients that have NULL in a key would be one partition.
 	if slices.ContainsFunc(keys, func(key *tree.Expr) bool {
 		return tree.RoleOf(key) != tree.Plain && l.identifies(key, l.checkPatients(below)) &&
-			(hasValue(below, key) || l.on(input).domainOf(l.on(input).compile(key)).Null != bounding.DeclaredNull)
+			(l.hasValue(below, key) || l.on(input).domainOf(l.on(input).compile(key)).Null != bounding.DeclaredNull)
 	}) {
 		return
 	}
@@ -188,11 +188,16 @@ func (l *lowering) checkPartition(relation *tree.Relation, input rows, keys []*t
 }
 
 // hasValue reports whether each row of a relation is sure to have a value in at least one of some expressions.
-func hasValue(relation *tree.Relation, exprs ...*tree.Expr) bool {
+func (l *lowering) hasValue(relation *tree.Relation, exprs ...*tree.Expr) bool {
 	var passed []*tree.Expr // to the inputs
 	var own []*tree.Column
+	met := map[*tree.Column]bool{}
 	for exprs = slices.Clone(exprs); len(exprs) > 0; exprs = exprs[1:] {
-		switch e, column := exprs[0], tree.ColumnOf(exprs[0]); {
+		l.spend(1)
+		e, column := exprs[0], tree.ColumnOf(exprs[0])
+		isRepeat := column != nil && met[column]
+		switch met[column] = true; {
+		case isRepeat:
 		case e.Kind == syntax.Call && e.Text == "coalesce":
 			exprs = append(exprs, e.Args...)
 		case slices.Contains(relation.Columns, column):
@@ -208,15 +213,15 @@ func hasValue(relation *tree.Relation, exprs ...*tree.Expr) bool {
 		return slices.ContainsFunc(own, func(column *tree.Column) bool { return column.Position < tree.FirstDeclared })
 	case relation.Op == tree.Union:
 		for i, input := range relation.Inputs {
-			if !slices.ContainsFunc(own, func(column *tree.Column) bool { return hasValue(input, relation.Arms[i][column.Position]) }) {
+			if !slices.ContainsFunc(own, func(column *tree.Column) bool { return l.hasValue(input, relation.Arms[i][column.Position]) }) {
 				return false
 			}
 		}
 		return true
 	case relation.Op == tree.Join && relation.Kind == tree.Full:
-		return hasValue(relation.Inputs[0], passed...) && hasValue(relation.Inputs[1], passed...)
+		return l.hasValue(relation.Inputs[0], passed...) && l.hasValue(relation.Inputs[1], passed...)
 	case relation.Op == tree.Join:
-		return hasValue(relation.Inputs[0], passed...) || relation.Kind == tree.Inner && hasValue(relation.Inputs[1], passed...)
+		return l.hasValue(relation.Inputs[0], passed...) || relation.Kind == tree.Inner && l.hasValue(relation.Inputs[1], passed...)
 	}
-	return hasValue(relation.Inputs[0], append(passed, definitions(own)...)...)
+	return l.hasValue(relation.Inputs[0], append(passed, definitions(own)...)...)
 }

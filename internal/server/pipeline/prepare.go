@@ -17,6 +17,7 @@ import (
 	"ration/internal/canonical"
 	"ration/internal/catalog"
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
@@ -48,6 +49,9 @@ func isNotInCatalog(err error) bool {
 
 // confirmMissing returns a request's refusal only if what it lacks is sure not to exist.
 func (s *Service) confirmMissing(ctx context.Context, user *catalog.User, request apitypes.JobRequest, refusal error) error {
+	if apitypes.HasCode(refusal, syntax.OnlyPublic) || apitypes.HasCode(refusal, syntax.UnknownColumn) {
+		return s.confirmSchema(ctx, user, request)
+	}
 	missing, ok := errors.AsType[notInCatalog](refusal)
 	if !ok {
 		return refusal
@@ -62,6 +66,16 @@ func (s *Service) confirmMissing(ctx context.Context, user *catalog.User, reques
 		_, refusal = s.prepareWith(ctx, view, user, request)
 	}
 	return cmp.Or(doubt, refusal, error(client.ErrBehind))
+}
+
+// confirmSchema refuses a request again once this node has every update that was confirmed. So a query of lookups alone, which
+// is answered after its refusal, reads no replaced one. An update waits for every shard, so that of any day can vouch for it.
+func (s *Service) confirmSchema(ctx context.Context, user *catalog.User, request apitypes.JobRequest) error {
+	if doubt := s.Accounts.ConfirmDays(ctx, user, day.Range{}); doubt != nil {
+		return doubt
+	}
+	_, refusal := s.prepareWith(ctx, s.Catalog.View(), user, request)
+	return cmp.Or(refusal, error(client.ErrBehind))
 }
 
 // prepare plans a request. It asks its peers for a dataset or a day that it lacks. A

@@ -34,17 +34,15 @@ func (s *Service) retryOfRefused(
 	}
 	defer place.Release()
 	named := &client.Request{ID: id, Text: identityOf(asked)}
-	missing, unknown := errors.AsType[notInCatalog](refusal)
-	if !unknown {
-		return s.Ledger.Unplanned(ctx, user, named, ledger.ShardsOf(asked.Days(), s.Ledger.Shards()), math.MaxUint64, refusal)
-	}
-	var homes []int
-	if missing.plan != nil {
-		if homes = []int{s.Ledger.Home(missing.plan.Days)}; s.Catalog.View().MeaningsHaveChanged() {
-			homes = ledger.ShardsOf(asked.Days(), s.Ledger.Shards())
+	homes, version := ledger.ShardsOf(asked.Days(), s.Ledger.Shards()), uint64(math.MaxUint64)
+	if missing, unknown := errors.AsType[notInCatalog](refusal); unknown {
+		if version = missing.version; missing.plan == nil {
+			homes = nil
+		} else if !s.Catalog.View().MeaningsHaveChanged() {
+			homes = []int{s.Ledger.Home(missing.plan.Days)}
 		}
 	}
-	stored, err := s.Ledger.Unplanned(ctx, user, named, homes, missing.version, missing)
+	stored, err := s.Ledger.Unplanned(ctx, user, named, homes, version, refusal)
 	return stored, s.confirmMissing(ctx, user, request, err)
 }
 
