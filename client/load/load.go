@@ -191,6 +191,10 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	days := day.Range{First: options.From, Last: options.To}
 	l := &loader{cluster: cluster, dataset: dataset, path: path, options: options, days: days}
 	ticket, err := cluster.BeginLoad(ctx, dataset, l.request())
+	if request := l.request(); apitypes.HasCode(err, apitypes.CodeDayLost) && options.AllowFewer {
+		request.GivesUpLostDays = true
+		ticket, err = cluster.BeginLoad(ctx, dataset, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -231,7 +235,7 @@ func (o Options) reading(ticket apitypes.LoadTicket) (ingest.Options, error) {
 		Days: day.Range{First: o.From, Last: o.To}, PatientFile: o.PatientFile, DateFormat: o.DateFormat, PatientsDateFormat: o.PatientsDateFormat,
 		DecimalMark: o.DecimalMark, PatientsDecimalMark: o.PatientsDecimalMark, Encoding: o.Encoding, PatientsEncoding: o.PatientsEncoding,
 		INT96: o.INT96, Quoting: o.Quotes, Multiline: o.Multiline, Midnight: o.Midnight, IDForm: form, ExactIDs: o.ExactIDs,
-		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs,
+		NewIDForm: o.IDForm, TrustIDs: o.TrustIDs, HasStoredDays: len(ticket.Loaded) > 0,
 		AllowBadValues: o.AllowBadValues, KeepRepeats: o.Repeats == KeepRepeats, NeedsKeys: o.Correct || o.Delete, OnlyKeys: o.Delete,
 	}
 	if o.Progress != nil {

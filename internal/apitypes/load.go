@@ -48,19 +48,20 @@ var LoadRefusals = map[string]int{
 
 // LoadRequest begins a load.
 type LoadRequest struct {
-	From         *day.Day       `json:"from" doc:"First day, included. It is null for a table of patients, whose rows are uploaded under 0001-01-01."`
-	To           *day.Day       `json:"to" doc:"Last day, included. It is null for a table of patients."`
-	Table        string         `json:"table,omitempty" doc:"Needed if the dataset has several."`
-	Source       string         `json:"source,omitempty" doc:"Whose rows these are. The load then changes no other source's."`
-	Revision     *uint64        `json:"revision,omitempty" doc:"Of the schema under which the rows are coded, from an earlier ticket. Default: the newest."`
-	Correct      bool           `json:"correct,omitempty" doc:"Each row replaces the stored rows that have its patient and key, or else is added."`
-	Delete       bool           `json:"delete,omitempty" doc:"Each row removes the stored rows that have its patient and key."`
-	DryRun       bool           `json:"dry_run,omitempty" doc:"The load will only be tried, so it gives up no lost day."`
-	SendsAllRows bool           `json:"sends_all_rows,omitempty" doc:"Must be true: the loader leaves the limits on a patient to the cluster."`
-	Append       bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
-	KeepRepeats  bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
-	IDRules      schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
-	Resumes      string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
+	From            *day.Day       `json:"from" doc:"First day, included. It is null for a table of patients, whose rows are uploaded under 0001-01-01."`
+	To              *day.Day       `json:"to" doc:"Last day, included. It is null for a table of patients."`
+	Table           string         `json:"table,omitempty" doc:"Needed if the dataset has several."`
+	Source          string         `json:"source,omitempty" doc:"Whose rows these are. The load then changes no other source's."`
+	Revision        *uint64        `json:"revision,omitempty" doc:"Of the schema under which the rows are coded, from an earlier ticket. Default: the newest."`
+	Correct         bool           `json:"correct,omitempty" doc:"Each row replaces the stored rows that have its patient and key, or else is added."`
+	Delete          bool           `json:"delete,omitempty" doc:"Each row removes the stored rows that have its patient and key."`
+	DryRun          bool           `json:"dry_run,omitempty" doc:"The load will only be tried, so it gives up no lost day."`
+	GivesUpLostDays bool           `json:"gives_up_lost_days,omitempty" doc:"If lost days hold up the dataset's migration and this load replaces one, give them all up at once."`
+	SendsAllRows    bool           `json:"sends_all_rows,omitempty" doc:"Must be true: the loader leaves the limits on a patient to the cluster."`
+	Append          bool           `json:"append,omitempty" doc:"Keep the rows that the days already have, in place of replacing them."`
+	KeepRepeats     bool           `json:"keep_repeats,omitempty" doc:"Append a row even if it equals a stored one in every column."`
+	IDRules         schema.IDRules `json:"id_rules,omitempty" doc:"The newest rules for spelling patients' IDs that the loader knows."`
+	Resumes         string         `json:"resumes,omitempty" doc:"The ID of a load of the same rows. Only one of the two, and of all that resume it, is published, and a commit of any then reports that one."`
 }
 
 // LoadTicket holds what a steward needs to code a file and upload it.

@@ -45,7 +45,8 @@ type Dataset struct {
 	daysAfter     []daysAfterLoad // for each of Loads
 	droppedUpTo   int             // the number of the load at which dropDays last stopped
 	hasDays       bool
-	hasForgotten  bool // there were loads before Loads
+	hasForgotten  bool     // there were loads before Loads
+	forgottenIDs  []uint64 // theirs
 	feeds         []*feed
 	expected      *expectations // nil if nothing ever was
 	feedNumbers   map[feedName]int

@@ -101,10 +101,28 @@ const recentLoads = 1024
 func (d *Dataset) forgetLoads(before uint64) {
 	if count := min(d.loadsUpTo(before)-1, len(d.Loads)-recentLoads); count >= recentLoads/4 {
 		first := d.daysAt(count)
+		d.forgottenIDs = slices.Clip(d.forgottenIDs)
+		for _, load := range d.Loads[:count] {
+			d.forgottenIDs = append(d.forgottenIDs, load.ID)
+		}
 		d.Loads, d.daysAfter, d.hasForgotten = slices.Clone(d.Loads[count:]), slices.Clone(d.daysAfter[count:]), true
 		d.daysAfter[0].pages, d.daysAfter[0].isDropped = first, false
 	}
 	d.dropDays(before)
+}
+
+// CommittedIDs yields the ID of every load that the dataset has had, also of those that are no longer in Loads.
+func (d *Dataset) CommittedIDs(yield func(uint64) bool) {
+	for _, id := range d.forgottenIDs {
+		if !yield(id) {
+			return
+		}
+	}
+	for i := range d.Loads {
+		if !yield(d.Loads[i].ID) {
+			return
+		}
+	}
 }
 
 // Unshare gives the dataset lists of its own. A simulation needs that to derive two histories from one View.
@@ -230,12 +248,20 @@ func (d *Dataset) LossBound(days day.Range) (bound trim.Bound, isCounted bool) {
 	if last == nil || last.bound == trim.Unknown {
 		return trim.Unknown, false
 	}
-	for _, loaded := range d.eachDay(days) {
-		if loaded.isUnmeasured {
-			return trim.Unknown, true
-		}
+	if d.HasUnmeasuredRows(days) {
+		return trim.Unknown, true
 	}
 	return last.bound, true
+}
+
+// HasUnmeasuredRows reports whether one of some days has rows that nobody counted, as no release before 0.4.0 did.
+func (d *Dataset) HasUnmeasuredRows(days day.Range) bool {
+	for _, loaded := range d.eachDay(days) {
+		if loaded.isUnmeasured {
+			return true
+		}
+	}
+	return false
 }
 
 // LastLoad returns the newest load of any of some days, without its parcels, or nil. A charge pins its version and history.

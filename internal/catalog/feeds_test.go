@@ -172,6 +172,7 @@ func TestForgottenLoadsStillServePinsAndLaggingShards(t *testing.T) {
 	l.checkpoint()
 	l.load(0, "", bucket.ReplaceAll, nights(0, 50))
 	l.equal(len(l.dataset().Loads), recentLoads+1)
+	l.equal(len(slices.Collect(l.dataset().CommittedIDs)) > 2*recentLoads, true)
 
 	pinned := l.dataset().AsOf(8)
 	version, _ := pinned.Version(nights(0, 40))

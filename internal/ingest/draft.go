@@ -105,8 +105,11 @@ func readHeader(path string, named encoding.Encoding, headerLine int64) ([]strin
 
 // Each list goes from the surest sign to the weakest.
 var (
-	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `^e?mpi(_?id)?$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
+	unitPatterns = patterns(`^(patient|person|member|bene|subject|desynpuf)(_?(id|key|number))?$`, `^(e?mpi(_?id)?|nhs_?(no|number))$`, `(^|_)(patient|person|member|mrn|pat)(_|$)`)
 	dayPatterns  = patterns(`^(visit|encounter|service|admit|admission)_?(start_)?(date|dt|day)$`, `^(start|date|day|clm_from_dt)$`, `(start|from|admit|visit).*(date|dt|time)`, `(date|_dt)$`, `(^|_)(dat(e|um|a)|fecha)|datum$`)
+	// ofPatient matches names that say something about a patient, such as PATIENT_CLASS, and namesPatient those of them that are an ID.
+	ofPatient    = regexp.MustCompile(`(^|_)(patient|person|member|pat)_`)
+	namesPatient = regexp.MustCompile(`(^|_)mrn(_|$)|(^|_)(patient|person|member|pat)(_(id|identifier|key|no|nr|nbr|num|number|uuid|guid|hash|code|ref))+$`)
 	// identifying matches what should not be grouped by, or can't be declared.
 	identifying = regexp.MustCompile(`(^|_)(id|ssn|mrn|name|first|last|address|phone|email|description|notes?|stop|end|dt)$|date|time$`)
 )
@@ -164,6 +167,9 @@ type draftColumn struct {
 
 func newDraft(name string, header []string) *draft {
 	unit, date := likeliest(header, unitPatterns), likeliest(header, dayPatterns)
+	if ofPatient.MatchString(sqlName(unit)) && !namesPatient.MatchString(sqlName(unit)) {
+		unit = ""
+	}
 	d := &draft{name: name, unit: unit, date: date, kind: kindOf(name, header), rowsPerDay: 1}
 	if d.kind.isOfPatients && unit == "" {
 		d.unit = likeliest(header, patterns(`^id$`))

@@ -35,6 +35,8 @@ func TestADraftAsksWhereTheHeaderLeavesADoubt(t *testing.T) {
 		"Patient Name,patient_age,MRN,visit_date":  "unit: {column: patient_id, " + asks,
 		"patient_uuid,amount_paid_by_patient,date": "unit: {column: patient_id, " + asks,
 		"EMPI,PATIENT_CLASS,ADMIT_DATE":            "unit: {column: empi,",
+		"CHI,PATIENT_ACCOUNT_NO,date":              "unit: {column: patient_id, " + asks,
+		"NHS_NUMBER,PATIENT_CLASS,date":            "unit: {column: nhs_number,",
 		"patient_uuid,copay,date":                  "unit: {column: patient_uuid,",
 		"staff_member_id,pat_id,visit_date":        "unit: {column: patient_id, " + asks,
 		"patient_id,BIRTH_DATE,CONTACT_DATE":       "day: {column: visit_date, " + asks,

@@ -262,3 +262,15 @@ func TestADatasetThatStoredDecimalCommasKeepsThem(t *testing.T) {
 	_, err := hashesOf(t, schema.OneFormIDRules, options, "17,0")
 	expectError(t, err, "could be stored as two")
 }
+
+func TestALoadedDatasetOfTheFirstReleasesTakesNoFormUnasked(t *testing.T) {
+	_, err := formOf(t, schema.WideIDRules, Options{HasStoredDays: true}, "17")
+	expectError(t, err, "give --id-form once")
+}
+
+func TestHashesOfTheThirdReleaseAreNoUUIDsUnlessIDsFold(t *testing.T) {
+	stored := storedForm(`{"exact":true,"shapes":[{"letters":1,"inner":1,"tail":{"width":32,"hash":true}}]}`)
+	if _, err := formOf(t, schema.OneFormIDRules, Options{IDForm: stored, NewIDForm: "<hex:32>"}, strings.ReplaceAll(someUUID, "-", "")); err != nil {
+		t.Error(err)
+	}
+}

@@ -35,14 +35,16 @@ var (
 )
 
 // hasShapesOf reports whether release 0.3's description shows that the stored IDs have a form, which so needs no declaring.
-func (f IDForm) hasShapesOf(form string) bool {
+func (f IDForm) hasShapesOf(form string, unit schema.Unit) bool {
 	prefix, isNumbered := strings.CutSuffix(form, "<number>")
 	return f.IsSettled() && !slices.ContainsFunc(f.Shapes, func(shape json.RawMessage) bool {
 		if found := numberShape.FindSubmatch(shape); found != nil && isNumbered && charsetOf([]byte(prefix))&^letters == 0 {
 			digits, _ := strconv.Atoi(string(found[2]))
 			return string(found[1]) != strconv.Itoa(len(prefix)+digits)
 		}
-		return form != "<uuid>" || !uuidShape.Match(shape)
+		// Without folding, 32 digits and a UUID with hyphens are different IDs.
+		found, folds := uuidShape.FindSubmatch(shape), unit.IDRules == schema.OneFormIDRules && !f.Exact
+		return form != "<uuid>" || found == nil || found[1] == nil && !folds
 	})
 }
 
@@ -54,7 +56,7 @@ func (f IDForm) hadMarks() bool {
 // declared returns the dataset's form, or "" if it has none yet.
 func (f IDForm) declared(unit schema.Unit) string {
 	for _, form := range []string{"<number>", "<uuid>"} {
-		if f.Form == "" && f.hasShapesOf(form) {
+		if f.Form == "" && f.hasShapesOf(form, unit) {
 			return form
 		}
 	}
@@ -63,7 +65,7 @@ func (f IDForm) declared(unit schema.Unit) string {
 
 // Keeps reports whether f takes every ID that an earlier IDForm took, and hashes it alike.
 func (f IDForm) Keeps(earlier IDForm, unit schema.Unit) bool {
-	forms := strings.Split(f.declared(schema.Unit{}), "|")
+	forms := strings.Split(f.declared(schema.Unit{IDRules: unit.IDRules}), "|")
 	isLost := func(form string) bool { return form != "" && !slices.Contains(forms, form) }
 	return (f.Exact == earlier.Exact || !earlier.IsSettled()) && !slices.ContainsFunc(strings.Split(earlier.declared(unit), "|"), isLost)
 }
@@ -184,11 +186,13 @@ func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 	read := d.plan.ids
 	if read.Form = cmp.Or(read.Form, d.plan.guess.best()); err != nil || !d.hasIDs {
 		return stored, err
-	} else if next.Form == "" && stored.IsSettled() && !stored.hasShapesOf(read.Form) {
+	}
+	unit := d.plan.schema.Unit
+	if mayHaveRows := stored.IsSettled() || d.plan.options.HasStoredDays && unit.IDRules < schema.OneFormIDRules; next.Form == "" && mayHaveRows && !stored.hasShapesOf(read.Form, unit) {
 		return stored, fmt.Errorf("this dataset is from before release 0.4, so give --id-form once, with the form that its earlier loads' IDs had; "+
 			"this file's IDs have the form '%s'", read.Form)
 	}
-	if next.Form = cmp.Or(next.Form, read.Form); !next.Keeps(read, d.plan.schema.Unit) {
+	if next.Form = cmp.Or(next.Form, read.Form); !next.Keeps(read, unit) {
 		return stored, ErrFormChanged
 	}
 	return next, nil

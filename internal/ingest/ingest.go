@@ -50,6 +50,8 @@ type Options struct {
 
 	// Progress, if set, is told how much of the file has been read. Calls are serial.
 	Progress func(readBytes, sizeBytes int64)
+	// HasStoredDays says that the dataset has been loaded. Releases before 0.3 left no trace of that in its IDForm.
+	HasStoredDays bool
 }
 
 // Midnight says what a timestamp such as 2026-12-01T00:00:00Z means. Besides the constants,

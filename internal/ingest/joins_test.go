@@ -11,6 +11,7 @@ func TestStrayQuotationMarksStopAFileWithLineBreaksToo(t *testing.T) {
 	for want, text := range map[string]string{
 		"line 2 opens a quotation mark that line 4 closes": "id,date,x,note\n1,2026-12-01,1,\"hit my head\n2,2026-12-01,1,\n3,2026-12-01,1,cut of 2\"\n",
 		"line 3 opens a quotation mark that line 4 closes": "note;id;date;x\r\n;1;2026-12-01;1\r\n\"hit;2;2026-12-01;1\r\n2\";3;2026-12-01;1\r\n",
+		"line 2 opens a quotation mark that line 3 closes": "id,date,note,x\n1,2026-12-01,\"fell, hit head,1\n2,2026-12-01,cut of 2\",3\n",
 		"line 2 has 2 fields":                              "id,a,date,x,b\n1,\"hit,2026-12-01,1,\n2,,2026-12-01,1,2\"\n",
 	} {
 		_, _, err := readDays(s, write(t, text), options)

@@ -234,7 +234,7 @@ func TestRowsOfAnyWidthAboveTheHeaderAreNoTitles(t *testing.T) {
 	const second = "id,date,x\n2,2026-12-02,5\n"
 	s := testSchema(t, smallNumber)
 	for _, first := range []string{
-		"mrn,day,dose,note\n" + repeated("%d,2026-12-01,5,a"), repeated("2026-12-01,P%d"), repeated("%d;2026-12-01;5"),
+		"mrn,day,dose,note\n" + repeated("%d,2026-12-01,5,a"), repeated("2026-12-01,P%d"), repeated("%d;2026-12-01;5"), "1,2026-12-01,5,a\n",
 	} {
 		_, _, err := readDays(s, write(t, first+second), Options{Days: december})
 		expectError(t, err, "is a row of data above the header")

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"ration/internal/cohort"
@@ -47,6 +48,7 @@ func TestWhatSampler3GotWrongAgreesWithPostgreSQL(t *testing.T) {
 		"SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id, day) WHERE b.amount BETWEEN 0 AND a.amount AND 1.0 * b.amount / a.amount + 1.0 * (a.amount - b.amount) / a.amount >= 1",
 		"SELECT COUNT(*) FROM (SELECT patient_id FROM (SELECT patient_id, amount, 1 part FROM drugs UNION ALL SELECT patient_id, amount, amount - 1 FROM drugs) t " +
 			"GROUP BY patient_id HAVING AVG(1.0 * part / amount) >= 0.5) t",
+		"SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE EXP(-a.amount::float) * b.amount > 0",
 		first + neverBoth,
 		ranked + neverBoth,
 	}
@@ -69,6 +71,15 @@ func TestAnOuterPatientTiesNoSubqueryToOnePatient(t *testing.T) {
 			t.Errorf("%s: got %v", source, err)
 		}
 		wantOutdated(t, statement, ward)
+	}
+}
+
+func TestDigitsThatAFunctionLostAreNotEnlarged(t *testing.T) {
+	for _, value := range []string{"EXP(-a.amount::float) * 1e7 * b.amount", "b.amount / EXP(-a.amount::float)"} {
+		statement := must(Parse("SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE " + value + " > 0.001"))
+		if _, err := Prepare(statement, ward, wardDays, hugeRho); !strings.Contains(fmt.Sprint(err), "nine decimal places") {
+			t.Errorf("%s: got %v", value, err)
+		}
 	}
 }
 

@@ -125,12 +125,12 @@ func TestKeptDaysAndLostDaysMigrateAndReachTheVault(t *testing.T) {
 		t.Fatalf("the vault counts as filled without the dataset that can't migrate yet: %v", err)
 	}
 	wantCounts("holed", 1)
-	for _, flag := range []string{"--append", "--dry-run"} {
+	for _, flag := range []string{"--append", "--dry-run", "--restore=all"} {
 		if output, err := load("holed", 2, 2, "1:2", flag); err == nil || !strings.Contains(output, "is lost") || filesUnder(cluster.Dir, ".block") == nil {
 			t.Fatalf("a load with %s gave up the lost day: %s", flag, output)
 		}
 	}
-	mustLoad("holed", 2, 2, "1:2", "--restore", "all")
+	mustLoad("holed", 2, 2, "1:2", "--restore", "all", "--allow-fewer")
 	mustLoad("holed", 4, 4, "1:4 2:4")
 	wantCounts("holed", 1, 1, 1, 1)
 	awaitNoFiles(t, cluster.Dir, ".block")

@@ -198,12 +198,14 @@ func (p *part) holdsRecords(d dialect, fields [][]byte) bool {
 	if p.options.IsSurelyRecord == nil {
 		return false
 	}
-	records := 0
+	records, text := 0, slices.IndexFunc(fields, func(field []byte) bool { return bytes.IndexByte(field, d.newline) >= 0 })
 	for line := range bytes.SplitSeq(bytes.Join(fields, []byte{d.delimiter}), []byte{d.newline}) {
-		if bytes.Count(line, []byte{d.delimiter})+1 != len(p.header) {
+		split, values := bytes.Split(line, []byte{d.delimiter}), make([][]byte, len(p.positions))
+		further := len(split) - len(p.header)
+		if further < 0 || text < 0 || text >= len(p.header) {
 			continue
 		}
-		split, values := bytes.Split(line, []byte{d.delimiter}), make([][]byte, len(p.positions))
+		split = slices.Delete(split, text, text+further) // the free text may hold delimiters
 		for i, position := range p.positions {
 			if position != inPath {
 				values[i] = trim(split[position])

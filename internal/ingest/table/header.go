@@ -110,7 +110,11 @@ func (p *part) hasDateAndID(fields []string) bool {
 }
 
 func (p *part) isRecord(fields []string, under header) bool {
-	if p.options.IsRecord == nil || len(fields) != len(under.names) {
+	test := p.options.IsRecord
+	if len(fields) > len(under.names) { // a title, or a row of an export with further columns
+		test = p.options.IsSurelyRecord
+	}
+	if test == nil || len(fields) < len(under.names) {
 		return false
 	}
 	values := make([][]byte, len(under.positions))
@@ -119,7 +123,7 @@ func (p *part) isRecord(fields []string, under header) bool {
 			values[i] = []byte(fields[position])
 		}
 	}
-	return p.options.IsRecord(values)
+	return test(values)
 }
 
 // firstRows returns the first rows as every dialect reads them, in the order of their ends.

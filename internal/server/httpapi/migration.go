@@ -19,7 +19,7 @@ func (s *Server) datasetToLoad(c *call, request apitypes.LoadRequest) (*catalog.
 	if err != nil || dataset.OnSegments() || s.Migrator == nil || request.From == nil || request.To == nil {
 		return dataset, err
 	}
-	replaces := c.user.Roles.Has(catalog.Steward) && request.Source == "" && !request.Append && !request.Correct && !request.Delete && !request.DryRun
+	replaces := request.GivesUpLostDays && c.user.Roles.Has(catalog.Steward) && request.Source == "" && !request.Append && !request.Correct && !request.Delete && !request.DryRun
 	if err := s.Migrator.BeforeLoad(c.context(), dataset, day.Range{First: *request.From, Last: *request.To}, replaces); err != nil {
 		return nil, err
 	}

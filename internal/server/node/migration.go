@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
 	"ration/internal/store/migration"
 )
 
@@ -43,5 +44,22 @@ func checkMigrations(view *catalog.View, reports []report) (found problems) {
 			found.add(nothing, "%s is moving to this release's format, and takes no load until it has", dataset.Schema.Name)
 		}
 	}
+	if silent := holdUpUpgrade(view, reports); silent != nil {
+		found.add(nothing, "the upgrade can't finish while the lost nodes %v may come back with an older release: upgrade and start them, or remove them", silent)
+	}
 	return found
+}
+
+// holdUpUpgrade returns the silent nodes that are marked lost, if only they keep the cluster's release from being raised.
+func holdUpUpgrade(view *catalog.View, reports []report) (lost []transport.NodeID) {
+	for _, node := range view.Nodes {
+		switch release := catalog.Release(reports[node.ID-1].Node.Release); {
+		case node.State == catalog.Removed || release > view.Release:
+		case release == 0 && node.State == catalog.Lost:
+			lost = append(lost, node.ID)
+		default:
+			return nil
+		}
+	}
+	return lost
 }

@@ -133,6 +133,9 @@ func (t *trial) checkLostDays() error {
 	}
 	for i, tally := range t.days {
 		of, sent := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Dropped+int64(tally.erased)
+		if tally.wasLost && t.load.Restore != bucket.RestoreAll && t.dataset.HasUnmeasuredRows(day.Range{First: of, Last: of}) {
+			return stop(apitypes.CodeFewerRows, "%s is lost, and was loaded by a release that did not count its rows, so the file may lack some%s", of, advice)
+		}
 		if tally.wasLost && sent < t.dataset.StoredRows(t.load.Table, of) {
 			return stop(apitypes.CodeFewerRows, "the file has fewer rows on %s than the senders had loaded before that day was lost%s", of, advice)
 		}

@@ -71,8 +71,8 @@ func (m *Migrator) MigrateAll(ctx context.Context) (err error) {
 	return err
 }
 
-// BeforeLoad returns the error for a load into a dataset that can't migrate, because it has lost days. But a steward
-// who replaces a lost day has given up its block, so in that case BeforeLoad migrates the dataset without the lost blocks.
+// BeforeLoad returns the error for a load into a dataset that can't migrate, because it has lost days. No guard can try a load
+// until it has. So only if a steward replaces a lost day, and says that the lost blocks may go, does BeforeLoad migrate the dataset without them.
 func (m *Migrator) BeforeLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, replaces bool) error {
 	switch {
 	case dataset.OnSegments() || !m.DayBlocks.Lost(dataset, dataset.LoadedDays()):
@@ -85,7 +85,7 @@ func (m *Migrator) BeforeLoad(ctx context.Context, dataset *catalog.Dataset, day
 		return nil
 	}
 	return apitypes.Errorf(http.StatusConflict, apitypes.CodeDayLost, "every copy of some days of %s is lost, so it can't yet move to this release's format; "+
-		`put their files back, or load the days that "ration status" lists again, without --append or --dry-run`, dataset.Schema.Name)
+		`put their files back, or give up all days that "ration status" lists as lost: load one again with --allow-fewer, and without --append or --dry-run`, dataset.Schema.Name)
 }
 
 func (m *Migrator) migrate(ctx context.Context, id uint32, givesUpLostDays bool) error {

@@ -274,8 +274,8 @@ func (s *Store) loadsThatMayCommit(view *catalog.View, copies []*fileCopy) map[l
 		}
 	}
 	for _, dataset := range datasetsOf(view) {
-		for i := range dataset.Loads {
-			delete(loads, loadKey{dataset.ID, dataset.Loads[i].ID})
+		for id := range dataset.CommittedIDs {
+			delete(loads, loadKey{dataset.ID, id})
 		}
 	}
 	return loads
