@@ -94,6 +94,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	request, err := l.checkIDs(ticket)
 	request.Clamps, request.MaxLoss, request.Restore = l.rows.Clamps(), trim.Bound(o.MaxLossPercent), string(o.Restore)
 	request.AllowFewer, request.SkipRepeats = o.AllowFewer, o.Repeats == SkipRepeats
+	request.LackedColumns = l.rows.LackedColumns()
 	request.KeepRepeats = o.Repeats == KeepRepeats && !o.Append && !ticket.SeesCounts
 	if err == nil {
 		err = l.checkEmptyDays(ticket)

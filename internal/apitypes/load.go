@@ -90,14 +90,15 @@ type LoadActivity struct {
 
 // CommitRequest publishes a load.
 type CommitRequest struct {
-	IDForm      json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
-	Parts       [][]byte        `json:"parts,omitempty" doc:"What the uploads returned, in order of day."`
-	Clamps      []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
-	AllowFewer  bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
-	SkipRepeats bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
-	KeepRepeats bool            `json:"keep_repeats,omitempty" doc:"For a source's own token: the rows that were loaded on these days with no source are other visits."`
-	Restore     string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
-	MaxLoss     trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
+	IDForm        json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
+	Parts         [][]byte        `json:"parts,omitempty" doc:"What the uploads returned, in order of day."`
+	Clamps        []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
+	AllowFewer    bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
+	SkipRepeats   bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
+	LackedColumns []int           `json:"lacked_columns,omitempty" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer."`
+	KeepRepeats   bool            `json:"keep_repeats,omitempty" doc:"For a source's own token: the rows that were loaded on these days with no source are other visits."`
+	Restore       string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
+	MaxLoss       trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 }
 
 // LoadCounts say what a load does. The counts that say "sent" add up to the rows that were uploaded, unless the load deletes.

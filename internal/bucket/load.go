@@ -132,6 +132,8 @@ type Tally struct {
 	Removed int `json:"removed,omitempty"`
 	// Unplaced counts the removed rows whose keys the load has on another day, where the limits drop them.
 	Unplaced int `json:"unplaced,omitempty"`
+	// Blanked has the positions of the columns that a file may lack, in which some patient's rows have fewer values than before.
+	Blanked RowSet `json:"blanked,omitempty"`
 	// GoneBySource divides Changed plus Removed among the sources whose rows they were.
 	GoneBySource map[uint32]int `json:"gone_by_source,omitempty"`
 	// WasLost says that the day's stored rows were given up as lost.

@@ -66,9 +66,10 @@ func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32,
 	if c.keys, c.keyedPatients = a.chooser.keys, a.chooser.keyedPatients; a.tallies != nil {
 		c.departed = newDepartures()
 	}
-	var own Tally
+	own := Tally{Blanked: tally.Blanked}
 	after, _ := c.choose(before, sent, numbers, &own)
 	tally.Unsure, tally.Changed, tally.Removed = tally.Unsure+own.Unsure, tally.Changed+own.Changed, tally.Removed+own.Removed
+	tally.Blanked = own.Blanked
 	return after
 }
 

@@ -77,6 +77,7 @@ func (c *chooser) countGone(winners []row, tally *Tally) {
 	unpair(c.leaving)
 	unpair(winners)
 	pairOff(c.leaving, winners, c.visitColumns)
+	c.noteBlanked(winners, tally)
 	c.leaving = slices.DeleteFunc(c.leaving, row.isPaired)
 	_, _, lasts := c.load.Table.Ends()
 	for i, r := range c.leaving {
@@ -99,6 +100,20 @@ func (c *chooser) countGone(winners []row, tally *Tally) {
 		if keys := c.departed.keys; r.key() != 0 && (c.load.Kind == Correct || c.load.Kind != Delete && len(keys) < mostDepartedKeys) {
 			key := patientKey{r.number(), r.key()}
 			keys[key] = append(keys[key], tally)
+		}
+	}
+}
+
+func (c *chooser) noteBlanked(winners []row, tally *Tally) {
+	for _, column := range c.allColumns {
+		values := func(rows []row) (count int) {
+			for _, r := range rows {
+				count += int(min(1, r.value(column)))
+			}
+			return count
+		}
+		if c.load.Table.Columns[column].Optional && values(c.leaving) > values(winners) {
+			tally.Blanked.Add(column)
 		}
 	}
 }

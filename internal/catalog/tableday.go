@@ -42,9 +42,14 @@ func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) 
 	return numbers
 }
 
-// RereadColumns returns the positions of a table's columns that an update has had read in another way since a day was first loaded.
+// RereadColumns returns the positions of a table's columns that an update or a release has had read in another way since a day was first loaded.
 func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
+		for i, column := range d.Schema.Tables[table].Columns {
+			if loaded.isUnmeasured && column.Derived() { // before release 0.4.0, a date such as 9999-12-31 was taken as written
+				positions = append(positions, i)
+			}
+		}
 		revisions := d.RevisionsUpTo(math.MaxUint64)
 		for _, earlier := range revisions[:slices.Index(revisions, d.SchemaAsOf(loaded.first.Version))+1] {
 			for i := 0; table < len(earlier.Tables) && i < len(earlier.Tables[table].Columns); i++ {

@@ -24,12 +24,12 @@ type coder struct {
 	layout      *layout
 	typed       numberReader // for Parquet's numbers, which no decimal mark concerns
 	ids         idSpeller
-	weighed     map[string]bool // the IDs of the last run that noteDamage has seen
-	*habits                     // the last of runs
-	runs        []*habits       // of each run of lines that it has read
-	headers     []int64         // the lines that repeat the header
-	rows, coded int64           // all that it saw, and those whose fields it read
-	recent      []*recentCodes  // for each field, or nil
+	weighed     map[int]map[string]bool // by field, the IDs of the last run that noteDamage has seen
+	*habits                             // the last of runs
+	runs        []*habits               // of each run of lines that it has read
+	headers     []int64                 // the lines that repeat the header
+	rows, coded int64                   // all that it saw, and those whose fields it read
+	recent      []*recentCodes          // for each field, or nil
 
 	midnightsOn map[fieldOn]*midnights
 
@@ -81,7 +81,7 @@ func (c *coder) start(batch *table.Batch) error {
 	}
 	// A repeated header leaves a gap in the lines, and the next file starts them again.
 	if _, inFile := c.layout.file.Locate(batch.Lines[0]); len(c.runs) == 0 || batch.Lines[0] != c.lastLine+1 || inFile == 1 {
-		c.habits, c.weighed = newHabits(c.layout), map[string]bool{}
+		c.habits, c.weighed = newHabits(c.layout), map[int]map[string]bool{}
 		c.firstLine, c.runs = batch.Lines[0], append(c.runs, c.habits)
 	}
 	c.lastLine = batch.Lines[len(batch.Lines)-1]
@@ -115,8 +115,10 @@ func (c *coder) hashPatients() error {
 	}
 	c.selected = kept
 	c.coded += int64(len(kept))
-	if len(ids) > 0 && !c.ids.vouched {
-		c.noteDamage(ids, kind)
+	for f := 0; f <= key && len(ids) > 0 && !c.ids.vouched; f++ {
+		if f == key || c.layout.fields[f].column != nil && c.layout.fields[f].column.Type == schema.ID {
+			c.noteDamage(f)
+		}
 	}
 	return nil
 }

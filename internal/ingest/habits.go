@@ -16,15 +16,17 @@ type habits struct {
 
 	numbers   []numberReader // for each field
 	midnights []midnights    // for each field
-	damage    damage         // of the IDs
+	damage    []damage       // for each field, and then for the patients' IDs
 }
 
 func newHabits(l *layout) *habits {
-	return &habits{numbers: slices.Repeat([]numberReader{{mark: l.decimalMark}}, len(l.fields)), midnights: make([]midnights, len(l.fields))}
+	return &habits{numbers: slices.Repeat([]numberReader{{mark: l.decimalMark}}, len(l.fields)), midnights: make([]midnights, len(l.fields)), damage: make([]damage, len(l.fields)+1)}
 }
 
 func (h *habits) merge(other *habits) {
-	h.damage.merge(&other.damage)
+	for field := range other.damage {
+		h.damage[field].merge(&other.damage[field])
+	}
 	for field := range other.midnights {
 		h.numbers[field].merge(&other.numbers[field])
 		h.midnights[field].merge(&other.midnights[field])
@@ -78,8 +80,10 @@ func (h *habits) check(p *plan, l *layout) error {
 			return err
 		}
 	}
-	if err := h.damage.check(l); err != nil {
-		return err
+	for _, damage := range slices.Backward(h.damage) {
+		if err := damage.check(l); err != nil {
+			return err
+		}
 	}
 	for field := range h.midnights {
 		if err := h.midnights[field].checkColumn(p, l); err != nil {

@@ -19,7 +19,7 @@ const (
 	mostOddsOfOneID       = 1e4 // people choose round numbers, such as a counter's first
 	soundOdds             = 100 // an ID without the sign divides the odds by this
 
-	signCount, reorderedBytes = 8, 7 // signsOf lists the signs, and that one is the last
+	signCount, lastDigit, reorderedBytes = 8, 0, 7 // signsOf lists the signs, and those are the first and the last
 )
 
 // A sign is a trace that one kind of damage leaves. One sound ID in oneIn shows it. With 1 or less, this ID can't tell.
@@ -84,7 +84,7 @@ func (d *damage) check(l *layout) error {
 		cause = errors.New("a UUID whose bytes seem to be in .NET's order, which would make it another patient; " +
 			"export the column as text, or give --trust-ids if the source shows this very text")
 	}
-	return fmt.Errorf("%s: %s is %q, %w", l.file.Where(d[found].example.line), l.key, d[found].example.text, cause)
+	return fmt.Errorf("%s: %s is %q, %w", l.file.Where(d[found].example.line), d[found].example.header, d[found].example.text, cause)
 }
 
 func isUnrounded(id []byte) bool {
@@ -92,15 +92,20 @@ func isUnrounded(id []byte) bool {
 	return len(id) <= roundedDigits || id[len(id)-1] > '9' || id[len(id)-1]%2 == 1
 }
 
-// noteDamage weighs a batch's different IDs. Beyond a file's first lines it takes a sample, until the odds start to rise.
+// noteDamage weighs a batch's different IDs in a field, or its patients' after the last field. Beyond a file's first lines it takes a sample, until the odds start to rise.
 // Every rounded number is even, so the sample also has the start of each run of even ones.
-func (c *coder) noteDamage(ids [][]byte, kind table.Kind) {
+func (c *coder) noteDamage(field int) {
+	ids, kind, header := c.batch.Columns[field], c.batch.Kinds[field], c.layout.key
+	isPatients := field == len(c.layout.fields)
+	if !isPatients {
+		header = c.layout.fields[field].header
+	}
 	const firstLines, stride, evenRun = 4096, 61, 8 // an even stride could pick only a counter's even numbers
 	_, line := c.layout.file.Locate(c.lastLine)
-	if len(c.weighed) > firstLines {
-		clear(c.weighed)
+	if c.weighed[field] == nil || len(c.weighed[field]) > firstLines {
+		c.weighed[field] = map[string]bool{}
 	}
-	seen, isRising, unrounded := c.weighed, false, -1 // no run starts up to that row
+	seen, isRising, unrounded := c.weighed[field], false, -1 // no run starts up to that row
 	for row, written := range ids {
 		for later := row + evenRun - 1; unrounded < row && later >= row; later-- {
 			if later >= len(ids) || isUnrounded(ids[later]) {
@@ -113,9 +118,12 @@ func (c *coder) noteDamage(ids [][]byte, kind table.Kind) {
 		}
 		seen[string(written)], isRising = true, false
 		for i, sign := range c.signsOf(written, kind == table.FixedBytes) {
-			if e := &c.damage[i]; sign.oneIn > 1 && sign.shows {
+			if !isPatients && (i == lastDigit || i == reorderedBytes) { // visits are often numbered in tens
+				continue
+			}
+			if e := &c.damage[field][i]; sign.oneIn > 1 && sign.shows {
 				e.odds, isRising = max(1, e.odds)*min(sign.oneIn, mostOddsOfOneID), true
-				e.example.note(c.batch.Lines[row], c.layout.key, written)
+				e.example.note(c.batch.Lines[row], header, written)
 			} else if sign.oneIn > 1 && e.odds < stretchOdds {
 				*e = evidence{odds: e.odds / soundOdds, hasSound: true}
 			}

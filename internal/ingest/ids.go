@@ -30,7 +30,7 @@ const uuidBytes, uuidDigits = 36, 32
 // These complete a sentence that starts with the ID.
 var (
 	errRounded = errors.New("an ID that a spreadsheet or a floating-point number may have rounded, " +
-		"so patients can't be told apart; export the column as text or as 64-bit integers, from the original source")
+		"so different ones can't be told apart; export the column as text or as 64-bit integers, from the original source")
 	errDoubtful    = fmt.Errorf("%w. Give --trust-ids only if the source has these very digits", errRounded)
 	errOldEncoding = errors.New("and this dataset, being from release 0.1, stores that as another patient in each " +
 		"encoding; give --trust-ids if its earlier loads were UTF-8")

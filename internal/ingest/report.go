@@ -178,5 +178,17 @@ func (d *Days) checkFindings(layout *layout, found []Finding, rows, coded int64)
 	return layout.checkValues(found, rows, coded, false)
 }
 
+// LackedColumns returns the positions of the columns that the file, or one of a folder's, doesn't have.
+func (d *Days) LackedColumns() (positions []int) {
+	for position, inputs := range d.plan.inputs {
+		if slices.ContainsFunc(d.report.Findings, func(f Finding) bool {
+			return f.Problem == NoColumn && slices.Contains(inputs, input{f.InPatientFile, f.subject})
+		}) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
 // CheckReplacing refuses a file that is fit for new days, but not to take the place of stored rows.
 func (d *Days) CheckReplacing() error { return d.ifReplacing }

@@ -113,6 +113,9 @@ func (t *trial) checkReplaced() error {
 		case t.Kind == bucket.ReplaceAll && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
 				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
+		case tally.losesLacked && t.Kind != bucket.Delete:
+			return stop(apitypes.CodeFewerRows, "the file lacks a column that an update added, and would remove its stored values on %s; "+
+				"export that column too, or give --allow-fewer", t.quoteDay(of))
 		}
 	}
 	return nil
@@ -179,7 +182,7 @@ func (t *trial) checkRepeats() error {
 				"give --correct in place of --append", t.quote(int64(tally.unsure)), of)
 		case tally.unsure > 0:
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s differ from stored ones only in a column that counts from a date "+
-				"in the patient file, or in what an update of the schema has added or reads otherwise, so they may be the same visits; "+
+				"in the patient file, or in one that is read otherwise since an update or an upgrade, so they may be the same visits; "+
 				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
 		}
 	}

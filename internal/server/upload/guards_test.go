@@ -256,3 +256,37 @@ func TestALoadThatARetirementOvertakesIsRefusedForGood(t *testing.T) {
 	c.check(c.service(c.stores[0], admissiontest.New(2)).Retire(t.Context(), c.admin(), c.dataset(), first))
 	c.equal(apitypes.HasCode(l.commit(c.stores[0]), apitypes.CodeLoadConflict), true)
 }
+
+func TestAFileThatLacksAnAddedColumnWipesNoValue(t *testing.T) {
+	t.Parallel()
+	const declared = `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 1, protect: day}, day: {column: date}, columns: {n: {type: boolean}%s}}`
+	c := newClusterOf(t, fmt.Sprintf(declared, ""))
+	newer, err := schema.ParseDataset(fmt.Appendf(nil, declared, ", later: {type: boolean, nullable: true}"))
+	c.check(err)
+	_, _, err = c.catalogs.Catalog(1).UpdateDataset(t.Context(), "admin", newer)
+	c.check(err)
+	send := func(header, row string) (*load.Report, error) {
+		c.header = header
+		return c.load(t.Context(), 1, false, row)
+	}
+	c.loaded(send("id,date,n", "1,2020-12-01,true"))
+	c.loaded(send("id,date,n", "1,2020-12-01,false"))
+	c.loaded(send("id,date,n,later", "1,2020-12-01,false,true"))
+	c.wouldRemove(send("id,date,n", "1,2020-12-01,false"))
+	c.loaded(send("id,date,n,later", "1,2020-12-01,false,"))
+}
+
+func TestRoundedKeysStopALoadAndKeysInTensDoNot(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	send := func(firstKey int) error {
+		var rows []string
+		for patient := range 20 {
+			rows = append(rows, fmt.Sprintf("%d,2020-12-01,1,%d", patient, firstKey+10*patient))
+		}
+		_, err := c.load(t.Context(), 1, true, rows...)
+		return err
+	}
+	c.check(send(4_123_456_700))
+	c.equal(strings.Contains(fmt.Sprint(send(2_345_678_901_234_500)), "rounded"), true)
+}

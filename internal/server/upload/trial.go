@@ -52,6 +52,8 @@ type dayTally struct {
 	// goneOfNamed counts the changed and removed rows that were a named source's.
 	goneOfNamed int
 	isUnread    bool
+	// losesLacked says that stored values go in a column that the file lacks.
+	losesLacked bool
 	wasLost     bool
 }
 
@@ -109,6 +111,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.erased, sum.unplaced = sum.erased+tally.Erased, sum.unplaced+tally.Unplaced
 	t.addsRows = t.addsRows || tally.Stored > 0 || guarded.Stored > 0 && !seesCounts(t.user)
+	sum.losesLacked = sum.losesLacked || slices.ContainsFunc(t.request.LackedColumns, func(column int) bool { return column >= 0 && tally.Blanked.Has(column) })
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
