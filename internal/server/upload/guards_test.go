@@ -238,6 +238,7 @@ func TestALateCommitAddsNoRowWhereALaterLoadRemovedSome(t *testing.T) {
 		{Source: "north", Append: true}: {Source: "north"}, {Source: "north"}: {}, {Source: "south", Append: true}: {}, {Append: true}: {},
 	} {
 		c := newCluster(t)
+		c.loaded(c.loadDay(first-1, false, visits(first-1, 1, 1, 1))) // which settles the form of IDs
 		l := c.begin(late)
 		c.check(l.upload(c.stores[0]))
 		c.options = later
