@@ -43,9 +43,10 @@ type attempt struct {
 	// counted says that the home's book counts its claim as proposed.
 	counted bool
 
-	startedAt time.Time
+	startedAt, heldAt time.Time
 	// awaited counts the replies that must come before the attempt is concluded.
 	awaited int
+	votes   int // of those, the ones about its holds
 
 	reserve *pb.Reserve // its Attempt is set once it may hold
 	asked   []int       // the shards that were asked to hold
@@ -157,7 +158,7 @@ func (l *leader) takeHolds(a *attempt) {
 	a.vetting = a.submitter != nil && !a.vetted && l.recently(l.refusedAt[claim.Analyst], vettingTime)
 	if a.obstacle == nil && !a.probe && !a.vetting {
 		l.sequence++
-		l.undecided[l.sequence] = a
+		l.undecided[l.sequence], a.heldAt = a, l.now
 		a.reserve.Attempt = l.NewAttempt(claim, l.leadTerm, l.sequence)
 	}
 	if a.reserve.Attempt != nil && a.ordered {
@@ -183,6 +184,9 @@ func (l *leader) heard(a *attempt) {
 		a.vetted, a.awaited = true, 1
 		l.takeHolds(a)
 		l.heard(a)
+	case len(a.unasked) > 0 && a.obstacle == nil && l.hasHeldLong(a):
+		a.missShard(a.asked[len(a.asked)-1])
+		l.conclude(a)
 	case len(a.unasked) > 0 && a.obstacle == nil:
 		next := a.unasked[0]
 		a.asked, a.unasked, a.awaited = append(a.asked, next), a.unasked[1:], 1

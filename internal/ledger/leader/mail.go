@@ -195,6 +195,7 @@ func (l *leader) finishCall(number uint64, reply *pb.Reply) {
 }
 
 func (l *leader) tickCalls() {
+	l.releaseSlowAttempts()
 	for shard := range l.links {
 		link := &l.links[shard]
 		link.epoch, _ = l.env.Route(shard)

@@ -43,6 +43,7 @@ func (l *leader) roundFor(shard int, urgent bool) *round {
 
 // askShard has a shard vote on an attempt, which must already be awaiting that.
 func (l *leader) askShard(a *attempt, shard int) {
+	a.votes++
 	r := l.roundFor(shard, true)
 	r.message.Reserves, r.reserved = append(r.message.Reserves, a.reserve), append(r.reserved, a)
 }
@@ -84,6 +85,7 @@ func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
 		case refusal != nil:
 			a.refuse(refusal.Verdict)
 		}
+		a.votes--
 		l.heard(a)
 	}
 	if reply != nil && len(r.listed) > 0 {
@@ -101,6 +103,7 @@ func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
 // askAgain repeats the reservations that came too early for their shard.
 func (l *leader) askAgain() {
 	for _, early := range l.behind {
+		early.attempt.votes-- // it is the same vote
 		l.askShard(early.attempt, early.shard)
 	}
 	l.behind = nil
