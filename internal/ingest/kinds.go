@@ -34,7 +34,7 @@ func (p *plan) addDay() (header string, err error) {
 func (v *visitCoder) selectYears() error {
 	declared, days := v.plan.schema, v.plan.options.Days
 	endField := v.plan.inputs[declared.Index(declared.Day.Span.End)][0].field
-	v.outside = v.outside[:0]
+	v.outside, days.First = v.outside[:0], (days.First - 1).NewYear(1)
 	for row, start := range v.dayOfRow {
 		if start == noDate {
 			continue
@@ -48,7 +48,7 @@ func (v *visitCoder) selectYears() error {
 			last = min(last, max(day.Day(start), day.Day(end)))
 		}
 		years := day.Range{First: first, Last: last}.NewYears()
-		if _, _, lasts := declared.Ends(); lasts && years == 0 && v.plan.options.NeedsKeys {
+		if _, _, lasts := declared.Ends(); lasts && years == 0 && v.plan.options.NeedsKeys && days.Len() > 0 {
 			first, years, v.outside = days.First, 1, append(v.outside, int32(row))
 		}
 		v.dayOfRow[row] = uint32(first)
@@ -66,7 +66,7 @@ func (v *visitCoder) selectYears() error {
 // isLaterCopy reports whether a row is a span that an earlier year of the load has too.
 func (d *Days) isLaterCopy(rows column.Rows, row int, of day.Day) bool {
 	start, _, lasts := d.plan.schema.Ends()
-	return lasts && of > d.spill.days.First && d.plan.schema.Columns[start].Min+int64(rows.Codes[start][row]) < int64(of)
+	return lasts && of > (d.spill.days.First-1).NewYear(1) && d.plan.schema.Columns[start].Min+int64(rows.Codes[start][row]) < int64(of)
 }
 
 // voidOutside makes each corrected span that lies outside the load's years run from the last declared date to the first.

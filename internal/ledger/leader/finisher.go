@@ -329,12 +329,14 @@ func (l *leader) canSleep(e *lease) bool {
 
 func (f *finisher) wakeDormant() { f.resting, f.dormant = append(f.resting, f.dormant...), nil }
 
-// stuck lists up to limit of the jobs that a node has failed to finish.
+// stuck lists up to limit of the jobs that a node has failed to finish, and then of those that one may have failed to under an earlier leader.
 func (f *finisher) stuck(limit int) (jobs []*pb.Unfinished) {
-	listed := map[*lease]bool{}
-	for _, e := range slices.Concat(f.timed, f.resting, f.dormant) {
-		if e.failures > 0 && !e.job.Finished() && !listed[e] && len(jobs) < limit {
-			listed[e], jobs = true, append(jobs, e.job.Message())
+	listed, leases := map[*lease]bool{}, slices.Concat(f.timed, f.resting, f.dormant)
+	for _, inherited := range []bool{false, true} {
+		for _, e := range leases {
+			if (e.failures > 0 || inherited && e.inherited) && !e.job.Finished() && !listed[e] && len(jobs) < limit {
+				listed[e], jobs = true, append(jobs, e.job.Message())
+			}
 		}
 	}
 	return jobs

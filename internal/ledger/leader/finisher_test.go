@@ -231,3 +231,12 @@ func TestAnAbandonedJobKeepsItsIDAndSpendAndNothingElse(t *testing.T) {
 	}
 	c.wantBalance(0, 6, 0, 10)
 }
+
+func TestANewLeaderListsTheJobsThatMayBeStuck(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	c.submit(newJob("job", 0, 6, 10))
+	c.members[0].restart()
+	if stuck := c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{ListStuck: true}}}).Stuck; len(stuck) != 1 {
+		t.Errorf("it lists %v", stuck)
+	}
+}

@@ -87,7 +87,7 @@ func (l *leader) yield(a *attempt) {
 // lackingIndexes lists the indexes that have missed some job of this home's, or are about to.
 func (l *leader) lackingIndexes() (indexes []uint32) {
 	for index := range l.shards {
-		if l.HasUnlisted(index) || l.isDown(index) || l.unlisting[index] > 0 {
+		if l.HasUnlisted(index) || l.MayHaveForgotten(index) || l.isDown(index) || l.unlisting[index] > 0 {
 			indexes = append(indexes, uint32(index))
 		}
 	}
@@ -96,6 +96,7 @@ func (l *leader) lackingIndexes() (indexes []uint32) {
 
 // catchUpIndexes tells each index that is back of the jobs that it missed.
 func (l *leader) catchUpIndexes() {
+	l.relist()
 	for index := range l.shards {
 		if l.listing[index] > 0 || !l.reachable(index) {
 			continue

@@ -345,3 +345,44 @@ func TestASlowShardLogsIDsOnceThoughTheyAreResent(t *testing.T) {
 		t.Errorf("it logged %d commands", c.commands-before)
 	}
 }
+
+func TestAnIndexThatHasForgottenEverythingIsToldAgain(t *testing.T) {
+	const jobs = 3000 // which takes several steps
+	c := newCluster(t, 2, immediate())
+	for i := range jobs {
+		job := newJob(fmt.Sprint(i), 0, 6, 1)
+		if draw := c.submit(job).Draw; i > 0 && draw != nil {
+			c.notifyStored(job, draw.Nonce)
+		}
+	}
+	c.run(time.Second)
+	c.members[1].store = kv.Memory{}
+	c.members[1].restart()
+	c.change(func(uint64, *pb.DatasetChange) {})
+	c.catalog.Epochs, c.catalog.Meanings = []uint64{0, 1 << 52}, 1
+	isLacking := func() bool {
+		return len(c.ask(0, &pb.Request{Kind: &pb.Request_Read{Read: &pb.Read{ListLacking: true}}}).Lacking) > 0
+	}
+	for c.members[0].machine.shard.CatalogVersion() < c.catalog.CatalogVersion {
+		c.run(10 * time.Millisecond)
+	}
+	for tries := 0; isLacking(); tries++ {
+		if c.run(400 * time.Millisecond); tries > 100 {
+			t.Fatal("it is never told of all")
+		}
+		c.members[0].restart()
+	}
+	listed := map[string]int{}
+	for page := (&pb.Page{Analyst: 1, Limit: 100}); ; {
+		reply := c.ask(1, &pb.Request{Kind: &pb.Request_Page{Page: page}})
+		for _, listing := range reply.Listings {
+			listed[listing.Id]++
+		}
+		if page.Before = reply.Next; page.Before == 0 {
+			break
+		}
+	}
+	if len(listed) != jobs || slices.Max(slices.Collect(maps.Values(listed))) != 1 {
+		t.Errorf("the list counts as whole with %d of %d jobs, or has one twice", len(listed), jobs)
+	}
+}

@@ -42,7 +42,8 @@ type leader struct {
 	listing    map[int]int // by index shard, listings that it is being told of
 	unlisting  map[int]int // by index shard, attempts that go ahead without it
 	spreading  []spreading // by shard
-	forwarding int         // recovered charges on their way to other shards
+	relisting  relisting
+	forwarding int // recovered charges on their way to other shards
 
 	proposals
 	mail

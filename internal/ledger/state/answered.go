@@ -10,20 +10,27 @@ import (
 )
 
 // AnsweredJobs returns some of a dataset's jobs that analysts were given an answer to. No list of them is kept,
-// so it reads the shard's final records, starting at a cursor: first those from before format 3, and then the archive.
+// so it reads the shard's final records.
+func (s *Shard) AnsweredJobs(dataset uint32, from *pb.RecordCursor) *pb.AnsweredJobs {
+	found := new(pb.AnsweredJobs)
+	found.Next, found.More = s.finalRecords(from, func(record *pb.Record) { found.Jobs = appendIfAnswered(found.Jobs, record, dataset) })
+	return found
+}
+
+// finalRecords passes on some of them, starting at a cursor: first those from before format 3, and then the archive.
 //
 // Every replica archives records in the same order, but ends its pages at different ones. So the caller
 // must clear the page of a cursor that another replica gave.
-func (s *Shard) AnsweredJobs(dataset uint32, from *pb.RecordCursor) *pb.AnsweredJobs {
+func (s *Shard) finalRecords(from *pb.RecordCursor, use func(*pb.Record)) (next *pb.RecordCursor, more bool) {
 	if from == nil || from.Epoch != uint64(s.epoch) { // a restore can finish jobs in another order
 		from = new(pb.RecordCursor)
 	}
-	found := &pb.AnsweredJobs{Next: &pb.RecordCursor{Epoch: uint64(s.epoch), OldKey: pastRecordKeys}}
+	next = &pb.RecordCursor{Epoch: uint64(s.epoch), OldKey: pastRecordKeys}
 	var items, size int
 	isEnough := func() bool { return items >= recordsPerStep || size >= oldBytesPerPage }
 	read := func(key, value []byte) {
 		if items, size = items+1, size+len(value); key[0] == prefixRecord {
-			found.Jobs = appendIfAnswered(found.Jobs, pb.Decode[pb.Record](value), dataset)
+			use(pb.Decode[pb.Record](value))
 		}
 	}
 	if !bytes.Equal(from.OldKey, pastRecordKeys) {
@@ -33,8 +40,8 @@ func (s *Shard) AnsweredJobs(dataset uint32, from *pb.RecordCursor) *pb.Answered
 		}
 		for key, value := range s.store.Range(start, pastRecordKeys) {
 			if isEnough() {
-				found.Next.OldKey, found.More = slices.Clone(key), true
-				return found
+				next.OldKey = slices.Clone(key)
+				return next, true
 			}
 			// A job that stays unfinished is stored here too, until it moves to the archive.
 			if s.unfinished.byKey[pb.Decode[pb.Record](value).Job.Key()] == nil {
@@ -44,22 +51,22 @@ func (s *Shard) AnsweredJobs(dataset uint32, from *pb.RecordCursor) *pb.Answered
 	}
 	page, skipping := s.pageAt(from)
 	if page > 0 || skipping {
-		found.Next.LastKey, found.Next.LastChecksum = slices.Clone(from.LastKey), from.LastChecksum
+		next.LastKey, next.LastChecksum = slices.Clone(from.LastKey), from.LastChecksum
 	}
 	for ; page <= s.records.archive.OpenPage(); page++ {
 		if isEnough() {
-			found.Next.Page, found.More = page, true
-			break
+			next.Page = page
+			return next, true
 		}
 		for key, value := range s.records.archive.Items(page) {
 			if skipping {
 				skipping = !bytes.Equal(key, from.LastKey)
 			} else if read(key, value); key[0] == prefixRecord {
-				found.Next.LastKey, found.Next.LastChecksum = append(found.Next.LastKey[:0], key...), crc32.ChecksumIEEE(value)
+				next.LastKey, next.LastChecksum = append(next.LastKey[:0], key...), crc32.ChecksumIEEE(value)
 			}
 		}
 	}
-	return found
+	return next, false
 }
 
 // pageAt returns the page of the archive at which a cursor goes on, and whether that is only after its last record.

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -23,19 +25,24 @@ func (s *Shard) noteOldIDs() {
 	if s.shards == 1 {
 		return
 	}
-	keys := slices.SortedFunc(maps.Keys(s.unfinished.byKey), func(a, b pb.Key) int {
-		return cmp.Or(cmp.Compare(a.Analyst, b.Analyst), cmp.Compare(a.ID, b.ID))
-	})
-	for waiter := range s.WaitersFrom(0) {
-		keys = append(keys, waiter.Key())
-	}
-	for _, key := range keys {
+	for _, key := range s.openJobs() {
 		s.arrivals.append(&pb.Listings{Listings: []*pb.Listing{s.Record(key).Job.Listing(s.shards)}})
 	}
 	for range s.store.Range(firstRecordKey, pastRecordKeys) {
 		s.oldUntold = slices.Repeat([][]byte{firstRecordKey}, s.shards)
 		break
 	}
+}
+
+// openJobs lists the jobs that are not final.
+func (s *Shard) openJobs() []pb.Key {
+	keys := slices.SortedFunc(maps.Keys(s.unfinished.byKey), func(a, b pb.Key) int {
+		return cmp.Or(cmp.Compare(a.Analyst, b.Analyst), cmp.Compare(a.ID, b.ID))
+	})
+	for waiter := range s.WaitersFrom(0) {
+		keys = append(keys, waiter.Key())
+	}
+	return keys
 }
 
 // OldIDs returns the next of them that a shard may lack, as an encoded Listings, and what to log once it has
@@ -59,6 +66,8 @@ func (s *Shard) OldIDs(shard int) (listings []byte, told *pb.Told) {
 
 func (s *Shard) markTold(told *pb.Told) {
 	switch {
+	case told.Relisting != nil:
+		s.relisting = proto.CloneOf(told.Relisting)
 	case len(told.OldKey) == 0:
 		s.arrivals.markTold(told)
 	case len(s.oldUntold) > 0:

@@ -39,6 +39,7 @@ type Shard struct {
 	listings       listings
 	arrivals       arrivals
 	oldUntold      [][]byte               // as in the Header
+	relisting      *pb.Relisting          // nil until another shard is restored
 	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
 	forwards       map[string]*pb.Forward // by key
 	offers         offers
@@ -108,6 +109,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
 	s.oldUntold, s.readableFormat, s.meanings = header.OldUntold, header.ReadableFormat, header.Meanings
+	s.relisting = header.Relisting
 	s.allowance, s.edition, s.epoch, s.epochs = header.Allowance, header.Edition, shipping.Epoch(header.Epoch), header.Epochs
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
@@ -161,7 +163,7 @@ func (s *Shard) Savepoint() {
 		Format: s.format, ReadableFormat: s.readableFormat, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Meanings: s.meanings,
 		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
-		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs,
+		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs, Relisting: s.relisting,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]

@@ -57,6 +57,12 @@ func (t ticket) lastReplacedDay(dataset *catalog.Dataset) day.Day {
 	return last
 }
 
+// beginsRestOfRetiredYear reports whether a load begins just after the retired days. Release 0.4.0 could retire a part of
+// a year of spans. Its other days can have no rows, but must still be replaced if they are lost.
+func (t ticket) beginsRestOfRetiredYear(dataset *catalog.Dataset) bool {
+	return dataset.Retired != nil && t.Days.First == *dataset.Retired+1
+}
+
 // checkWholeYears refuses to retire a part of a year that has spans. All of them would go, also those of its later days.
 func checkWholeYears(dataset *catalog.Dataset, through day.Day) error {
 	newYear := through.NewYear(0)

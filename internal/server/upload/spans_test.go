@@ -129,3 +129,15 @@ func TestAYearOfSpansIsRetiredWhole(t *testing.T) {
 	_, err := c.client.RetireDays(t.Context(), "members", day.Date(2018, 1, 31))
 	c.equal(apitypes.HasCode(err, "bad_range"), true)
 }
+
+func TestSpansCanBeLoadedForTheRestOfAYearThatIsPartlyRetired(t *testing.T) {
+	t.Parallel()
+	c, through := newMembers(t, spansTable+`, visits: {day: {column: date}, rows_per_day: 1}`, "id,date"), day.Date(2018, 2, 28)
+	c.loaded(c.loadMembers(load.Options{Table: "visits"}, through+1, "1,2018-03-01"))
+	c.check(c.service(c.stores[0], admissiontest.New(2)).Retire(t.Context(), c.admin(), c.catalogs.Catalog(1).View().Dataset("members"), through))
+	c.header = "id,began,ended"
+	spans := c.write([]string{"1,2018-01-01,", "2,2018-06-01,2018-07-01"})
+	for to, kept := range map[day.Day]int64{day.Date(2018, 12, 31): 0, endOf2020: 2} {
+		c.equal(c.loaded(load.File(t.Context(), c.client, "members", spans, load.Options{Table: "members", From: through + 1, To: to, DryRun: true})).Kept, kept)
+	}
+}

@@ -140,7 +140,7 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 		return apitypes.Errorf(http.StatusBadRequest, "no_key", "--correct and --delete find rows by their key, and the schema of %s declares none", t.table(dataset).Name)
 	case t.table(dataset).IsUndated() && t.Days != day.UndatedRange:
 		return errUnknownLoad
-	case t.table(dataset).HasSpans() && !t.Days.First.IsNewYear():
+	case t.table(dataset).HasSpans() && !t.Days.First.IsNewYear() && !t.beginsRestOfRetiredYear(dataset):
 		return apitypes.Errorf(http.StatusBadRequest, "bad_range", "%s keeps spans by the calendar year; give --from %s, "+
 			"and also --append if the file lacks that year's earlier spans", t.table(dataset).Name, t.Days.First.NewYear(0))
 	case t.Kind == bucket.Delete && dataset.MissingDay(int(t.Table), t.Days) != nil:

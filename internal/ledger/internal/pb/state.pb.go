@@ -1744,7 +1744,9 @@ type Told struct {
 	Pages uint64                 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
 	Bytes uint32                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// If it is set, this is about the jobs from before format 3 instead: the shard has those under lower keys.
-	OldKey        []byte `protobuf:"bytes,4,opt,name=old_key,json=oldKey,proto3" json:"old_key,omitempty"`
+	OldKey []byte `protobuf:"bytes,4,opt,name=old_key,json=oldKey,proto3" json:"old_key,omitempty"`
+	// If it is set, this is only about that. It waits for a Configure that has meanings.
+	Relisting     *Relisting `protobuf:"bytes,5,opt,name=relisting,proto3" json:"relisting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1809,76 @@ func (x *Told) GetOldKey() []byte {
 	return nil
 }
 
+func (x *Told) GetRelisting() *Relisting {
+	if x != nil {
+		return x.Relisting
+	}
+	return nil
+}
+
+// Relisting says how far a home has got with telling its jobs again to the indexes that were restored.
+type Relisting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard, the last epoch that is known to have all of them. A missing one is the first.
+	ToldEpochs []uint64 `protobuf:"fixed64,1,rep,packed,name=told_epochs,json=toldEpochs,proto3" json:"told_epochs,omitempty"`
+	// The shards' epochs for which it is under way, and an encoded RecordCursor after the last job that those have.
+	Epochs        []uint64 `protobuf:"fixed64,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Cursor        []byte   `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relisting) Reset() {
+	*x = Relisting{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relisting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relisting) ProtoMessage() {}
+
+func (x *Relisting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relisting.ProtoReflect.Descriptor instead.
+func (*Relisting) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Relisting) GetToldEpochs() []uint64 {
+	if x != nil {
+		return x.ToldEpochs
+	}
+	return nil
+}
+
+func (x *Relisting) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Relisting) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 // Original is a draw that other jobs with its question may reuse.
 type Original struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1827,7 +1899,7 @@ type Original struct {
 
 func (x *Original) Reset() {
 	*x = Original{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1911,7 @@ func (x *Original) String() string {
 func (*Original) ProtoMessage() {}
 
 func (x *Original) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1924,7 @@ func (x *Original) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Original.ProtoReflect.Descriptor instead.
 func (*Original) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Original) GetAnalyst() uint32 {
@@ -1932,14 +2004,15 @@ type Header struct {
 	// See Ceilings.
 	Edition uint64 `protobuf:"varint,52,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The shard's own.
-	Epoch         uint64 `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint64     `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Relisting     *Relisting `protobuf:"bytes,80,opt,name=relisting,proto3" json:"relisting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2024,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2037,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Header) GetFormat() uint32 {
@@ -2093,6 +2166,13 @@ func (x *Header) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Header) GetRelisting() *Relisting {
+	if x != nil {
+		return x.Relisting
+	}
+	return nil
+}
+
 // YoungJobs are the unfinished jobs that were charged since the savepoint before the last.
 type YoungJobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2106,7 +2186,7 @@ type YoungJobs struct {
 
 func (x *YoungJobs) Reset() {
 	*x = YoungJobs{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2198,7 @@ func (x *YoungJobs) String() string {
 func (*YoungJobs) ProtoMessage() {}
 
 func (x *YoungJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2211,7 @@ func (x *YoungJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungJobs.ProtoReflect.Descriptor instead.
 func (*YoungJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *YoungJobs) GetRecords() [][]byte {
@@ -2165,7 +2245,7 @@ type DatasetHeader struct {
 
 func (x *DatasetHeader) Reset() {
 	*x = DatasetHeader{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2257,7 @@ func (x *DatasetHeader) String() string {
 func (*DatasetHeader) ProtoMessage() {}
 
 func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2270,7 @@ func (x *DatasetHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetHeader.ProtoReflect.Descriptor instead.
 func (*DatasetHeader) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DatasetHeader) GetId() uint32 {
@@ -2267,7 +2347,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2359,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2372,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Batch) GetFormat() uint32 {
@@ -2357,7 +2437,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2449,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2462,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2667,7 +2747,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2759,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2772,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -2788,7 +2868,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2880,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2893,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -2872,7 +2952,7 @@ type Unvaulted struct {
 
 func (x *Unvaulted) Reset() {
 	*x = Unvaulted{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2964,7 @@ func (x *Unvaulted) String() string {
 func (*Unvaulted) ProtoMessage() {}
 
 func (x *Unvaulted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2977,7 @@ func (x *Unvaulted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unvaulted.ProtoReflect.Descriptor instead.
 func (*Unvaulted) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Unvaulted) GetFirst() uint64 {
@@ -2935,7 +3015,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3027,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3040,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -3006,7 +3086,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3098,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3111,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -3074,7 +3154,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3166,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3179,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -3137,7 +3217,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3229,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3242,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -3196,7 +3276,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3288,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3301,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -3260,7 +3340,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3352,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3365,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -3355,7 +3435,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3447,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3460,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3413,7 +3493,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3505,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3518,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -3495,7 +3575,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3587,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3600,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -3593,7 +3673,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3685,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3698,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -3688,7 +3768,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3780,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3793,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -3748,7 +3828,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3840,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3853,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -3802,7 +3882,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3894,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3907,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Ceilings) GetEdition() uint64 {
@@ -3855,7 +3935,7 @@ type DatasetCeilings struct {
 
 func (x *DatasetCeilings) Reset() {
 	*x = DatasetCeilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +3947,7 @@ func (x *DatasetCeilings) String() string {
 func (*DatasetCeilings) ProtoMessage() {}
 
 func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +3960,7 @@ func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
 func (*DatasetCeilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DatasetCeilings) GetId() uint32 {
@@ -3910,7 +3990,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +4002,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4015,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Shipped) GetCeilings() []byte {
@@ -3963,7 +4043,7 @@ type Scales struct {
 
 func (x *Scales) Reset() {
 	*x = Scales{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4055,7 @@ func (x *Scales) String() string {
 func (*Scales) ProtoMessage() {}
 
 func (x *Scales) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4068,7 @@ func (x *Scales) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scales.ProtoReflect.Descriptor instead.
 func (*Scales) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Scales) GetGaussian() []float64 {
@@ -4016,7 +4096,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4108,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4121,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Search) GetFingerprints() [][]byte {
@@ -4201,12 +4281,18 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
-	"\x05parts\x18\x04 \x01(\x03R\x05parts\"a\n" +
+	"\x05parts\x18\x04 \x01(\x03R\x05parts\"\x99\x01\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x17\n" +
-	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xf9\x01\n" +
+	"\aold_key\x18\x04 \x01(\fR\x06oldKey\x126\n" +
+	"\trelisting\x18\x05 \x01(\v2\x18.ration.ledger.RelistingR\trelisting\"\\\n" +
+	"\tRelisting\x12\x1f\n" +
+	"\vtold_epochs\x18\x01 \x03(\x06R\n" +
+	"toldEpochs\x12\x16\n" +
+	"\x06epochs\x18\x02 \x03(\x06R\x06epochs\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xf9\x01\n" +
 	"\bOriginal\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -4216,7 +4302,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vpassed_over\x18\x06 \x03(\v2\x17.ration.ledger.OriginalR\n" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xe7\x04\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\x9f\x05\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -4237,7 +4323,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x18\n" +
 	"\aedition\x184 \x01(\x04R\aedition\x12\x14\n" +
-	"\x05epoch\x185 \x01(\x06R\x05epoch\"=\n" +
+	"\x05epoch\x185 \x01(\x06R\x05epoch\x126\n" +
+	"\trelisting\x18P \x01(\v2\x18.ration.ledger.RelistingR\trelisting\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\x9b\x02\n" +
@@ -4409,7 +4496,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -4432,46 +4519,47 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Listings)(nil),        // 18: ration.ledger.Listings
 	(*Arrival)(nil),         // 19: ration.ledger.Arrival
 	(*Told)(nil),            // 20: ration.ledger.Told
-	(*Original)(nil),        // 21: ration.ledger.Original
-	(*Header)(nil),          // 22: ration.ledger.Header
-	(*YoungJobs)(nil),       // 23: ration.ledger.YoungJobs
-	(*DatasetHeader)(nil),   // 24: ration.ledger.DatasetHeader
-	(*Batch)(nil),           // 25: ration.ledger.Batch
-	(*Command)(nil),         // 26: ration.ledger.Command
-	(*Decide)(nil),          // 27: ration.ledger.Decide
-	(*Stored)(nil),          // 28: ration.ledger.Stored
-	(*Unvaulted)(nil),       // 29: ration.ledger.Unvaulted
-	(*End)(nil),             // 30: ration.ledger.End
-	(*Recover)(nil),         // 31: ration.ledger.Recover
-	(*Forward)(nil),         // 32: ration.ledger.Forward
-	(*LostCharge)(nil),      // 33: ration.ledger.LostCharge
-	(*Resolve)(nil),         // 34: ration.ledger.Resolve
-	(*Configure)(nil),       // 35: ration.ledger.Configure
-	(*Fork)(nil),            // 36: ration.ledger.Fork
-	(*Revocation)(nil),      // 37: ration.ledger.Revocation
-	(*DatasetChange)(nil),   // 38: ration.ledger.DatasetChange
-	(*DayChange)(nil),       // 39: ration.ledger.DayChange
-	(*Unlock)(nil),          // 40: ration.ledger.Unlock
-	(*Allowance)(nil),       // 41: ration.ledger.Allowance
-	(*Ceilings)(nil),        // 42: ration.ledger.Ceilings
-	(*DatasetCeilings)(nil), // 43: ration.ledger.DatasetCeilings
-	(*Shipped)(nil),         // 44: ration.ledger.Shipped
-	(*Scales)(nil),          // 45: ration.ledger.Scales
-	(*Search)(nil),          // 46: ration.ledger.Search
-	(*budget.Verdict)(nil),  // 47: ration.budget.Verdict
-	(*budget.Step)(nil),     // 48: ration.budget.Step
+	(*Relisting)(nil),       // 21: ration.ledger.Relisting
+	(*Original)(nil),        // 22: ration.ledger.Original
+	(*Header)(nil),          // 23: ration.ledger.Header
+	(*YoungJobs)(nil),       // 24: ration.ledger.YoungJobs
+	(*DatasetHeader)(nil),   // 25: ration.ledger.DatasetHeader
+	(*Batch)(nil),           // 26: ration.ledger.Batch
+	(*Command)(nil),         // 27: ration.ledger.Command
+	(*Decide)(nil),          // 28: ration.ledger.Decide
+	(*Stored)(nil),          // 29: ration.ledger.Stored
+	(*Unvaulted)(nil),       // 30: ration.ledger.Unvaulted
+	(*End)(nil),             // 31: ration.ledger.End
+	(*Recover)(nil),         // 32: ration.ledger.Recover
+	(*Forward)(nil),         // 33: ration.ledger.Forward
+	(*LostCharge)(nil),      // 34: ration.ledger.LostCharge
+	(*Resolve)(nil),         // 35: ration.ledger.Resolve
+	(*Configure)(nil),       // 36: ration.ledger.Configure
+	(*Fork)(nil),            // 37: ration.ledger.Fork
+	(*Revocation)(nil),      // 38: ration.ledger.Revocation
+	(*DatasetChange)(nil),   // 39: ration.ledger.DatasetChange
+	(*DayChange)(nil),       // 40: ration.ledger.DayChange
+	(*Unlock)(nil),          // 41: ration.ledger.Unlock
+	(*Allowance)(nil),       // 42: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 43: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 44: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 45: ration.ledger.Shipped
+	(*Scales)(nil),          // 46: ration.ledger.Scales
+	(*Search)(nil),          // 47: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 48: ration.budget.Verdict
+	(*budget.Step)(nil),     // 49: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	8,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	45, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
-	46, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	46, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	47, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	46, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
-	46, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
+	47, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
+	47, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
 	4,  // 8: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
-	47, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	48, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 10: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 11: ration.ledger.Record.state:type_name -> ration.ledger.State
 	10, // 12: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
@@ -4486,55 +4574,57 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	17, // 21: ration.ledger.Listings.listings:type_name -> ration.ledger.Listing
 	19, // 22: ration.ledger.Listings.arrivals:type_name -> ration.ledger.Arrival
 	2,  // 23: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
-	21, // 24: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
-	45, // 25: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
-	24, // 26: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
-	16, // 27: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	36, // 28: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	41, // 29: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
-	14, // 30: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	7,  // 31: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	27, // 32: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	30, // 33: ration.ledger.Command.end:type_name -> ration.ledger.End
-	16, // 34: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	34, // 35: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 36: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	17, // 37: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	17, // 38: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	35, // 39: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	40, // 40: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	28, // 41: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	31, // 42: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	32, // 43: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	20, // 44: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	44, // 45: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	5,  // 46: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 47: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 48: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 49: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 50: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 51: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 52: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 53: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 54: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	33, // 55: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 56: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	31, // 57: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 58: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 59: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	38, // 60: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	37, // 61: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	36, // 62: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	41, // 63: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	39, // 64: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	48, // 65: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	43, // 66: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	45, // 67: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	21, // 24: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
+	22, // 25: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
+	46, // 26: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
+	25, // 27: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
+	16, // 28: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
+	37, // 29: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	42, // 30: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	21, // 31: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
+	14, // 32: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	7,  // 33: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
+	28, // 34: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	31, // 35: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 36: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	35, // 37: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 38: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 39: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 40: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	36, // 41: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	41, // 42: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	29, // 43: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	32, // 44: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	33, // 45: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 46: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	45, // 47: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	5,  // 48: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 49: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 50: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 51: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 52: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 53: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 54: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 55: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 56: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	34, // 57: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 58: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	32, // 59: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 60: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 61: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	39, // 62: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	38, // 63: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	37, // 64: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	42, // 65: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	40, // 66: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	49, // 67: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	44, // 68: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	46, // 69: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -4542,7 +4632,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	if File_internal_ledger_internal_pb_state_proto != nil {
 		return
 	}
-	file_internal_ledger_internal_pb_state_proto_msgTypes[24].OneofWrappers = []any{
+	file_internal_ledger_internal_pb_state_proto_msgTypes[25].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
 		(*Command_Hold)(nil),
@@ -4566,7 +4656,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
