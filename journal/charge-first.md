@@ -47,6 +47,8 @@ the old behaviour for charges that were made before it. Storing first would not 
 them. A timer did this before. The price is that a home without a majority keeps old rows on disk. And if every copy of a pinned block is
 lost in the moments before its answer is stored, that job stays paid and unanswered, where storing first could have drawn again.
 
+A cluster with no vault has since [gone back to storing first](bugs/answered-job-is-abandoned.md).
+
 ## Smaller decisions
 
 **No early scan.** The design allowed a node to scan while the home decides. We left it out: it needs a rule for discarding scans of the

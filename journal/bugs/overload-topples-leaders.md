@@ -10,7 +10,7 @@
 kept](../unreleased-work.md).
 
 **Test:** `TestAWindowLetsAJobInOnlyWhenAnotherEnds`, `TestALongQueueIsChargedAtOnceAndHandedOutAsNodesHaveRoom`,
-`TestSlowWritesOfAnswersKeepNoJobOut`.
+`TestWithAVaultSlowWritesOfAnswersKeepNoJobOut`.
 
 **On 50 nodes** with 40 shards of 5, on 12 cores of an idle machine: `NODES=50 SHARDS=40 REPLICAS=5 CORES=0-11 ROWS=2000000 SEED=1 bench/crowded burst`, three runs each, in turn.
 

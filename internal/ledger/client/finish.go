@@ -14,8 +14,9 @@ import (
 	"ration/internal/ledger/internal/pb"
 )
 
-// An answer is released as soon as it is computed, and stored behind. Until it is stored, a
-// node can compute it again and get the same bytes, since the charge pins all that decides them.
+// Until an answer is stored, a node can compute it again and get the same bytes, since the charge pins
+// all that decides them. So it is released at once if a vault keeps its rows. Otherwise those could
+// be lost, and it is released only once it is stored and its home has logged where.
 
 // Answer is a draw's JSON.
 type Answer struct {
@@ -40,7 +41,7 @@ type Worker interface {
 	CanScan(dataset *catalog.Dataset, days day.Range) bool
 	// Advanced reports, without blocking, whether any scan on this node has made progress since the last call.
 	Advanced() bool
-	// Hurry says that another node waits for an answer that this one is to store. It must not block.
+	// Hurry says that somebody waits for an answer that this one is to store. It must not block.
 	Hurry()
 	// Alarm says that two nodes have computed different answers for one job.
 	Alarm(analyst uint32, id string)
@@ -75,11 +76,17 @@ type nonce [ledger.NonceBytes]byte
 
 // Computation is this node's one piece of work on a charge.
 type Computation struct {
-	// Stored is set if the work was over already. Then there is nothing to wait for.
+	// Stored is set if the work was over already. Then Wait returns no bytes.
 	Stored *StoredAnswer
 
+	client      *Client
+	draw        *Draw
+	storesFirst bool
+	waiters     atomic.Int32
+
 	ended  Signal
-	answer Answer // set before ended is raised, unless the work failed
+	answer Answer       // set before ended is raised, unless the work failed
+	kept   StoredAnswer // likewise, if it stores first
 
 	// Guarded by the mutex of finishing.
 	startedAt time.Duration
@@ -98,18 +105,21 @@ func (c *Client) worker() Worker {
 
 // Finish starts work on a draw that has its seed, unless this node has done so already.
 func (c *Client) Finish(draw *Draw, work Work) (_ *Computation, started bool) {
-	name := nonce(draw.Nonce)
+	name, view := nonce(draw.Nonce), c.host.View()
+	storesFirst := (view.Vault == nil || view.Vault.Backfilling) && view.Allows(catalog.Release050)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if running := c.computations[name]; running != nil {
 		return running, false
 	}
+	computation := &Computation{client: c, draw: draw, storesFirst: storesFirst}
 	for _, period := range c.stored {
 		if stored, found := period[name]; found {
-			return &Computation{Stored: new(stored)}, false
+			computation.Stored, computation.kept = new(stored), stored
+			return computation, false
 		}
 	}
-	computation := &Computation{ended: c.host.NewSignal(), startedAt: c.host.Elapsed()}
+	computation.ended, computation.startedAt = c.host.NewSignal(), c.host.Elapsed()
 	c.computations[name] = computation
 	c.host.Go(func() { c.run(computation, draw, work) })
 	return computation, true
@@ -117,13 +127,21 @@ func (c *Client) Finish(draw *Draw, work Work) (_ *Computation, started bool) {
 
 func (c *Client) run(computation *Computation, draw *Draw, work Work) {
 	work(func(answer Answer) {
-		computation.answer = answer
-		computation.ended.Raise()
+		if computation.answer = answer; computation.storesFirst {
+			computation.hurryIfAwaited()
+		} else {
+			computation.ended.Raise()
+		}
 	}, func(stored StoredAnswer, err error) { c.endWork(computation, draw, stored, err) })
 }
 
 func (c *Client) endWork(computation *Computation, draw *Draw, stored StoredAnswer, err error) {
-	if computation.answer.JSON == nil {
+	waiterReports := computation.storesFirst && computation.waiters.Load() > 0
+	if computation.storesFirst && err != nil {
+		computation.answer = Answer{}
+	}
+	if computation.storesFirst || computation.answer.JSON == nil {
+		computation.kept = stored
 		computation.ended.Raise()
 	}
 	c.mutex.Lock()
@@ -137,7 +155,7 @@ func (c *Client) endWork(computation *Computation, draw *Draw, stored StoredAnsw
 		c.tellHome(draw, &pb.Request{Kind: &pb.Request_Abandon{Abandon: draw.Request.key()}})
 	case err != nil:
 		c.reportUnable(draw)
-	default:
+	case !waiterReports:
 		c.reportStored(draw, stored)
 	}
 }
@@ -150,12 +168,29 @@ func (c *Client) remember(name nonce, stored StoredAnswer) {
 	c.stored[0][name] = stored
 }
 
-// Wait returns the answer, or ErrFinishing if it does not come within limit.
+// Wait returns once the answer may be released, or with ErrFinishing if it does not come within limit.
 func (c *Computation) Wait(ctx context.Context, limit time.Duration) (Answer, error) {
-	if !c.ended.Wait(ctx, limit) || c.answer.JSON == nil {
-		return Answer{}, ErrFinishing
+	c.waiters.Add(1)
+	defer c.waiters.Add(-1)
+	if c.Stored == nil {
+		c.hurryIfAwaited()
+		if !c.ended.Wait(ctx, limit) || c.answer.JSON == nil {
+			return Answer{}, ErrFinishing
+		}
+	}
+	if c.storesFirst {
+		reply, err := c.client.ask(ctx, c.client.Home(c.draw.Request.Claim.Days), required, storedRequest(c.draw, c.kept))
+		if err != nil || reply.Status != pb.Status_STATUS_OK {
+			return Answer{}, ErrFinishing
+		}
 	}
 	return c.answer, nil
+}
+
+func (c *Computation) hurryIfAwaited() {
+	if worker := c.client.worker(); worker != nil && c.storesFirst && c.waiters.Load() > 0 {
+		worker.Hurry()
+	}
 }
 
 func (c *Client) tellHome(draw *Draw, notice *pb.Request) {
@@ -169,10 +204,14 @@ func (c *Client) reportUnable(draw *Draw) {
 
 // reportStored lets a charge's home drop its seed.
 func (c *Client) reportStored(draw *Draw, stored StoredAnswer) {
-	c.tellHome(draw, &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
+	c.tellHome(draw, storedRequest(draw, stored))
+}
+
+func storedRequest(draw *Draw, stored StoredAnswer) *pb.Request {
+	return &pb.Request{Kind: &pb.Request_Stored{Stored: pb.Encode(&pb.Stored{
 		Job: draw.Request.key(), Nonce: draw.Nonce[:storedNonceBytes],
 		AnswerSha256: stored.SHA256[:], AnswerStripe: uint32(stored.Stripe), AnswerBytes: uint32(stored.Bytes), InVault: stored.InVault,
-	})}})
+	})}}
 }
 
 // finishOverdue takes a charged job that its home wants this node to finish, or to report on.

@@ -199,6 +199,20 @@ func (l *leader) noteStored(encoded []byte) {
 	})
 }
 
+// confirmStored tells a node that waits to release an answer whether the log has it.
+func (l *leader) confirmStored(from caller, encoded []byte) {
+	if from.call == 0 {
+		return
+	}
+	l.barrier(func() {
+		stored, reply := pb.Decode[pb.Stored](encoded), &pb.Reply{}
+		if !bytes.Equal(l.Record(stored.Job.Key()).GetDraw().GetAnswerSha256(), stored.AnswerSha256) {
+			reply.Status = pb.Status_STATUS_UNREADABLE
+		}
+		l.reply(from, reply)
+	})
+}
+
 func (l *leader) compareAnswers(e *lease, second *pb.Stored) {
 	draw := l.Record(second.Job.Key()).GetDraw()
 	nonce, hash := draw.GetNonce(), draw.GetAnswerSha256()

@@ -167,6 +167,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.cancel(from, request.Cancel.Key())
 	case *pb.Request_Stored:
 		l.noteStored(request.Stored)
+		l.confirmStored(from, request.Stored)
 	case *pb.Request_Working:
 		l.noteWorking(from, request.Working.Key())
 	case *pb.Request_Unable:

@@ -23,18 +23,18 @@ const (
 // releaseAnswer gives an analyst the answer of a job, from wherever it is now.
 func (r *request) releaseAnswer(stored *client.Job) error {
 	draw := stored.Draw
-	computation := &client.Computation{Stored: draw.Stored}
 	if draw.Elsewhere() {
 		return client.ErrFinishing
 	}
-	if draw.Seed != nil {
-		computation, _ = r.client.Finish(draw, r.workOn(draw))
-	}
-	if computation.Stored != nil {
-		r.model.released(draw, computation.Stored.SHA256[:])
+	if draw.Seed == nil {
+		r.model.released(draw, draw.Stored.SHA256[:])
 		return nil
 	}
+	computation, _ := r.client.Finish(draw, r.workOn(draw))
 	answer, err := computation.Wait(context.Background(), answerWait)
+	if computation.Stored != nil {
+		answer.SHA256 = computation.Stored.SHA256
+	}
 	if err == nil {
 		r.model.released(draw, answer.SHA256[:])
 	}

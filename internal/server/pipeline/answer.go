@@ -54,10 +54,11 @@ func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (cl
 		return s.readAnswer(ctx, *draw.Stored, until)
 	case computation == nil:
 		return s.inlineAnswer(ctx, draw)
-	case computation.Stored != nil:
-		return s.readAnswer(ctx, *computation.Stored, until)
 	}
 	answer, err := computation.Wait(ctx, answerLimit(until))
+	if err == nil && computation.Stored != nil {
+		return s.readAnswer(ctx, *computation.Stored, until)
+	}
 	if err == nil && stored.computation == nil {
 		err = s.Admission.Reserve(ctx, int64(len(answer.JSON))) // for this request's reply
 	}

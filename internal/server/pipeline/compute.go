@@ -70,7 +70,7 @@ func (s *Service) finish(draw *client.Draw, plan *query.Plan, t *turn, publish f
 	}
 	publish(answer)
 	t.computed(len(answer.JSON))
-	// An answer that is out is stored whatever becomes of its request or token.
+	// An answer is stored whatever becomes of its request or token.
 	ctx, size := admission.For(s.ctx, uint32(draw.Request.Claim.Analyst)), len(answer.JSON)
 	stored := func(kept answerstore.Stored, err error) {
 		t.end()

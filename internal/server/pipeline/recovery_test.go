@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ration/internal/catalog"
 	"ration/internal/store/answerstore"
@@ -34,5 +35,23 @@ func TestARetryWaitsForAnAnswerThatARestoreComputesAgain(t *testing.T) {
 	t.Cleanup(f.nodes[1].Close)
 	if f.answered(1, "job", count()); !answers.asked.Load() {
 		t.Error("the answer was not read from the store")
+	}
+}
+
+// attachVault lets answers leave before they are stored.
+func (f *fixture) attachVault() {
+	f.must(f.catalog.AttachVault(f.t.Context(), "admin", catalog.Attachment("file:///vault", "id", catalog.Allowance{})))
+	f.must(f.catalog.EndBackfill(f.t.Context(), f.catalog.View().Vault.BackfillStarted))
+}
+
+func TestWithNoVaultAnAnswerLeavesOnlyOnceItsHomeKnowsWhereItIs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, immediate())
+	f.storing.Lock()
+	time.AfterFunc(200*time.Millisecond, f.storing.Unlock)
+	f.answered(0, "job", count())
+	stored, err := f.nodes[1].Ledger.Find(t.Context(), f.user, "job")
+	if f.must(err); stored.Draw.Stored == nil {
+		t.Error("the answer is out, and would be lost with its rows")
 	}
 }

@@ -170,6 +170,7 @@ func TestAWaitingJobIsAnsweredAtThePriceThatItWasGiven(t *testing.T) {
 
 func TestAChargeIsComputedOnlyForItsOwnPlanAndLoads(t *testing.T) {
 	f := newFixture(t, 1, immediate())
+	f.attachVault()
 	f.storing.Lock()
 	defer f.storing.Unlock()
 	f.answered(0, "job", count())
@@ -210,8 +211,9 @@ func fresh() apitypes.JobRequest {
 	return request
 }
 
-func TestSlowWritesOfAnswersKeepNoJobOut(t *testing.T) {
+func TestWithAVaultSlowWritesOfAnswersKeepNoJobOut(t *testing.T) {
 	f := newFixture(t, 1, immediate())
+	f.attachVault()
 	f.storing.Lock()
 	defer f.storing.Unlock()
 	for i := range 3 * f.nodes[0].Admission.Usage()["job_slots"].Capacity {
