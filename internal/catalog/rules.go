@@ -62,13 +62,17 @@ func ruleOf(change *catalogpb.SetAccess) Rule {
 	return Rule{Table: change.Table, Column: change.Column, Users: change.Users, Groups: change.Groups, Everyone: change.Everyone}
 }
 
-func (v *View) setAccess(change *catalogpb.SetAccess) error {
+// setAccess takes the repeat of a lost rule even if its table or column was lost too, since that may come back.
+func (v *View) setAccess(change *catalogpb.SetAccess, isRepeated bool) error {
 	rule, before := ruleOf(change), v.Dataset(change.Dataset)
 	err := v.alterDataset(change.Dataset, func(d *Dataset) error {
 		d.Rules = slices.DeleteFunc(slices.Clone(d.Rules), func(other Rule) bool { return byPart(rule, other) == 0 })
 		if !rule.Everyone {
 			d.Rules = append(d.Rules, rule)
 			slices.SortFunc(d.Rules, byPart)
+		}
+		if isRepeated {
+			return nil
 		}
 		return v.checkRule(d.Schema, rule)
 	})

@@ -31,7 +31,7 @@ type Forks struct {
 	// SharedUsers have the number of a lost user.
 	SharedUsers []uint32
 	// ClosedDatasets have the number of a lost dataset with a higher cap, which shards may enforce,
-	// or the name of one whose spend is under another number.
+	// or the name of one whose spend is under another number. Or a lost history had deleted them.
 	ClosedDatasets []uint32
 }
 
@@ -137,12 +137,13 @@ func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
 	if err := c.keepNumbers(ctx, other); err != nil {
 		return err
 	}
-	if err := c.repeatAccessChanges(ctx, lost, kept); err != nil {
+	altered, err := c.repeatAccessChanges(ctx, other, lost, kept)
+	if err != nil {
 		return err
 	}
 	fork, shared := sharedNumbers(c.View(), other)
 	fork.Common = common
-	report := &catalogpb.ReportLoss{Fork: fork, Loss: c.describeLost(lost) + shared}
+	report := &catalogpb.ReportLoss{Fork: fork, Loss: c.describeLost(lost) + altered + shared}
 	for i := 0; i == 0 || c.View().Forks.Healed <= other.Version; i++ {
 		entry := &catalogpb.Entry{Id: fmt.Appendf(nil, "lost %x %d", name, i), Change: &catalogpb.Entry_ReportLoss{ReportLoss: report}}
 		if _, err := c.commit(ctx, ClusterActor, entry); err != nil {
@@ -176,7 +177,7 @@ func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, k
 	user := revokedBy(lost)
 	settles := func(later *catalogpb.Entry) bool {
 		isSignOn := later.GetAddUser().GetIdentity() != nil // which no operator has decided
-		return cmp.Or(revokedBy(later), later.GetAddUser().GetName()) == user && !isSignOn && !bytes.HasPrefix(later.Id, []byte(repeatPrefix))
+		return cmp.Or(revokedBy(later), later.GetAddUser().GetName()) == user && !isSignOn && !isRepeat(later)
 	}
 	if user == "" || slices.ContainsFunc(kept, settles) {
 		return nil
@@ -196,7 +197,7 @@ func (c *Catalog) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, k
 	return err
 }
 
-// standInName is for a lost user or dataset whose name another has taken.
+// standInName is for a lost user or dataset whose name another has taken, or which had given it up.
 func standInName(id uint32, name string) string { return fmt.Sprintf("lost_%d_%.40s", id, name) }
 
 // IsStandIn reports whether the user is a lost one, under another name than their jobs have.
@@ -225,7 +226,7 @@ func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
 			entry.Id, entry.Change = fmt.Appendf(nil, "lost user %d %s", user.ID, change.Name), &catalogpb.Entry_AddUser{AddUser: change}
 		case dataset != nil:
 			declared := *dataset.Schema
-			if view.Dataset(declared.Name) != nil {
+			if view.Dataset(declared.Name) != nil || dataset.IsDeleted() {
 				declared.Name = standInName(dataset.ID, declared.Name)
 			}
 			encoded, err := json.Marshal(declared.Pack())
@@ -262,6 +263,10 @@ func sharedNumbers(view, other *View) (fork *catalogpb.Fork, said string) {
 		if heir.Schema.DayCap() < lost.Schema.DayCap() {
 			fork.ClosedDatasets = append(fork.ClosedDatasets, heir.ID)
 			said += fmt.Sprintf(". %s is closed for good, as the ledger may give it that higher cap", heir.Schema.Name)
+		}
+		if lost.IsDeleted() && !heir.IsDeleted() && bytes.Equal(heir.HashKey, lost.HashKey) {
+			fork.ClosedDatasets = append(fork.ClosedDatasets, heir.ID)
+			said += fmt.Sprintf(". %s is closed for good, as it had been deleted", heir.Schema.Name)
 		}
 		if namesake != heir && len(lost.Loads) > 0 && !lost.IsDeleted() {
 			fork.ClosedDatasets = append(fork.ClosedDatasets, namesake.ID)

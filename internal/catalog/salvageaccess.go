@@ -3,7 +3,10 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,8 +14,8 @@ import (
 )
 
 // repeatAccessChanges makes lost changes of rules, roles, groups and the provider again, in their order.
-// It leaves out whatever a change that was kept has set since.
-func (c *Catalog) repeatAccessChanges(ctx context.Context, lost, kept []*catalogpb.Entry) error {
+// It leaves out whatever a change that was kept has set since, and says what it could not repeat as it was.
+func (c *Catalog) repeatAccessChanges(ctx context.Context, other *View, lost, kept []*catalogpb.Entry) (said string, _ error) {
 	for _, entry := range lost {
 		again := &catalogpb.Entry{Id: slices.Concat([]byte(repeatPrefix), entry.Id), Change: proto.CloneOf(entry).Change}
 		user, isWanted := again.GetSetUser(), again.GetSetAccess() != nil || again.GetSetProvider() != nil
@@ -20,7 +23,7 @@ func (c *Catalog) repeatAccessChanges(ctx context.Context, lost, kept []*catalog
 			continue
 		}
 		for _, later := range kept {
-			if subjectOf(later) != subjectOf(entry) || bytes.HasPrefix(later.Id, []byte(repeatPrefix)) {
+			if subjectOf(later) != subjectOf(entry) || isRepeat(later) {
 				continue
 			}
 			isWanted = false
@@ -34,13 +37,54 @@ func (c *Catalog) repeatAccessChanges(ctx context.Context, lost, kept []*catalog
 		if user != nil {
 			user.Repeated, isWanted = true, user.Roles != 0 || user.Membership != nil
 		}
+		if rule := again.GetSetAccess(); rule != nil && isWanted {
+			isWanted = followDataset(rule, entry.Version, c.View(), other)
+			if dropped := dropLostUsers(rule, c.View(), other); isWanted && dropped != nil {
+				said += fmt.Sprintf(". Lost users are left out of %s: %s", subjectOf(again), strings.Join(dropped[:min(len(dropped), mostNamed)], ", "))
+			}
+		}
 		if !isWanted {
 			continue
 		}
-		// Any other refusal means that what the change was about is lost too.
-		if _, err := c.commit(ctx, entry.Actor, again); hasCode(err, CodeUnavailable) {
-			return err
+		_, err := c.commit(ctx, entry.Actor, again)
+		switch refusal, isRefused := errors.AsType[*Error](err); {
+		case err == nil:
+		case !isRefused || refusal.Code == CodeUnavailable:
+			return "", err
+		default:
+			said += fmt.Sprintf(". A change of %s was not repeated: %s", subjectOf(entry), refusal.Message)
 		}
 	}
-	return nil
+	return said, nil
+}
+
+func isRepeat(entry *catalogpb.Entry) bool { return bytes.HasPrefix(entry.Id, []byte(repeatPrefix)) }
+
+// followDataset aims a lost rule at the dataset that it was made for, whatever that is named now. It
+// reports false if that was deleted afterwards, or the rule could only open another dataset of its name.
+func followDataset(rule *catalogpb.SetAccess, version uint64, view, other *View) bool {
+	meant := other.Dataset(rule.Dataset)
+	if meant == nil || meant.Created > version {
+		return false
+	}
+	for _, dataset := range view.Datasets() {
+		if bytes.Equal(dataset.HashKey, meant.HashKey) {
+			rule.Dataset = dataset.Schema.Name
+			return true
+		}
+	}
+	return !rule.Everyone
+}
+
+// dropLostUsers takes out of a lost rule the names that nobody has now, or that somebody else has signed on with.
+func dropLostUsers(rule *catalogpb.SetAccess, view, other *View) (dropped []string) {
+	rule.Users = slices.DeleteFunc(rule.Users, func(name string) bool {
+		user, meant := view.UserNamed(name), other.UserNamed(name)
+		isLost := user == nil || meant == nil || !user.IsLocal() && view.UserWith(meant.Identity) != user
+		if isLost {
+			dropped = append(dropped, name)
+		}
+		return isLost
+	})
+	return dropped
 }

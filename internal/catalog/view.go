@@ -89,7 +89,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_SetUser:
 		err = next.setUser(change.SetUser)
 	case *catalogpb.Entry_SetAccess:
-		err = next.setAccess(change.SetAccess)
+		err = next.setAccess(change.SetAccess, isRepeat(entry) && v.Allows(Release050))
 	case *catalogpb.Entry_SetProvider:
 		next.setProvider(change.SetProvider)
 	case *catalogpb.Entry_SetProviderKeys:

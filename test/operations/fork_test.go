@@ -260,3 +260,40 @@ func TestLostWithdrawalsOfAccessAreRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestALostRuleIsRepeatedWithoutTheUsersWhoWereLost(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	ada, carl := addAnalyst(t, cluster.Admin, "ada"), addAnalyst(t, cluster.Admin, "carl")
+	problems := forkCatalog(t, cluster, func() {
+		addAnalyst(t, cluster.Admin, "bob")
+		cluster.Run("dataset", "access", "visits", "--user", "bob", "--user", "carl")
+	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
+	_, err := count(t.Context(), cluster.Admin.WithToken(ada), days)
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "access_denied" {
+		t.Errorf("an analyst whom the rule left out got %v", err)
+	}
+	_, err = count(t.Context(), cluster.Admin.WithToken(carl), days)
+	if must(t, err); !strings.Contains(problems, "left out of the readers of visits: bob") {
+		t.Errorf("the status says %q", problems)
+	}
+}
+
+func TestALostDatasetThatWasDeletedLeavesItsNameToItsSuccessor(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	create := func(limit privacy.Rho) {
+		s := synth.Schema()
+		s.Cap = privacy.Cap{Rho: limit}
+		_, err := cluster.Admin.CreateDataset(t.Context(), schema.Of(s))
+		must(t, err)
+	}
+	problems := forkCatalog(t, cluster, func() {
+		create(1000 * privacy.One)
+		must(t, cluster.Admin.DeleteDataset(t.Context(), "visits"))
+		create(privacy.One)
+	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
+	dataset, err := cluster.Admin.Dataset(t.Context(), "visits")
+	if must(t, err); dataset.Schema.Cap.Rho != privacy.One || !strings.Contains(problems, "lost_1_visits is closed") {
+		t.Errorf("the cap is %v, and the status says %q", dataset.Schema.Cap, problems)
+	}
+}
