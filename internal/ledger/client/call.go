@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/ledger"
@@ -124,6 +126,9 @@ func (c *Client) LeaderChanged(shard int) {
 // NodeSilent says that a node has fallen silent, so that what it was relaying is lost.
 func (c *Client) NodeSilent(node transport.NodeID) { c.relays.NodeSilent(node) }
 
+var errEndUnconfirmed = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
+	"this job was cancelled or has expired, uncharged, but the vault is out of reach, and a restore could let it run after all: ask again once the vault is back")
+
 // deliver ends the calls that a leader's message replies to.
 func (c *Client) deliver(payload []byte) {
 	var message pb.Message
@@ -148,6 +153,8 @@ func (c *Client) deliver(payload []byte) {
 			answered.end(nil, catalog.ErrRevokedToken)
 		case reply.Status == pb.Status_STATUS_ACCESS_CHANGED:
 			answered.end(nil, catalog.ErrAccessChanged)
+		case reply.Status == pb.Status_STATUS_BEHIND:
+			answered.end(nil, errEndUnconfirmed)
 		default:
 			answered.end(reply, nil)
 		}
@@ -161,7 +168,7 @@ func (c *Client) takeCall(reply *pb.Reply) *call {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	pending := state.calls[reply.Call]
-	if pending != nil && reply.Status == pb.Status_STATUS_BEHIND {
+	if pending != nil && reply.Status == pb.Status_STATUS_BEHIND && !reply.Obstacle.GetVerdict().GetAwaitsVault() {
 		pending.resendAt, pending.behind = 0, true
 		return nil
 	}

@@ -3,6 +3,7 @@ package leader
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"ration/internal/budget"
@@ -23,13 +24,20 @@ const ceilingsInterval = 100 * time.Millisecond
 type gate struct {
 	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
 	reach         budget.Reach
-	parcels       []parcel // oldest first
+	// endedAt has an index by which each job was cancelled or had expired, until that is shipped. Earlier leaders' jobs had by ledFrom.
+	endedAt map[pb.Key]uint64
+	ledFrom uint64
+	parcels []parcel // oldest first
 
 	vaultCeilings, loggedCeilings []byte // as this leader last heard of them, and logged them
 	loggingCeilings               bool
 	ceilingsLoggedAt              time.Time
 	// periodStart is an index by which the books' present period of savings had started.
 	periodStart uint64
+}
+
+func newGate(applied uint64) gate {
+	return gate{applied: applied, periodStart: applied, ledFrom: applied, endedAt: map[pb.Key]uint64{}}
 }
 
 // A parcel is mail that rests on the entries up to an index. It is sent once, and is told whether those are shipped.
@@ -94,6 +102,25 @@ func (l *leader) replyWithSeed(to caller, reply *pb.Reply, e *lease) {
 				return // it asks again
 			}
 			reply.Record, reply.Original = withoutSeed(reply.Record), withoutSeed(reply.Original)
+		}
+		l.post(to, reply)
+	})
+}
+
+// noteEnd follows the entry that has cancelled a job, or let it expire.
+func (l *leader) noteEnd(key pb.Key) {
+	if l.Attached() {
+		l.endedAt[pb.Key{Analyst: key.Analyst, ID: strings.Clone(key.ID)}] = l.applied
+	}
+}
+
+// replyWithEnd is reply for the record of a job that was cancelled or has expired. Until the vault has
+// that, a restore could bring the job back and charge it. So in an outage the caller is told only to ask again.
+func (l *leader) replyWithEnd(to caller, reply *pb.Reply, key pb.Key) {
+	endedBy := max(l.endedAt[key], l.ledFrom)
+	l.atGate(func(shipped bool) {
+		if !shipped && endedBy > l.head {
+			reply = &pb.Reply{Status: pb.Status_STATUS_BEHIND, Obstacle: &pb.Obstacle{Verdict: &budget.Verdict{AwaitsVault: true}}}
 		}
 		l.post(to, reply)
 	})

@@ -327,3 +327,27 @@ func TestALeaderThatMayNotUseItsAllowanceReleasesNothing(t *testing.T) {
 		c.wantSeed(c.lookup(late), true)
 	}
 }
+
+func TestNobodyIsToldOfAnEndThatARestoreCouldUndo(t *testing.T) {
+	c := newCluster(t, 1, &budget.Settings{})
+	c.allow(tenth())
+	m, early, late := c.members[0], newJob("early", 0, 0, testCap), newJob("late", 0, 0, testCap)
+	cancel := func(job *pb.Job) *pb.Reply {
+		return c.ask(0, &pb.Request{Kind: &pb.Request_Cancel{Cancel: &pb.JobKey{Analyst: job.Claim.Analyst, Id: job.Id}}})
+	}
+	c.wantState(c.submit(early), pb.State_STATE_WAITING)
+	c.wantState(c.submit(late), pb.State_STATE_WAITING)
+	cancel(early)
+	m.vault.down = true
+	c.wantState(c.lookup(early), pb.State_STATE_CANCELLED)
+	for range 2 {
+		if reply := cancel(late); reply.Record != nil || !reply.Obstacle.GetVerdict().GetAwaitsVault() {
+			t.Fatalf("a cancellation that the vault lacks gets %v", reply)
+		}
+		m.restart()
+	}
+	m.vault.down = false
+	c.wantState(c.lookup(late), pb.State_STATE_CANCELLED)
+	m.restore()
+	c.wantState(c.lookup(late), pb.State_STATE_CANCELLED)
+}

@@ -1,8 +1,11 @@
 package leader
 
 import (
+	"maps"
+
 	"ration/internal/budget"
 	"ration/internal/ledger"
+	"ration/internal/ledger/internal/pb"
 	"ration/internal/shipping"
 )
 
@@ -21,6 +24,7 @@ func (m *Machine) Ceilings(replaced []byte) []byte { return m.shard.Ceilings(rep
 func (m *Machine) Shipped(index uint64, ceilings []byte) {
 	if l := m.leader; l != nil {
 		l.head, l.vaultCeilings = max(l.head, index), ceilings
+		maps.DeleteFunc(l.endedAt, func(_ pb.Key, at uint64) bool { return at <= l.head })
 		l.setReach(budget.InReach)
 	}
 }

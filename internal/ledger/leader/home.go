@@ -175,9 +175,12 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	if waiter := l.Waiter(key); brief && waiter != nil && l.stillLacksData(waiter) {
 		reply.Obstacle = &pb.Obstacle{NoData: true} // no pass tries it, so any other reason may be out of date
 	}
-	if paid.Draw.GetSeed() != nil {
+	switch {
+	case paid.Draw.GetSeed() != nil:
 		l.replyWithSeed(to, reply, l.leaseOf(paid.Job.Key()))
-	} else {
+	case record.State == pb.State_STATE_CANCELLED || record.State == pb.State_STATE_EXPIRED:
+		l.replyWithEnd(to, reply, key)
+	default:
 		l.reply(to, reply)
 	}
 }
@@ -212,6 +215,7 @@ func (l *leader) proposeEnd(key pb.Key, final pb.State, then func()) {
 		end.Obstacle = note.obstacle
 	}
 	l.propose(&pb.Command{Kind: &pb.Command_End{End: end}}, func(state.Result) {
+		l.noteEnd(key)
 		l.announce(key)
 		then()
 	})

@@ -67,7 +67,7 @@ func newLeader(s *state.Shard, term, applied uint64, env Env) *leader {
 		Shard: s, index: s.Index(), shards: s.Shards(), leadTerm: term, env: env, finished: make(chan func(), maxPasses+maxReplanBatches),
 		listing: map[int]int{}, unlisting: map[int]int{}, spreading: newSpreading(s),
 		clock: time.Duration(s.ClockMillis()) * time.Millisecond, rounds: newRounds(s.Shards()), finisher: newFinisher(s, applied),
-		gate: gate{applied: applied, periodStart: applied}, mail: newMail(s, term), home: newHome(s), recovery: newRecovery(s),
+		gate: newGate(applied), mail: newMail(s, term), home: newHome(s), recovery: newRecovery(s),
 		planner: planner{plans: map[uint32]*plan{}, granted: grantedJobs{lines: map[line][]*pb.Waiter{}}},
 	}
 }
