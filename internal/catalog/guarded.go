@@ -7,9 +7,8 @@ import (
 )
 
 // A change is guarded if it comes with an Order, and plain if it does not. A plain change does not say
-// when it was made, so it may be older than any change in the log. It is therefore refused if it would
-// overwrite a setting that a guarded change has set. For example, once a guarded change has set Ada's
-// limit, a plain one may still set Bob's, but not Ada's.
+// when it was made, so it may be older than any change in the log. It may therefore set a setting for
+// the first time, and never again. For example, once Ada has had a limit, it may set Bob's, but not Ada's.
 
 // CodeGuardNeeded refuses such a plain change.
 const CodeGuardNeeded = "guard_needed"
@@ -22,24 +21,42 @@ func Setting(ctx context.Context, names ...string) context.Context {
 	return context.WithValue(ctx, settingsKey{}, names)
 }
 
-// guardedSettings has the name of each setting that a guarded change has set.
-type guardedSettings map[string]bool
+// A firmness says what a change has done to a setting.
+type firmness uint8
+
+const (
+	addedTo firmness = iota + 1 // by a plain change that gave a user one more token, which another such cannot undo
+	setPlainly
+	setGuarded
+)
+
+func firmnessOf(entry *catalogpb.Entry) firmness {
+	switch token := entry.GetAddToken(); {
+	case entry.Guarded:
+		return setGuarded
+	case token != nil && !token.Replace:
+		return addedTo
+	}
+	return setPlainly
+}
+
+// guardedSettings has the firmest change that each setting has had, by its name.
+type guardedSettings map[string]firmness
 
 func (g guardedSettings) note(entry *catalogpb.Entry) {
-	if entry.Guarded {
-		for _, name := range entry.Sets {
-			g[name] = true
-		}
+	for _, name := range entry.Sets {
+		g[name] = max(g[name], firmnessOf(entry))
 	}
 }
 
 // check lets every revocation pass: a late one costs a new token, but a refused one leaves a leaked token valid.
-func (g guardedSettings) check(proposal *catalogpb.Entry) error {
+// Replicas of release 0.4.0 protect only what a guarded change has set.
+func (g guardedSettings) check(proposal *catalogpb.Entry, view *View) error {
 	if proposal.Guarded || proposal.GetRevokeTokens() != nil {
 		return nil
 	}
 	for _, name := range proposal.Sets {
-		if g[name] {
+		if both := max(g[name], firmnessOf(proposal)); g[name] == setGuarded || g[name] != 0 && both > addedTo && view.Allows(Release050) {
 			return refuse(CodeGuardNeeded, "this request may be older than the last change to %s, so it changed nothing: if it is still wanted, "+
 				"send it with ?change=ID&seen=VERSION, where ID is any new name and VERSION is from GET /v1/catalog", name)
 		}

@@ -57,12 +57,12 @@ func TestExportsUnderLoadVerifyWhileANodeDies(t *testing.T) {
 			options.Answers = []audit.AnswerFile{{Name: "answers", Reader: bytes.NewReader(answers)}}
 		}
 		mutex.Unlock()
-		if round > 0 {
-			options.Earlier = bytes.NewReader(earlier)
-		}
 		var export bytes.Buffer
 		clustertest.Must(t, cluster.Through(1).ExportAudit(t.Context(), "visits", &export))
-		earlier = export.Bytes()
+		if round == 0 { // which has only itself to vouch for its key
+			earlier = export.Bytes()
+		}
+		options.Earlier, earlier = bytes.NewReader(earlier), export.Bytes()
 		report, err := audit.Verify(&export, options)
 		if clustertest.Must(t, err); !report.Valid {
 			t.Fatalf("round %d: %v", round, report.Problems)

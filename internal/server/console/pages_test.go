@@ -75,7 +75,8 @@ func TestPages(t *testing.T) {
 	b.do(chromedp.Evaluate[chromedp.Void](`void document.querySelector("#slices").scrollIntoView({ block: "center" })`))
 	b.screenshot("slices")
 	checkDaysInView(b)
-	report, err := audit.Verify(strings.NewReader(b.download("#audit", "visits-audit.jsonl")), audit.Options{})
+	export := b.download("#audit", "visits-audit.jsonl")
+	report, err := audit.Verify(strings.NewReader(export), audit.Options{Earlier: strings.NewReader(export)})
 	if clustertest.Must(t, err); !report.Valid || report.Jobs < 30 {
 		t.Errorf("the audit has %d jobs and the problems %v", report.Jobs, report.Problems)
 	}

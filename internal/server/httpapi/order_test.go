@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -102,4 +103,38 @@ func TestAPlainChangeNeverOverwritesAGuardedOne(t *testing.T) {
 	succeed[apitypes.User](f, "operator", f.ordered("DELETE "+tokens, "b"), "")
 	f.refuse("operator", "POST "+tokens, "{}", http.StatusConflict, "guard_needed")
 	succeed[apitypes.User](f, "operator", "DELETE "+tokens, "")
+}
+
+func TestAPlainChangeOverwritesNothing(t *testing.T) {
+	f := newFixture(t)
+	const plain, tokens = "PATCH " + visitsPolicy, "/v1/users/analyst/tokens"
+	succeed[apitypes.Policy](f, "steward", plain, `{"default_limit": 0}`)
+	f.refuse("steward", plain, `{"default_limit": 5}`, http.StatusConflict, "guard_needed")
+	f.wantLimit("0")
+
+	for range 2 {
+		succeed[apitypes.Credential](f, "operator", "POST "+tokens, "{}")
+	}
+	f.refuse("operator", "POST "+tokens, `{"replace": true}`, http.StatusConflict, "guard_needed")
+	succeed[apitypes.User](f, "operator", "DELETE "+tokens, "")
+	f.refuse("operator", "POST "+tokens, "{}", http.StatusConflict, "guard_needed")
+}
+
+func TestEveryRouteThatChangesSomethingIsGuardedOrSaysWhyNot(t *testing.T) {
+	const byTicket, once = "its ticket names the dataset, and the version that it began at", "it can be done once, and nothing undoes it"
+	const ifLost = "it gives up only what it finds lost on arrival"
+	safeOtherwise := map[string]string{
+		"submitJob": "an ID names one job for good", "cancelJob": "an ID names one job for good",
+		"quoteJob": "it changes nothing", "dryRunJob": "it changes nothing", "finishSignOn": "it changes nothing", "beginLoad": "it only gives a ticket",
+		"uploadDays": byTicket, "tryLoad": byTicket, "commitLoad": byTicket, "abandonLoad": byTicket, "erasePatients": byTicket,
+		"addUser": once, "attachVault": once, "rotateReceiptKey": "a later key undoes no rotation",
+		"reclaimDays":         "it removes no row, and checks on arrival that no job has read the days",
+		"abandonStrandedJobs": ifLost, "rebuildVault": ifLost, "restartShard": ifLost,
+	}
+	for _, r := range newFixture(t).routes {
+		isGuarded := slices.ContainsFunc(r.query, func(p parameter) bool { return p.name == "seen" || p.name == "existed_at" })
+		if r.method != http.MethodGet && !isGuarded && safeOtherwise[r.name] == "" {
+			t.Errorf("nothing says that a late %s undoes nothing", r.name)
+		}
+	}
 }

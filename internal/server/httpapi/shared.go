@@ -46,7 +46,7 @@ func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes
 		return apitypes.SharedTables{}, &catalog.Error{Code: catalog.CodeUpgrading, Message: "shared tables need release 0.4.0 on every node: finish the upgrade"}
 	}
 	declared := dataset.Schema
-	dataset, err = s.Catalog.Configure(c.context(), c.user.Name, declared.Name, func(settings *budget.Settings) error {
+	dataset, err = s.Catalog.Configure(catalog.Setting(c.context(), "the shared tables of "+declared.Name), c.user.Name, declared.Name, func(settings *budget.Settings) error {
 		if err := applySharing(declared, settings, change); err != nil {
 			return badRequest("bad_shared_table", "%v", err)
 		}

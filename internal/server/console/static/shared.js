@@ -1,9 +1,9 @@
 // A dataset's shared tables: what each cost and answered, and a steward's say in them.
 
-import { call, get } from "./api.js";
+import { get } from "./api.js";
 import { button, el, refill, showFailure, table } from "./dom.js";
 import { number, rho, rough } from "./format.js";
-import { form } from "./steward.js";
+import { catalogVersion, change as order, form } from "./steward.js";
 
 // sharedCards returns the list of the dataset at path, and for a steward the forms that change it.
 export async function sharedCards(path, mayChange, signal) {
@@ -23,7 +23,7 @@ export async function sharedCards(path, mayChange, signal) {
       el("p.muted.small", `Shared tables may spend ${sharing.percent}% of each day's cap.`,
         sharing.forbidden.length > 0 && ` Demand may choose none with ${sharing.forbidden.join(", ")}.`));
   }
-  const change = async (body) => show(await call("PATCH", `${path}/shared-tables`, { body, signal }));
+  const change = async (body) => show(await order("PATCH", `${path}/shared-tables`, await catalogVersion(signal), body, signal));
   const read = () => get(`${path}/shared-tables`, signal, 60).then(show, showFailure(problem));
 
   function declareCard() {

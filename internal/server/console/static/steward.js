@@ -14,10 +14,10 @@ export async function stewardCards(path, days, changed, signal) {
   return { cards: el("div.halves", unlockCard(path, days, changed, signal), shares.card), reread: shares.reread };
 }
 
-const catalogVersion = async (signal) => (await get("/v1/catalog", signal)).version;
+export const catalogVersion = async (signal) => (await get("/v1/catalog", signal)).version;
 
 // change names itself and the version that it was made against, so a copy that arrives twice, or late, undoes nothing.
-async function change(method, path, seen, body, signal) {
+export async function change(method, path, seen, body, signal) {
   try {
     return await call(method, `${path}?${new URLSearchParams({ change: newID(), seen })}`, { body, signal });
   } catch (error) {
