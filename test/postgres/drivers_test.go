@@ -27,7 +27,7 @@ func TestParametersTakeTheTypesOfTheirPlaces(t *testing.T) {
 	const sql = "SELECT COUNT(*) FROM visits WHERE visit_date = $1 AND sex = $2 AND age / $3 > 1 AND age * 0.5 > $4 AND $5 AND visit_date < $6::date AND sex = ANY($7) LIMIT $8"
 	described, err := c.Prepare(t.Context(), "", sql, nil)
 	clustertest.Must(t, err)
-	want := []uint32{pgtype.DateOID, pgtype.TextOID, pgtype.Int4OID, pgtype.NumericOID, pgtype.BoolOID, pgtype.DateOID, pgtype.TextArrayOID, pgtype.Int4OID}
+	want := []uint32{pgtype.DateOID, pgtype.TextOID, pgtype.Int4OID, pgtype.NumericOID, pgtype.BoolOID, pgtype.DateOID, pgtype.TextArrayOID, pgtype.Int8OID}
 	if !slices.Equal(described.ParamOIDs, want) {
 		t.Errorf("got the types %v, want %v", described.ParamOIDs, want)
 	}

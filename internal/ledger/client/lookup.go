@@ -41,6 +41,15 @@ func (c *Client) Find(ctx context.Context, user *catalog.User, id string) (*Job,
 	return job, err
 }
 
+// FindAtHome is Find for an ID that no request of other days can have. It needs only the home of those days.
+func (c *Client) FindAtHome(ctx context.Context, user *catalog.User, id string, days day.Range) (*Job, error) {
+	job, err := c.lookUp(ctx, user, c.Home(days), id)
+	if err == nil && (job == nil || job.isAnothers(user, c.host.View())) {
+		return nil, ErrUnknownJob
+	}
+	return job, err
+}
+
 // claimsOf returns the requests that a user's index has under an ID, or none if it does not answer.
 func (c *Client) claimsOf(ctx context.Context, user *catalog.User, id string) []*pb.Listing {
 	if c.Shards() == 1 {

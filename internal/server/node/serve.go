@@ -13,17 +13,11 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/server/door"
 	"ration/internal/server/httpapi"
 )
 
 const (
-	// finishTimeout is how long requests get to finish when the node stops.
-	// Those that outlast it are waiting for budget or a majority, and are
-	// cancelled; their jobs are durable, and the client asks another node.
-	finishTimeout = 3 * time.Second
-	// replyTimeout is how long cancelled requests then get to say so.
-	replyTimeout = time.Second
-
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = httpapi.ReadHeaderBytes
 )
@@ -90,8 +84,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 
 	n.logger.Info("stopping", "cause", context.Cause(ctx))
 	n.stopping.Store(true)
-	defer time.AfterFunc(finishTimeout, cancelRequests).Stop()
-	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout+replyTimeout)
+	defer time.AfterFunc(door.FinishTimeout, cancelRequests).Stop()
+	deadline, cancel := context.WithTimeout(context.WithoutCancel(ctx), door.FinishTimeout+door.ReplyTimeout)
 	defer cancel()
 	if server.Shutdown(deadline) != nil {
 		n.logger.Warn("closing connections that are still open")

@@ -151,7 +151,7 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 		}
 		return all, nil
 	case "server":
-		return []facts{{"nspname": publicNamespace, "user": s.user.Name, "version": "PostgreSQL " + serverVersion + " (Ration)"}}, nil
+		return []facts{{"nspname": s.currentNamespace(), "user": s.user.Name, "version": "PostgreSQL " + serverVersion + " (Ration)"}}, nil
 	}
 	view, err := s.confirmedView()
 	if err != nil {
@@ -169,9 +169,9 @@ func (s *session) factsOf(subject string, sql tokens) (all []facts, err error) {
 		}
 		return all, nil
 	}
-	onlyPublic := slices.ContainsFunc(sql, func(token syntax.Token) bool { return token.Is("pg_table_is_visible") || token.Is("current_schemas") })
+	onlyOnPath := slices.ContainsFunc(sql, func(token syntax.Token) bool { return token.Is("pg_table_is_visible") || token.Is("current_schemas") })
 	for _, r := range relations {
-		if onlyPublic && r.namespace != publicNamespace {
+		if onlyOnPath && !s.isOnPath(view, r) {
 			continue
 		}
 		oid := strconv.Itoa(r.oid)

@@ -60,6 +60,9 @@ SELECT n.nspname AS "Name", pg_get_userbyid(n.nspowner) AS "Owner" FROM pg_names
 -- rows: tables | oid:oid:$oid | nspname:text:$nspname | relname:text:$relname
 SELECT c.oid, n.nspname, c.relname FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relname OPERATOR(~) '^(visits)$' COLLATE default AND n.nspname OPERATOR(~) '^(public)$' COLLATE default ORDER BY 2, 3;
 
+-- rows: server | pg_advisory_unlock_all:text:
+select pg_advisory_unlock_all();
+
 -- rows: server | current_database:text:ration
 select current_database();
 

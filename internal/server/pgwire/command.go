@@ -1,12 +1,10 @@
 package pgwire
 
 import (
-	"errors"
 	"regexp"
 	"strings"
 
 	"ration/internal/query"
-	"ration/internal/query/syntax"
 )
 
 // command is a statement whose columns are known. Making one is free.
@@ -39,7 +37,11 @@ func (s *session) commandOf(sql tokens) (command, error) {
 	case "set":
 		return s.setCommand(rest)
 	case "explain":
-		return s.explainCommand(questionOf(forPlanner(rest)))
+		q, err := s.questionIn(rest)
+		if err != nil {
+			return command{}, err
+		}
+		return s.explainCommand(q)
 	case "show":
 		if dataset, ok := rest.cut("shared", "tables", "in"); ok {
 			return s.sharedTablesCommand(dataset.at(0).Text), nil
@@ -52,6 +54,12 @@ func (s *session) commandOf(sql tokens) (command, error) {
 			return action("DEALLOCATE ALL", func() { dropAll(s.statements) }), nil
 		}
 		return action("DEALLOCATE", func() { drop(s.statements, rest.at(0).Text) }), nil
+	case "close": // pools send this and the next when they take a connection back
+		if rest.at(0).Is("all") {
+			return action("CLOSE CURSOR ALL", func() { dropAll(s.portals) }), nil
+		}
+	case "unlisten":
+		return action("UNLISTEN", func() {}), nil
 	case "discard":
 		if rest.at(0).Is("all") {
 			return action("DISCARD ALL", func() { dropAll(s.statements); _ = s.settings.reset("all", false) }), nil
@@ -60,39 +68,39 @@ func (s *session) commandOf(sql tokens) (command, error) {
 	if isAboutServer(sql) {
 		return s.catalogCommand(sql)
 	}
-	sql = forPlanner(sql)
-	if match := columnsProbe.FindStringSubmatch(sql.String()); match != nil {
+	if match := columnsProbe.FindStringSubmatch(forPlanner(sql).String()); match != nil {
 		return s.probeCommand(match[1], match[2])
 	}
-	job, err := s.jobCommand(questionOf(sql))
-	if fault, ok := errors.AsType[*query.Error](err); ok && fault.Code == syntax.WrongType {
-		return s.jobCommand(questionOf(midnightsAsDates(sql)))
+	q, err := s.questionIn(sql)
+	if err != nil {
+		return command{}, err
 	}
-	return job, err
+	return s.jobCommand(q)
 }
 
-// endTransaction undoes nothing, since a charge is final. Drivers only need to be told whether they are in a transaction.
+// endTransaction undoes nothing, since a charge is final. It ends the local settings, and drivers need to be told whether they are in a transaction.
 func (s *session) endTransaction(tag string, rest tokens) command {
 	rest, _ = rest.cut("work")
 	rest, _ = rest.cut("transaction")
-	if _, chained := rest.cut("and", "chain"); chained || rest.at(0).Is("to") {
+	if rest.at(0).Is("to") {
 		return action(tag, func() {})
 	}
-	return action(tag, func() { s.inTransaction, s.settings.local = false, nil })
+	_, chained := rest.cut("and", "chain")
+	return action(tag, func() { s.inTransaction, s.settings.local = s.inTransaction && chained, nil })
 }
 
 // columnsProbe matches a query for no rows, by which tools such as dbplyr learn a table's columns.
 var columnsProbe = regexp.MustCompile(`^select (?:"?\w+"?\.)?\* from (?:"?(\w+)"? ?\. ?)?"?(\w+)"?(?: (?:as )?"?\w+"?)? (?:where ?\(?(?:0 ?= ?1|1 ?= ?0|false)\)?|limit 0)$`)
 
 func (s *session) probeCommand(namespace, name string) (command, error) {
-	if _, err := s.confirmedView(); err != nil {
+	view, err := s.confirmedView()
+	if err == nil && namespace == "" {
+		namespace, err = s.namespaceOf(view, strings.ToLower(name))
+	}
+	if err != nil {
 		return command{}, err
 	}
-	qualified := name
-	if namespace != "" && namespace != publicNamespace {
-		qualified = namespace + "." + name
-	}
-	dataset, err := s.DatasetWith(s.request.ctx, strings.ToLower(qualified))
+	dataset, err := s.DatasetWith(s.request.ctx, strings.ToLower(qualified(namespace, name)))
 	if err != nil {
 		return command{}, err
 	}

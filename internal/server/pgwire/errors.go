@@ -26,6 +26,7 @@ const (
 	stateDenied        = "42501"
 	stateSyntax        = "42601"
 	stateNoObject      = "42704"
+	stateNoTable       = "42P01"
 	stateNoParameter   = "42P02"
 	statePortalExists  = "42P03"
 	stateNameTaken     = "42P05"
@@ -33,12 +34,13 @@ const (
 	stateTooLarge      = "54000"
 	stateNotReady      = "55000"
 	stateCancelled     = "57014"
+	stateStopping      = "57P01"
 )
 
 var (
 	statesByCode = map[string]string{
 		syntax.BadSyntax: stateSyntax, syntax.Unsupported: stateUnsupported, syntax.CrossesPatients: stateUnsupported, syntax.Subquery: stateUnsupported,
-		query.AccessDenied: stateDenied, syntax.RawRows: stateDenied, syntax.ProtectedColumn: stateDenied, syntax.UnknownDataset: "42P01", syntax.UnknownColumn: "42703",
+		query.AccessDenied: stateDenied, syntax.RawRows: stateDenied, syntax.ProtectedColumn: stateDenied, syntax.UnknownDataset: stateNoTable, syntax.UnknownColumn: "42703",
 		syntax.UnknownFunction: "42883", syntax.WrongType: "42804", syntax.Ungrouped: "42803", syntax.Misplaced: "42803", syntax.AmbiguousName: "42702",
 	}
 	statesByClass = map[int]string{
@@ -57,8 +59,10 @@ func refuse(state, format string, args ...any) error {
 }
 
 var (
-	errGone      = errors.New("the client has gone")
-	errMalformed = refuse(stateProtocol, "a message is malformed, or of a kind that Ration does not take")
+	errGone         = errors.New("the client has gone")
+	errOtherColumns = refuse(stateUnsupported, "cached plan must not change result type")
+	errStopping     = refuse(stateStopping, "this node is stopping: send the same query at the same cost to another, and it will not pay twice")
+	errMalformed    = refuse(stateProtocol, "a message is malformed, or of a kind that Ration does not take")
 )
 
 func (s *session) explain(err error) *refusal {
@@ -81,7 +85,7 @@ func (r *refusal) deniesAccess() bool {
 }
 
 func (s *session) isFatal(err error) bool {
-	return err != nil && (errors.Is(err, errGone) || s.explain(err).deniesAccess())
+	return err != nil && (errors.Is(err, errGone) || errors.Is(err, errStopping) || s.explain(err).deniesAccess())
 }
 
 func (s *session) report(err error, severity string) {
@@ -93,7 +97,11 @@ func (s *session) report(err error, severity string) {
 	if s.request != nil && told.state < "53" {
 		s.request.Faulty()
 	}
-	s.send(&pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: told.state, Message: told.message, Detail: told.detail})
+	reply := &pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: told.state, Message: told.message, Detail: told.detail}
+	if errors.Is(err, errOtherColumns) {
+		reply.Routine = "RevalidateCachedQuery" // by which JDBC and asyncpg know to prepare the statement again
+	}
+	s.send(reply)
 }
 
 func (s *session) notice(format string, args ...any) {

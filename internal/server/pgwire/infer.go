@@ -1,55 +1,173 @@
 package pgwire
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/query"
+	"ration/internal/query/syntax"
+	"ration/internal/server/pgwire/typing"
 )
 
-// A quoted literal takes the type of its place, as an undeclared parameter does in PostgreSQL.
-// So the first of these samples that the planner accepts in a parameter's place shows its type.
-var samples = []struct {
-	text string
-	oid  uint32
-}{
-	{"x", pgtype.TextOID}, {"2026-01-01", pgtype.DateOID}, {"true", pgtype.BoolOID}, {"0.5", pgtype.NumericOID}, {"1", pgtype.Int4OID},
-	{"{x}", pgtype.TextArrayOID}, {"{2026-01-01}", pgtype.DateArrayOID}, {"{0.5}", pgtype.NumericArrayOID}, {"{1}", pgtype.Int4ArrayOID},
+// A parameter has one type, which is found once, whether or not the client asks for it. So a
+// statement with its values is always the same text, and the same job. See journal/postgres-meaning.md.
+
+var arrayTypes = map[uint32]uint32{
+	pgtype.TextOID: pgtype.TextArrayOID, pgtype.VarcharOID: pgtype.VarcharArrayOID, pgtype.BoolOID: pgtype.BoolArrayOID,
+	pgtype.Int2OID: pgtype.Int2ArrayOID, pgtype.Int4OID: pgtype.Int4ArrayOID, pgtype.Int8OID: pgtype.Int8ArrayOID,
+	pgtype.NumericOID: pgtype.NumericArrayOID, pgtype.Float8OID: pgtype.Float8ArrayOID,
+	pgtype.DateOID: pgtype.DateArrayOID, pgtype.TimestampOID: pgtype.TimestampArrayOID, pgtype.TimestamptzOID: pgtype.TimestamptzArrayOID,
 }
 
-// mostInferred bounds the free work, since each sample is planned.
-const mostInferred = 64
+// A use is one place of a parameter.
+type use struct {
+	typing.Place
+	number  int // from 0
+	isArray bool
+}
 
-// inferTypes gives types to a statement's first undeclared parameters. One that takes no sample stays undeclared.
-func (s *session) inferTypes(prepared *statement) error {
-	inferred := slices.Clone(prepared.types)
-	for i := range min(len(inferred), mostInferred) {
-		values := make([][]byte, len(inferred))
-		for _, sample := range samples {
-			if inferred[i] != 0 {
-				break
-			}
-			values[i] = []byte(sample.text)
-			_, err := s.commandWith(prepared, values)
-			_, isFault := errors.AsType[*query.Error](err)
-			if _, isRefusal := errors.AsType[*refusal](err); err == nil {
-				inferred[i] = sample.oid
-			} else if !isFault && !isRefusal {
-				return err
-			}
+// typed returns a copy of a statement in which each parameter has its type.
+func (s *session) typed(prepared parameters) (parameters, error) {
+	if prepared.uses != nil || len(prepared.types) == 0 {
+		return prepared, nil
+	}
+	types, uses := make([]uint32, len(prepared.types)), map[int]use{}
+	for i, declared := range prepared.types {
+		if declared != pgtype.UnknownOID {
+			types[i], _ = elementOf(declared)
 		}
 	}
-	prepared.types = inferred
-	return nil
+	sql := prepared.withStandIns(uses)
+	if sql, _ = sql.cut("explain"); isQuery(sql) {
+		if err := s.findPlaces(forPlanner(sql), types, uses); err != nil {
+			return prepared, err
+		}
+	}
+	isArray := make([]bool, len(types))
+	for at, u := range uses {
+		isArray[u.number] = isArray[u.number] || u.isArray
+		switch before := prepared.tokens.at(at - 1); {
+		case types[u.number] == 0 && (before.Is("limit") || before.Is("offset")):
+			types[u.number] = pgtype.Int8OID
+		case u.Multiplies && prepared.tokens.at(at+1).Is("||"): // as in ($1 || ' days')::interval
+			types[u.number] = pgtype.TextOID
+		}
+	}
+	for i, declared := range prepared.types {
+		if types[i] = cmp.Or(types[i], pgtype.TextOID); declared != 0 && declared != pgtype.UnknownOID {
+			types[i] = declared
+		} else if isArray[i] {
+			types[i] = cmp.Or(arrayTypes[types[i]], pgtype.TextArrayOID)
+		}
+	}
+	return parameters{prepared.tokens, types, uses}, nil
 }
 
-// commandWith returns a statement's command, given values in the text format.
-func (s *session) commandWith(prepared *statement, values [][]byte) (command, error) {
-	sql, err := prepared.with(values, nil)
-	if err != nil {
-		return command{}, err
+// withStandIns lists each use of a parameter by its index, and replaces it with a parameter that has that index as its number.
+func (p parameters) withStandIns(uses map[int]use) (sql tokens) {
+	for at, token := range p.tokens {
+		if token.Kind != syntax.ParameterToken {
+			sql = append(sql, token)
+			continue
+		}
+		number, _ := strconv.Atoi(token.Text) // parameterTypes has checked it
+		before, taker := p.tokens.at(at-1), p.tokens.at(at-2)
+		uses[at] = use{number: number - 1, isArray: before.Is("(") && slices.ContainsFunc([]string{"any", "some", "all", "unnest"}, taker.Is)}
+		switch token.Text = strconv.Itoa(at); {
+		case before.Is("limit") || before.Is("offset"):
+			sql = append(sql, literal("1"))
+		case uses[at].isArray:
+			sql = append(sql, word("array"), symbol("["), token, symbol("]"))
+		default:
+			sql = append(sql, token)
+		}
 	}
-	return s.commandOf(sql)
+	return sql
+}
+
+// findPlaces fills in the open types and the places of a query's uses.
+func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error {
+	usesAt := map[int]int{}
+	for i, token := range sql {
+		if token.Kind == syntax.ParameterToken {
+			usesAt[i], _ = strconv.Atoi(token.Text)
+			sql[i] = literal(typing.StandIn)
+		}
+	}
+	parsed, err := s.parseQuery(sql)
+	if err != nil {
+		return err
+	}
+	offsets, byOffset := parsed.offsets(), map[int]*uint32{}
+	for i, at := range usesAt {
+		byOffset[offsets[i]] = &types[uses[at].number]
+	}
+	found, err := s.typesOf(parsed, byOffset)
+	for i, at := range usesAt {
+		u := uses[at]
+		u.Place = found.Places[offsets[i]]
+		uses[at] = u
+	}
+	return err
+}
+
+// typesOf types a query by the columns that its user may see.
+func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typing.Types, err error) {
+	var names []string
+	for _, source := range q.tree.Tables {
+		names = append(names, qualified(source.Dataset, source.Table))
+	}
+	dataset, err := s.DatasetWith(s.request.ctx, names...)
+	if err != nil {
+		return found, err
+	}
+	visible, known := dataset.VisibleTo(s.user), map[string][]typing.Column{}
+	columnsOf := func(table string) []typing.Column {
+		if known[table] == nil && holds(visible, table) {
+			for _, c := range query.ColumnsOf(visible, table) {
+				known[table] = append(known[table], typing.Column{Name: c.Name, Type: oids[c.Type]})
+			}
+		}
+		return known[table]
+	}
+	err = s.compute(q.tokens, func() { found = typing.Of(q.tree, columnsOf, parameters) })
+	return found, err
+}
+
+// Values of each type with which a statement is described. The first of two integers is the
+// largest, so that a result that it can push past 32 bits is described as a bigint. The second of two texts suits a daterange.
+var samples = map[uint32][2]string{
+	pgtype.Int2OID: {"32767", "1"}, pgtype.Int4OID: {"2147483647", "1"}, pgtype.Int8OID: {"1", "1"},
+	pgtype.NumericOID: {"1", "1"}, pgtype.Float8OID: {"1", "1"}, pgtype.BoolOID: {"true", "true"}, pgtype.IntervalOID: {"1 day", "1 day"},
+	pgtype.TextOID: {"x", "[]"}, pgtype.VarcharOID: {"x", "[]"},
+	pgtype.DateOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestampOID: {"2000-01-01", "2000-01-01"}, pgtype.TimestamptzOID: {"2000-01-01", "2000-01-01"},
+}
+
+// sampleCommand returns a statement's command for values that suit their places. The last that it tries are NULL wherever that can be.
+func (s *session) sampleCommand(prepared parameters) (planned command, err error) {
+	for try := range 3 {
+		values := make([][]byte, len(prepared.types))
+		for i, oid := range prepared.types {
+			if sample, ok := samples[oid]; ok && try < len(sample) {
+				values[i] = []byte(sample[try])
+			}
+		}
+		for at := range prepared.tokens {
+			if u := prepared.uses[at]; u.Sample != "" {
+				values[u.number] = []byte(u.Sample)
+			}
+		}
+		var sql tokens
+		if sql, err = prepared.with(values, nil); err == nil {
+			planned, err = s.commandOf(sql)
+		}
+		if _, isFault := errors.AsType[*query.Error](err); !isFault || len(values) == 0 {
+			break
+		}
+	}
+	return planned, err
 }

@@ -7,20 +7,15 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/apitypes"
-	"ration/internal/catalog"
 	"ration/internal/query"
 	"ration/internal/server/door"
 	"ration/internal/server/pipeline"
 )
-
-// waitStep is how long a session waits for a job before it looks whether its client is still there.
-const waitStep = 5 * time.Second
 
 func (s *session) jobCommand(q question) (command, error) {
 	meanings := s.Catalog.View().Meanings()
@@ -55,7 +50,7 @@ func (s *session) checkDescribed(q question, described []query.Column, meanings 
 	}
 	columns, err := s.Describe(s.request.ctx, q.sql)
 	if err == nil && !slices.Equal(columns, described) {
-		return refuse(stateUnsupported, "cached plan must not change result type: a schema has changed, so prepare the query again")
+		return errOtherColumns
 	}
 	return err
 }
@@ -127,14 +122,11 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 	}
 	// An interrupt waits for this step. Otherwise the job might be queued, and later charged, after its cancellation.
 	outcome, err := s.Jobs.SubmitUnnamed(s.request.ctx, s.user, request)
-	for apitypes.HasCode(err, apitypes.CodeFinishing) && wanted.Err() == nil {
-		if err = s.carryOn(); err == nil {
-			outcome, err = s.Jobs.SubmitUnnamed(s.request.ctx, s.user, request)
-			outcome.Repeated = false
-		}
-	}
-	if err == nil && outcome.State == apitypes.Waiting {
-		outcome, err = s.await(wanted, outcome.ID, outcome.Reason.Message+s.advice(request))
+	if isFinishing(err) {
+		outcome, err = s.await(wanted, outcome.ID, true)
+	} else if err == nil && outcome.State == apitypes.Waiting {
+		s.notice("Job %s waits. %s", outcome.ID, outcome.Reason.Message+s.advice(request))
+		outcome, err = s.await(wanted, outcome.ID, false)
 	}
 	if err != nil || outcome.State == apitypes.Answered {
 		return outcome, err
@@ -150,44 +142,6 @@ func (s *session) runJob(wanted context.Context, request apitypes.JobRequest) (p
 		ended.detail += " Sending the query again makes a new job."
 	}
 	return outcome, ended
-}
-
-// carryOn opens the next request of a long wait.
-func (s *session) carryOn() error {
-	if s.isGone() {
-		return errGone
-	}
-	return s.admitStatement()
-}
-
-// await follows a waiting job to its end, and cancels it once no session of this node wants it.
-func (s *session) await(wanted context.Context, id, notice string) (pipeline.Outcome, error) {
-	job := awaitedJob{s.user.Name, id}
-	s.waiters.add(job, 1)
-	leave := sync.OnceValue(func() int { return s.waiters.add(job, -1) })
-	defer leave()
-	s.notice("Job %s waits. %s", id, notice)
-	for cancelled := false; ; {
-		if err := s.carryOn(); err != nil && (wanted.Err() == nil || !errors.Is(err, errGone)) {
-			return pipeline.Outcome{}, err
-		}
-		if cancelled || wanted.Err() != nil {
-			if leave() > 0 {
-				return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
-			}
-			return s.Jobs.Cancel(s.request.ctx, s.user, id)
-		}
-		ctx, cancel := context.WithCancel(s.request.ctx)
-		stop := context.AfterFunc(wanted, cancel)
-		outcome, err := s.Jobs.Get(ctx, s.user, id, waitStep)
-		cancelled = !stop()
-		cancel()
-		unfinished := outcome.State == apitypes.Waiting || apitypes.HasCode(err, apitypes.CodeFinishing) ||
-			errors.Is(err, catalog.ErrAccessChanged) || err != nil && cancelled
-		if !unfinished {
-			return outcome, err
-		}
-	}
 }
 
 // rowsOf sends an answer's notices, and returns its rows. Numbers keep their digits.

@@ -46,6 +46,9 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 		if quote, err := s.Jobs.Quote(ctx, s.user, request); err != nil || quote.Reused {
 			return cut{request: request}, err // an earlier answer to the query as it is written will do
 		}
+		if whole.ReuseOnly {
+			whole = s.Jobs.AtLeastCost(ctx, s.user, whole)
+		}
 	} else if limited.SQL += " LIMIT 1"; request.Error == "" || !q.isSorted {
 		return cut{request: request}, nil
 	}
@@ -55,8 +58,12 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 	if fault, ok := errors.AsType[*apitypes.Error](err); ok && !fault.Retryable() {
 		return cut{request: request}, nil // the whole answer would be too large, or the job is to say what is wrong
 	}
-	if err != nil || c.top.PicksRows() == c.whole.PicksRows() {
+	if err != nil || c.whole.PicksRows() || !c.top.PicksRows() && !isLimited {
 		return cut{request: whole}, err
+	}
+	if !c.top.PicksRows() { // so its rows are the first of the whole answer, which a smaller LIMIT may have bought
+		q.sql = q.whole
+		return s.cutFor(whole, q)
 	}
 	if c.request = whole; request.Error != "" {
 		c.request, err = s.eitherError(whole, c.top, isLimited)
@@ -68,19 +75,28 @@ func (s *session) cutFor(request apitypes.JobRequest, q question) (c cut, err er
 	return c, err
 }
 
-// eitherError returns a whole query at its own error, or at the smaller one that its top rows need. It takes
-// the one that the analyst has paid for, if there is one.
+// eitherError returns a whole query at its own error, or with the lesser noise that its top rows need. It takes the one
+// that the analyst has paid for, if there is one. It joins one that waits only if its own would not run now either.
 func (s *session) eitherError(whole apitypes.JobRequest, top *query.Plan, showsTop bool) (apitypes.JobRequest, error) {
-	wanted, other := whole, whole
-	if other.Error = top.PricedError(); showsTop {
+	ctx, wanted, other := s.request.ctx, whole, whole
+	if other.Error = top.PricedError(); other.Error == "" { // no one error buys that noise, as with several SELECTs
+		other.Rho, other.MinGroupSize = json.Number(top.Cost.String()), 0
+	}
+	if showsTop {
 		wanted, other = other, wanted
 	}
-	isPaid, err := s.Jobs.HasUnnamed(s.request.ctx, s.user, other)
-	if !isPaid || err != nil {
+	state, err := s.Jobs.StateOfUnnamed(ctx, s.user, other)
+	if state == "" || err != nil {
 		return wanted, err
 	}
-	if hasBoth, err := s.Jobs.HasUnnamed(s.request.ctx, s.user, wanted); hasBoth || err != nil {
+	own, err := s.Jobs.StateOfUnnamed(ctx, s.user, wanted)
+	if own == state || own != "" && own != apitypes.Waiting || err != nil {
 		return wanted, err
+	}
+	if state == apitypes.Waiting {
+		if quote, err := s.Jobs.Quote(ctx, s.user, wanted); err != nil || quote.RunsNow {
+			return wanted, err
+		}
 	}
 	if showsTop {
 		s.notice("These rows are from the whole answer that you have paid for, so their error is above ration.error.")

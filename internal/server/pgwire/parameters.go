@@ -3,6 +3,7 @@ package pgwire
 import (
 	"encoding/binary"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,7 +19,25 @@ var casts = map[uint32]string{
 	0: "", pgtype.UnknownOID: "", pgtype.TextOID: "", pgtype.VarcharOID: "", pgtype.BPCharOID: "", pgtype.NameOID: "",
 	pgtype.BoolOID: "bool", pgtype.Int2OID: "int4", pgtype.Int4OID: "int4", pgtype.Int8OID: "int8", pgtype.OIDOID: "int8",
 	pgtype.NumericOID: "numeric", pgtype.Float4OID: "float4", pgtype.Float8OID: "float8",
-	pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
+	pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz", pgtype.IntervalOID: "interval",
+}
+
+// parameters is a statement whose values are still to come.
+type parameters struct {
+	tokens tokens
+	types  []uint32    // 0 for one that is undeclared, until typed has found it
+	uses   map[int]use // by the index of a token; nil until then
+}
+
+func (s parameters) bytes() int {
+	const useBytes = 64
+	size := s.tokens.bytes() + 4*len(s.types)
+	for _, token := range s.tokens {
+		if token.Kind == syntax.ParameterToken {
+			size += useBytes
+		}
+	}
+	return size
 }
 
 // codecs lends maps of types, each of which serves one goroutine at a time.
@@ -39,7 +58,7 @@ func parameterTypes(sql tokens, types []uint32) ([]uint32, error) {
 }
 
 // with returns the statement with a literal in the place of each parameter.
-func (s *statement) with(values [][]byte, formats []int16) (tokens, error) {
+func (s parameters) with(values [][]byte, formats []int16) (tokens, error) {
 	literals := make([]tokens, len(values))
 	for i, value := range values {
 		if literals[i] = literalOf(value, s.types[i], isBinary(formats, i)); literals[i] == nil {
@@ -47,34 +66,53 @@ func (s *statement) with(values [][]byte, formats []int16) (tokens, error) {
 		}
 	}
 	sql, size := make(tokens, 0, len(s.tokens)), 0
-	for _, token := range s.tokens {
+	for at, token := range s.tokens {
 		if token.Kind != syntax.ParameterToken {
 			sql = append(sql, token)
 			continue
 		}
-		number, _ := strconv.Atoi(token.Text) // parameterTypes has checked it
-		sql = append(sql, literals[number-1]...)
-		if size += len(literals[number-1][0].Text); size > syntax.MaxBytes {
+		value := literals[s.uses[at].number]
+		// The planner multiplies an interval only by a whole number, which PostgreSQL calls a float, and takes only one cast to an interval.
+		if s.uses[at].Multiplies || s.tokens.at(at+2).Is("interval") && (s.tokens.at(at+1).Is("::") || s.tokens.at(at+1).Is("as")) {
+			value = value[:1]
+		}
+		sql = append(sql, value...)
+		if size += len(value[0].Text); size > syntax.MaxBytes {
 			return nil, refuse(stateTooLarge, "with its parameters, the query is over the limit of %d KiB", syntax.MaxBytes>>10)
 		}
 	}
 	return sql, nil
 }
 
-// literalOf returns nil for a value that is malformed or of an unknown type.
-func literalOf(value []byte, oid uint32, inBinary bool) tokens {
+// elementOf returns the type of an array's elements, or else the type itself.
+func elementOf(oid uint32) (element uint32, isArray bool) {
 	types := codecs.Get().(*pgtype.Map)
 	defer codecs.Put(types)
-	decode, isArray := scalarText, false
 	if known, ok := types.TypeForOID(oid); ok {
 		if array, ok := known.Codec.(*pgtype.ArrayCodec); ok {
-			decode, isArray, oid = arrayText, true, array.ElementType.OID
+			return array.ElementType.OID, true
 		}
 	}
+	return oid, false
+}
+
+// literalOf returns nil for a value that is malformed or of an unknown type.
+func literalOf(value []byte, oid uint32, inBinary bool) tokens {
+	oid, isArray := elementOf(oid)
+	types := codecs.Get().(*pgtype.Map)
+	defer codecs.Put(types)
 	cast, ok := casts[oid]
 	text := string(value)
-	if ok && inBinary && value != nil {
-		text, ok = decode(types, oid, value)
+	switch {
+	case !ok || value == nil:
+	case inBinary && isArray:
+		text, ok = arrayText(types, oid, value)
+	case inBinary:
+		text, ok = recode(types, oid, pgtype.BinaryFormatCode, value)
+	case !isArray && slices.Contains([]string{"bool", "int4", "int8", "float8"}, cast): // so that both formats make one job
+		if usual, isValid := recode(types, oid, pgtype.TextFormatCode, value); isValid {
+			text = usual
+		}
 	}
 	if !ok || !utf8.ValidString(text) || strings.ContainsRune(text, 0) {
 		return nil
@@ -91,8 +129,8 @@ func literalOf(value []byte, oid uint32, inBinary bool) tokens {
 	return result
 }
 
-// scalarText turns a value from the binary format into the text format.
-func scalarText(types *pgtype.Map, oid uint32, value []byte) (string, bool) {
+// recode writes a value in the usual text format.
+func recode(types *pgtype.Map, oid uint32, format int16, value []byte) (string, bool) {
 	if casts[oid] == "" {
 		return string(value), true
 	}
@@ -100,7 +138,7 @@ func scalarText(types *pgtype.Map, oid uint32, value []byte) (string, bool) {
 		return "", false
 	}
 	known, _ := types.TypeForOID(oid)
-	decoded, err := known.Codec.DecodeValue(types, oid, pgtype.BinaryFormatCode, value)
+	decoded, err := known.Codec.DecodeValue(types, oid, format, value)
 	if err != nil {
 		return "", false
 	}
@@ -120,7 +158,7 @@ func isShortNumeric(value []byte) bool {
 
 var arrayEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
-// arrayText is scalarText for an array of one dimension. It allocates nothing by a length that the client claims.
+// arrayText is recode for a binary array of one dimension. It allocates nothing by a length that the client claims.
 func arrayText(types *pgtype.Map, oid uint32, value []byte) (string, bool) {
 	const emptyBytes, headerBytes = 12, 20
 	if len(value) < headerBytes || binary.BigEndian.Uint32(value) != 1 {
@@ -137,7 +175,7 @@ func arrayText(types *pgtype.Map, oid uint32, value []byte) (string, bool) {
 		if size < 0 || size > len(rest) {
 			return "", false
 		}
-		text, ok := scalarText(types, oid, rest[:size])
+		text, ok := recode(types, oid, pgtype.BinaryFormatCode, rest[:size])
 		if !ok {
 			return "", false
 		}

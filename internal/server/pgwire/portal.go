@@ -5,23 +5,25 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // statement is a prepared statement.
 type statement struct {
 	kept
-	tokens    tokens
-	types     []uint32 // of its parameters; 0 leaves a type to the parameter's place, as for a quoted literal
-	described []column // as the client was told them, if it asked
+	parameters
+	described []column // as the client was told them, if it asked about the statement
+	shown     []column // as it was last told them, if it asked about a portal
 }
 
 // portal is a statement with values for its parameters. It runs once, and may be read in parts.
 type portal struct {
 	kept
 	command
-	formats []int16
-	hasRun  bool
-	rows    []row // not yet sent
+	statement *statement // nil once the portal has been described or run
+	formats   []int16
+	hasRun    bool
+	rows      []row // not yet sent
 }
 
 func (s *session) simpleQuery(message *pgproto3.Query) error {
@@ -73,11 +75,11 @@ func (s *session) parse(message *pgproto3.Parse) error {
 	if len(statements) > 1 {
 		return refuse(stateSyntax, "cannot insert multiple commands into a prepared statement")
 	}
-	prepared := &statement{tokens: slices.Concat(statements...)}
+	prepared := &statement{parameters: parameters{tokens: slices.Concat(statements...)}}
 	if prepared.types, err = parameterTypes(prepared.tokens, message.ParameterOIDs); err != nil {
 		return err
 	}
-	if err := prepared.add(s, len(message.Name)+2*len(message.Query)+prepared.tokens.bytes()+4*len(prepared.types)); err != nil {
+	if err := prepared.add(s, len(message.Name)+2*len(message.Query)+prepared.bytes()); err != nil {
 		return err
 	}
 	s.statements[message.Name] = prepared
@@ -104,19 +106,25 @@ func (s *session) bind(message *pgproto3.Bind) error {
 		return refuse(stateProtocol, "the statement takes %d parameters, each as text or binary", len(prepared.types))
 	}
 	drop(s.portals, name)
-	sql, err := prepared.with(message.Parameters, message.ParameterFormatCodes)
+	typed, err := s.typed(prepared.parameters)
 	if err != nil {
 		return err
 	}
-	p := &portal{formats: message.ResultFormatCodes}
+	sql, err := typed.with(message.Parameters, message.ParameterFormatCodes)
+	if err != nil {
+		return err
+	}
+	p := &portal{statement: prepared, formats: message.ResultFormatCodes}
 	if p.command, err = s.commandOf(sql); err != nil {
 		return err
 	}
-	sameType := func(a, b column) bool { return a.oid == b.oid }
-	if prepared.described != nil && !slices.EqualFunc(prepared.described, p.columns, sameType) {
-		return refuse(stateUnsupported, "cached plan must not change result type") // drivers know these words, and prepare again
+	if prepared.parameters = typed; !p.conformTo(prepared.described) {
+		return errOtherColumns
 	}
 	if p.columns != nil && !areFormats(p.formats, len(p.columns)) {
+		if !p.conformTo(prepared.shown) {
+			return errOtherColumns
+		}
 		return refuse(stateProtocol, "the result has %d columns, each as text or binary", len(p.columns))
 	}
 	if err := p.add(s, len(name)+2*len(p.formats)+sql.bytes()); err != nil {
@@ -127,11 +135,28 @@ func (s *session) bind(message *pgproto3.Bind) error {
 	return nil
 }
 
+// conformTo reports whether a portal's rows can be sent as columns that the client was told of, if any, and then gives it those.
+func (p *portal) conformTo(told []column) bool {
+	fits := func(told, own column) bool {
+		return told == own || told == column{own.name, pgtype.Int8OID} && own.oid == pgtype.Int4OID
+	}
+	if told == nil {
+		return true
+	} else if !slices.EqualFunc(told, p.columns, fits) {
+		return false
+	}
+	p.columns = told
+	return true
+}
+
 func (s *session) describe(message *pgproto3.Describe) error {
 	if message.ObjectType == 'P' {
 		p := s.portals[message.Name]
 		if p == nil {
 			return errNoPortal(message.Name)
+		}
+		if p.statement != nil {
+			p.statement.shown, p.statement = p.columns, nil
 		}
 		s.sendColumns(p.columns, p.formats)
 		return nil
@@ -140,16 +165,15 @@ func (s *session) describe(message *pgproto3.Describe) error {
 	if prepared == nil {
 		return errNoStatement(message.Name)
 	}
-	planned, err := s.commandWith(prepared, make([][]byte, len(prepared.types))) // NULL fits any type
-	if err == nil && slices.Contains(prepared.types, 0) {
-		if err = s.inferTypes(prepared); err == nil {
-			planned, err = s.commandWith(prepared, make([][]byte, len(prepared.types)))
-		}
-	}
+	typed, err := s.typed(prepared.parameters)
 	if err != nil {
 		return err
 	}
-	prepared.described = planned.columns
+	planned, err := s.sampleCommand(typed)
+	if err != nil {
+		return err
+	}
+	prepared.parameters, prepared.described, prepared.shown = typed, planned.columns, nil
 	s.send(&pgproto3.ParameterDescription{ParameterOIDs: prepared.types})
 	s.sendColumns(planned.columns, nil)
 	return nil
@@ -166,7 +190,10 @@ func (s *session) execute(message *pgproto3.Execute) error {
 	}
 	if !p.hasRun {
 		err := s.admitStatement()
-		if err == nil {
+		if err == nil && p.statement != nil && !p.conformTo(p.statement.shown) {
+			err = errOtherColumns
+		}
+		if p.statement = nil; err == nil {
 			err = s.fill(p)
 		}
 		if err == nil && message.MaxRows != 0 && len(p.rows) > 0 {

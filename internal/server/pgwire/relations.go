@@ -15,6 +15,7 @@ type relation struct {
 	// namespace is publicNamespace if the name alone finds the relation, and otherwise its dataset's name.
 	namespace string
 	name      string
+	dataset   string
 	oid       int
 	columns   []query.Column
 }
@@ -25,19 +26,24 @@ const (
 	firstTableOID = 16384
 )
 
+// holds reports whether a dataset, which may be nil, has a table or a lookup.
+func holds(dataset *schema.Dataset, name string) bool {
+	return dataset != nil && (dataset.Table(name) != nil || dataset.Lookup(name) != nil)
+}
+
 // relationsOf lists the tables and lookups that a user may query, by namespace and name.
 func relationsOf(view *catalog.View, user *catalog.User) (all []relation) {
 	for _, dataset := range view.Datasets() {
 		visible := dataset.VisibleTo(user)
 		add := func(name string, number int) {
-			if visible == nil || visible.Table(name) == nil && visible.Lookup(name) == nil {
+			if !holds(visible, name) {
 				return
 			}
 			namespace := dataset.Schema.Name
 			if found := view.DatasetsWith(name); len(found) == 1 && found[0] == dataset {
 				namespace = publicNamespace
 			}
-			all = append(all, relation{namespace, name, firstTableOID + int(dataset.ID)*2*schema.MaxTables + number, query.ColumnsOf(visible, name)})
+			all = append(all, relation{namespace, name, dataset.Schema.Name, firstTableOID + int(dataset.ID)*2*schema.MaxTables + number, query.ColumnsOf(visible, name)})
 		}
 		for i, table := range dataset.Schema.Tables {
 			add(table.Name, i)

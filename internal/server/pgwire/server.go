@@ -58,13 +58,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 
 func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(door.FinishTimeout, end)
+		time.AfterFunc(door.FinishTimeout+door.ReplyTimeout, func() { _ = socket.Close() })
+	})()
 	defer func() {
 		if bug := recover(); bug != nil {
 			s.Logger.Error("a PostgreSQL connection failed", "panic", bug, "stack", string(debug.Stack()))
 		}
 	}()
-	c := &session{Server: s, lifetime: ctx, socket: socket, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	c := &session{Server: s, running: ctx, lifetime: lifetime, socket: socket, statements: map[string]*statement{}, portals: map[string]*portal{}}
 	c.counted, _ = socket.(*admission.Connection)
 	defer c.close()
 	err := c.start()

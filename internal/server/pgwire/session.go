@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,8 @@ import (
 // session is one connection. Only interrupt is used by other goroutines.
 type session struct {
 	*Server
-	lifetime context.Context
+	running  context.Context // ends when the node begins to stop
+	lifetime context.Context // ends once its queries have had their time to finish
 	socket   net.Conn
 	counted  *admission.Connection // the socket beneath any TLS
 	input    *bufio.Reader
@@ -44,13 +46,9 @@ type session struct {
 
 // serveMessage reads and answers one message. Its error ends the session.
 func (s *session) serveMessage() error {
-	if s.input.Buffered() == 0 {
-		s.leave()
-		_ = s.socket.SetReadDeadline(time.Time{}) // admission closes idle connections when it needs room
-	}
-	kind, err := s.input.ReadByte()
-	if err != nil || s.broken || kind == 'X' {
-		return errGone
+	kind, err := s.nextKind()
+	if err != nil {
+		return err
 	}
 	_ = s.socket.SetReadDeadline(time.Now().Add(2 * admission.ProgressTimeout))
 	if s.wanted == nil {
@@ -144,11 +142,52 @@ func (s *session) readBody(message pgproto3.FrontendMessage, size int) error {
 	return nil
 }
 
-// isGone reports whether the client has closed its connection. It takes no message from it.
+// isGone reports whether the client has closed its connection.
 func (s *session) isGone() bool {
 	_ = s.socket.SetReadDeadline(time.Now().Add(time.Millisecond))
+	return s.broken || s.readsEnd()
+}
+
+// readsEnd reports whether the connection ends before its deadline. It takes no message from it.
+func (s *session) readsEnd() bool {
 	_, err := s.input.Peek(s.input.Size())
-	return s.broken || err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// whenGone calls a function as soon as the client closes its connection. Nothing else may read until stop has returned.
+func (s *session) whenGone(then func()) (stop func()) {
+	var watcher sync.WaitGroup
+	_ = s.socket.SetReadDeadline(time.Time{})
+	watcher.Go(func() {
+		if s.readsEnd() {
+			then()
+		}
+	})
+	return func() {
+		_ = s.socket.SetReadDeadline(time.Now())
+		watcher.Wait()
+	}
+}
+
+// nextKind waits for a message. Between queries, a node that stops does not wait.
+func (s *session) nextKind() (byte, error) {
+	isIdle := s.wanted == nil && s.input.Buffered() == 0
+	if s.input.Buffered() == 0 {
+		s.leave()
+		_ = s.socket.SetReadDeadline(time.Time{}) // admission closes idle connections when it needs room
+	}
+	stop := func() bool { return true }
+	if isIdle {
+		stop = context.AfterFunc(s.running, func() { _ = s.socket.SetReadDeadline(time.Now()) })
+	}
+	kind, err := s.input.ReadByte()
+	switch {
+	case !stop() || s.lifetime.Err() != nil:
+		return 0, errStopping
+	case err != nil || s.broken || kind == 'X':
+		return 0, errGone
+	}
+	return kind, nil
 }
 
 func (s *session) send(message pgproto3.BackendMessage) {

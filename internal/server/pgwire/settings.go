@@ -17,8 +17,9 @@ import (
 
 const (
 	serverVersion = "18.0"
-	// maxNameBytes is PostgreSQL's limit on a name, and here also that on a setting's value.
-	maxNameBytes = 63
+	// maxNameBytes is PostgreSQL's limit on a name.
+	maxNameBytes  = 63
+	maxValueBytes = 255 // of a setting
 )
 
 // setting is something that SHOW knows.
@@ -81,9 +82,12 @@ var (
 		"integer_datetimes": {"on", nil}, "transaction_isolation": {"read committed", nil}, "transaction_read_only": {"on", nil},
 		"max_identifier_length": {strconv.Itoa(maxNameBytes), nil},
 
+		"timezone":    {"UTC", anything}, // see zone.go
+		"search_path": {publicNamespace, func(value string) bool { _, ok := pathOf(value); return ok }},
+
 		// Drivers set these, and no answer depends on them.
-		"application_name": {"", anything}, "timezone": {"UTC", anything}, "extra_float_digits": {"1", anything},
-		"intervalstyle": {"postgres", anything}, "search_path": {"public", anything}, "client_min_messages": {"notice", anything},
+		"application_name": {"", anything}, "extra_float_digits": {"1", anything},
+		"intervalstyle": {"postgres", anything}, "client_min_messages": {"notice", anything},
 	}
 	reportedSettings = []string{"server_version", "server_encoding", "client_encoding", "DateStyle", "TimeZone", "integer_datetimes", "standard_conforming_strings"}
 )
@@ -140,7 +144,7 @@ func (s *settings) set(name, value string, local bool) error {
 	switch {
 	case !ok:
 		return errNoSetting(name)
-	case known.accepts == nil || len(value) > maxNameBytes || !known.accepts(value):
+	case known.accepts == nil || len(value) > maxValueBytes || !known.accepts(value):
 		return refuse(stateBadValue, "%s cannot be set to %.80q", name, value)
 	}
 	s.put(name, value, local)
@@ -208,6 +212,8 @@ func (s *session) setCommand(sql tokens) (command, error) {
 	}
 	if zone, ok := sql.cut("time", "zone"); ok {
 		sql = append(tokens{word("timezone"), word("to")}, zone...)
+	} else if name, ok := sql.cut("schema"); ok {
+		sql = append(tokens{word("search_path"), word("to")}, name...)
 	}
 	at := 1
 	for sql.at(at).Is(".") {
@@ -218,11 +224,14 @@ func (s *session) setCommand(sql tokens) (command, error) {
 	}
 	name, given := settingName(sql[:at]), sql[at+1:]
 	value := given.String()
-	if value == "default" {
+	if value == "default" || name == "timezone" && value == "local" {
 		return s.resetCommand("SET", name, local), nil
 	}
 	if len(given[1:].afterCasts()) == 0 && given[0].Kind != syntax.ParameterToken {
 		value = given[0].Text
+	}
+	if name == "search_path" {
+		value = pathText(given)
 	}
 	return command{tag: "SET", run: func() ([]row, error) { return nil, s.settings.set(name, value, local) }}, nil
 }

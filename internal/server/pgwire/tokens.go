@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -61,6 +60,18 @@ func (t tokens) String() string {
 	return sql.String()
 }
 
+// offsets returns where each token starts in String.
+func (t tokens) offsets() []int {
+	offsets, next := make([]int, len(t)), 0
+	for i, token := range t {
+		if token.Spaced && i > 0 {
+			next++
+		}
+		offsets[i], next = next, next+len(token.String())
+	}
+	return offsets
+}
+
 func (t tokens) bytes() (size int) {
 	for _, token := range t {
 		size += tokenBytes + len(token.Text)
@@ -88,34 +99,22 @@ func split(sql string) (statements []tokens, err error) {
 	return statements, err
 }
 
-// forPlanner respells what drivers write and the planner does not read: the schema public, a cast count of rows, and arrays.
+// forPlanner respells what drivers write and the planner does not read: a cast count of rows, and arrays.
 func forPlanner(sql tokens) tokens {
 	plain := make(tokens, 0, len(sql))
 	for len(sql) > 0 {
 		first, previous := sql[0], plain.at(len(plain)-1)
 		if count, ok := rowCount(previous, first); ok {
 			plain, sql = append(plain, count), sql[1:].afterCasts()
-		} else if list, rest := membership(sql); list != nil {
+		} else if list, rest, isEmpty := membership(sql); isEmpty {
+			plain, sql = testEmpty(plain, list), rest
+		} else if list != nil {
 			plain, sql = append(plain, list...), rest
 		} else {
 			plain, sql = append(plain, first), sql[1:]
 		}
 	}
 	return plain
-}
-
-var midnight = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T]00:00:00(?:Z|\+00|\+00:00)| [+-]\d\d(?::\d\d)?)$`)
-
-// midnightsAsDates is for drivers that write a date with a zone: pgx as its midnight, and JDBC with no time. PostgreSQL ignores a date's zone too.
-func midnightsAsDates(sql tokens) (dated tokens) {
-	for _, token := range sql {
-		if match := midnight.FindStringSubmatch(token.Text); match != nil && token.Kind == syntax.TextToken {
-			dated = append(dated, word("date"), literal(match[1]))
-		} else {
-			dated = append(dated, token)
-		}
-	}
-	return dated
 }
 
 func rowCount(clause, count syntax.Token) (syntax.Token, bool) {
@@ -157,19 +156,19 @@ func cutArray(sql tokens) (elements []tokens, rest tokens, ok bool) {
 }
 
 // membership turns "= ANY (array)" into "IN (list)", and "<> ALL (array)" into "NOT IN (list)".
-// It returns nil if sql starts with neither.
-func membership(sql tokens) (test, rest tokens) {
+// It returns nil if sql starts with neither. An empty list is written as NULL.
+func membership(sql tokens) (test, rest tokens, isEmpty bool) {
 	rest, isAny := sql.cut("=", "any", "(")
 	if !isAny {
 		var isAll bool
 		if rest, isAll = sql.cut("<>", "all", "("); !isAll {
-			return nil, nil
+			return nil, nil, false
 		}
 		test = tokens{word("not")}
 	}
 	elements, rest, ok := cutArray(rest)
 	if !ok {
-		return nil, nil
+		return nil, nil, false
 	}
 	const mostCasts = 3 // the parameter's type, the driver's and the analyst's
 	var casts, list tokens
@@ -189,14 +188,48 @@ func membership(sql tokens) (test, rest tokens) {
 	}
 	rest, closed := rest.cut(")")
 	if !closed {
-		return nil, nil
+		return nil, nil, false
 	}
-	if test = append(test, word("in"), symbol("(")); len(list) > 0 {
-		return append(append(test, list...), symbol(")")), rest
+	if len(list) == 0 {
+		return append(test, word("in"), symbol("("), word("null"), symbol(")")), rest, true
 	}
-	// IN takes no empty list. A test against NULL is always NULL, which IS NULL makes true and IS NOT NULL false.
-	if test = append(test, word("null"), symbol(")"), word("is")); isAny {
+	return slices.Concat(test, tokens{word("in"), symbol("(")}, list, tokens{symbol(")")}), rest, false
+}
+
+// testEmpty appends a test against an empty array, given as IN (NULL) or NOT IN (NULL), since IN takes no empty list.
+// That is always NULL, which IS NULL makes true and IS NOT NULL false. Of all that can stand before
+// a comparison, only IS DISTINCT FROM binds as tightly as those, so only there does the test need parentheses.
+func testEmpty(before, test tokens) tokens {
+	if test = append(test, word("is")); !test[0].Is("not") {
 		test = append(test, word("not"))
 	}
-	return append(test, word("null"), syntax.Token{Spaced: true}), rest
+	test = append(test, word("null"))
+	if start, ok := afterDistinctFrom(before); ok {
+		before, test = slices.Insert(before, start, symbol("(")), append(test, symbol(")"))
+	}
+	return append(append(before, test...), syntax.Token{Spaced: true})
 }
+
+// afterDistinctFrom returns where the last operand of some SQL starts, if that follows IS DISTINCT FROM.
+func afterDistinctFrom(sql tokens) (start int, ok bool) {
+	depth, ands := 0, 0
+	for i := len(sql) - 1; i >= 0 && depth >= 0 && ands < 2; i-- {
+		switch token := sql[i]; {
+		case sql.at(i - 1).Is("."): // a column's name
+		case token.Is(")") || token.Is("]") || token.Is("end"):
+			depth++
+		case token.Is("(") || token.Is("[") || token.Is("case"):
+			depth--
+		case depth > 0:
+		case token.Is("and"):
+			ands++
+		case token.Is("between"):
+			ands--
+		case slices.ContainsFunc(startsOfTerms, token.Is):
+			return i + 1, ands == 0 && token.Is("from") && sql.at(i-1).Is("distinct")
+		}
+	}
+	return 0, false
+}
+
+var startsOfTerms = []string{",", "or", "is", "from", "select", "on", "where", "by", "having", "when", "then", "else"}

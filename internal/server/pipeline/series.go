@@ -12,6 +12,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
 )
@@ -23,7 +24,8 @@ import (
 // An obsolete job stays so, unless its meaning comes back, and no node uses an ID before it has seen that the
 // previous one is obsolete. So a series pays once at most for each version of the data and of the schema.
 
-// SubmitUnnamed is Submit for a request without an ID. It does not wait for budget.
+// SubmitUnnamed is Submit for a request without an ID. It does not wait for budget. Once the
+// request has a job, the outcome has its ID, even with an error.
 func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
 	var asked apitypes.JobRequest
 	var number int
@@ -55,16 +57,16 @@ func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request
 			return Outcome{}, known(err)
 		}
 		outcome, err := s.outcomeBy(ctx, user, stored, time.Now())
-		outcome.Repeated = !stored.Created && stored.State != client.Waiting
+		outcome.ID, outcome.Repeated = stored.ID, !stored.Created && stored.State != client.Waiting
 		return outcome, err
 	}
 }
 
-// HasUnnamed reports whether SubmitUnnamed would repeat a job, and so pay nothing more.
-func (s *Service) HasUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (bool, error) {
+// StateOfUnnamed returns the state of the job that SubmitUnnamed would repeat, or nothing if it would make one.
+func (s *Service) StateOfUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.State, error) {
 	r, err := s.resolve(ctx, s.Catalog.View(), user, request)
 	if err != nil && lacksRange(r.asked) {
-		return false, err
+		return "", err
 	}
 	stored, isObsolete, err := s.findInSeries(ctx, user, r.asked, 0)
 	if isObsolete {
@@ -73,7 +75,10 @@ func (s *Service) HasUnnamed(ctx context.Context, user *catalog.User, request ap
 			stored, _, err = s.findInSeries(ctx, user, r.asked, number)
 		}
 	}
-	return stored != nil, err
+	if stored == nil || err != nil {
+		return "", err
+	}
+	return states[stored.State], nil
 }
 
 func idInSeries(request apitypes.JobRequest, number int) string {
@@ -81,9 +86,11 @@ func idInSeries(request apitypes.JobRequest, number int) string {
 	return apitypes.BindID(fmt.Sprintf("pg-%x-%d", hash[:10], number), request)
 }
 
-// findInSeries returns nil if the ID is unused.
+// findInSeries returns nil if the ID is unused. It is bound to its days, so their home alone can say.
 func (s *Service) findInSeries(ctx context.Context, user *catalog.User, asked apitypes.JobRequest, number int) (stored *client.Job, isObsolete bool, err error) {
-	stored, err = s.inTurn(ctx, user, idInSeries(asked, number), s.Ledger.Find)
+	stored, err = s.inTurn(ctx, user, idInSeries(asked, number), func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
+		return s.Ledger.FindAtHome(ctx, user, id, asked.Days())
+	})
 	if errors.Is(err, client.ErrUnknownJob) {
 		return nil, false, nil
 	} else if err == nil {
@@ -165,16 +172,29 @@ func firstFailing(passing int, test func(int) (bool, error)) (int, error) {
 	return failing, nil
 }
 
-// AtLeastCost gives a request the least power of ten that it can have as its rho. Nearly any
-// earlier answer to the same question is as accurate as that.
+// AtLeastCost gives a request so low a rho that any earlier answer to the same question is as accurate.
+// That is the least power of ten that it can have, if that finds a free answer, and otherwise the very least.
 func (s *Service) AtLeastCost(ctx context.Context, user *catalog.User, request apitypes.JobRequest) apitypes.JobRequest {
-	for exponent := -12; exponent <= 0; exponent++ {
-		request.Rho = json.Number(fmt.Sprint("1e", exponent))
+	isTooLow := func(rho privacy.Rho) bool {
+		request.Rho = json.Number(rho.String())
 		_, err := s.Plan(ctx, user, request)
-		if !apitypes.HasCode(err, syntax.CostTooLow) && !apitypes.HasCode(err, syntax.BadCost) {
-			break
+		return apitypes.HasCode(err, syntax.CostTooLow) || apitypes.HasCode(err, syntax.BadCost)
+	}
+	low, enough := privacy.Rho(0), privacy.Rho(1)
+	for isTooLow(enough) && enough < privacy.One {
+		low, enough = enough, 10*enough
+	}
+	if quote, err := s.Quote(ctx, user, request); err != nil || quote.Reused {
+		return request
+	}
+	for enough-low > 1 {
+		if middle := low + (enough-low)/2; isTooLow(middle) {
+			low = middle
+		} else {
+			enough = middle
 		}
 	}
+	request.Rho = json.Number(enough.String())
 	return request
 }
 

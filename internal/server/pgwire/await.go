@@ -1,0 +1,69 @@
+package pgwire
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/server/pipeline"
+)
+
+// waitStep is how long a session waits for a job before it checks its token again.
+const waitStep = 5 * time.Second
+
+func isFinishing(err error) bool { return apitypes.HasCode(err, apitypes.CodeFinishing) }
+
+// await follows a job to its end. Until the job has paid, it is cancelled once no session of this node wants it.
+func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome pipeline.Outcome, err error) {
+	job := awaitedJob{s.user.Name, id}
+	s.waiters.add(job, 1)
+	leave := sync.OnceValue(func() int { return s.waiters.add(job, -1) })
+	defer leave()
+	for {
+		if isPaid {
+			wanted = context.WithoutCancel(wanted)
+		}
+		if err := s.carryOn(); err != nil && (wanted.Err() == nil || !errors.Is(err, errGone)) {
+			return pipeline.Outcome{}, err
+		}
+		isCut := false
+		switch {
+		case wanted.Err() == nil:
+			outcome, isCut, err = s.waitOnce(wanted, id)
+		case leave() > 0:
+			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
+		default:
+			if outcome, err = s.Jobs.Cancel(s.request.ctx, s.user, id); !isFinishing(err) {
+				return outcome, err
+			}
+		}
+		isPaid = isPaid || isFinishing(err)
+		if outcome.State != apitypes.Waiting && !isFinishing(err) && !errors.Is(err, catalog.ErrAccessChanged) && (err == nil || !isCut) {
+			return outcome, err
+		}
+	}
+}
+
+// waitOnce waits for a step. That is cut short when the query is no longer wanted, the client goes or the node stops.
+func (s *session) waitOnce(wanted context.Context, id string) (_ pipeline.Outcome, isCut bool, _ error) {
+	ctx, cancel := context.WithCancel(s.request.ctx)
+	defer cancel()
+	defer context.AfterFunc(wanted, cancel)()
+	defer s.whenGone(cancel)()
+	outcome, err := s.Jobs.Get(ctx, s.user, id, waitStep)
+	return outcome, ctx.Err() != nil && s.request.ctx.Err() == nil || s.lifetime.Err() != nil, err
+}
+
+// carryOn opens the next request of a long wait.
+func (s *session) carryOn() error {
+	switch {
+	case s.lifetime.Err() != nil:
+		return errStopping
+	case s.isGone():
+		return errGone
+	}
+	return s.admitStatement()
+}

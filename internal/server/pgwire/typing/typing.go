@@ -1,0 +1,145 @@
+// Package typing finds the types that PostgreSQL gives to a statement's parameters and quoted literals.
+//
+// The planner cannot say, since it has one type for dates and timestamps, none for intervals, and its own order of work.
+// This package follows PostgreSQL's order, in which the first place that calls for a type gives it to a parameter everywhere.
+// It refuses nothing: the planner sees the statement next. A type is PostgreSQL's number for it.
+package typing
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"ration/internal/query/syntax"
+)
+
+const (
+	unknown     uint32 = 0
+	boolean     uint32 = pgtype.BoolOID
+	text        uint32 = pgtype.TextOID
+	int2        uint32 = pgtype.Int2OID
+	int4        uint32 = pgtype.Int4OID
+	int8        uint32 = pgtype.Int8OID
+	numeric     uint32 = pgtype.NumericOID
+	float4      uint32 = pgtype.Float4OID
+	float8      uint32 = pgtype.Float8OID
+	date        uint32 = pgtype.DateOID
+	timestamp   uint32 = pgtype.TimestampOID
+	timestamptz uint32 = pgtype.TimestamptzOID
+	interval    uint32 = pgtype.IntervalOID
+)
+
+// In each of these lists, a type converts to the later ones.
+var (
+	numbers = []uint32{int2, int4, int8, numeric, float4, float8}
+	times   = []uint32{date, timestamp, timestamptz}
+)
+
+// Column is a column of a table or of a query.
+type Column struct {
+	Name string
+	Type uint32
+
+	value *syntax.Expr // of a query's column, whose type may still be open
+}
+
+// Place says what is called for where a quoted literal stands.
+type Place struct {
+	// Type is 0 if nothing calls for one.
+	Type uint32
+	// Sample is a valid value, for a place that takes only some of its type's.
+	Sample string
+	// Multiplies says that the value multiplies an interval.
+	Multiplies bool
+}
+
+// Types is what Of finds.
+type Types struct {
+	// Places has the quoted literals, by their offsets.
+	Places map[int]Place
+	// SubtractsInstants says that the statement takes a difference of timestamps with a time zone.
+	SubtractsInstants bool
+}
+
+type typer struct {
+	Types
+	columnsOf  func(table string) []Column
+	parameters map[int]*uint32
+	typed      map[*syntax.Expr]uint32 // expressions may be shared
+	commons    map[*syntax.Common][]Column
+}
+
+// StandIn is the text of a quoted literal that takes a parameter's place. The parser takes it even as a range's bounds.
+const StandIn = "[]"
+
+// Of types a statement that has a StandIn for each parameter. For the offset of each of those,
+// parameters points to the parameter's type, which Of sets if it is 0.
+func Of(statement *syntax.Select, columnsOf func(table string) []Column, parameters map[int]*uint32) Types {
+	t := typer{Types{Places: map[int]Place{}}, columnsOf, parameters, map[*syntax.Expr]uint32{}, map[*syntax.Common][]Column{}}
+	t.query(statement, nil)
+	return t.Types
+}
+
+// parameterAt returns nil unless e stands for a parameter. A literal that the parser adds may have the same offset.
+func (t *typer) parameterAt(e *syntax.Expr) *uint32 {
+	if e.Kind != syntax.String || !strings.Contains(e.Text, StandIn) {
+		return nil
+	}
+	return t.parameters[e.Offset]
+}
+
+// value is an expression with its type.
+type value struct {
+	*syntax.Expr
+	kind uint32
+}
+
+// settle gives a type to a value that has none yet.
+func (t *typer) settle(v value, kind uint32) {
+	if v.kind != unknown || v.Expr == nil || v.Kind != syntax.String {
+		return
+	}
+	t.note(v, func(p *Place) { p.Type = kind })
+	if own := t.parameterAt(v.Expr); own != nil && *own == unknown {
+		*own = kind
+	}
+}
+
+func (t *typer) note(v value, change func(*Place)) {
+	if v.Kind == syntax.String {
+		place := t.Places[v.Offset]
+		change(&place)
+		t.Places[v.Offset] = place
+	}
+}
+
+func (t *typer) settleAll(values []value, kind uint32) uint32 {
+	for _, v := range values {
+		t.settle(v, kind)
+	}
+	return kind
+}
+
+// widest returns the type that all the typed ones of some values convert to, or else a fallback.
+func widest(fallback uint32, values ...value) uint32 {
+	common := unknown
+	for _, v := range values {
+		isWider := func(order []uint32) bool {
+			return slices.Contains(order, common) && slices.Index(order, v.kind) > slices.Index(order, common)
+		}
+		if common == unknown || isWider(numbers) || isWider(times) {
+			common = v.kind
+		}
+	}
+	switch common {
+	case unknown:
+		return fallback
+	case pgtype.VarcharOID, pgtype.BPCharOID:
+		return text
+	}
+	return common
+}
+
+// unify gives some values their common type.
+func (t *typer) unify(values ...value) uint32 { return t.settleAll(values, widest(text, values...)) }

@@ -1,0 +1,103 @@
+package pgwire
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	_ "time/tzdata" // so that a node needs no files to know a session's zone
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"ration/internal/query/syntax"
+)
+
+// The planner's only instants are the starts of days, in no zone. Those are the midnights of the session's zone.
+// Drivers set a zone on every connection, so an unknown one is refused only by a query that depends on it.
+
+var (
+	// zonedTime matches a date with a zone, and perhaps a time between them.
+	zonedTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d:\d\d(?:\.\d{1,9})?) ?| )(?:Z|([+-]\d\d(?::\d\d){0,2}))$`)
+	// posixZone matches such as GMT-01:00, which is east of Greenwich.
+	posixZone = regexp.MustCompile(`^(?:GMT|UTC)([+-]\d\d?(?::\d\d)?)$`)
+)
+
+// secondsOf reads such as -05:30. Nothing is 0.
+func secondsOf(offset string) (seconds int) {
+	unit := 60 * 60
+	if strings.HasPrefix(offset, "-") {
+		unit = -unit
+	}
+	for part := range strings.SplitSeq(strings.TrimLeft(offset, "+-"), ":") {
+		count, _ := strconv.Atoi(part) // a pattern has matched it
+		seconds, unit = seconds+count*unit, unit/60
+	}
+	return seconds
+}
+
+// fixedZone returns the zone of a name whose offset has never changed, or nil.
+func fixedZone(name string) *time.Location {
+	name = strings.TrimPrefix(strings.ToUpper(name), "ETC/")
+	if match := posixZone.FindStringSubmatch(name); match != nil {
+		return time.FixedZone(name, -secondsOf(match[1]))
+	}
+	if slices.Contains([]string{"UTC", "GMT", "UCT", "UNIVERSAL", "ZULU", "0", "+00:00"}, name) {
+		return time.UTC
+	}
+	return nil
+}
+
+func zoneOf(name string) (*time.Location, error) {
+	if zone := fixedZone(name); zone != nil {
+		return zone, nil
+	}
+	zone, err := time.LoadLocation(name)
+	if err != nil || !strings.Contains(name, "/") { // PostgreSQL reads such as CET and Local in other ways
+		return nil, refuse(stateBadValue, "this query depends on the time zone, and Ration does not know %.80q: "+
+			"compare days with dates, or name a zone as in SET timezone = 'Europe/Paris'", name)
+	}
+	return zone, nil
+}
+
+// inLocalTime writes each time with a zone as the local one that PostgreSQL takes it for. The planner refuses any but a midnight.
+func (s *session) inLocalTime(q parsedQuery) (tokens, error) {
+	name := s.settings.get("timezone")
+	isZoned := func(token syntax.Token) bool {
+		return token.Kind == syntax.TextToken && zonedTime.MatchString(token.Text)
+	}
+	takesPart := func(token syntax.Token) bool { return token.Text == "extract" || token.Text == "date_part" }
+	hasShifts := fixedZone(name) == nil
+	if !slices.ContainsFunc(q.tokens, func(token syntax.Token) bool { return isZoned(token) || hasShifts && takesPart(token) }) {
+		return q.tokens, nil
+	}
+	found, err := s.typesOf(q, nil)
+	if err != nil {
+		return nil, err
+	}
+	if found.SubtractsInstants && hasShifts {
+		return nil, refuse(stateUnsupported, "in the time zone %.80q, days may differ in length: cast both timestamps to date and subtract those, or SET timezone = 'UTC'", name)
+	}
+	sql := slices.Clone(q.tokens)
+	for i, offset := range q.offsets() {
+		kind := found.Places[offset].Type
+		if !isZoned(sql[i]) || kind != pgtype.DateOID && kind != pgtype.TimestampOID && kind != pgtype.TimestamptzOID {
+			continue
+		}
+		match := zonedTime.FindStringSubmatch(sql[i].Text)
+		moment, err := time.ParseInLocation(time.DateTime, match[1]+" "+cmp.Or(match[2], "00:00:00"), time.FixedZone("", secondsOf(match[3])))
+		if err != nil {
+			continue
+		}
+		if kind == pgtype.TimestamptzOID { // the other types ignore a zone
+			zone, err := zoneOf(name)
+			if err != nil {
+				return nil, err
+			}
+			moment = moment.In(zone)
+		}
+		sql[i].Text = strings.TrimSuffix(moment.Format(time.DateTime+".999999999"), " 00:00:00")
+	}
+	return sql, nil
+}

@@ -1,0 +1,100 @@
+package postgres
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"ration/internal/lab/synth"
+	"ration/internal/privacy"
+	"ration/internal/schema"
+	"ration/internal/testing/clustertest"
+)
+
+func TestTheSearchPathChoosesTheDataset(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	north := synth.WholeHealthSchema()
+	north.Name = "north"
+	_, err := f.Admin.CreateDataset(t.Context(), north)
+	clustertest.Must(t, err)
+	c := f.connect(1, "SET ration.rho = 1")
+	for _, test := range []struct{ path, sql, state string }{
+		{"north", count, "55000"}, // it has no days yet
+		{`'nowhere', "north", public`, "WITH v AS (SELECT patient_id" + week + ") SELECT COUNT(*) FROM v", "55000"},
+		{"nowhere", count, "42P01"},
+		{"nowhere", "SELECT * FROM visits WHERE 0 = 1", "42P01"},
+	} {
+		f.expect(c, "SET search_path = "+test.path+";"+test.sql, test.state)
+	}
+	f.expectSpent("0")
+	f.expect(c, `SET search_path = "$user", public, north;`+count, "")
+	f.expect(c, "SET search_path = north; SELECT COUNT(*) FROM public.visits WHERE visit_date BETWEEN '2024-01-01' AND '2024-01-07'", "")
+	var current string
+	if err := c.QueryRow(t.Context(), "SELECT current_schema()").Scan(&current); err != nil || current != "north" {
+		t.Error(current, err)
+	}
+}
+
+func TestAnInstantIsReadInTheSessionsZone(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 500") // which leaves no noise on a count
+	twoDays := strconv.FormatInt(f.number(c, count+"AND visit_date <= '2024-01-02'"), 10)
+	for _, test := range []struct {
+		zone, value string
+		oid         uint32
+		isRefused   bool
+	}{
+		{"America/New_York", "2024-01-02 00:00:00+00", pgtype.TimestamptzOID, true},
+		{"America/New_York", "2024-01-02 05:00:00+00", pgtype.TimestamptzOID, false},
+		{"GMT-05:30", "2024-01-01 18:30:00Z", pgtype.TimestamptzOID, false},
+		{"Nowhere/Known", "2024-01-02 00:00:00+00", pgtype.TimestamptzOID, true},
+		{"Nowhere/Known", "2024-01-02 00:00:00-05", 0, false}, // a date ignores its zone
+	} {
+		f.expect(c, "SET TIME ZONE '"+test.zone+"'", "")
+		rows, err := f.withValues(c, count+"AND visit_date <= $1", test.value, test.oid)
+		if (err != nil) != test.isRefused || err == nil && string(rows[0][0]) != twoDays {
+			t.Errorf("%+v: got %s, %v, and two days have %s", test, rows, err, twoDays)
+		}
+	}
+	const elapsed = count + "AND EXTRACT(day FROM date_trunc('day', visit_date) - DATE '2023-07-01') > 185"
+	f.expect(c, "SET timezone = 'America/New_York';"+elapsed, "0A000")
+	f.expect(c, "SET TIME ZONE LOCAL;"+elapsed, "")
+}
+
+func TestALocalCostEndsWithAChainedTransaction(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 0.001; BEGIN; SET LOCAL ration.rho = 5; COMMIT AND CHAIN;"+count)
+	f.expectSpent("0.001")
+	if status := c.PgConn().TxStatus(); status != 'T' {
+		t.Errorf("the status is %c", status)
+	}
+}
+
+func TestAPoolTakesAConnectionBack(t *testing.T) {
+	t.Parallel()
+	start(t, clustertest.Options{Nodes: 1}, schema.Immediate).connect(1, "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;")
+}
+
+func TestWithNoCostTheCheapestAnswerIsFoundAgain(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	table := synth.Schema()
+	table.Name, table.Unlock = "usual", schema.Immediate
+	f.LoadVisits(table, visits)
+	const sql = "SELECT COUNT(*) FROM usual WHERE patient_id IN (SELECT patient_id FROM usual WHERE sex = 'F')"
+	c, least := f.connect(1, "SET ration.from = '2024-01-01'; SET ration.to = '2024-01-07'"), privacy.Rho(1)
+	for ; least < privacy.One; least += 1 + least/4 {
+		if _, err := f.exec(c, "SET ration.rho = "+least.String()+";"+sql); err == nil {
+			break
+		}
+	}
+	paid := f.number(c, sql)
+	f.expect(c, "RESET ration.rho", "")
+	if again := f.number(c, sql); again != paid {
+		t.Errorf("at rho %v the answer was %d, and with no cost it is %d", least, paid, again)
+	}
+}

@@ -1,0 +1,91 @@
+package postgres
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ration/internal/day"
+	"ration/internal/lab/synth"
+	"ration/internal/ledger"
+	"ration/internal/schema"
+	"ration/internal/server/door"
+	"ration/internal/testing/clustertest"
+)
+
+func TestAClosedConnectionKeepsNoJobFromBeingCancelled(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
+	first := f.connect(1, "SET ration.rho = 8000").PgConn()
+	first.Frontend().Send(&pgproto3.Query{String: count})
+	clustertest.Must(t, first.Frontend().Flush())
+	_, err := first.Frontend().Receive() // the notice that it waits
+	clustertest.Must(t, err)
+	time.Sleep(100 * time.Millisecond) // so that it is in mid-wait
+	clustertest.Must(t, first.Conn().Close())
+	_, err = f.exec(f.connect(1, "SET ration.rho = 8000; SET statement_timeout = '2s'"), count)
+	if stateOf(err) != "57014" || !strings.Contains(err.Error(), "Nothing was charged") {
+		t.Fatal(err)
+	}
+}
+
+func TestATimeoutLeavesAPaidQueryItsAnswer(t *testing.T) {
+	t.Parallel()
+	vault := filepath.Join(t.TempDir(), "vault")
+	clustertest.Must(t, os.Mkdir(vault, 0o700))
+	f := start(t, clustertest.Options{Nodes: 1, Vault: "file://" + vault}, schema.Immediate)
+	f.AwaitHealthy()
+	c, back := f.connect(1, "SET ration.rho = 1; SET statement_timeout = '7s'"), make(chan error)
+	clustertest.Must(t, os.Rename(vault, vault+".away"))
+	time.AfterFunc(12*time.Second, func() { back <- os.Rename(vault+".away", vault) })
+	_, err := c.Exec(t.Context(), count)
+	clustertest.Must(t, <-back)
+	f.AwaitHealthy()
+	if err != nil && f.spent() > 0 { // on a machine that stalls, it may be cancelled before it pays
+		t.Fatal("the query has paid, and got", err)
+	}
+}
+
+func TestAStoppingNodeFinishesItsQueriesOrSaysWhyNot(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
+	idle, waiting, ended := f.connect(1, ""), f.connect(1, "SET ration.rho = 8000"), make(chan error)
+	go func() { _, err := waiting.Exec(t.Context(), count); ended <- err }()
+	f.awaitNotice("waits")
+	stopped := time.Now()
+	f.Signal(1, syscall.SIGTERM)
+	if _, err := idle.PgConn().ReceiveMessage(t.Context()); stateOf(err) != "57P01" {
+		t.Error("an idle connection got", err)
+	}
+	if err := <-ended; stateOf(err) != "57P01" || time.Since(stopped) < door.FinishTimeout {
+		t.Errorf("after %v, a query got %v", time.Since(stopped), err)
+	}
+	f.Wait(1)
+}
+
+func TestAQueryNeedsOnlyItsOwnShards(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 7, Shards: 2, Replicas: 3}, schema.Immediate)
+	const oneDay = " FROM visits WHERE visit_date = '2024-01-01' "
+	status, home := f.AwaitHealthy(), ledger.Home(day.Range{First: f.days.First, Last: f.days.First}, 2)
+	own := status.Shards[home].Wanted
+	others := slices.DeleteFunc(slices.Clone(status.Shards[1-home].Wanted), func(node uint32) bool { return slices.Contains(own, node) })
+	slices.SortStableFunc(others, func(a, b uint32) int {
+		return slices.Index(status.Catalog.Wanted, a) - slices.Index(status.Catalog.Wanted, b)
+	})
+	if len(others) < 2 || slices.Contains(status.Catalog.Wanted, others[0]) {
+		t.Fatalf("no two nodes can go without the job's shard or the catalog: %+v", status)
+	}
+	c := f.connect(int(own[0]), "SET ration.error = 50; SELECT COUNT(*)"+oneDay)
+	f.LoadMore("visits", synth.Spec{From: f.days.First, Days: 1, Rows: 1000, Seed: 2})
+	f.AwaitHealthy()
+	f.Kill(int(others[0]))
+	f.Kill(int(others[1]))
+	f.expect(c, "SELECT COUNT(*)"+oneDay+"; SELECT age, COUNT(*)"+oneDay+"GROUP BY 1 ORDER BY 2", "")
+}
