@@ -298,6 +298,9 @@ func (p *planner) plan() {
 // IsOutdated reports whether a later sampler than the plan's mends its answer. No new job may run under such a plan.
 func (p *Plan) IsOutdated() bool { return p.rules.Outdated() }
 
+// Mends reports whether an older sampler answers the plan's query wrongly.
+func (p *Plan) Mends(sampler uint32) bool { return max(sampler, expr.Sampler010) < p.rules.Oldest() }
+
 // ColumnError is the accuracy of a noisy column.
 type ColumnError struct {
 	Column string

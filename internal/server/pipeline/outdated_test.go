@@ -9,6 +9,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
+	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"
@@ -68,6 +69,22 @@ func TestAJobOfRelease040KeepsItsSamplerUntilEveryNodeIsUpgraded(t *testing.T) {
 			t.Errorf("%s is replanned to sampler %d", request.SQL, job.Sampler)
 		} else if isRight && !bytes.Equal(job.Fingerprint, newer.fingerprint()) {
 			t.Errorf("%s is not filed where a new job is", request.SQL)
+		}
+	}
+}
+
+func TestASeriesGoesOnPastAnAnswerThatIsMended(t *testing.T) {
+	f, limited := newFixture(t, 1, immediate()), count()
+	limited.SQL, limited.MaxGroups = "SELECT sex, COUNT(DISTINCT patient) FROM visits GROUP BY sex", 1
+	mixed, node := *f.catalog.View(), f.nodes[0]
+	mixed.Release = catalog.Release040
+	for _, request := range []apitypes.JobRequest{count(), limited} {
+		older, err := node.resolve(t.Context(), &mixed, f.user, request)
+		f.must(err)
+		version, _ := older.dataset.Version(older.Days)
+		stored := &client.Job{Request: *prepared{resolved: older, dataVersion: version}.request(f.user, "job"), State: client.Reused}
+		if isObsolete, err := node.isObsolete(t.Context(), f.user, stored, request); err != nil || isObsolete != (request.MaxGroups > 0) {
+			t.Errorf("%s: whether its answer of release 0.4.0 is obsolete is %v, %v", request.SQL, isObsolete, err)
 		}
 	}
 }

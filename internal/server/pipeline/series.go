@@ -17,9 +17,10 @@ import (
 	"ration/internal/query/syntax"
 )
 
-// A PostgreSQL client cannot name its jobs, so a request has a series of IDs, numbered from 0, that
-// follow from the request alone. A job is obsolete once it has ended uncharged, its days have been loaded again
-// since its charge, or its text has come to mean something else. A request runs under the first ID whose job is not obsolete.
+// A PostgreSQL client cannot name its jobs, so a request has a series of IDs, numbered from 0, that follow from the
+// request alone. A job is obsolete once it has ended uncharged, its days have been loaded again since its charge, its text
+// has come to mean something else, or a later release mends its answer. A request runs under the first ID whose job is not
+// obsolete.
 //
 // An obsolete job stays so, unless its meaning comes back, and no node uses an ID before it has seen that the
 // previous one is obsolete. So a series pays once at most for each version of the data and of the schema.
@@ -110,7 +111,13 @@ func (s *Service) firstLive(ctx context.Context, user *catalog.User, asked apity
 func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *client.Job, request apitypes.JobRequest) (bool, error) {
 	if s.isOver(stored) {
 		return true, nil
-	} else if !s.Catalog.View().MeaningsHaveChanged() {
+	}
+	if sampler := samplerOf(stored); stored.State != client.Waiting && sampler < newestSampler(s.Catalog.View()) { // one that waits is planned again
+		if now, err := s.resolve(ctx, s.Catalog.View(), user, request); err != nil || now.Mends(sampler) {
+			return obsoleteIfRefused(err, err == nil)
+		}
+	}
+	if !s.Catalog.View().MeaningsHaveChanged() {
 		return false, nil
 	}
 	planned, err := s.datasetAsPlanned(ctx, stored)
@@ -123,6 +130,14 @@ func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *cl
 	}
 	plan, err := s.planOn(ctx, planned, now.asked)
 	return obsoleteIfRefused(err, err == nil && !bytes.Equal(resolved{plan, now.asked, planned}.fingerprint(), now.fingerprint()))
+}
+
+// samplerOf returns the newest sampler under which a job's answer is known to be right.
+func samplerOf(stored *client.Job) uint32 {
+	if stored.Draw == nil {
+		return stored.Sampler
+	}
+	return max(stored.Sampler, stored.Draw.Request.Sampler)
 }
 
 // obsoleteIfRefused leaves it to the next job of the series to say why its request is refused.
