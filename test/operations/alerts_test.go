@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -269,10 +270,18 @@ func TestAnswersThatCannotBeStoredFireAlerts(t *testing.T) {
 	cluster.AwaitHealthy()
 	fillDisk(t, disk)
 	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1"}
-	_, err := cluster.Admin.Query(t.Context(), request)
-	must(t, err)
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := cluster.Admin.Query(ctx, request)
+		ended <- err
+	}()
 	p.awaitAmong("AnswersUnfinished")
 	p.awaitAmong("AnswerStoreFailing")
+	if leave(); <-ended == nil {
+		t.Error("an answer was released that is not stored")
+	}
 }
 
 func TestANightlyLoadThatStopsFiresAnAlert(t *testing.T) {
