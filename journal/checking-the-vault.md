@@ -19,7 +19,7 @@ Each kind of file is compared with whatever names it, and is only ever overwritt
 
 | Files | Named by | Listed | Read | Mended by |
 |---|---|---|---|---|
-| A group's snapshot and chunks | Its record | By its leader, after any failure, and every 10 s to 4 minutes | One at each listing, 16 KB/s | A new snapshot |
+| A group's snapshot and chunks | Its record | By its leader, after any failure, and every 30 s to 4 minutes | One at each listing, 16 KB/s | A new snapshot |
 | Rows | The catalog | By the catalog's leader, every 30 s | In turn, 64 KB/s | A copy from the nodes |
 | Packs of answers | The ledger's list | As they are read | In order of time, 64 KB/s | New packs from the nodes |
 

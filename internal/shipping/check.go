@@ -12,7 +12,7 @@ import (
 
 const (
 	// A check lists the files, and reads the next of them. The pause after it grows with what it has read.
-	leastCheckPause       = 10 * time.Second
+	leastCheckPause       = 30 * time.Second
 	checkedBytesPerSecond = 16 << 10
 )
 

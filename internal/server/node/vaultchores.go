@@ -157,11 +157,11 @@ func (n *node) segmentTidier(ctx context.Context) chore {
 		err := cleaner.Clean(ctx)
 		if !view.Vault.Backfilling {
 			unfilled := n.segments.FillVault(ctx)
-			if err, triedAt = errors.Join(err, unfilled), time.Now(); unfilled == nil {
+			if err = errors.Join(err, unfilled); unfilled == nil {
 				n.vault.lacksRows.Store(false)
 			}
 		}
-		if tidied, dueAt = view.Version, time.Now().Add(tidyInterval); err != nil {
+		if tidied, triedAt, dueAt = view.Version, time.Now(), time.Now().Add(tidyInterval); err != nil {
 			dueAt = time.Now().Add(tidyRetryInterval)
 		}
 		return err
