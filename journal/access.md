@@ -38,6 +38,25 @@ a query that names the column. An analyst who guesses a hidden name is told that
 Both doors call the check in `door`, before the pipeline. Reuse, answers from shared tables, quotes, offers and dry runs all start from a checked statement. An answer from a shared table
 that has a hidden column is a sum over that column. Reading an answered job by its ID checks the job's stored statement again, under the revision of the schema that it was planned under.
 
+## Copies of a column
+
+Rules go by name, and the manual's way to widen a column is to read the same header under a new name. That opened a hidden column.
+
+| Option | Why not, or why |
+|---|---|
+| An update copies the rule | It misses a copy that was declared before the rule, and those of stored datasets. Narrowing the first rule later leaves the copy behind. |
+| Refuse the update | The same, and it refuses an ordinary change. |
+| **Work out the copies from the schemas** | Chosen. It needs no new entry, so it also mends stored datasets. |
+
+A column is a **copy** of another if, in any revisions, it was read from all the headers that the other was read from. All revisions count, since stored rows keep what they were loaded with.
+Headers are compared as loads compare them. Those of the patient file are the same in every table. The headers of the day and of a span's ends are left out, since every analyst can pick rows by them.
+If that leaves a restricted column with none, ranges alone would show it. Such a rule is refused, and a stored one binds its whole table.
+
+A copy with a rule of its own follows that, since the steward has spoken about it. `--everyone` is kept as such a rule for as long as it lifts another, so a coarse copy can be opened.
+An update that hides a column which existed before is a withdrawal, and raises standings. Replicas must agree on standings, so these count copies only from release 5 on.
+
+Ration cannot know that two headers, or the files of two tables, hold the same values. Those remain the steward's to restrict.
+
 ## A withdrawal binds
 
 A user's **standing** is the catalog version at which their tokens were last revoked, or their access last changed. The catalog works out in `Apply` who loses something
@@ -52,6 +71,12 @@ by a change, whatever its kind. It raises their standing, and notes the version 
 So after a confirmation, a request that was checked under the old rules reaches no answer. Restores need nothing new: a confirmed change is in the vault, and a restored
 shard logs the catalog before it serves. A catalog that is rolled back without a vault repeats lost changes of access, as it does revocations.
 
+Two kinds of rows pass no shard. A query of lookups alone first has the catalog's majority or any shard confirm the standing. The rest of a result that is fetched in parts was released when it ran,
+so each fetch compares the standing with the node's own copy, and asks a witness only if that copy is over three seconds old. A barrier for each fetch would allow 50 rows a second to a client that fetches one at a time.
+
+The status and the metrics have no witness. A node that hears from nobody sees the same whether it is cut off, and a token may have been revoked, or the others are dead, and the operator needs it to plan a restore.
+No rule can refuse the first and serve the second. A lease would refuse both, which is what `catalog_stale_after` does, and it would also silence the alert about the outage. Neither holds rows or answers. Profiles are not needed to recover, and have a witness.
+
 A shard cannot read SQL, so step 4 cancels all of that analyst's waiting jobs on the dataset. Treating a withdrawal as a revocation would have needed no change to the ledger. But one
 new rule would then have cancelled nearly everybody's jobs on every dataset, and a stale node would have called good tokens revoked.
 
@@ -61,6 +86,8 @@ new rule would then have cancelled nearly everybody's jobs on every dataset, and
   where tokens use SHA-256, so no text is a token for it. A name is chosen once, and starts with `sso:`. A local name cannot have a colon.
 - **Groups.** The catalog records the groups of the newest token that it has seen. A request has the groups that are both in its token and on record. So an old token cannot bring a group
   back, and a known user needs no majority: if the record cannot be changed, new groups wait and lost ones are lost at once. Standings follow the record.
+  Every newer token is recorded, or one from in between would pass for the newest. That costs an entry for each token, and at most one a second for a person. It raises no standing if the groups are the same.
+- **Admission** accepts tokens from the next second of the provider's clock, as its `Date` header gives it, and never the newest on record or an older one. Adding the five minutes of allowed skew would have locked the person out for that long.
 - **Expiry.** A provider's token lasts minutes, and a job may wait for days. So its end does not cancel a job, as the end of a local token does. Reading the answer needs a valid token.
 - **Keys** are in the catalog, so a node that restarts needs no provider. A node that meets an unknown key fetches the keys, uses them at once, and then tries to record them. go-oidc's own key set
   was not used, since it is only in memory and fetches again for every forged token.

@@ -31,7 +31,7 @@ Analysts who lose something also lose their waiting jobs on this dataset, unchar
 	flags.StringVar(&rule.Column, "column", "", "the `name` of the column that the rule is for")
 	flags.StringSliceVar(&rule.Users, "user", nil, "the `name` of a user who may; may be repeated")
 	flags.StringArrayVar(&rule.Groups, "group", nil, "the `name` of a group whose members may; may be repeated")
-	flags.BoolVar(&rule.Everyone, "everyone", false, "remove the rule")
+	flags.BoolVar(&rule.Everyone, "everyone", false, "remove the rule, or open a copy of a restricted column")
 	nobody := flags.Bool("nobody", false, "let nobody query it")
 	command.MarkFlagsMutuallyExclusive("everyone", "nobody", "user")
 	command.MarkFlagsMutuallyExclusive("everyone", "nobody", "group")
@@ -48,14 +48,24 @@ Analysts who lose something also lose their waiting jobs on this dataset, unchar
 		if err != nil {
 			return err
 		}
-		return printResult(command, access, func(w io.Writer) { printRules(w, args[0], access.Rules) })
+		return printResult(command, access, func(w io.Writer) { printRules(w, args[0], access) })
 	})
 }
 
-func printRules(w io.Writer, dataset string, rules []client.Rule) {
+func printRules(w io.Writer, dataset string, access client.Access) {
 	var rows [][]string
-	for _, rule := range rules {
-		rows = append(rows, []string{rule.NameIn(dataset), cmp.Or(strings.Join(rule.Users, ", "), "-"), cmp.Or(strings.Join(rule.Groups, ", "), "-")})
+	list := func(rule client.Rule, remark string) {
+		users := cmp.Or(strings.Join(rule.Users, ", "), "-")
+		if rule.Everyone {
+			users = "(everyone)"
+		}
+		rows = append(rows, []string{rule.NameIn(dataset) + remark, users, cmp.Or(strings.Join(rule.Groups, ", "), "-")})
+	}
+	for _, rule := range access.Rules {
+		list(rule, "")
+	}
+	for _, extension := range access.Extensions {
+		list(extension.Rule, ", since it shows "+extension.From)
 	}
 	if rows == nil {
 		fmt.Fprintf(w, "Every analyst may query all of %s.\n", dataset)

@@ -86,9 +86,10 @@ type Request struct {
 	caller     caller
 	cancel     context.CancelCauseFunc
 	deadline   *time.Timer
-	prepaid    int64  // the pace that Reserve has counted for the reply
-	outlives   bool   // it is from Outlive
-	memory     *int64 // how much of Memory it has taken and still holds, with the work that outlives it; guarded by that pool
+	expiry     *time.Timer // nil if its token never expires
+	prepaid    int64       // the pace that Reserve has counted for the reply
+	outlives   bool        // it is from Outlive
+	memory     *int64      // how much of Memory it has taken and still holds, with the work that outlives it; guarded by that pool
 
 	allotments []*Allotment // guarded by the account's mutex
 }
@@ -100,7 +101,7 @@ func (c *Controller) Keep(ctx context.Context, bytes int) *Allotment {
 }
 
 // Enter opens a request, and waits until its user's pace allows it. The context
-// that it returns ends with Leave, at the deadline, or when the token is revoked,
+// that it returns ends with Leave, at the deadline, or when the token is revoked or expires,
 // and its cause says which.
 func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Context, *Request, error) {
 	allotment := c.open.tryTake(arrival.User, connectionBytes)
@@ -116,6 +117,9 @@ func (c *Controller) Enter(ctx context.Context, arrival Arrival) (context.Contex
 		arrival.Timeout = WorkTimeout
 	}
 	r.deadline = time.AfterFunc(arrival.Wait+arrival.Timeout, func() { r.cancel(ErrDeadline) })
+	if bearer := arrival.Bearer; bearer != nil && !bearer.Until.IsZero() {
+		r.expiry = time.AfterFunc(time.Until(bearer.Until), func() { r.cancel(bearer.Expiry()) })
+	}
 	arrival.Connection.begin(arrival.User)
 
 	r.account.mutex.Lock()
@@ -153,7 +157,7 @@ func (r *Request) Revoked(view *catalog.View) error {
 		return nil // an older view may not have the token yet
 	}
 	err := view.StillAccepts(r.arrival.Token, r.arrival.Bearer, time.Now())
-	if r.outlives && errors.Is(err, catalog.ErrAccessChanged) {
+	if r.outlives && (errors.Is(err, catalog.ErrAccessChanged) || errors.Is(err, catalog.ErrSignOnExpired)) {
 		return nil // a scan that was cut short would be run again
 	}
 	return err
@@ -200,6 +204,9 @@ func (r *Request) Replying(ctx context.Context, bytes int) {
 func (r *Request) Leave() {
 	if r.deadline != nil {
 		r.deadline.Stop()
+	}
+	if r.expiry != nil {
+		r.expiry.Stop()
 	}
 	r.cancel(context.Canceled)
 	r.arrival.Connection.end()

@@ -11,7 +11,7 @@ type Rule struct {
 	Column   string   `json:"column,omitempty" doc:"A column of the table. In a dataset of one table it needs no table."`
 	Users    []string `json:"users,omitempty"`
 	Groups   []string `json:"groups,omitempty"`
-	Everyone bool     `json:"everyone,omitempty" doc:"Remove the rule. Without this, users or groups, nobody may."`
+	Everyone bool     `json:"everyone,omitempty" doc:"Remove the rule, or open a copy of a restricted column. Without this, users or groups, nobody may."`
 }
 
 // NameIn names what the rule is about, as in health.labs.value.
@@ -21,7 +21,14 @@ func (r Rule) NameIn(dataset string) string {
 
 // Access has all of a dataset's rules. Every analyst may query what has none.
 type Access struct {
-	Rules []Rule `json:"rules"`
+	Rules      []Rule      `json:"rules"`
+	Extensions []Extension `json:"extensions,omitempty" doc:"Where the rules of columns also bind, since their values would show there."`
+}
+
+// Extension is a column's rule, as it binds a copy of that column, or the table whose rows it dates.
+type Extension struct {
+	Rule Rule   `json:"rule"`
+	From string `json:"from" doc:"The column whose rule it is."`
 }
 
 // UserChange changes what it has, and leaves the rest.
@@ -38,6 +45,7 @@ type SignOn struct {
 	NameClaim   string              `json:"name_claim,omitempty" doc:"The claim that a new user is named after. Default: email."`
 	GroupsClaim string              `json:"groups_claim,omitempty" doc:"Default: groups."`
 	Roles       map[string][]string `json:"roles,omitempty" doc:"For each role, the groups whose members have it."`
+	NewUsers    bool                `json:"new_users,omitempty" doc:"Accept that a new client ID may make a new user of everybody, even of those who were revoked."`
 }
 
 // SignOnStart is what a browser needs to sign on. It is empty while single sign-on is off.

@@ -31,6 +31,7 @@ type Network interface {
 	Serve(kind transport.Kind, server func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error))
 	Up(node transport.NodeID) bool
 	Acquaintances() []transport.NodeID
+	Exclude(nodes []transport.NodeID)
 }
 
 // Config is what a node's catalog needs.
@@ -63,7 +64,7 @@ type Catalog struct {
 	propose     atomic.Pointer[func(proposal []byte)] // nil until Start
 	unannounced chan struct{}                         // holds a value while announceUsers has work
 	proposing   sync.Map                              // from a chan decision to the ID of the proposal that it awaits
-	barred      sync.Map                              // its keys are the tokenHash of each token whose revocation waits for the vault
+	bars        bars
 
 	view        atomic.Pointer[View]
 	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
@@ -111,7 +112,7 @@ func Open(config Config) (*Catalog, error) {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.entries = entries
 	c.entries.file = file
-	c.view.Store(view)
+	c.show(view)
 	c.confirmedAt.Store(new(file.confirmed(view.Version)))
 	c.heardAt.Store(new(time.Time))
 	c.searches = newErrand(c, 0, func() transport.NodeID { return c.search(c.ctx) })
@@ -224,7 +225,7 @@ func (c *Catalog) accept(entries [][]byte) (differs bool) {
 	}
 	c.mutex.Lock()
 	c.entries = log
-	c.view.Store(view)
+	c.show(view)
 	close(c.changed)
 	c.changed = make(chan struct{})
 	c.mutex.Unlock()
@@ -236,6 +237,20 @@ func (c *Catalog) accept(entries [][]byte) (differs bool) {
 	defer c.mutex.Unlock()
 	c.entries = log.trimmed()
 	return false
+}
+
+// show makes a view the node's own, and shuts out the nodes that it has removed.
+func (c *Catalog) show(view *View) {
+	if before := c.view.Swap(view); before != nil && before.Arranged == view.Arranged {
+		return
+	}
+	var removed []transport.NodeID
+	for _, node := range view.NodesIn(Removed) {
+		removed = append(removed, node.ID)
+	}
+	if removed != nil { // no view takes a removal back
+		c.config.Network.Exclude(removed)
+	}
 }
 
 // persist notes the copy's date soon after it changes, and renews it now and then.

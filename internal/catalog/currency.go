@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"time"
 
 	"ration/internal/apitypes"
@@ -34,7 +35,7 @@ func (c *Catalog) Authenticate(token string) (*User, error) {
 	if err := c.Current(); err != nil {
 		return nil, err
 	}
-	if c.isBarred(token) {
+	if c.bars.has(c.View(), sha256.Sum256([]byte(token))) {
 		return nil, ErrRevokedToken
 	}
 	user, err := c.View().Authenticate(token, now)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -25,6 +26,8 @@ type Dataset struct {
 	Oldest, Newest  day.Day       // meaningless unless HasDays
 	// Rules say who may query what, in order of table and column.
 	Rules []Rule
+	// Extensions are where those rules also bind: see copies.go.
+	Extensions []apitypes.Extension
 	// Sources has the names of the sources, in order of number.
 	Sources []string
 	// IDFormVersion is the catalog version that set IDForm.

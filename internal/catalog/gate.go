@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -12,8 +11,7 @@ import (
 // With a vault, a change reaches the nodes' copies only once it is shipped. So every copy, and all that a
 // shard has logged from one, is a prefix of what a restore brings back. A restore therefore never forks the catalog.
 //
-// A revocation cannot wait for the vault. So until it is shipped its tokens are barred: the nodes
-// pass their hashes to each other, outside the catalog's history, and refuse them.
+// A revocation cannot wait for the vault. So until it is shipped its tokens are barred: see bars.go.
 
 // gate is what a leader keeps from the proposers for now.
 type gate struct {
@@ -96,7 +94,7 @@ func (m *machine) turnAwayInOutage() {
 	}
 	m.held = nil
 	m.queue = slices.DeleteFunc(m.queue, func(proposal *catalogpb.Entry) bool {
-		mustWait := proposal.GetBarrier() == nil && m.view.tokensRevokedBy(proposal) == nil
+		mustWait := proposal.GetBarrier() == nil && !m.view.revokesTokens(proposal)
 		if mustWait {
 			turnAway(proposal.Id)
 		}
@@ -107,47 +105,4 @@ func (m *machine) turnAwayInOutage() {
 // ConfirmShipped is Confirm, and also shows that the vault has the version which it returns, under this catalog's epoch.
 func (c *Catalog) ConfirmShipped(ctx context.Context) (version uint64, err error) {
 	return c.submit(ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: &catalogpb.Barrier{Shipped: true}}}, decideTimeout)
-}
-
-// tokensRevokedBy returns the tokens that a change would revoke.
-func (v *View) tokensRevokedBy(entry *catalogpb.Entry) []Token {
-	name := entry.GetRevokeTokens().GetUser()
-	if entry.GetAddToken().GetReplace() {
-		name = entry.GetAddToken().User
-	}
-	if name == "" || v.UserNamed(name) == nil {
-		return nil
-	}
-	return v.UserNamed(name).Tokens
-}
-
-func (c *Catalog) bar(tokens []Token) {
-	for _, token := range tokens {
-		c.barred.Store(token.hash, nil)
-	}
-}
-
-func (c *Catalog) barHashes(hashes [][]byte) {
-	for _, hash := range hashes {
-		c.barred.Store(decodeToken(&catalogpb.Token{Hash: hash}).hash, nil)
-	}
-}
-
-func (c *Catalog) isBarred(token string) bool {
-	_, barred := c.barred.Load(tokenHash(sha256.Sum256([]byte(token))))
-	return barred
-}
-
-// barredHashes lists the barred tokens, and forgets those whose revocation has reached the copy.
-func (c *Catalog) barredHashes() (hashes [][]byte) {
-	view := c.View()
-	for key := range c.barred.Range {
-		hash := key.(tokenHash)
-		if user := view.indexed(hash); user != nil && !slices.ContainsFunc(user.Tokens, func(t Token) bool { return t.hash == hash }) {
-			c.barred.Delete(key)
-		} else {
-			hashes = append(hashes, hash[:])
-		}
-	}
-	return hashes
 }

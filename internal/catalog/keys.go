@@ -38,6 +38,8 @@ func (c *Catalog) RetireExposedKey(ctx context.Context) error {
 	if !view.RemovedNodeHasKey || self == nil || self.State == Removed {
 		return nil
 	}
+	// Whoever has the removal sends that node nothing more: see show. It may have led the group, or still follow it.
+	c.announce(ctx, view.Version, c.everyone())
 	_, err := c.RotateReceiptKey(ctx, ClusterActor, fmt.Sprint("after the arrangement of version ", view.Arranged))
 	return err
 }

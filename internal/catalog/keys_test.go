@@ -35,7 +35,6 @@ func TestARotationAppliesOnceAndItsRecordHasNoSecret(t *testing.T) {
 	}
 }
 
-// No transport is told of the removal here, so it is the catalog that refuses.
 func TestARemovedNodeCannotFetchALaterKey(t *testing.T) {
 	cluster := catalogtest.New(t, 4, 1, 3)
 	c := cluster.Catalog(1)
@@ -59,5 +58,25 @@ func TestARemovedNodeCannotFetchALaterKey(t *testing.T) {
 	cluster.Catalog(4).Refresh(t.Context())
 	if cluster.Catalog(4).View().Version >= version {
 		t.Error("the removed node has the key")
+	}
+}
+
+func TestEveryNodeHasShutOutARemovedOneBeforeTheKeyIsReplaced(t *testing.T) {
+	cluster := catalogtest.New(t, 4, 1, 3)
+	c := cluster.Catalog(2)
+	_, err := c.Arrange(t.Context(), "admin", func(nodes []catalog.Node) ([]catalog.Node, error) {
+		nodes[3].State = catalog.Removed
+		return nodes, nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for peer := transport.NodeID(1); peer <= 3; peer++ {
+		if err := cluster.Catalog(peer).Confirm(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := cluster.Transport(peer).Call(t.Context(), 4, transport.Catalog, nil); !errors.Is(err, transport.ErrExcluded) {
+			t.Errorf("node %d has the removal, and its call to the removed node gave %v", peer, err)
+		}
 	}
 }

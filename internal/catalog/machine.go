@@ -167,13 +167,15 @@ func (m *machine) decide(entry *catalogpb.Entry) *catalogpb.Outcome {
 
 // advance moves on to the view that an entry has led to.
 func (m *machine) advance(entry *catalogpb.Entry, sizeBytes int, next *View) {
-	revoked := m.view.tokensRevokedBy(entry)
+	revoked := m.view.userRevokedBy(entry)
 	m.view = next
 	m.changed.note(entry)
 	m.guarded.note(entry)
 	m.whole.note(next, entry, sizeBytes)
-	if next.Version > m.publishable() {
-		m.catalog.bar(revoked)
+	if revoked != nil && next.Version > m.publishable() {
+		for _, token := range revoked.Tokens {
+			m.catalog.bars.add(token.hash, revoked.RevokedAt)
+		}
 	}
 }
 

@@ -24,6 +24,8 @@ type Discovered struct {
 	AuthorizationURL, TokenURL, KeysURL string
 	Scopes                              []string // that the console asks for
 	Keys                                []byte   // a JSON Web Key Set, of public keys
+	// IsPairwise says that it may give a person another sub for each client. It is not stored.
+	IsPairwise bool
 }
 
 // rolesOf returns the roles that a user's groups give. A nil provider, or another than the user's, gives none.
@@ -41,6 +43,10 @@ func (p *Provider) rolesOf(user *User) (roles Roles) {
 
 // SetProvider replaces the provider. Settings without an issuer turn single sign-on off.
 func (c *Catalog) SetProvider(ctx context.Context, actor string, settings apitypes.SignOn, found Discovered) error {
+	if found.IsPairwise && !settings.NewUsers && c.View().hasUsersOfAnotherClient(settings) {
+		return refuse(CodeInvalid, "this provider may give each person another identity under a new client ID. They would all become new users, "+
+			"with new limits, even those who were revoked: keep the client ID, or give --new-users and then revoke and limit them again")
+	}
 	change := &catalogpb.SetProvider{
 		Issuer: settings.Issuer, ClientId: settings.ClientID,
 		NameClaim: cmp.Or(settings.NameClaim, "email"), GroupsClaim: cmp.Or(settings.GroupsClaim, "groups"),
@@ -61,6 +67,10 @@ func (c *Catalog) SetProvider(ctx context.Context, actor string, settings apityp
 	return c.orderAccess(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_SetProvider{SetProvider: change}})
 }
 
+func (v *View) hasUsersOfAnotherClient(settings apitypes.SignOn) bool {
+	return v.clientIDs[settings.Issuer] != settings.ClientID && slices.ContainsFunc(v.users, func(u *User) bool { return u.Identity.Issuer == settings.Issuer })
+}
+
 func describeProvider(change *catalogpb.SetProvider) apitypes.SignOn {
 	if change.Issuer == "" {
 		return apitypes.SignOn{}
@@ -77,8 +87,10 @@ func describeProvider(change *catalogpb.SetProvider) apitypes.SignOn {
 func (v *View) setProvider(change *catalogpb.SetProvider) {
 	v.Provider = nil
 	if change.Issuer != "" {
-		found := Discovered{change.AuthorizationUrl, change.TokenUrl, change.KeysUrl, change.Scopes, change.Keys}
+		found := Discovered{AuthorizationURL: change.AuthorizationUrl, TokenURL: change.TokenUrl, KeysURL: change.KeysUrl, Scopes: change.Scopes, Keys: change.Keys}
 		v.Provider = &Provider{describeProvider(change), found, v.Version, change.GroupRoles}
+		v.clientIDs = maps.Collect(maps.All(v.clientIDs))
+		v.clientIDs[change.Issuer] = change.ClientId
 	}
 	v.users = slices.Clone(v.users)
 	for _, user := range v.users {

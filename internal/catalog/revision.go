@@ -129,6 +129,7 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 	markOnSegments(updated)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
 	d.Schema, d.Revision, d.schemaJSON = updated, version, text
+	d.extendRules()
 	return nil
 }
 

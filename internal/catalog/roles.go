@@ -28,7 +28,8 @@ func checkGroups(groups []string) error {
 }
 
 // ChangeUser changes a local user's roles or groups, or admits a user of the provider again.
-func (c *Catalog) ChangeUser(ctx context.Context, actor, name string, wanted apitypes.UserChange) error {
+// An admission accepts the tokens that are issued from a time on, by the provider's clock.
+func (c *Catalog) ChangeUser(ctx context.Context, actor, name string, wanted apitypes.UserChange, admitted time.Time) error {
 	roles, err := ParseRoles(wanted.Roles...)
 	switch {
 	case err != nil:
@@ -38,7 +39,10 @@ func (c *Catalog) ChangeUser(ctx context.Context, actor, name string, wanted api
 	case wanted.Roles == nil && wanted.Groups == nil && !wanted.Admit:
 		return refuse(CodeInvalid, "give the user's roles, or their groups")
 	}
-	change := &catalogpb.SetUser{User: name, Roles: uint32(roles), Admit: wanted.Admit, AdmittedUnixSeconds: time.Now().Unix()}
+	change := &catalogpb.SetUser{User: name, Roles: uint32(roles), Admit: wanted.Admit, AdmittedUnixSeconds: admitted.Unix()}
+	if user := c.View().UserNamed(name); user != nil {
+		change.AdmittedUnixSeconds = max(change.AdmittedUnixSeconds, user.groupsIssued+1)
+	}
 	if wanted.Groups != nil {
 		change.Membership = &catalogpb.Membership{Groups: sortedSet(wanted.Groups)}
 	}
@@ -66,7 +70,11 @@ func (v *View) setUser(change *catalogpb.SetUser) error {
 		altered.Roles = Roles(change.Roles)
 	}
 	v.users = slices.Clone(v.users)
-	v.changeAccess(altered, v.datasets)
+	if onlyRenews := !user.IsLocal() && !change.Admit && slices.Equal(altered.Groups, user.Groups); onlyRenews && v.Allows(Release050) {
+		v.users[user.ID-1] = &altered
+	} else {
+		v.changeAccess(altered, v.datasets)
+	}
 	return nil
 }
 

@@ -15,13 +15,28 @@ import (
 type Rule = apitypes.Rule
 
 // HiddenFrom returns the parts of the dataset whose rules leave a user out.
-func (d *Dataset) HiddenFrom(user *User) (hidden schema.Hidden) {
-	for _, rule := range d.Rules {
-		if !isListed(rule.Users, user.Name) && !slices.ContainsFunc(rule.Groups, user.isIn) {
-			hidden = append(hidden, schema.Part{Table: rule.Table, Column: rule.Column})
+func (d *Dataset) HiddenFrom(user *User) schema.Hidden {
+	hidden := d.hiddenByName(user)
+	for _, extension := range d.Extensions {
+		if !user.passes(extension.Rule) {
+			hidden = append(hidden, partOf(extension.Rule))
 		}
 	}
 	return hidden
+}
+
+// hiddenByName is HiddenFrom without Extensions.
+func (d *Dataset) hiddenByName(user *User) (hidden schema.Hidden) {
+	for _, rule := range d.Rules {
+		if !user.passes(rule) {
+			hidden = append(hidden, partOf(rule))
+		}
+	}
+	return hidden
+}
+
+func (u *User) passes(rule Rule) bool {
+	return rule.Everyone || isListed(rule.Users, u.Name) || slices.ContainsFunc(rule.Groups, u.isIn)
 }
 
 // VisibleTo describes what a user may query of the dataset. It returns nil if that is nothing.
@@ -50,6 +65,9 @@ func (c *Catalog) SetAccess(ctx context.Context, actor string, dataset *Dataset,
 		Dataset: dataset.Schema.Name, Table: strings.ToLower(rule.Table), Column: strings.ToLower(rule.Column),
 		Users: sortedSet(rule.Users), Groups: sortedSet(rule.Groups), Everyone: rule.Everyone,
 	}
+	if !rule.Everyone && dataset.Schema.ShowsInRanges(partOf(ruleOf(change))) {
+		return refuse(CodeInvalid, "%s dates the rows of %s, so a job's range would show it: restrict the whole table", change.Column, change.Table)
+	}
 	return c.orderAccess(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_SetAccess{SetAccess: change}})
 }
 
@@ -66,26 +84,43 @@ func ruleOf(change *catalogpb.SetAccess) Rule {
 func (v *View) setAccess(change *catalogpb.SetAccess, isRepeated bool) error {
 	rule, before := ruleOf(change), v.Dataset(change.Dataset)
 	err := v.alterDataset(change.Dataset, func(d *Dataset) error {
-		d.Rules = slices.DeleteFunc(slices.Clone(d.Rules), func(other Rule) bool { return byPart(rule, other) == 0 })
-		if !rule.Everyone {
-			d.Rules = append(d.Rules, rule)
-			slices.SortFunc(d.Rules, byPart)
+		others := slices.DeleteFunc(slices.Clone(d.Rules), func(other Rule) bool { return byPart(rule, other) == 0 })
+		isRemoval := rule.Everyone && len(rule.Users)+len(rule.Groups) == 0 && len(others) < len(d.Rules)
+		d.Rules = append(others, rule)
+		slices.SortFunc(d.Rules, byPart)
+		d.extendRules()
+		if isRemoval && v.Allows(Release050) {
+			return nil // even if an update has removed the rule's lookup
 		}
 		if isRepeated {
 			return nil
 		}
 		return v.checkRule(d.Schema, rule)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		v.noteWithdrawals(before)
 	}
+	return err
+}
+
+// updateDataset may hide a column, by having it read what a hidden one does.
+func (v *View) updateDataset(change *catalogpb.UpdateDataset) error {
+	before := v.Dataset(change.Dataset)
+	err := v.alterDataset(change.Dataset, func(d *Dataset) error { return d.update(v.Version, change) })
+	if err == nil && before.Rules != nil {
+		v.noteWithdrawals(before)
+	}
+	return err
+}
+
+// noteWithdrawals raises the standing of each user who could query more of a dataset before this version.
+func (v *View) noteWithdrawals(before *Dataset) {
 	v.users = slices.Clone(v.users)
 	for _, user := range v.users {
-		if losesAny(user, before, user, v.DatasetByID(before.ID)) {
+		if v.losesAny(user, before, user) {
 			v.changeAccess(*user, []*Dataset{before})
 		}
 	}
-	return nil
 }
 
 func byPart(a, b Rule) int {

@@ -71,7 +71,7 @@ func (c *Catalog) SignOn(ctx context.Context, claims *Claims) (*User, error) {
 		return nil, err
 	}
 	hash := claims.hash()
-	if _, barred := c.barred.Load(hash); barred {
+	if c.bars.has(c.View(), hash) {
 		return nil, ErrRevokedToken
 	}
 	user, err := c.View().authenticate(hash, time.Now())
@@ -80,7 +80,8 @@ func (c *Catalog) SignOn(ctx context.Context, claims *Claims) (*User, error) {
 			user, err = c.View().authenticate(hash, time.Now())
 		}
 	}
-	if err == nil && claims.Issued.Unix() > user.groupsIssued && !slices.Equal(claims.groups, user.Groups) {
+	// A newer token goes on record even if its groups are the same, or one from in between would pass for the newest.
+	if err == nil && claims.Issued.Unix() > user.groupsIssued && (c.View().Allows(Release050) || !slices.Equal(claims.groups, user.Groups)) {
 		c.recordGroups(ctx, user, claims)
 		user, err = c.View().authenticate(hash, time.Now())
 	}

@@ -154,7 +154,7 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 			break
 		}
 		c.accept(reply.Entries)
-		c.barHashes(reply.BarredTokens)
+		c.bars.addFrom(reply)
 		if now := c.View().Version; now > version && now < reply.Version {
 			continue
 		}
@@ -206,13 +206,14 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 		}
 		return nil, nil
 	}
-	reply := &catalogpb.Exchange{BarredTokens: c.barredHashes()}
+	reply := new(catalogpb.Exchange)
+	c.bars.passOn(c.View(), reply)
 	if at := *c.confirmedAt.Load(); !at.IsZero() && !c.forked.Load() { // read first: the version only grows
 		reply.AgeMillis = new(time.Since(at).Milliseconds())
 	}
 	reply.Version = c.View().Version
 	err := c.log().fill(reply, max(1, min(request.Version, reply.Version)), replyBytes)
-	// The transport hears of a removal a moment after the View does, and the next entry may be a new key.
+	// The call may have begun before its sender's removal, and the next entry may be a new key.
 	if node := c.View().Node(from); node != nil && node.State == Removed {
 		return nil, transport.ErrExcluded
 	}

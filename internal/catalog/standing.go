@@ -19,6 +19,14 @@ func IsOutOfStanding(err error) bool {
 // ledger and to the catalog's group, which refuse it if they know a later one. So a node with a stale copy can grant nothing.
 func (u *User) Standing() uint64 { return max(u.RevokedAt, u.AccessChangedAt) }
 
+// CheckStanding returns ErrAccessChanged if a user's standing has risen since an earlier View accepted them.
+func (v *View) CheckStanding(bearer *User) error {
+	if v.User(bearer.ID).Standing() > bearer.Standing() {
+		return ErrAccessChanged
+	}
+	return nil
+}
+
 // StillAccepts returns why a request that an earlier View accepted must end, or nil.
 // The bearer is the user as they were accepted. Without one, only a local token is checked.
 func (v *View) StillAccepts(token string, bearer *User, now time.Time) (err error) {
@@ -43,7 +51,7 @@ func (v *View) changeAccess(altered User, before []*Dataset) {
 	user := v.User(altered.ID)
 	altered.AccessChangedAt, altered.WithdrawnAt = v.Version, slices.Clone(user.WithdrawnAt)
 	for _, was := range before {
-		if !losesAny(user, was, &altered, v.DatasetByID(was.ID)) {
+		if !v.losesAny(user, was, &altered) {
 			continue
 		}
 		for len(altered.WithdrawnAt) <= int(was.ID) {
@@ -56,13 +64,19 @@ func (v *View) changeAccess(altered User, before []*Dataset) {
 }
 
 // losesAny reports whether a user could query some part of a dataset before a change, and cannot after it.
-func losesAny(userBefore *User, before *Dataset, userAfter *User, after *Dataset) bool {
+func (v *View) losesAny(userBefore *User, before *Dataset, userAfter *User) bool {
 	if !userBefore.Roles.Has(Analyst) {
 		return false
 	}
-	wasHidden := before.HiddenFrom(userBefore)
-	for _, part := range after.HiddenFrom(userAfter) {
-		if !wasHidden.Covers(part.Table, part.Column) {
+	hiddenIn := (*Dataset).HiddenFrom
+	if !v.Allows(Release050) {
+		hiddenIn = (*Dataset).hiddenByName // all replicas must agree on standings
+	}
+	wasHidden := hiddenIn(before, userBefore)
+	for _, part := range hiddenIn(v.DatasetByID(before.ID), userAfter) {
+		table := before.Schema.Table(part.Table)
+		isNew := part.Column != "" && (table == nil || table.Index(part.Column) < 0)
+		if !isNew && !wasHidden.Covers(part.Table, part.Column) {
 			return true
 		}
 	}

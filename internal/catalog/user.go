@@ -73,7 +73,7 @@ type User struct {
 	WithdrawnAt []uint64
 
 	Groups []string // in order
-	// Identity is empty for a local user. For a user of the provider, groupsIssued is the time of the token that gave Groups.
+	// Identity is empty for a local user. For a user of the provider, groupsIssued is the time of their newest token, which gave Groups.
 	Identity     Identity
 	groupsIssued int64
 	// admitted is when an operator last let that user back in. Earlier tokens stay revoked.
@@ -141,7 +141,7 @@ func (v *View) authenticate(hash tokenHash, now time.Time) (*User, error) {
 			continue
 		}
 		if t.Expired(now) {
-			return nil, &Error{CodeTokenExpired, fmt.Sprintf("the token expired at %s: ask an operator for a new one", t.Expires.Format(time.RFC3339))}
+			return nil, expiredAt(t.Expires)
 		}
 		if t.isLasting() {
 			return user, nil
@@ -151,6 +151,18 @@ func (v *View) authenticate(hash tokenHash, now time.Time) (*User, error) {
 		return &bearer, nil
 	}
 	return nil, ErrRevokedToken
+}
+
+func expiredAt(expires time.Time) error {
+	return &Error{CodeTokenExpired, fmt.Sprintf("the token expired at %s: ask an operator for a new one", expires.Format(time.RFC3339))}
+}
+
+// Expiry returns the refusal of the user's token from Until on.
+func (u *User) Expiry() error {
+	if u.IsLocal() {
+		return expiredAt(u.Until)
+	}
+	return ErrSignOnExpired
 }
 
 // OwnerOf returns the user who was issued a token, even one that is no longer valid, or nil.

@@ -58,6 +58,7 @@ type View struct {
 	userIndex *sync.Map // from a name or a tokenHash to an indexEntry
 	datasets  []*Dataset
 	rotations []rotation
+	clientIDs map[string]string                  // the last that each issuer had, even if sign-on is off
 	epochs    map[replica.GroupID]shipping.Epoch // of the groups that were restored
 	renewals  map[transport.NodeID][]*catalogpb.RenewCertificate
 }
@@ -97,7 +98,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_CreateDataset:
 		err = next.createDataset(change.CreateDataset)
 	case *catalogpb.Entry_UpdateDataset:
-		err = next.alterDataset(change.UpdateDataset.Dataset, func(d *Dataset) error { return d.update(next.Version, change.UpdateDataset) })
+		err = next.updateDataset(change.UpdateDataset)
 	case *catalogpb.Entry_Configure:
 		err = next.alterDataset(change.Configure.Dataset, func(d *Dataset) error { return d.configure(next.Version, change.Configure) })
 	case *catalogpb.Entry_CommitLoad:

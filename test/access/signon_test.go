@@ -42,6 +42,11 @@ func TestBadTokensAreRefusedAndMakeNoNodeCallAnotherAddress(t *testing.T) {
 		"from the future":       with("iat", time.Now().Add(time.Hour).Unix()),
 		"for another client":    with("aud", "payroll"),
 		"issued to another":     provider.Token(good, oidctest.Claims{"aud": []string{"payroll", oidctest.ClientID}, "azp": "payroll"}),
+		"shared with another":   with("aud", []string{"payroll", oidctest.ClientID}),
+		"held by a client_id":   with("client_id", "payroll"),
+		"held by an appid":      with("appid", "payroll"),
+		"held by a cid":         with("cid", "payroll"),
+		"an access token":       oidctest.Sign(provider.Key(), jose.RS256, map[jose.HeaderKey]any{jose.HeaderType: "at+JWT"}, good),
 		"for nobody":            with("aud", []string{}),
 		"of another issuer":     with("iss", bait.URL),
 		"without a subject":     with("sub", ""),
@@ -176,4 +181,26 @@ func TestKeysRotateAndJobsNeedNoProvider(t *testing.T) {
 	c.Restart(1)
 	c.AwaitServing(1)
 	c.expect(provider.Token(provider.Claims("bob", "research")), openQuery, "answered")
+}
+
+func TestAKeyThatChangedWhileTheCatalogHadNoMajorityIsRecordedLater(t *testing.T) {
+	t.Parallel()
+	c, provider := startWithProvider(t, 3)
+	c.expect(provider.Token(provider.Claims("ada", "it")), openQuery, "wrong_role")
+	c.Kill(2)
+	c.Kill(3)
+	provider.RotateKey()
+	if status, shown := c.send(provider.Token(provider.Claims("ada", "it")), "GET /v1/me", nil); status != http.StatusOK {
+		t.Fatalf("got %d %s", status, shown)
+	}
+	provider.Close()
+	time.Sleep(8 * time.Second) // the first try to record the key has ended
+	c.Restart(2)
+	c.Restart(3)
+	clustertest.Await(t, func() error {
+		if _, export := c.send(c.AdminToken, "GET /v1/datasets/clinic/audit", nil); !strings.Contains(export, "sign_on_keys") {
+			return fmt.Errorf("the new key is not on record: %s", export)
+		}
+		return nil
+	})
 }

@@ -3,6 +3,8 @@ package faults
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -96,5 +98,28 @@ func TestAKnownUserOfTheProviderNeedsNoMajorityOfTheCatalog(t *testing.T) {
 	clustertest.Await(t, func() error { return ask("research", "a new group") })
 	if err := ask("a new group"); !apitypes.HasCode(err, "no_role") {
 		t.Errorf("a token without her group got %v", err)
+	}
+}
+
+func TestANodeThatIsCutOffShowsNoLookup(t *testing.T) {
+	t.Parallel()
+	w, folder := newWard(t, 3, 1, 3, "paced"), t.TempDir()
+	const text = "name: fees\ncap: {rho: 1}\nunit: {column: p, protect: day}\nlookups: {prices: {file: prices.csv, columns: {payer: text}}}\n" +
+		"tables: {bills: {day: {column: t}, rows_per_day: 1, columns: {x: {type: boolean}}}}"
+	clustertest.Must(t, os.WriteFile(filepath.Join(folder, "prices.csv"), []byte("payer\nacme\n"), 0o600))
+	clustertest.Must(t, os.WriteFile(filepath.Join(folder, "fees.yaml"), []byte(text), 0o600))
+	schema, err := client.ReadSchema(filepath.Join(folder, "fees.yaml"))
+	clustertest.Must(t, err)
+	_, err = w.Admin.CreateDataset(t.Context(), schema)
+	clustertest.Must(t, err)
+	follower, request := w.Others(int(w.newestShard().Leader))[0], client.JobRequest{SQL: "SELECT * FROM prices"}
+	_, err = w.patient(follower).WithToken(w.token).Submit(t.Context(), "before", request, time.Minute)
+	clustertest.Must(t, err)
+
+	defer w.Split(follower)()
+	_, err = w.Admin.SetAccess(t.Context(), "fees", client.Rule{Table: "prices"})
+	clustertest.Must(t, err)
+	if reply, _ := w.through(follower, w.token).SubmitRaw(t.Context(), "after", request, time.Second); reply.Status == http.StatusOK {
+		t.Errorf("got %s", reply.Body)
 	}
 }

@@ -3703,7 +3703,9 @@ type Exchange struct {
 	AnchorVersion uint64 `protobuf:"varint,4,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
 	AnchorId      []byte `protobuf:"bytes,5,opt,name=anchor_id,json=anchorId,proto3" json:"anchor_id,omitempty"`
 	// The hashes of tokens whose revocation is decided, and waits for the vault.
-	BarredTokens  [][]byte `protobuf:"bytes,55,rep,name=barred_tokens,json=barredTokens,proto3" json:"barred_tokens,omitempty"`
+	BarredTokens [][]byte `protobuf:"bytes,55,rep,name=barred_tokens,json=barredTokens,proto3" json:"barred_tokens,omitempty"`
+	// For each of those, the version at which its user was last revoked before.
+	BarredAfter   []uint64 `protobuf:"varint,56,rep,packed,name=barred_after,json=barredAfter,proto3" json:"barred_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3776,6 +3778,13 @@ func (x *Exchange) GetAnchorId() []byte {
 func (x *Exchange) GetBarredTokens() [][]byte {
 	if x != nil {
 		return x.BarredTokens
+	}
+	return nil
+}
+
+func (x *Exchange) GetBarredAfter() []uint64 {
+	if x != nil {
+		return x.BarredAfter
 	}
 	return nil
 }
@@ -4085,7 +4094,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xda\x01\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xfd\x01\n" +
 	"\bExchange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
@@ -4093,7 +4102,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"age_millis\x18\x03 \x01(\x03H\x00R\tageMillis\x88\x01\x01\x12%\n" +
 	"\x0eanchor_version\x18\x04 \x01(\x04R\ranchorVersion\x12\x1b\n" +
 	"\tanchor_id\x18\x05 \x01(\fR\banchorId\x12#\n" +
-	"\rbarred_tokens\x187 \x03(\fR\fbarredTokensB\r\n" +
+	"\rbarred_tokens\x187 \x03(\fR\fbarredTokens\x12!\n" +
+	"\fbarred_after\x188 \x03(\x04R\vbarredAfterB\r\n" +
 	"\v_age_millisB#Z!ration/internal/catalog/catalogpbb\x06proto3"
 
 var (

@@ -34,3 +34,10 @@ func (c Checks) DatasetWith(ctx context.Context, names ...string) (*catalog.Data
 	}
 	return nil, cmp.Or(doubt, error(refusal))
 }
+
+// ConfirmStanding is for rows that pass no shard on their way out. It returns nil once it is sure
+// that the user's tokens and access are still as they were when the user was accepted.
+func (c Checks) ConfirmStanding(ctx context.Context, user *catalog.User) error {
+	doubt := c.Witness.ConfirmToken(ctx, user)
+	return cmp.Or(c.Catalog.View().CheckStanding(user), doubt)
+}

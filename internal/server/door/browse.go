@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
 	"ration/internal/server/pipeline"
@@ -19,6 +20,9 @@ func IsForBrowsing(err error) bool {
 
 // Browse answers a query of lookups alone, if the caller may query them. It charges and stores nothing, and the outcome has no ID or days.
 func (c Checks) Browse(ctx context.Context, sql string) (pipeline.Outcome, error) {
+	if err := c.ConfirmStanding(ctx, catalog.ActorOf(ctx)); err != nil {
+		return pipeline.Outcome{}, err
+	}
 	var answer func() []byte
 	var work query.Work
 	err := c.Admission.Plan(ctx, func(planning *admission.Planning) error {

@@ -17,11 +17,17 @@ import (
 // MaxRequestBytes bounds a job as it is sent.
 const MaxRequestBytes = 256 << 10
 
+// A Witness has other nodes show that this one has missed no change of a user's standing.
+type Witness interface {
+	ConfirmToken(context.Context, *catalog.User) error
+}
+
 // Checks decides whether a request may go on to the pipeline. It reads no rows.
 type Checks struct {
 	Admission *admission.Controller
 	Catalog   *catalog.Catalog
 	Node      interface{ CheckVaultKnown() error }
+	Witness   Witness
 }
 
 // Permit refuses a user who has none of some roles.

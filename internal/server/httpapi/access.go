@@ -25,7 +25,7 @@ func (s *Server) getAccess(c *call, _ none) (apitypes.Access, error) {
 	if err != nil {
 		return apitypes.Access{}, err
 	}
-	return apitypes.Access{Rules: orEmpty(dataset.Rules)}, nil
+	return apitypes.Access{Rules: orEmpty(dataset.Rules), Extensions: dataset.Extensions}, nil
 }
 
 func (s *Server) setAccess(c *call, rule apitypes.Rule) (apitypes.Access, error) {

@@ -92,7 +92,7 @@ func (s *Server) addClusterRoutes() {
 
 	// There is no execution trace, since it would time each draw of noise.
 	s.handle(route{
-		name: "getProfile", method: http.MethodGet, path: "/debug/pprof/{profile}", roles: catalog.Operator, witness: nobody,
+		name: "getProfile", method: http.MethodGet, path: "/debug/pprof/{profile}", roles: catalog.Operator, witness: anyShard,
 		summary:  "Take a Go profile of this node: profile (CPU), heap, allocs or goroutine",
 		query:    []parameter{{"seconds", "How long to profile for.", 0}},
 		response: mediaType("application/octet-stream"),

@@ -21,7 +21,7 @@ import (
 // to go without a witness. The shards check the token of a job, and the catalog that of a change.
 var servedAlone = []string{
 	"submitJob", "getJob", "getPrice", "cancelJob", "listJobs", "quoteJob", "dryRunJob", "addUser", "startSignOn", "finishSignOn",
-	"getMe", "getLoadActivity", "listNodeURLs", "getOpenAPI", "getHealth", "getReadiness", "getStatus", "getMetrics", "getProfile",
+	"getMe", "getLoadActivity", "listNodeURLs", "getOpenAPI", "getHealth", "getReadiness", "getStatus", "getMetrics",
 }
 
 type silentShards struct{ Accounts }

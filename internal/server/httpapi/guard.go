@@ -101,7 +101,7 @@ func (s *Server) authorize(c *call, r route) (token string, err error) {
 }
 
 func (s *Server) checks() door.Checks {
-	return door.Checks{Admission: s.Admission, Catalog: s.Catalog, Node: s.Cluster}
+	return door.Checks{Admission: s.Admission, Catalog: s.Catalog, Node: s.Cluster, Witness: s.Accounts}
 }
 
 // offeredWait reads the parameter wait, which any request with a token may have.

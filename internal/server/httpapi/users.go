@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/server/door/signon"
 )
 
 func (s *Server) addUserRoutes() {
@@ -74,7 +75,11 @@ func (s *Server) addUser(c *call, in apitypes.NewUser) (apitypes.Credential, err
 
 func (s *Server) changeUser(c *call, change apitypes.UserChange) (apitypes.User, error) {
 	name := c.request.PathValue("user")
-	if err := s.awaitAccess(c, s.Catalog.ChangeUser(c.context(), c.user.Name, name, change)); err != nil {
+	var admitted time.Time
+	if change.Admit {
+		admitted = signon.AwaitNextSecond(c.context(), s.Catalog.View().Provider)
+	}
+	if err := s.awaitAccess(c, s.Catalog.ChangeUser(c.context(), c.user.Name, name, change, admitted)); err != nil {
 		return apitypes.User{}, err
 	}
 	return describeUser(s.Catalog.View().UserNamed(name)), nil

@@ -167,12 +167,12 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	defer func() { err = cmp.Or(err, n.catalog.Close()) }()
 	n.vault.catalog.Store(n.catalog)
-	n.setPeers(n.catalog.View())
+	n.transport.SetPeers(n.peers(n.catalog.View()))
 	n.catalog.CatchUp(ctx)
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
 		return outdated
 	}
-	n.setPeers(n.catalog.View())
+	n.transport.SetPeers(n.peers(n.catalog.View()))
 	n.catalog.Watch(n.admission.Follow)
 
 	first := n.catalog.FirstView()

@@ -17,22 +17,12 @@ func (n *node) followArrangement(stop context.CancelCauseFunc) {
 			return
 		}
 		arranged = max(view.Arranged, view.Restored)
-		n.setPeers(view)
+		n.transport.SetPeers(n.peers(view))
 		n.host.SetPlacement(view.Placement)
 		if isRemoved(view, n.transport.Self()) {
 			stop(ErrRemoved)
 		}
 	})
-}
-
-// setPeers tells the transport whom to dial, and whom to shut out.
-func (n *node) setPeers(view *catalog.View) {
-	var removed []transport.NodeID
-	for _, node := range view.NodesIn(catalog.Removed) {
-		removed = append(removed, node.ID)
-	}
-	n.transport.Exclude(removed)
-	n.transport.SetPeers(n.peers(view))
 }
 
 // removalWatch stops the node when a peer refuses it the catalog. That is how a

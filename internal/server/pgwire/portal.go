@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"ration/internal/catalog"
 )
 
 // statement is a prepared statement.
@@ -23,7 +25,8 @@ type portal struct {
 	statement *statement // nil once the portal has been described or run
 	formats   []int16
 	hasRun    bool
-	rows      []row // not yet sent
+	rows      []row         // not yet sent
+	reader    *catalog.User // as they were when it ran
 }
 
 func (s *session) simpleQuery(message *pgproto3.Query) error {
@@ -203,11 +206,23 @@ func (s *session) execute(message *pgproto3.Execute) error {
 			drop(s.portals, message.Portal)
 			return err
 		}
+	} else if err := s.checkReader(p); err != nil {
+		drop(s.portals, message.Portal)
+		return err
 	}
 	if message.MaxRows == 0 {
 		return s.sendRows(p, len(p.rows))
 	}
 	return s.sendRows(p, min(len(p.rows), int(message.MaxRows)))
+}
+
+// checkReader withholds the rest of a result once its reader's access has changed.
+// A client may fetch a row at a time, so a node asks others only if its catalog may be old.
+func (s *session) checkReader(p *portal) error {
+	if s.Catalog.IsRecent() {
+		return s.Catalog.View().CheckStanding(p.reader)
+	}
+	return s.ConfirmStanding(s.request.ctx, p.reader)
 }
 
 // fill runs a portal's command. A token that was revoked meanwhile gets no rows.
@@ -223,7 +238,7 @@ func (s *session) fill(p *portal) error {
 		}
 	}
 	if err == nil {
-		p.rows, p.hasRun = rows, true
+		p.rows, p.hasRun, p.reader = rows, true, s.user
 		s.request.Replying(s.request.ctx, sizeOf(rows))
 	}
 	return err

@@ -29,8 +29,8 @@ func confirmDenial(ctx context.Context, from *catalog.Catalog, user *catalog.Use
 	}
 	doubt := from.Recheck(ctx, "grant of access to you")
 	view := from.View()
-	if view.User(user.ID).Standing() > user.Standing() {
-		return catalog.ErrAccessChanged
+	if err := view.CheckStanding(user); err != nil {
+		return err
 	}
 	if err := check(view); err != nil {
 		return cmp.Or(doubt, err)

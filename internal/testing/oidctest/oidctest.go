@@ -31,6 +31,11 @@ type Provider struct {
 	KeyFetches atomic.Int64
 	// Visitor is whom it takes any browser for.
 	Visitor atomic.Pointer[Claims]
+	// Ahead is the time.Duration by which the date of its list of keys is ahead.
+	Ahead atomic.Int64
+	// IsPairwise and TokenURL are what it says of itself.
+	IsPairwise atomic.Bool
+	TokenURL   atomic.Pointer[string]
 
 	key    atomic.Pointer[jose.JSONWebKey]
 	issued atomic.Int64
@@ -43,10 +48,15 @@ func Start(t testing.TB) *Provider {
 	p.RotateKey()
 	p.issued.Store(time.Now().Add(-time.Hour).Unix())
 	mux.HandleFunc("GET /.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
-		reply(w, http.StatusOK, Claims{"issuer": p.URL, "authorization_endpoint": p.URL + "/authorize", "token_endpoint": p.URL + "/token", "jwks_uri": p.URL + "/keys"})
+		document := Claims{"issuer": p.URL, "authorization_endpoint": p.URL + "/authorize", "token_endpoint": p.TokenURL.Load(), "jwks_uri": p.URL + "/keys"}
+		if p.IsPairwise.Load() {
+			document["subject_types_supported"] = []string{"pairwise"}
+		}
+		reply(w, http.StatusOK, document)
 	})
 	mux.HandleFunc("GET /keys", func(w http.ResponseWriter, _ *http.Request) {
 		p.KeyFetches.Add(1)
+		w.Header().Set("Date", time.Now().Add(time.Duration(p.Ahead.Load())).UTC().Format(http.TimeFormat))
 		reply(w, http.StatusOK, jose.JSONWebKeySet{Keys: []jose.JSONWebKey{p.Key().Public()}})
 	})
 	mux.HandleFunc("GET /authorize", func(w http.ResponseWriter, r *http.Request) {
@@ -56,6 +66,7 @@ func Start(t testing.TB) *Provider {
 	})
 	mux.HandleFunc("POST /token", p.exchange)
 	p.Server = httptest.NewServer(mux)
+	p.TokenURL.Store(new(p.URL + "/token"))
 	t.Cleanup(p.Close)
 	return p
 }
@@ -90,7 +101,7 @@ func (p *Provider) RotateKey() {
 // Claims returns those of a valid token for SUBJECT@example.org. Each is issued a second after the last.
 func (p *Provider) Claims(subject string, groups ...string) Claims {
 	return Claims{
-		"iss": p.URL, "aud": ClientID, "sub": subject, "email": subject + "@example.org", "groups": groups,
+		"iss": p.URL, "aud": ClientID, "sub": subject, "email": subject + "@example.org", "email_verified": true, "groups": groups,
 		"iat": p.issued.Add(1), "exp": time.Now().Add(time.Hour).Unix(),
 	}
 }

@@ -100,16 +100,23 @@ func (s *Service) fetchAndTrustKeys() (*keyring, error) {
 		s.Logger.Warn("the sign-on provider's keys cannot be fetched, so the known ones stay in use", "error", err)
 		return nil, errUnreachable
 	}
-	encoded := keys.encode()
-	if !bytes.Equal(encoded, old.provider.Keys) {
-		// Nothing waits for this, so a rotation needs no majority of the catalog. The next fetch tries again.
-		go func() { _ = s.Catalog.RecordProviderKeys(context.Background(), old.provider, encoded) }()
-	}
-	if bytes.Equal(encoded, old.keys.encode()) {
+	if bytes.Equal(keys.encode(), old.keys.encode()) {
 		return old, nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.keys = &keyring{provider: old.provider, keys: keys}
+	go s.record(s.keys) // nothing waits for this, so a rotation needs no majority of the catalog
 	return s.keys, nil
+}
+
+// record puts fetched keys in the catalog, where a restart finds them. It tries for as long as they are the node's newest.
+func (s *Service) record(ring *keyring) {
+	encoded := ring.keys.encode()
+	for s.keyring() == ring && !bytes.Equal(encoded, ring.provider.Keys) {
+		if s.Catalog.RecordProviderKeys(context.Background(), ring.provider, encoded) == nil {
+			return
+		}
+		time.Sleep(fetchInterval)
+	}
 }

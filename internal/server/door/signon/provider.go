@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 )
@@ -35,15 +37,16 @@ func Discover(ctx context.Context, issuer string) (found catalog.Discovered, err
 		return found, err
 	}
 	var document struct {
-		KeysURL string   `json:"jwks_uri"`
-		Scopes  []string `json:"scopes_supported"`
+		KeysURL  string   `json:"jwks_uri"`
+		Scopes   []string `json:"scopes_supported"`
+		Subjects []string `json:"subject_types_supported"`
 	}
 	if err := provider.Claims(&document); err != nil {
 		return found, err
 	}
 	found = catalog.Discovered{
 		AuthorizationURL: provider.Endpoint().AuthURL, TokenURL: provider.Endpoint().TokenURL, KeysURL: document.KeysURL,
-		Scopes: []string{oidc.ScopeOpenID, "profile", "email"},
+		Scopes: []string{oidc.ScopeOpenID, "profile", "email"}, IsPairwise: slices.Contains(document.Subjects, "pairwise"),
 	}
 	if slices.Contains(document.Scopes, "groups") { // some providers need it, and others refuse it
 		found.Scopes = append(found.Scopes, "groups")
@@ -70,12 +73,16 @@ func checkAddress(address, issuer string) error {
 	return fmt.Errorf("%.200q is not an https:// address", address)
 }
 
-func fetchKeys(ctx context.Context, address string) (keySet, error) {
+func get(ctx context.Context, address string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := caller.Do(request)
+	return caller.Do(request)
+}
+
+func fetchKeys(ctx context.Context, address string) (keySet, error) {
+	reply, err := get(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +95,24 @@ func fetchKeys(ctx context.Context, address string) (keySet, error) {
 	return keys, err
 }
 
+// AwaitNextSecond returns a time that divides the provider's tokens: those from before the call have an earlier iat.
+// That takes the provider's own clock, which may be ahead. If it is not to be had, the node's stands in.
+func AwaitNextSecond(ctx context.Context, provider *catalog.Provider) time.Time {
+	var stated time.Time
+	if provider != nil {
+		if reply, err := get(ctx, provider.KeysURL); err == nil {
+			stated, _ = http.ParseTime(reply.Header.Get("Date")) // it stays zero if there is none
+			reply.Body.Close()
+		}
+	}
+	now := time.Now()
+	if stated.After(now) && stated.Sub(now) <= mostClockSkew {
+		now = stated
+	}
+	_ = admission.Sleep(ctx, time.Second) // the caller notices that ctx has ended
+	return now.Truncate(time.Second).Add(time.Second)
+}
+
 // Exchange trades the console's authorization code for an ID token. The node does that, so that the page calls no other host.
 // The token is checked when it is used, like any other.
 func Exchange(ctx context.Context, provider *catalog.Provider, code apitypes.SignOnCode) (apitypes.SignOnToken, error) {
@@ -95,13 +120,32 @@ func Exchange(ctx context.Context, provider *catalog.Provider, code apitypes.Sig
 		ClientID: provider.ClientID, RedirectURL: code.RedirectURL, Endpoint: oauth2.Endpoint{TokenURL: provider.TokenURL, AuthStyle: oauth2.AuthStyleInParams},
 	}
 	tokens, err := config.Exchange(oidc.ClientContext(ctx, caller), code.Code, oauth2.VerifierOption(code.Verifier))
+	// Entra ID serves a single-page application only if it names its origin, and other clients only if they don't.
+	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && strings.Contains(refusal.ErrorDescription, "AADSTS9002327") {
+		asPage := *caller
+		asPage.Transport = fromPage(code.RedirectURL)
+		tokens, err = config.Exchange(oidc.ClientContext(ctx, &asPage), code.Code, oauth2.VerifierOption(code.Verifier))
+	}
 	reason := "it sent no ID token"
 	if refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err); isRefused && refusal.ErrorCode != "" {
-		reason = refusal.ErrorCode
+		reason = strings.TrimSpace(refusal.ErrorCode + " " + refusal.ErrorDescription)
 	} else if err != nil {
 		return apitypes.SignOnToken{}, errUnreachable
 	} else if token, _ := tokens.Extra("id_token").(string); token != "" {
 		return apitypes.SignOnToken{Token: token}, nil
 	}
-	return apitypes.SignOnToken{}, apitypes.Errorf(http.StatusBadRequest, "sign_on_failed", "the provider did not sign you on (%.80s): try again", reason)
+	return apitypes.SignOnToken{}, apitypes.Errorf(http.StatusBadRequest, "sign_on_failed", "the provider did not sign you on (%.400s): try again, or show this to an operator", reason)
+}
+
+// fromPage sends requests with the origin of the page at a URL.
+type fromPage string
+
+func (page fromPage) RoundTrip(request *http.Request) (*http.Response, error) {
+	address, err := url.Parse(string(page))
+	if err != nil {
+		return nil, err
+	}
+	request = request.Clone(request.Context())
+	request.Header.Set("Origin", address.Scheme+"://"+address.Host)
+	return http.DefaultTransport.RoundTrip(request)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -25,6 +26,9 @@ var algorithms = []jose.SignatureAlgorithm{
 }
 
 var errUnknownKey = badToken("it is signed with a key that the provider does not list")
+
+var errGroupsElsewhere = &catalog.Error{Code: catalog.CodeNoRole, Message: "the token does not list your groups, most likely because you have too many: " +
+	"ask an operator to have the sign-on provider list only those that Ration uses"}
 
 func badToken(reason string) error {
 	return &catalog.Error{Code: catalog.CodeUnknownToken, Message: fmt.Sprintf("the token is not a valid one from the sign-on provider (%.300s): sign on again", reason)}
@@ -52,20 +56,52 @@ func verify(ctx context.Context, provider *catalog.Provider, keys keySet, text s
 		return nil, catalog.ErrSignOnExpired
 	case err != nil:
 		return nil, badToken(err.Error())
-	case claims["azp"] != nil && claims["azp"] != provider.ClientID: // that client could otherwise act as the person here
+	case !isOfClient(token, claims, provider.ClientID): // that client could otherwise act as the person here
 		return nil, badToken("it was issued to another client")
+	case !isIDToken(header):
+		return nil, badToken("it is no ID token")
 	case token.Subject == "" || len(token.Subject) > mostSubjectBytes:
 		return nil, badToken("it has no usable sub")
 	case token.IssuedAt.Unix() <= 0 || time.Until(token.IssuedAt) > mostClockSkew:
 		return nil, badToken("its iat is missing, or in the future")
+	case withholdsGroups(claims, provider.GroupsClaim):
+		return nil, errGroupsElsewhere
 	}
 	name, _ := claims[provider.NameClaim].(string)
-	if provider.NameClaim == "email" && fmt.Sprint(claims["email_verified"]) == "false" {
+	if provider.NameClaim == "email" && !isTrue(claims["email_verified"]) && !isTrue(claims["xms_edov"]) { // the second is Entra ID's
 		name = "" // a steward might take the person for the owner of the address
 	}
 	identity := catalog.Identity{Issuer: provider.Issuer, Subject: token.Subject}
 	return catalog.NewClaims(identity, name, textsIn(claims[provider.GroupsClaim]), token.IssuedAt, token.Expiry), nil
 }
+
+// isOfClient reports whether a token names no other client as its holder. Providers have several claims for that.
+func isOfClient(token *oidc.IDToken, claims map[string]any, client string) bool {
+	isNamed := false
+	for _, name := range []string{"azp", "client_id", "appid", "cid"} {
+		if claims[name] != nil && claims[name] != client {
+			return false
+		}
+		isNamed = isNamed || claims[name] != nil
+	}
+	return isNamed || len(token.Audience) == 1
+}
+
+// isIDToken reports whether a token has no type of its own, as at+jwt is an access token's.
+func isIDToken(header jose.Header) bool {
+	kind, _ := header.ExtraHeaders[jose.HeaderType].(string)
+	kind, isTyped := strings.CutSuffix(strings.TrimPrefix(strings.ToLower(kind), "application/"), "+jwt")
+	return !isTyped || kind == "id_token"
+}
+
+// withholdsGroups reports whether a token says that the person has groups which it does not list. It shows no loss of any.
+func withholdsGroups(claims map[string]any, groupsClaim string) bool {
+	linked, _ := claims["_claim_names"].(map[string]any)
+	return claims[groupsClaim] == nil && (linked[groupsClaim] != nil || groupsClaim == "groups" && isTrue(claims["hasgroups"]))
+}
+
+// isTrue allows for the providers that send a boolean as text.
+func isTrue(claim any) bool { return strings.EqualFold(fmt.Sprint(claim), "true") }
 
 // textsIn reads a claim that is a list of texts, or just one.
 func textsIn(claim any) (texts []string) {
