@@ -10,6 +10,8 @@ Scripts: `cut-off-node-serves-a-hidden-lookup`, `open-portal-outlasts-a-withdraw
 
 **Fix.** A query of lookups needs a witness, as profiles now do. Each later fetch checks the standing under which its result was made. See [the argument](../access.md#a-withdrawal-binds).
 
+The search for a retry, which now comes before every refusal, had already stopped the first script. The witness keeps the promise from resting on that.
+
 **Cost.** A query of lookups waits for a barrier of the catalog. Any change of a reader's access ends their open results, which they can ask for again.
 
-**Test.** `TestANodeThatIsCutOffShowsNoLookup`, `TestAWithdrawalEndsAResultThatIsFetchedInParts`, `TestANodeWithNoWitnessTellsNothingFromItsCopy`.
+**Test.** `TestAQueryOfLookupsNeedsAWitness`, `TestANodeThatIsCutOffShowsNoLookup`, `TestAWithdrawalEndsAResultThatIsFetchedInParts`, `TestANodeWithNoWitnessTellsNothingFromItsCopy`.

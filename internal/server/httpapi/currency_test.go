@@ -14,7 +14,9 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/lab/synth"
+	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/server/pipeline"
 )
 
 // servedAlone is written apart from the routes, so that a new endpoint needs a second decision
@@ -69,4 +71,16 @@ func TestTheShardsVouchOnlyForDatasetsWithDays(t *testing.T) {
 	if list := succeed[apitypes.DatasetList](f, "analyst", "GET /v1/datasets?loaded=true", ""); len(list.Datasets) != 1 {
 		t.Errorf("got %+v", list)
 	}
+}
+
+type lookupJobs struct{ Jobs }
+
+func (lookupJobs) Submit(context.Context, *catalog.User, string, apitypes.JobRequest, time.Duration) (pipeline.Outcome, error) {
+	return pipeline.Outcome{}, apitypes.Errorf(http.StatusBadRequest, syntax.OnlyPublic, "it reads only lookups")
+}
+
+func TestAQueryOfLookupsNeedsAWitness(t *testing.T) {
+	f := newFixture(t)
+	f.Jobs, f.Accounts = lookupJobs{}, silentShards{}
+	f.refuse("analyst", "PUT /v1/jobs/prices", `{"sql": "SELECT * FROM prices"}`, http.StatusServiceUnavailable, "no_majority")
 }
