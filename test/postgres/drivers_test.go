@@ -12,11 +12,14 @@ import (
 
 func TestOneConnectionsTimeoutLeavesAnothersQuery(t *testing.T) {
 	t.Parallel()
-	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
+	f := start(t, clustertest.Options{Nodes: 3}, schema.Paced)
+	f.AwaitHealthy()
 	patient, ended := f.connect(1, "SET ration.rho = 8000"), make(chan error)
 	go func() { _, err := f.exec(patient, count); ended <- err }()
 	f.awaitNotice("waits")
-	f.expect(f.connect(1, "SET ration.rho = 8000; SET statement_timeout = 50"), count, "57014")
+	for node := 1; node <= 2; node++ {
+		f.expect(f.connect(node, "SET ration.rho = 8000; SET statement_timeout = 50"), count, "57014")
+	}
 	clustertest.Must(t, f.Admin.UnlockEarly(t.Context(), "visits", f.days, 1))
 	clustertest.Must(t, <-ended)
 }

@@ -43,6 +43,7 @@ const (
 	BucketScan
 	BucketFile // whose number and size follow from rows, as those of Block do
 	LoadQueue
+	Waiters // whether a PostgreSQL connection waits for a job
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

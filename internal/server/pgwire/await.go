@@ -16,7 +16,7 @@ const waitStep = 5 * time.Second
 
 func isFinishing(err error) bool { return apitypes.HasCode(err, apitypes.CodeFinishing) }
 
-// await follows a job to its end. Until the job has paid, it is cancelled once no session of this node wants it.
+// await follows a job to its end. Until the job has paid, it is cancelled once no session wants it.
 func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome pipeline.Outcome, err error) {
 	job := awaitedJob{s.user.Name, id}
 	s.waiters.add(job, 1)
@@ -33,7 +33,7 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 		switch {
 		case wanted.Err() == nil:
 			outcome, isCut, err = s.waitOnce(wanted, id)
-		case leave() > 0:
+		case leave() > 0 || s.isAwaitedElsewhere(job):
 			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
 		default:
 			if outcome, err = s.Jobs.Cancel(s.request.ctx, s.user, id); !isFinishing(err) {

@@ -1,6 +1,15 @@
 package pgwire
 
-import "sync"
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/cluster/transport"
+)
 
 // waiters counts the sessions of this node that wait for each job, since a user's connections share the job of a query.
 type waiters struct {
@@ -8,7 +17,7 @@ type waiters struct {
 	counts map[awaitedJob]int
 }
 
-type awaitedJob struct{ user, id string }
+type awaitedJob struct{ User, ID string }
 
 // add returns the job's count after the change.
 func (w *waiters) add(job awaitedJob, change int) int {
@@ -22,4 +31,40 @@ func (w *waiters) add(job awaitedJob, change int) int {
 		delete(w.counts, job)
 	}
 	return count
+}
+
+// serve tells another node, with any byte, that a session here waits for a job.
+func (w *waiters) serve(_ context.Context, _ transport.NodeID, question []byte) ([]byte, error) {
+	var job awaitedJob
+	if err := json.Unmarshal(question, &job); err != nil || w.add(job, 0) == 0 {
+		return nil, err
+	}
+	return []byte{1}, nil
+}
+
+// isAwaitedElsewhere reports whether a session of another node waits for a job. A session asks only once it has left, so
+// the last of several finds none. A node that does not answer counts as none, since a cancelled job costs nothing.
+func (s *session) isAwaitedElsewhere(job awaitedJob) bool {
+	const patience = 2 * time.Second
+	view := s.Catalog.View()
+	if !view.Allows(catalog.Release050) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.request.ctx, patience)
+	defer cancel()
+	question, _ := json.Marshal(job) // it has only texts
+	var calls sync.WaitGroup
+	var found atomic.Bool
+	for node := range view.Peers() {
+		if node != s.Transport.Self() && s.Transport.Up(node) {
+			calls.Go(func() {
+				if reply, err := s.Transport.Call(ctx, node, transport.Waiters, question); err == nil && len(reply) > 0 {
+					found.Store(true)
+					cancel()
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return found.Load()
 }
