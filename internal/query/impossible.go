@@ -2,9 +2,11 @@ package query
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
 )
 
 // refuseImpossible refuses a query that no row could add to, since it would pay for noise alone.
@@ -33,4 +35,39 @@ func (p *planner) mayHaveRows(a aggregate) bool {
 	}
 	rows := p.rowsWithValue(&a, p.condition(a.filter))
 	return rows == everyRow || p.mayPass(p.where, rows)
+}
+
+// DropsEveryRow recognises the queries by which tools learn another query's columns, such as SELECT * FROM (...) q WHERE 0 = 1.
+func DropsEveryRow(q *syntax.Select) bool {
+	if q.Where == nil || q.From == nil || q.From.Query == nil && q.From.Common == nil || q.Having != nil || q.Sets != nil {
+		return false
+	}
+	met := map[*syntax.Expr]bool{}
+	var mayAggregate func(e *syntax.Expr) bool
+	mayAggregate = func(e *syntax.Expr) bool {
+		isNew := !met[e] // parts are shared
+		met[e] = true
+		return isNew && (tree.IsAggregate(e) || e.Kind == syntax.Nested || slices.ContainsFunc(e.Parts(), mayAggregate))
+	}
+	return isNeverTrue(q.Where) && !slices.ContainsFunc(q.Items, func(item syntax.Item) bool { return mayAggregate(item.Expr) }) &&
+		!slices.ContainsFunc(q.OrderBy, func(order syntax.Order) bool { return mayAggregate(order.Expr) })
+}
+
+// isNeverTrue knows FALSE, and comparisons of whole numbers such as 0 = 1.
+func isNeverTrue(condition *syntax.Expr) bool {
+	if condition.Kind != syntax.Operator || len(condition.Args) < 2 {
+		return condition.Kind == syntax.Boolean && condition.Text == "false"
+	}
+	if condition.Text == "and" {
+		return slices.ContainsFunc(condition.Args, isNeverTrue)
+	}
+	var sides [2]int
+	for i, side := range condition.Args[:2] {
+		var err error
+		if sides[i], err = strconv.Atoi(side.Text); err != nil || side.Kind != syntax.Number {
+			return false
+		}
+	}
+	a, b := sides[0], sides[1]
+	return map[string]bool{"=": a != b, "<>": a == b, "<": a >= b, "<=": a > b, ">": a <= b, ">=": a < b}[condition.Text]
 }

@@ -148,6 +148,8 @@ func (s *boundStatement) newPlanner(a *tree.Aggregate, days day.Range) *planner 
 func Prepare(statement *Statement, dataset *schema.Dataset, asked day.Range, ask privacy.Ask) (plan *Plan, err error) {
 	if statement, err = statement.boundTo(dataset); err != nil {
 		return nil, err
+	} else if DropsEveryRow(statement.tree) {
+		return nil, &Error{Code: syntax.NoRows, Message: "no row can pass the last WHERE, so the answer would be empty: remove that condition"}
 	} else if statement.bound.Outer != nil {
 		plan, err = prepareParts(statement, asked, ask)
 	} else {

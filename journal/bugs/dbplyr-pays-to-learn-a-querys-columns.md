@@ -7,5 +7,6 @@
 **Cause.** The door knew this form only for a bare table.
 
 **Fix.** A query of a subquery under a false condition, or one with a limit of 0 in any spelling, is described and makes no job.
+Over HTTP, the first is refused free.
 
 **Test.** `TestLearningAQuerysColumnsIsFree`.

@@ -22,6 +22,9 @@ func TestLearningAQuerysColumnsIsFree(t *testing.T) {
 			t.Errorf("%s: got %v, %v", sql, results, err)
 		}
 	}
+	if f.Command("query", "SELECT * FROM "+grouped+" q WHERE 0 = 1 ORDER BY n", "--rho", "1").Run() == nil {
+		t.Error("over HTTP, it was not refused")
+	}
 	f.expectSpent("0")
 	if got := f.number(c, "SELECT n FROM "+grouped+" q WHERE 1 = 1 ORDER BY sex"); got < 100 {
 		t.Errorf("got %d women", got)
