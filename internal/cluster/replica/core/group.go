@@ -19,11 +19,12 @@ const (
 // A group is a node's place in one Raft group: a mailbox, and a replica if the
 // node has one.
 type group struct {
-	node   *Node
-	id     GroupID
-	log    *raftlog.Group
-	ticked atomic.Bool
-	status atomic.Pointer[Status] // nil without a replica
+	node        *Node
+	id          GroupID
+	log         *raftlog.Group
+	ticked      atomic.Bool
+	status      atomic.Pointer[Status] // nil without a replica
+	missedTicks int                    // in a row; only watchGroups uses it
 
 	mutex        sync.Mutex
 	events       []event

@@ -147,6 +147,7 @@ func (n *Node) Tick(now time.Time) {
 	n.slowness.tick(now, n.Log.Awaited() != 0)
 	n.tickWitnesses()
 	n.tickFounding(now)
+	n.watchGroups()
 	n.tickGroups()
 }
 

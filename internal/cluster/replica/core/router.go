@@ -48,6 +48,9 @@ type route struct {
 
 	// deliver is set while this node leads.
 	deliver func(from NodeID, payload []byte)
+	// suspended is that, while the replica's goroutine is stalled.
+	suspended     func(from NodeID, payload []byte)
+	suspendedTerm uint64
 	// clients have asked or sent since this node last stopped leading, and are
 	// told at once when it starts or stops. Sorted.
 	clients []NodeID
@@ -189,8 +192,11 @@ func (r *Router) encode(m message) []byte {
 func (r *Router) lead(group GroupID, term uint64, deliver func(NodeID, []byte)) {
 	r.mutex.Lock()
 	defer r.unlock()
-	route := r.routeWithoutSearch(group)
-	route.leader, route.term, route.deliver = r.self, term, deliver
+	r.startLeading(r.routeWithoutSearch(group), term, deliver)
+}
+
+func (r *Router) startLeading(route *route, term uint64, deliver func(NodeID, []byte)) {
+	route.leader, route.term, route.deliver, route.suspended = r.self, term, deliver, nil
 	for _, client := range route.clients {
 		r.tell(route, client)
 	}
@@ -202,18 +208,22 @@ func (r *Router) follow(group GroupID, leader NodeID, term uint64) {
 	r.mutex.Lock()
 	defer r.unlock()
 	route := r.routeWithoutSearch(group)
-	if route.deliver != nil {
-		route.leader, route.deliver = 0, nil
-		for _, client := range route.clients {
-			r.tell(route, client)
-		}
-		route.clients = nil
+	if route.suspended = nil; route.deliver != nil {
+		r.stopLeading(route)
 	}
 	if leader != 0 {
 		r.found(route, leader, term)
 	} else if term >= route.term || route.leader == 0 {
 		r.search(route)
 	}
+}
+
+func (r *Router) stopLeading(route *route) {
+	route.leader, route.deliver = 0, nil
+	for _, client := range route.clients {
+		r.tell(route, client)
+	}
+	route.clients = nil
 }
 
 func (r *Router) unlock() {
