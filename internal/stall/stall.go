@@ -1,4 +1,4 @@
-// Package stall notices a write that hangs, which gives no error and cannot be interrupted.
+// Package stall notices a call to a disk that hangs, which gives no error and cannot be interrupted.
 package stall
 
 import (
@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-// HungAfter is how long a write lasts before its disk counts as hung.
+// HungAfter is how long a call lasts before its disk counts as hung.
 const HungAfter = 30 * time.Second
 
 // ErrHung is the fault of such a disk.
-var ErrHung = errors.New("its disk does not finish its writes")
+var ErrHung = errors.New("its disk does not finish its reads or writes")
 
 // Mutex orders the writers of a disk, and tells anybody how long the present one has taken.
 type Mutex struct {

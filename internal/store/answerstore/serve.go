@@ -21,6 +21,7 @@ const (
 	// maxUnsyncedBytes bounds the memory that a slow disk can tie up. Writes then go elsewhere.
 	maxUnsyncedBytes = 128 << 20
 	callTimeout      = 20 * time.Second // of silence
+	parallelReads    = 128
 )
 
 // hasRoom reports whether a message with size bytes of records takes one more.
@@ -71,7 +72,7 @@ func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, e
 	keys := decodeKeys(request.Keys)
 	chosen := selection{firstMillis: request.FirstMillis, lastMillis: request.LastMillis}
 	copy(chosen.stripes[:], request.Stripes)
-	return reply, s.withShelf(func(shelf *shelf) error {
+	return reply, s.readShelf(ctx, func(shelf *shelf) error {
 		switch request.Verb {
 		case pb.Request_FETCH:
 			reply.Records = readMessage(shelf, keys)
@@ -103,6 +104,11 @@ func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, e
 			return fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 		}
 	})
+}
+
+// readShelf is withShelf for requests, of which any number may come while the disk hangs.
+func (s *Store) readShelf(ctx context.Context, read func(*shelf) error) error {
+	return s.readers.Run(ctx, func() error { return s.withShelf(read) })
 }
 
 // readMessage returns as many of the keys' records as fit one message.

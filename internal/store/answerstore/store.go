@@ -70,7 +70,7 @@ type limits struct {
 	round        time.Duration // between rounds of maintenance that find all well
 	retry        time.Duration // between other rounds, and between tries to open the shelf
 	scrub        time.Duration // between scrubs
-	hung         time.Duration // that a write takes before it is a fault
+	hung         time.Duration // that a read or a write takes before it is a fault
 	segmentBytes uint32
 	stripeRun    uint64 // answers that a node writes to one stripe before it takes the next
 }
@@ -111,7 +111,8 @@ type Store struct {
 	shelf  *shelf       // nil while it is closed
 	closed error        // why it is
 	// writer is the last shelf's lock, for Status, which must not wait.
-	writer atomic.Pointer[stall.Mutex]
+	writer  atomic.Pointer[stall.Mutex]
+	readers *stall.Gate
 
 	steering atomic.Pointer[catalog.View] // of the latest round of maintenance to begin
 	report   atomic.Pointer[report]
@@ -134,7 +135,7 @@ func open(config Config, limits limits) (*Store, error) {
 		config: config, self: config.Transport.Self(), limits: limits, closed: errOpening,
 		outgoing: newBatcher[*write](), incoming: newBatcher[*arrival](), wake: make(chan struct{}, 1),
 		readWarning: rate.Sometimes{Interval: readWarningGap}, firstStripe: rand.Uint64N(stripes),
-		vaultReaders: semaphore.NewWeighted(parallelPacks),
+		vaultReaders: semaphore.NewWeighted(parallelPacks), readers: stall.NewGate(parallelReads),
 	}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.steering.Store(config.Catalog.View())
@@ -239,7 +240,7 @@ func (s *Store) Status() Status {
 	last := s.report.Load()
 	status := last.Status
 	status.Surplus += int(s.standIns.Load() - last.standIns)
-	if writer := s.writer.Load(); writer != nil && writer.HeldFor() > s.limits.hung {
+	if writer := s.writer.Load(); writer != nil && max(writer.HeldFor(), s.readers.HeldFor()) > s.limits.hung {
 		status.Fault = stall.ErrHung
 	}
 	return status

@@ -26,8 +26,8 @@ const (
 	mostHungReads = 64
 )
 
-// ErrDiskHangs ends the wait for a read that has stalled.
-var ErrDiskHangs = errors.New("the disk does not finish its reads")
+// ErrDiskHangs ends the wait for a read or a write that has stalled.
+var ErrDiskHangs = errors.New("the disk does not finish its reads or writes")
 
 // Reader runs the reads that scans wait for. It is safe for concurrent use.
 type Reader[Key comparable, Value any] struct {

@@ -119,6 +119,9 @@ func (s *Store) confirmPurge(id uint32, withdrawal uint64) error {
 			return errNotPurged
 		}
 	}
+	if s.shelf.hungWrites.Load() > 0 {
+		return errNotPurged
+	}
 	// The folder has more than the shelf knows of: day blocks, unfinished files, and files that could not be deleted.
 	listed, err := s.config.Disk.List(s.config.Dir)
 	if err != nil {

@@ -37,7 +37,7 @@ func (s *Store) writeIfRoom(k key, data []byte) error {
 	if err := s.checkRoom(len(data), halfReserve); err != nil && !s.shelf.has(k) {
 		return err
 	}
-	return s.shelf.write(k, data)
+	return s.shelf.writeUnlessHung(k, data)
 }
 
 // checkRoomToMerge refuses a large load if this node could not write the segments of its days again, in all buckets that it keeps.

@@ -53,8 +53,9 @@ type shelf struct {
 	failedSyncs atomic.Int64
 
 	// changing is held while a file gets its name or is deleted. So a deletion never takes a file that was just written.
-	changing sync.Mutex
-	closed   bool // guarded by changing
+	changing   sync.Mutex
+	closed     bool         // guarded by changing
+	hungWrites atomic.Int64 // that have outlasted their tasks
 
 	mutex  sync.RWMutex
 	copies map[key]*fileCopy

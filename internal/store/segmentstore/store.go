@@ -306,8 +306,8 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// DiskHangs reports whether a read has stalled, and none has ended since.
-func (s *Store) DiskHangs() bool { return s.shelf.reader.Hangs() }
+// DiskHangs reports whether a read has stalled, and none has ended since, or a write hangs.
+func (s *Store) DiskHangs() bool { return s.shelf.reader.Hangs() || s.shelf.hungWrites.Load() > 0 }
 
 // Advanced reports whether any scan has made progress since the last call. A scan that
 // waits for another node counts too, since that node is watched in turn.

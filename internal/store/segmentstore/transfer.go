@@ -216,7 +216,7 @@ func (s *Store) obtain(ctx context.Context, dataset *catalog.Dataset, b bucketID
 	if err := s.checkRoom(len(data), quarterReserve); err != nil && file.kind != manifestFile { // a node deletes nothing until it has the manifests
 		return nil, err
 	}
-	return data, s.shelf.write(file.key, data)
+	return data, s.shelf.writeUnlessHung(file.key, data)
 }
 
 var errNoCopy = fmt.Errorf("%w: none has a copy of some rows; retry, or use another node", ErrUnavailable)
