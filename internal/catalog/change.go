@@ -73,7 +73,7 @@ func (c *Catalog) addToken(ctx context.Context, actor string, change *catalogpb.
 // unlessRepeated returns the refusal of a change that issues a token, unless all that it asks
 // for is so. That makes the change safe to repeat, and a repeat never claims what is no longer true.
 func (c *Catalog) unlessRepeated(ctx context.Context, refusal error, entry *catalogpb.Entry, name string, isSo func(*User) bool) error {
-	if !hasCode(refusal, CodeUserExists) && !hasCode(refusal, CodeInvalid) {
+	if !hasCode(refusal, CodeUserExists) && !hasCode(refusal, CodeInvalid) && !hasCode(refusal, CodeGuardNeeded) {
 		return refusal
 	}
 	if err := c.Confirm(ctx); err != nil {

@@ -69,10 +69,11 @@ func TestARepeatedTokenSucceedsOnlyWhileItsRequestHolds(t *testing.T) {
 	add := fmt.Sprintf(`{"name": "ada", "roles": ["analyst"], "token": %q}`, apitypes.NewTokenText())
 	replace := fmt.Sprintf(`{"replace": true, "token": %q}`, apitypes.NewTokenText())
 	f.refuse("operator", issue, replace, http.StatusNotFound, "unknown_user")
-	for _, step := range [][2]string{{"POST /v1/users", add}, {"POST /v1/users", add}, {issue, replace}, {issue, replace}, {issue, "{}"}} {
+	for _, step := range [][2]string{{"POST /v1/users", add}, {"POST /v1/users", add}, {issue, replace}, {issue, replace}} {
 		succeed[apitypes.Credential](f, "operator", step[0], step[1])
 	}
-	f.refuse("operator", issue, replace, http.StatusBadRequest, "invalid_change")
+	succeed[apitypes.Credential](f, "operator", f.ordered(issue, "more"), "{}")
+	f.refuse("operator", f.ordered(issue, "again"), replace, http.StatusBadRequest, "invalid_change")
 	f.refuse("operator", "POST /v1/users", add, http.StatusConflict, "user_exists")
 }
 

@@ -16,7 +16,7 @@ func TestAChangeAltersOnlyWhatItNames(t *testing.T) {
 	want := succeed[apitypes.Policy](f, "auditor", "GET /v1/datasets/visits/policy", "")
 	check := func(change string) {
 		t.Helper()
-		if got := succeed[apitypes.Policy](f, "steward", changePolicy, change); !reflect.DeepEqual(got, want) {
+		if got := succeed[apitypes.Policy](f, "steward", f.ordered(changePolicy, "next"), change); !reflect.DeepEqual(got, want) {
 			t.Errorf("after %s: got %+v, want %+v", change, got, want)
 		}
 	}

@@ -29,7 +29,7 @@ func TestAStewardSetsTheAllowanceOfAnAttachedVault(t *testing.T) {
 	for text, want := range map[string]catalog.Allowance{
 		"0": {Limited: true}, "none": {Limited: true}, "0.05": {Limited: true, PartsPerMillion: 50_000}, "default": {Limited: true}, "unlocked": {},
 	} {
-		reply := f.ask("steward", "PATCH /v1/vault", `{"allowance": "`+text+`"}`)
+		reply := f.ask("steward", f.ordered("PATCH /v1/vault", "next"), `{"allowance": "`+text+`"}`)
 		if got := f.Catalog.View().Vault.Allowance; reply.Status != http.StatusOK || got != want {
 			t.Errorf("%s gave %+v: %s", text, got, reply.Body)
 		}
