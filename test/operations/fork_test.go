@@ -297,3 +297,26 @@ func TestALostDatasetThatWasDeletedLeavesItsNameToItsSuccessor(t *testing.T) {
 		t.Errorf("the cap is %v, and the status says %q", dataset.Schema.Cap, problems)
 	}
 }
+
+func TestALostRuleBindsWhenItsLostColumnComesBack(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	ada := cluster.Admin.WithToken(addAnalyst(t, cluster.Admin, "ada"))
+	addColumn := func() {
+		dataset, err := cluster.Admin.Dataset(t.Context(), "visits")
+		must(t, err)
+		table := dataset.Schema.Tables[0]
+		table.Columns = append(table.Columns, schema.Column{Name: "secret", Type: schema.Boolean, Nullable: true})
+		_, err = cluster.Admin.UpdateDataset(t.Context(), dataset.Schema)
+		must(t, err)
+	}
+	forkCatalog(t, cluster, func() {
+		addColumn()
+		cluster.Run("dataset", "access", "visits", "--column", "secret", "--group", "research")
+	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
+	addColumn()
+	request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE secret", From: days.First, To: days.Last, Rho: "1"}
+	if reply, err := ada.SubmitRaw(t.Context(), "job", request, time.Minute); reply.Status != http.StatusForbidden {
+		t.Errorf("an analyst whom the rule left out got %d %s, %v", reply.Status, reply.Body, err)
+	}
+}
