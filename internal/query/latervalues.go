@@ -23,7 +23,7 @@ func HasMoreValues(planned, later *schema.Dataset) bool {
 	})
 }
 
-// MayMissRows reports whether a plan of a statement could leave out rows that it should count, if they were loaded under a later revision.
+// MayMissRows reports whether a plan of a statement could leave out rows that it should count, or count rows that it should not, if they were loaded under a later revision.
 func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset, days day.Range, ask privacy.Ask) bool {
 	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at place) bool { return at.in(later).Size() == at.in(planned).Size() })
 	if len(grown) == 0 {
@@ -32,10 +32,11 @@ func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset,
 	withValues := *later
 	withValues.Lookups = planned.Lookups
 	knowing, err := Prepare(statement, &withValues, days, ask)
-	return err != nil || slices.ContainsFunc(knowing.Parts(), func(part *Plan) bool {
-		return slices.ContainsFunc(grown, func(at place) bool {
-			return !part.rulesOut(at, at.in(planned).Size(), at.in(later).Size()-1)
-		})
+	return err != nil || slices.ContainsFunc(grown, func(at place) bool {
+		// The plan that runs is p, which has no test for a condition that all of its own values pass.
+		size := at.in(planned).Size()
+		return slices.ContainsFunc(knowing.Parts(), func(part *Plan) bool { return !part.rulesOut(at, size, at.in(later).Size()-1) }) ||
+			slices.ContainsFunc(p.Parts(), func(part *Plan) bool { return !part.rulesOut(at, size+1, size+1) })
 	})
 }
 

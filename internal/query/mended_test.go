@@ -48,7 +48,6 @@ func TestWhatSampler3GotWrongAgreesWithPostgreSQL(t *testing.T) {
 		"SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id, day) WHERE b.amount BETWEEN 0 AND a.amount AND 1.0 * b.amount / a.amount + 1.0 * (a.amount - b.amount) / a.amount >= 1",
 		"SELECT COUNT(*) FROM (SELECT patient_id FROM (SELECT patient_id, amount, 1 part FROM drugs UNION ALL SELECT patient_id, amount, amount - 1 FROM drugs) t " +
 			"GROUP BY patient_id HAVING AVG(1.0 * part / amount) >= 0.5) t",
-		"SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE EXP(-a.amount::float) * b.amount > 0",
 		first + neverBoth,
 		ranked + neverBoth,
 	}
@@ -74,11 +73,15 @@ func TestAnOuterPatientTiesNoSubqueryToOnePatient(t *testing.T) {
 	}
 }
 
-func TestDigitsThatAFunctionLostAreNotEnlarged(t *testing.T) {
-	for _, value := range []string{"EXP(-a.amount::float) * 1e7 * b.amount", "b.amount / EXP(-a.amount::float)"} {
-		statement := must(Parse("SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE " + value + " > 0.001"))
-		if _, err := Prepare(statement, ward, wardDays, hugeRho); !strings.Contains(fmt.Sprint(err), "nine decimal places") {
-			t.Errorf("%s: got %v", value, err)
+func TestDigitsThatAFunctionLostDecideNothing(t *testing.T) {
+	const weight = "EXP(-a.amount::float)"
+	for test, refused := range map[string]bool{
+		weight + " * 1e7 * b.amount > 0.5": true, "b.amount / " + weight + " > 1": true, weight + " * b.amount > 0": true, weight + " * b.amount > 0.0000001": true,
+		weight + " * b.amount > 0.01": false, "b.amount / (1 + " + weight + ") > 3": false, "b.amount + " + weight + " > 3": false,
+	} {
+		statement := must(Parse("SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE " + test))
+		if _, err := Prepare(statement, ward, wardDays, hugeRho); strings.Contains(fmt.Sprint(err), "nine decimal places") != refused || !refused && err != nil {
+			t.Errorf("%s: got %v", test, err)
 		}
 	}
 }

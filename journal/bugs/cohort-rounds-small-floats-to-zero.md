@@ -6,8 +6,12 @@
 
 **Cause.** A program computes in integers, and keeps nine places of a function's result.
 
-**Fix.** In sampler 4, a result that is not 0 keeps its sign. One that can be left with under three digits is marked, and a division by it, or a product with over a million, is refused free.
+**First fix, undone.** A tiny result kept one unit, for its sign, and any division by such a value was refused. A tester of that change found three faults in it. One unit times a cost passed a threshold that the true value did not. A sum of tiny weights was snapped to 0, as a sum of quotients is. And `1 / (1 + EXP(...))` was refused.
 
-**Limit.** A comparison with a constant under 1e-9, or of two such results, still goes by the nine places. So does a product that reaches a million in two steps.
+**Fix.** A value carries the error that the cut can cause (`lower/faint.go`). Sampler 4 refuses, free, a divisor that can be as small as that error, a product that takes it past 0.001, and a comparison whose sides can both be that small. Such a sum is not snapped.
 
-**Test.** `TestDigitsThatAFunctionLostAreNotEnlarged`, and a query in `TestWhatSampler3GotWrongAgreesWithPostgreSQL`.
+**Limit.** The error of a sum over a patient's rows is taken to be that of one row. A step such as `CEIL` of a tiny value still sees 0.
+
+**Cost.** Some comparisons with a tiny threshold are refused though a dataset's own rows would have been counted rightly.
+
+**Test.** `TestDigitsThatAFunctionLostDecideNothing`.

@@ -16,8 +16,8 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.Smaller:   inCommonUnits(unlessNull(cohort.Least)),
 	expr.Larger:    inCommonUnits(unlessNull(cohort.Greatest)),
 	expr.Quotient:  inCommonUnits(applying(cohort.Divide)),
-	expr.Times:     func(c compiler, args []value) value { return c.multiplyBeforeCutting(args[0], args[1]) },
-	expr.Over:      func(c compiler, args []value) value { return c.divide(args[0], args[1]) },
+	expr.Times:     func(c compiler, args []value) value { return c.productOf(args[0], args[1]) },
+	expr.Over:      func(c compiler, args []value) value { return c.quotientOf(args[0], args[1]) },
 	expr.ToFloat:   func(_ compiler, args []value) value { return args[0] },
 	expr.ToNumeric: func(_ compiler, args []value) value { return args[0] },
 	expr.RoundDown: func(_ compiler, args []value) value { return floorAfterAdding(args[0], 0) },
@@ -59,7 +59,7 @@ func multiply(a, b value) value {
 	if isNumber(a.number) {
 		a, b = b, a
 	}
-	result := encoding{scale: product(a.scale, b.scale), cut: a.cut || b.cut, faint: a.faint || b.faint, grows: a.grows || b.grows}
+	result := encoding{scale: product(a.scale, b.scale), cut: a.cut || b.cut, grows: a.grows || b.grows}
 	if !isNumber(b.number) {
 		return value{cohort.Apply(cohort.Multiply, a.number, b.number), result}
 	}
@@ -70,8 +70,6 @@ func multiply(a, b value) value {
 
 // multiplyBeforeCutting computes a / b * c as a * c / b unless that could overflow, so that 1 / 3.0 * 12 is 4.
 func (c compiler) multiplyBeforeCutting(quotient, factor value) value {
-	c.checkEnlarged(quotient, factor)
-	c.checkEnlarged(factor, quotient)
 	if !quotient.cut {
 		quotient, factor = factor, quotient
 	}
@@ -87,18 +85,6 @@ func (c compiler) multiplyBeforeCutting(quotient, factor value) value {
 	return result
 }
 
-// checkEnlarged refuses a product in which the digits that a faint value has lost would reach the third decimal place.
-func (c compiler) checkEnlarged(v, factor value) {
-	if v.faint && c.largest(factor)/float64(factor.scale) > finestScale/1000 {
-		refuseFaint()
-	}
-}
-
-func refuseFaint() {
-	syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery a function's result keeps nine decimal places, and this needs more: "+
-		"scale it inside the function, as in EXP(20 - weeks / 4.0)")
-}
-
 // largest bounds the size of a value's integer.
 func (c compiler) largest(v value) float64 {
 	low, high := c.domainOf(v).Ends()
@@ -107,9 +93,6 @@ func (c compiler) largest(v value) float64 {
 
 // divide keeps nine decimal places of a quotient, or as many as cannot overflow. So a quotient that ends within them, as 4 / 5.0 does, is exact.
 func (c compiler) divide(a, b value) value {
-	if b.faint {
-		refuseFaint()
-	}
 	if divisor := b.number.Value; isNumber(b.number) && divisor > 0 {
 		return multiply(a, value{cohort.Number(b.scale), encoding{scale: divisor, cut: b.cut}})
 	}
@@ -139,6 +122,9 @@ func (c compiler) sumOfTerms(n *expr.Node) (sum value, terms []value) {
 // snapped takes a sum of some terms that were each cut by less than a unit. If that can have moved
 // it off a number that ends three places sooner, it returns that number. So 1/3 + 2/3 is 1.
 func snapped(sum value, terms *cohort.Expr) value {
+	if sum.loss > 0 { // its terms may really be that small
+		return sum
+	}
 	const step = 1000
 	nearest := times(rounded(value{sum.number, encoding{scale: step}}, 1).number, step)
 	isNear := all(cohort.Apply(cohort.AtMost, minus(sum.number, nearest), terms), cohort.Apply(cohort.AtMost, minus(nearest, sum.number), terms))

@@ -190,6 +190,7 @@ func (c compiler) byOperation(n *expr.Node) value {
 }
 
 func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
+	c.checkComparable(sides[0], sides[1])
 	c.alike(sides, false, offset)
 	return equal(sides[0].number, sides[1].number)
 }
@@ -203,6 +204,9 @@ func isEquality(n *expr.Node) bool {
 // ofOrdered applies an operation that depends on the order of its arguments.
 func (c compiler) ofOrdered(kind cohort.Kind, args []*expr.Node) value {
 	values := c.nodes(args...)
+	if kind == cohort.Less || kind == cohort.AtMost {
+		c.checkComparable(values[0], values[1])
+	}
 	common := c.alike(values, true, args[0].Offset)
 	if common.role != tree.Plain {
 		refuseIdentifier(args[0].Offset)

@@ -89,7 +89,7 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 			v = snapped(v, count.number)
 		}
 		if r.values[column] = v; isMean {
-			means = append(means, func() { r.values[column] = inside.amongValuesOf(argument, l.on(r).divide(v, count)) })
+			means = append(means, func() { r.values[column] = inside.amongValuesOf(argument, l.on(r).quotientOf(v, count)) })
 		}
 	}
 	for _, finish := range means {

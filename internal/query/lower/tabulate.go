@@ -1,7 +1,6 @@
 package lower
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -39,12 +38,10 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 	c.spend(2 * len(t.results))
 	result.encoding = encodingFor(n.Type, append(t.results, forNull))
 	for i := range t.steps {
-		const threeDigits = 100
 		number, exact := result.encode(t.results[i])
-		if size := t.results[i].Float(); result.cut && !exact && max(number, -number) < threeDigits && c.rules.Mends(expr.Sampler050) {
-			result.faint, number = true, cmp.Or(number, int64(cmp.Compare(size, 0))) // it keeps at least its sign
+		if t.steps[i].Value = number; result.cut && !exact && max(number, -number) < clearOfLoss {
+			result.loss = 1 / float64(result.scale)
 		}
-		t.steps[i].Value = number
 	}
 	result.number = mapped(variable.number, t.steps)
 	if n.Type == expr.Boolean && !slices.Contains(t.results, expr.Null) {

@@ -28,8 +28,8 @@ type encoding struct {
 	texts *dictionary
 	// cut is set if digits were dropped, as from a quotient of two columns.
 	cut bool
-	// faint is set if a cut has left fewer than three digits of some value.
-	faint bool
+	// loss is 0 unless a cut has left fewer than three digits of some result of a function. It is then the error that this can cause. See faint.go.
+	loss float64
 	// grows is set for a count or a sum of a patient's rows, whose domain is far wider than its usual values.
 	grows bool
 }
@@ -159,7 +159,7 @@ func (l *lowering) unify(values []value, sorted bool, domainOf func(int) boundin
 			refuseIdentifier(offset)
 		}
 		common.scale, common.cut, common.grows = leastMultiple(common.scale, v.scale), common.cut || v.cut, common.grows || v.grows
-		common.faint = common.faint || v.faint
+		common.loss = max(common.loss, v.loss)
 		merges = merges || v.texts != common.texts || sorted && v.texts != nil && !v.texts.isSorted
 	}
 	if merges {

@@ -38,7 +38,7 @@ func prepareWhileUpgrading(statement *query.Statement, dataset *schema.Dataset, 
 
 var _ client.Replanner = worker{}
 
-func (w worker) IsOutdated(sampler uint32) bool { return sampler < newestSampler(w.Catalog.View()) }
+func (worker) IsOutdated(sampler uint32) bool { return sampler < query.Sampler }
 
 // PredatesValues is true while this node's catalog is too old to tell.
 func (w worker) PredatesValues(id uint32, revision, dataVersion uint64) bool {
@@ -54,16 +54,15 @@ func (w worker) PredatesValues(id uint32, revision, dataVersion uint64) bool {
 var errMissesRows = errors.New("the job's days may have values that its schema lacks")
 
 func (w worker) Replan(job *client.Request, dataVersion uint64) bool {
-	err := w.replanWaiting(job, dataVersion)
+	err := replanWaiting(w.Catalog.View(), job, dataVersion)
 	if err != nil {
 		w.Logger.Debug("a job that has waited cannot be answered rightly", "analyst", job.Claim.Analyst, "job", job.ID)
 	}
 	return err == nil
 }
 
-func (w worker) replanWaiting(job *client.Request, dataVersion uint64) (err error) {
+func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) (err error) {
 	defer bug.Catch(&err)
-	view := w.Catalog.View()
 	dataset := view.DatasetByID(job.Dataset)
 	if dataset != nil {
 		dataset = dataset.Under(job.Revision())
@@ -83,6 +82,9 @@ func (w worker) replanWaiting(job *client.Request, dataVersion uint64) (err erro
 	sampler, plan, err := query.ReplanWaiting(statement, dataset.Schema, askOf(request), priced)
 	if err != nil {
 		return err
+	}
+	if plan.IsOutdated() {
+		return nil // it waits until every node has the sampler that is right for it
 	}
 	if loaded := dataset.RevisionAsOf(dataVersion); loaded > dataset.Revision &&
 		plan.MayMissRows(statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {

@@ -64,6 +64,11 @@ func TestAJobOfRelease040KeepsItsSamplerUntilEveryNodeIsUpgraded(t *testing.T) {
 		if older.Sampler() != query.SamplerBeside040 || newer.Sampler() != query.Sampler || older.IsOutdated() != isMended {
 			t.Fatalf("%s has the samplers %d and %d", request.SQL, older.Sampler(), newer.Sampler())
 		}
+		held := prepared{resolved: older}.request(f.user, "job")
+		held.Fingerprint = nil
+		if f.must(replanWaiting(&mixed, held, 0)); !(worker{node}).IsOutdated(held.Sampler) || (held.Fingerprint == nil) != isMended {
+			t.Errorf("during the upgrade, whether %s waits on is %v", request.SQL, held.Fingerprint == nil)
+		}
 		job := prepared{resolved: older}.request(f.user, "job")
 		if isRight := (worker{node}).Replan(job, 0); !isRight && !isMended || isRight && (job.Sampler == query.Sampler) != isMended {
 			t.Errorf("%s is replanned to sampler %d", request.SQL, job.Sampler)

@@ -1,0 +1,58 @@
+package lower
+
+import (
+	"math"
+
+	"ration/internal/query/bounding"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+)
+
+// A function's result keeps nine decimal places, so a tiny one, such as EXP(-30), has few digits or none. That does no harm in a sum
+// beside larger numbers. This file follows the loss through products and quotients, and refuses a query whose result it would decide.
+
+const (
+	// clearOfLoss is how many times its loss a number must be, for that to be negligible.
+	clearOfLoss = 100
+	mostLoss    = 0.001
+)
+
+func (c compiler) size(v value) float64 { return c.largest(v) / float64(v.scale) }
+
+// mayBeLost reports whether a value can be as small as the error that some loss causes.
+func (c compiler) mayBeLost(v value, loss float64) bool {
+	units := int64(min(clearOfLoss*loss*float64(v.scale), 1<<60))
+	return loss > 0 && c.domainOf(v).Within(bounding.Between(-units, units)).HasValues()
+}
+
+func (c compiler) productOf(a, b value) value {
+	result := c.multiplyBeforeCutting(a, b)
+	if a.loss > 0 || b.loss > 0 {
+		result.loss = a.loss*c.size(b) + b.loss*c.size(a)
+		c.refuseLossIf(result.loss > mostLoss)
+	}
+	return result
+}
+
+func (c compiler) quotientOf(a, b value) value {
+	c.refuseLossIf(c.mayBeLost(b, b.loss))
+	result := c.divide(a, b)
+	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
+		result.loss = math.Max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low)))
+		c.refuseLossIf(result.loss > mostLoss)
+	}
+	return result
+}
+
+// checkComparable refuses a comparison of two numbers that can both be lost.
+func (c compiler) checkComparable(a, b value) {
+	loss := max(a.loss, b.loss)
+	c.refuseLossIf(loss > 0 && c.mayBeLost(a, loss) && c.mayBeLost(b, loss))
+}
+
+func (c compiler) refuseLossIf(decides bool) {
+	if decides && c.rules.Mends(expr.Sampler050) {
+		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery a function's result keeps nine decimal places, and this needs more: "+
+			"scale it inside the function, as in EXP(20 - weeks / 4.0), or leave out with WHERE the rows on which it is tiny")
+	}
+}
