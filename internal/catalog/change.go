@@ -126,7 +126,7 @@ func (c *Catalog) Configure(ctx context.Context, actor, name string, edit func(*
 		}
 		settings := proto.CloneOf(dataset.Settings)
 		if err := edit(settings); err != nil {
-			return err
+			return c.unlessApplied(ctx, view, err)
 		}
 		change := &catalogpb.Configure{Dataset: name, Settings: encode(settings), BaseVersion: dataset.SettingsVersion}
 		_, err := c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_Configure{Configure: change}})

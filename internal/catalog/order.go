@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -125,6 +126,20 @@ func (c *Catalog) obey(ctx context.Context, actor string, view *View, entry *cat
 		entry.Id = nil
 	}
 	return c.commit(ctx, actor, entry)
+}
+
+// unlessApplied returns the refusal that a view gives a change, or nil if the view already has the context's order.
+// A change that has been made may well look wrong to its own retry.
+func (c *Catalog) unlessApplied(ctx context.Context, view *View, refusal error) error {
+	order, guarded := ctx.Value(orderKey{}).(Order)
+	wanted := sha256.Sum256(order.ID)
+	for version := view.Version; guarded && version > order.Seen; version-- {
+		id, err := c.log().idAt(version)
+		if err != nil || bytes.Equal(id, wanted[:]) {
+			return err
+		}
+	}
+	return refusal
 }
 
 // retryConflicts runs a read-alter-write on newer Views until it meets no rival. An order

@@ -83,7 +83,7 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 		before = dataset.Schema
 		updated, err := before.Updated(file)
 		if err != nil {
-			return refuse(CodeBadSchema, "%v", err)
+			return c.unlessApplied(ctx, view, refuse(CodeBadSchema, "%v", err))
 		}
 		was, _ := json.Marshal(before.Pack()) // it was read from JSON
 		encoded, err := json.Marshal(updated.Pack())

@@ -10,6 +10,10 @@ import (
 	"testing"
 
 	"ration/internal/apitypes"
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/lab/synth"
+	"ration/internal/schema"
 )
 
 const visitsPolicy = "/v1/datasets/visits/policy"
@@ -46,6 +50,35 @@ func TestALateChangeOfSharedTablesUndoesNothing(t *testing.T) {
 	late := f.ordered(change, "late")
 	succeed[apitypes.Policy](f, "steward", f.ordered("PATCH "+visitsPolicy, "newer"), `{"default_limit": 0}`)
 	f.refuse("steward", late, `{"forbid": ["age"]}`, http.StatusConflict, "concurrent_change")
+}
+
+func (j *recordingJobs) SharedTablesFor(context.Context, *catalog.User, *catalog.Dataset, schema.Hidden) (apitypes.SharedTables, error) {
+	return apitypes.SharedTables{}, j.err
+}
+
+func TestARetryIsNotRefusedForWhatItsFirstCopyDid(t *testing.T) {
+	f := newFixture(t)
+	const change, swap = "PATCH /v1/datasets/visits/shared-tables", `{"drop": ["count by sex"], "declare": [{"name": "count by region", "rho": 0.001}]}`
+	succeed[apitypes.SharedTables](f, "steward", f.ordered(change, "first"), `{"percent": 50, "declare": [{"name": "count by sex", "rho": 0.001}]}`)
+	request := f.ordered(change, "swap")
+	for range 2 {
+		succeed[apitypes.SharedTables](f, "steward", request, swap)
+	}
+	f.refuse("steward", f.ordered(change, "another"), swap, http.StatusBadRequest, "bad_shared_table")
+
+	trial := *synth.Schema()
+	trial.Name = "trial"
+	if _, err := f.Catalog.CreateDataset(t.Context(), "admin", schema.Of(&trial), budget.DefaultSettings()); err != nil {
+		t.Fatal(err)
+	}
+	deletion := func() string {
+		return fmt.Sprint("DELETE /v1/datasets/trial?existed_at=", succeed[apitypes.Catalog](f, "admin", "GET /v1/catalog", "").Version)
+	}
+	request = deletion()
+	for range 2 {
+		succeed[struct{}](f, "steward", request, "")
+	}
+	f.refuse("steward", deletion(), "", http.StatusNotFound, "unknown_dataset")
 }
 
 func TestALateRevocationOrTokenUndoesNothing(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -62,6 +63,9 @@ func (c *call) existedAt(dataset *catalog.Dataset) (uint64, error) {
 func (s *Server) deleteDataset(c *call) error {
 	defer s.steps.begin(c)()
 	dataset, err := s.dataset(c)
+	if err != nil && s.hasDeleted(c) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -85,6 +89,16 @@ func (s *Server) deleteDataset(c *call) error {
 		}
 		return s.checkUncharged(c, closed)
 	})
+}
+
+// hasDeleted reports whether the dataset that a request means has been deleted since it was made, as by an earlier copy of it.
+func (s *Server) hasDeleted(c *call) bool {
+	for _, d := range s.Catalog.View().AllDatasets() {
+		if seen, err := c.existedAt(d); err == nil && d.Deleted > seen && strings.EqualFold(d.Schema.Name, c.request.PathValue("name")) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Server) checkUncharged(c *call, dataset *catalog.Dataset) error {
