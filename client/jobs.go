@@ -51,7 +51,7 @@ func (c *Client) Query(ctx context.Context, job JobRequest) (*Job, error) {
 
 // A JobError is a failure of Run or Query. Unless it wraps ErrNotSent or an *Error
 // that is not Retryable, the job may have been charged: run it again with this ID to get
-// its answer for free. Neither ErrNotSent nor a 401 tells of an earlier call with the ID.
+// its answer for free. Neither ErrNotSent nor a refusal tells of an earlier call with the ID: see ConfirmRefusal.
 type JobError struct {
 	ID  string
 	Err error

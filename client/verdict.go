@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"regexp"
 
 	"ration/internal/apitypes"
@@ -47,6 +49,23 @@ func unloggedRefusal(reply Reply) *Error {
 		return nil
 	}
 	return refusal
+}
+
+// ConfirmRefusal is for a refusal by Run or Submit of a job that an earlier call may have sent. A node can refuse a
+// request without looking for its job. So this returns the refusal only if the ledger has no job with the ID that has
+// paid or may yet pay, and otherwise an error that is Retryable.
+func (c *Client) ConfirmRefusal(ctx context.Context, id string, refusal *Error) *Error {
+	if refusal.Code == apitypes.CodeIDReused || apitypes.CheckID(id) != nil {
+		return refusal
+	}
+	job, err := c.Job(ctx, id, 0)
+	if failure, ok := errors.AsType[*Error](err); ok && (failure.Code == "unknown_job" || failure.Status == http.StatusUnprocessableEntity) {
+		return refusal
+	}
+	if err == nil && (job.State == Cancelled || job.State == Expired) {
+		return refusal
+	}
+	return apitypes.NoVerdict(refusal)
 }
 
 // heard notes the reply to one copy.

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
-	"ration/internal/apitypes"
 	"ration/internal/query/syntax"
 )
 
@@ -115,14 +114,16 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			err = printJob(command, cluster, answer)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Retryable() {
-			switch {
-			case refusal.State.Status() == http.StatusGone:
+			if refusal.State.Status() == http.StatusGone {
 				return err
-			case refusal.Status != http.StatusUnauthorized || !command.Flags().Changed("id"):
+			}
+			if command.Flags().Changed("id") {
+				refusal = cluster.ConfirmRefusal(command.Context(), id, refusal)
+			}
+			if !refusal.Retryable() {
 				return withHints(refusal, request.SQL)
 			}
-			// The node has not looked for the job, which an earlier run may have sent.
-			err = &client.JobError{ID: id, Err: apitypes.NoVerdict(refusal)}
+			err = &client.JobError{ID: id, Err: refusal}
 		}
 		if err != nil && !errors.Is(err, client.ErrNotSent) {
 			return fmt.Errorf("%w\n%s", err, recoveryAdvice(id))

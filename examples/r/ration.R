@@ -77,18 +77,18 @@ ration_submit <- function(urls, job, wait_seconds, retry_seconds) {
       untried <- untried - 1
       reply <- ration_attempt(url, job, wait_seconds, if (untried > 0) wait_seconds + 2 else Inf)
       if (reply$state != "unavailable") ration_memory$url <- url
-      if (reply$state == "request_refused") return(ration_judge(job, reply$reason))
+      if (reply$state == "request_refused") return(ration_judge(url, job, reply$reason))
       if (reply$state != "unavailable") return(reply)
       reasons[[reply$reason$code]] <- reply$reason$message
-      if (!reply$reason$code %in% c("unreachable", "untrusted")) stated <- reply$reason$message
+      if (!reply$reason$code %in% c("unreachable", "silent", "untrusted")) stated <- reply$reason$message
     }
-    # One node with a bad certificate is passed over, as long as another replies.
-    if (is.null(stated) && !is.null(reasons[["untrusted"]])) ration_fail(job, reasons[["untrusted"]])
+    # One node with a bad certificate is passed over, as long as another replies or may yet.
+    if (is.null(stated) && is.null(reasons[["silent"]]) && !is.null(reasons[["untrusted"]])) ration_fail(job, reasons[["untrusted"]])
     if (!is.null(reasons[["finishing"]])) {
       give_up <- NULL # the cluster is well, and the answer is paid for
     } else {
       if (is.null(give_up)) give_up <- Sys.time() + retry_seconds
-      if (Sys.time() >= give_up) ration_fail(job, c(stated, reply$reason$message)[[1]])
+      if (Sys.time() >= give_up) ration_fail(job, c(stated, reasons[["silent"]], reply$reason$message)[[1]])
     }
     Sys.sleep(0.5)
   }
@@ -96,9 +96,13 @@ ration_submit <- function(urls, job, wait_seconds, retry_seconds) {
 
 # A node that refuses one request, say for an expired token, knows nothing of
 # the job's other copies. So that is its outcome only if there is no other. An
-# earlier call may have sent a named job, and a node that refuses the token doesn't look.
-ration_judge <- function(job, reason) {
-  if (job$sent <= 1 && reason$before_job && !(job$named && reason$of_token)) return(list(state = "refused", reason = reason))
+# earlier call may have sent a named job, and a node can refuse a request without looking.
+ration_judge <- function(url, job, reason) {
+  may_pay <- function() {
+    found <- ration_attempt(url, job, 0, Inf, "GET")
+    !(found$state %in% c("refused", "cancelled", "expired") || isTRUE(found$reason$code %in% c("unknown_job", "bad_id")))
+  }
+  if (job$sent <= 1 && reason$before_job && !(job$named && may_pay())) return(list(state = "refused", reason = reason))
   ration_fail(job, paste0(reason$message, "\nThat is no verdict on the job, whose outcome is unknown."))
 }
 
@@ -111,8 +115,9 @@ ration_fate <- function(job) {
 
 # Asks one node once. Whatever goes wrong, the result has a state and a reason.
 # The reply's body must start within start_seconds.
-ration_attempt <- function(url, job, wait_seconds, start_seconds) {
+ration_attempt <- function(url, job, wait_seconds, start_seconds, method = "PUT") {
   asked <- proc.time()[["elapsed"]]
+  sent_before <- job$sent
   in_time <- TRUE
   keep_waiting <- function(down, up) in_time <<- any(down > 0) || proc.time()[["elapsed"]] - asked < start_seconds
   # When keep_waiting ends a request, curl reports an interrupt, as if the user had pressed Ctrl-C.
@@ -124,12 +129,12 @@ ration_attempt <- function(url, job, wait_seconds, start_seconds) {
     httr2::req_url_path_append("v1", "jobs", utils::URLencode(job$id, reserved = TRUE)) |>
     httr2::req_url_query(wait = wait_seconds) |>
     httr2::req_auth_bearer_token(job$token) |>
-    httr2::req_body_raw(as.character(job$body), "application/json") |>
-    httr2::req_method("PUT") |>
+    httr2::req_method(method) |>
     # A reply may take any time, as long as it keeps coming.
     httr2::req_options(low_speed_limit = 1, low_speed_time = wait_seconds + 10, noprogress = FALSE, xferinfofunction = keep_waiting) |>
     httr2::req_options(connecttimeout = 3, followlocation = FALSE, verbose = TRUE, debugfunction = note_sent) |>
     httr2::req_error(is_error = function(response) FALSE)
+  if (method == "PUT") request <- httr2::req_body_raw(request, as.character(job$body), "application/json")
   if (grepl("^https?://(localhost|127\\.[0-9.]+|\\[::1\\])([:/]|$)", url)) {
     request <- httr2::req_options(request, noproxy = "*")
   }
@@ -139,7 +144,11 @@ ration_attempt <- function(url, job, wait_seconds, start_seconds) {
   tryCatch(ration_read(perform(), job$id), error = function(failure) {
     # Only the message is the same in every version of httr2 and curl.
     problem <- paste0(url, ": ", conditionMessage(failure))
-    if (!grepl("certificate", problem, ignore.case = TRUE)) return(ration_failure("unavailable", "unreachable", problem))
+    if (!grepl("certificate", problem, ignore.case = TRUE)) {
+      # A node that took the job, or held the connection, may only be slow.
+      silent <- job$sent > sent_before || proc.time()[["elapsed"]] - asked >= 2
+      return(ration_failure("unavailable", if (silent) "silent" else "unreachable", problem))
+    }
     if (grepl("expired|not yet valid", problem)) {
       return(ration_failure("unavailable", "untrusted", problem, "\nCheck this machine's clock. If that is right, ",
                             "an operator must run \"ration cluster renew\"."))
@@ -162,7 +171,7 @@ ration_read <- function(response, id) {
   if (status == 429 || status >= 500) return(ration_failure("unavailable", reply$reason$code, reply$reason$message))
   # The ledger's verdict names the job, or says that another request has its ID.
   if (!is.null(reply[["id"]]) || reply$reason$code == "id_reused") return(reply)
-  list(state = "request_refused", reason = c(reply$reason, before_job = reply$state == "refused", of_token = status == 401))
+  list(state = "request_refused", reason = c(reply$reason, before_job = reply$state == "refused"))
 }
 
 ration_failure <- function(state, code, ...) list(state = state, reason = list(code = code, message = paste0(...)))

@@ -193,19 +193,77 @@ func TestACommandThatDoesNotWaitNamesItsJob(t *testing.T) {
 	}
 }
 
+// askAsMonday returns a program's arguments for a job with the ID monday.
+func askAsMonday(t *testing.T, name string) []string {
+	arguments := programs[name](t)
+	if name == "command" {
+		return append(arguments, "--json", "--id", "monday")
+	}
+	last := &arguments[len(arguments)-1]
+	*last = strings.Replace(*last, "rho", `id="monday", rho`, 1)
+	return arguments
+}
+
 func TestARefusedTokenIsNoVerdictOnAJobThatWasNamed(t *testing.T) {
-	for name, program := range programs {
+	for name := range programs {
 		t.Run(name, func(t *testing.T) {
-			arguments := program(t)
-			if last := &arguments[len(arguments)-1]; name == "command" {
-				arguments = append(arguments, "--json", "--id", "monday")
-			} else {
-				*last = strings.Replace(*last, "rho", `id="monday", rho`, 1)
-			}
+			arguments := askAsMonday(t, name)
 			urls, _ := play(t, []step{expiredToken}, 1)
 			output, _ := ask(t, arguments, "RATION_URL="+urls[0], "RATION_TOKEN=any", forever)
 			if !strings.Contains(output, "may have been") || !strings.Contains(output, "monday") || strings.Contains(output, `"refused"`) {
 				t.Errorf("got %s", output)
+			}
+		})
+	}
+}
+
+func TestARefusalOfANamedJobIsCheckedWithTheLedger(t *testing.T) {
+	for found, expected := range map[string]struct {
+		step
+		refused bool
+	}{
+		"waiting":   {queued, false},
+		"answered":  {answer, false},
+		"withheld":  {failure(403, "refused", "access_denied"), false},
+		"abandoned": {logged(410, "abandoned"), false},
+		"cancelled": {logged(410, "cancelled"), true},
+		"refused":   {logged(422, "refused"), true},
+		"nothing":   {failure(404, "refused", "unknown_job"), true},
+	} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			next := failure(400, "refused", "bad_patience")
+			if r.Method == http.MethodGet {
+				next = expected.step
+			}
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(next.status)
+			fmt.Fprint(w, strings.Replace(next.body, "ID", "monday", 1))
+		}))
+		defer node.Close()
+		for name := range programs {
+			t.Run(name+"/"+found, func(t *testing.T) {
+				output, err := ask(t, askAsMonday(t, name), "RATION_URL="+node.URL, "RATION_TOKEN=any", forever)
+				if err == nil || strings.Contains(output, "no verdict") == expected.refused {
+					t.Errorf("got %v\n%s", err, output)
+				}
+			})
+		}
+	}
+}
+
+func TestAnUntrustedNodeDoesNotEndASlowJob(t *testing.T) {
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(4 * time.Second)
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprint(w, strings.Replace(answer.body, "ID", path.Base(r.URL.Path), 1))
+	}))
+	defer slow.Close()
+	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
+	defer untrusted.Close()
+	for name, program := range programs {
+		t.Run(name, func(t *testing.T) {
+			if output, err := ask(t, program(t), "RATION_URL="+slow.URL+","+untrusted.URL, "RATION_TOKEN=any", forever); err != nil {
+				t.Errorf("got %v\n%s", err, output)
 			}
 		})
 	}

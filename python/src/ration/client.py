@@ -19,8 +19,8 @@ from urllib.parse import quote, urlencode
 import pandas as pd
 
 from ration.catalog import Dataset, columns_frame, datasets_frame, find_tables, tables_frame
-from ration.errors import RefusedError
-from ration.nodes import Delivery, Nodes
+from ration.errors import RefusedError, UnavailableError
+from ration.nodes import Delivery, Nodes, no_verdict
 from ration.replies import Job, Price, Quote, Reason, parse
 
 _log = logging.getLogger("ration")
@@ -109,7 +109,7 @@ class Client:
         The same id and request always give the same answer, charged once.
         """
         body = _encode(sql, terms)
-        with _delivering(id, body) as (id, delivery):
+        with self._delivering(id, body) as (id, delivery):
             job = self._submit(id, body, 0, math.inf, delivery)
             told = None
             while job.state == "waiting":
@@ -122,8 +122,38 @@ class Client:
     def submit(self, sql: str, *, id: str | None = None, **terms: Unpack[Terms]) -> Job:
         """Submits a job. If it has to wait for budget, leaves it queued and returns."""
         body = _encode(sql, terms)
-        with _delivering(id, body) as (id, delivery):
+        with self._delivering(id, body) as (id, delivery):
             return self._submit(id, body, 0, 0, delivery)
+
+    @contextlib.contextmanager
+    def _delivering(self, given: str | None, body: bytes) -> Iterator[tuple[str, Delivery]]:
+        """Names a job, and adds to any failure but a refusal a note on whether it may have been charged."""
+        id, delivery = _bound_id(body) if given is None else given, Delivery()
+        try:
+            try:
+                yield id, delivery
+            except RefusedError as refusal:
+                # A node can refuse a request without looking for the job that an earlier call sent.
+                if given is not None and not refusal.is_verdict and self._may_pay(id):
+                    raise UnavailableError(no_verdict(refusal.reason)) from None
+                raise
+        except RefusedError:
+            raise
+        except BaseException as error:  # KeyboardInterrupt too
+            if delivery.end():
+                error.add_note(f"The job may have been charged. client.job({id!r}) fetches its answer, free.")
+            else:
+                error.add_note("The job was never sent by this call.")
+            raise
+
+    def _may_pay(self, id: str) -> bool:
+        """Tells whether the ledger may have a job with this ID that has paid, or will."""
+        try:
+            return self.job(id).state not in ("cancelled", "expired")
+        except RefusedError as refusal:
+            return not refusal.is_verdict and refusal.reason.code not in ("unknown_job", "bad_id")
+        except UnavailableError:
+            return True
 
     def _submit(
         self, id: str, body: bytes, wait_seconds: float, finish_seconds: float, delivery: Delivery
@@ -233,22 +263,6 @@ class Client:
     def _read_days(self, dataset: str, part: str, start: Day | None, end: Day | None) -> Any:
         query = urlencode({name: _day(day) for name, day in [("from", start), ("to", end)] if day})
         return json.loads(self._nodes.send("GET", f"/v1/datasets/{quote(dataset, safe='')}/{part}?{query}"))
-
-
-@contextlib.contextmanager
-def _delivering(given: str | None, body: bytes) -> Iterator[tuple[str, Delivery]]:
-    """Names a job, and adds to any failure but a refusal a note on whether it may have been charged."""
-    id, delivery = _bound_id(body) if given is None else given, Delivery(named=given is not None)
-    try:
-        yield id, delivery
-    except RefusedError:
-        raise
-    except BaseException as error:  # KeyboardInterrupt too
-        if delivery.end():
-            error.add_note(f"The job may have been charged. client.job({id!r}) fetches its answer, free.")
-        else:
-            error.add_note("The job was never sent by this call.")
-        raise
 
 
 def _job_path(id: str, wait_seconds: float) -> str:

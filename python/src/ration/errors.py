@@ -21,7 +21,14 @@ class RationError(Exception):
 
 
 class RefusedError(RationError):
-    """The request was refused. Nothing was charged for it."""
+    """The request was refused. Nothing was charged for it.
+
+    is_verdict is set if the ledger itself has ruled on the job's ID.
+    """
+
+    def __init__(self, reason: Reason, offer: Offer | None = None, *, is_verdict: bool = False) -> None:
+        super().__init__(reason, offer)
+        self.is_verdict = is_verdict
 
 
 class NotAnsweredError(RationError):

@@ -43,8 +43,7 @@ class Delivery:
     job's outcome only if the ledger has logged it under the ID, or every copy has had one.
     """
 
-    def __init__(self, *, named: bool = False) -> None:
-        self._named = named  # by the caller, so an earlier call may have sent it
+    def __init__(self) -> None:
         self._lock = threading.Lock()
         self._sent = self._ended = False
         self._open = 0  # the copies that no node has refused
@@ -57,10 +56,8 @@ class Delivery:
             self._sent = True
             self._open += 1
 
-    def refuse(self, status: int) -> bool:
+    def refuse(self) -> bool:
         """Notes that a node has refused one copy. If that was the last, ends the call and returns True."""
-        if self._named and status == HTTPStatus.UNAUTHORIZED:  # the node has not looked for the job
-            return False
         with self._lock:
             self._open -= 1
             self._ended = self._ended or self._open == 0
@@ -236,14 +233,19 @@ class Nodes:
                 continue
             self._current = node
             is_logged = "id" in fields or stated.code == _ID_REUSED
-            if not delivery or is_logged or (fields.get("state") == "refused" and delivery.refuse(status)):
-                raise RefusedError(stated, offer)
-            doubt = "That is no verdict on the job, whose outcome is unknown."
-            turns.stop(Reason(stated.code, f"{stated.message}\n{doubt}"))
+            if not delivery or is_logged or (fields.get("state") == "refused" and delivery.refuse()):
+                raise RefusedError(stated, offer, is_verdict=is_logged)
+            turns.stop(no_verdict(stated))
 
     def close(self) -> None:
         for node in self._nodes:
             node.close()
+
+
+def no_verdict(refusal: Reason) -> Reason:
+    """Returns what to tell in place of a refusal that would falsely pass for a job's outcome."""
+    doubt = "That is no verdict on the job, whose outcome is unknown."
+    return Reason(refusal.code, f"{refusal.message}\n{doubt}")
 
 
 _OUT_OF_DATE = (9, 10)  # OpenSSL's codes for a certificate that has yet to begin, or has ended
