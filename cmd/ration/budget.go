@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -69,13 +71,13 @@ func printBudget(w io.Writer, balances client.Budget) {
 		return
 	}
 	var rows [][]string
-	var mine, writtenOff client.Rho
+	var writtenOff client.Rho
 	for first, end := 0, 0; first < len(blocks); first = end {
 		block := blocks[first]
 		for next := block; end < len(blocks) && blocks[end] == next; next.Day++ {
 			end++
 		}
-		mine, writtenOff = max(mine, block.Mine), max(writtenOff, block.WrittenOff)
+		writtenOff = max(writtenOff, block.WrittenOff)
 		rows = append(rows, []string{
 			client.Range{First: block.Day, Last: blocks[end-1].Day}.String(),
 			block.Available.String(), max(0, block.Unlocked-block.Held-block.Spent).String(),
@@ -83,8 +85,9 @@ func printBudget(w io.Writer, balances client.Budget) {
 		})
 	}
 	printTable(w, []string{"DAYS", "OPEN TO YOU", "FREE", "SPENT", "HELD", "LOCKED", "YOURS"}, rows)
-	fmt.Fprintf(w, "\nIn ρ, of a cap of %s on each day. An equal share is %s, and you have spent at most %s on any of these days.\n",
-		blocks[0].Cap, balances.EqualShare, mine)
+	most := slices.MaxFunc(blocks, func(a, b client.Block) int { return cmp.Or(cmp.Compare(a.Mine, b.Mine), cmp.Compare(a.Share, b.Share)) })
+	fmt.Fprintf(w, "\nIn ρ, of a cap of %s on each day. You have spent at most %s on any of these days, as on %s, where an equal share is %s.\n",
+		most.Cap, most.Mine, most.Day, max(most.Share, balances.EqualShare))
 	if writtenOff > 0 {
 		fmt.Fprintf(w, "Up to %s of a day's spend was written off by a restore. That counts against every analyst's limit.\n", writtenOff)
 	}
@@ -102,7 +105,7 @@ func newUsage() *cobra.Command {
 		}
 		return printResult(command, usage, func(w io.Writer) {
 			var rows [][]string
-			for _, analyst := range usage.Analysts {
+			for _, analyst := range slices.Concat(usage.Analysts, usage.Others) {
 				rows = append(rows, []string{analyst.Name, analyst.Largest.String(), fmt.Sprintf("%.6g", analyst.Total), strconv.Itoa(analyst.Blocks)})
 			}
 			printTable(w, []string{"ANALYST", "MOST ρ ON A DAY", "ρ OVER ALL DAYS", "DAYS"}, rows)

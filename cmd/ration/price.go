@@ -42,6 +42,9 @@ func printSlices(w io.Writer, budget client.SliceBudget) {
 		for _, fullest := range column.Fullest {
 			rows = append(rows, []string{"", amount(fullest.Largest), "  " + fullest.Values})
 		}
+		if column.More {
+			rows = append(rows, []string{"", "", "  … the list is cut here, and other values may be as full as the last"})
+		}
 	}
 	fmt.Fprintln(w)
 	printTable(w, []string{"ON " + budget.FullestDay.String(), "MOST ON A DAY", "SLICE"}, rows)

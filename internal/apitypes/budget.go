@@ -23,12 +23,14 @@ type Block struct {
 	WrittenOff privacy.Rho `json:"written_off,omitempty" doc:"The part of spent that restores added, since it may have been spent unrecorded. It counts against every analyst's limit."`
 	Shared     privacy.Rho `json:"shared,omitempty" doc:"The part of spent that bought shared tables."`
 	Mine       privacy.Rho `json:"mine" doc:"The caller's own spend."`
+	Share      privacy.Rho `json:"share" doc:"The equal share that this day can give the caller, counting mine."`
 	Available  privacy.Rho `json:"available" doc:"The largest cost that this day would take from the caller now, in a job on the listed days. A job on fewer days may get more."`
 }
 
 // Usage says who spent the budget of a range, heaviest first.
 type Usage struct {
 	Analysts []AnalystUsage `json:"analysts"`
+	Others   []AnalystUsage `json:"others,omitempty" doc:"The spend that is no analyst's: on shared tables, and written off by restores."`
 }
 
 // AnalystUsage is one analyst's spend over a range.

@@ -72,6 +72,8 @@ type JobRequest struct {
 	Patience      *float64    `json:"patience,omitempty" doc:"Seconds that the job may wait for budget. Default: a day."`
 	Reuse         *bool       `json:"reuse,omitempty" doc:"Accept an earlier answer to the same question, free. Default: true."`
 	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
+	// MaxCost, if above 0, has a new job refused that would cost more. It travels as the parameter max_cost.
+	MaxCost privacy.Rho `json:"-"`
 }
 
 // Days returns the range that r asks about.

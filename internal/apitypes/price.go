@@ -42,6 +42,7 @@ type ColumnBudget struct {
 	Column  string        `json:"column"`
 	Counter Level         `json:"counter" doc:"The column's largest counter."`
 	Fullest []ValueBudget `json:"fullest" doc:"Up to ten sets of values, fullest first. No value that is left out is fuller than the last."`
+	More    bool          `json:"more,omitempty" doc:"The list is cut short: other values may have counters too, as high as the last."`
 }
 
 // ValueBudget is a set of values whose counters reach the same height.

@@ -119,7 +119,7 @@ func checkBalances(t *testing.T, analyst *client.Client, old record) {
 		for i := range min(len(got), len(want)) {
 			// Time unlocks more, and what an analyst may draw follows the scheduler's levels.
 			got[i].Unlocked = min(got[i].Unlocked, want[i].Unlocked)
-			got[i].Available = want[i].Available
+			got[i].Available, got[i].Share = want[i].Available, want[i].Share
 		}
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("%s had %+v\nand now has %+v", dataset, want, got)

@@ -40,16 +40,18 @@ func (c *Client) MakeupBeside030(ctx context.Context, dataset *catalog.Dataset, 
 	return assemble(replies).Makeup(days, 0), err
 }
 
-// Fullest returns the values of a column that have the highest counters on a range of days. Every node must run release 0.4.0.
-func (c *Client) Fullest(ctx context.Context, dataset *catalog.Dataset, days day.Range, column uint32) ([]slicing.Tier, error) {
+// Fullest returns the values of a column that have the highest counters on a range of days, and whether
+// the list may have been cut short. Every node must run release 0.4.0.
+func (c *Client) Fullest(ctx context.Context, dataset *catalog.Dataset, days day.Range, column uint32) (tiers []slicing.Tier, cut bool, err error) {
 	parts, err := c.readMakeup(ctx, days, &pb.ReadMakeup{Dataset: dataset.ID, FullestOf: column, MostPeaks: peaksPerRead})
 	peaks := make([][]slicing.Peak, len(parts))
 	for i, part := range parts {
+		cut = cut || len(part.Peaks) == peaksPerRead
 		for _, peak := range part.Peaks {
 			peaks[i] = append(peaks[i], slicing.Peak{Values: slicing.Range{First: peak.First, Last: peak.Last}, Amount: privacy.Rho(peak.Amount)})
 		}
 	}
-	return slicing.Tiers(peaks, peaksPerRead), err
+	return slicing.Tiers(peaks, peaksPerRead), cut, err
 }
 
 // readMakeup puts one question to the shards of a range, a year at a time, so that jobs go on between the reads.

@@ -32,6 +32,7 @@ func (s *Service) Budget(ctx context.Context, user *catalog.User, dataset *catal
 		balances.Blocks = append(balances.Blocks, apitypes.Block{
 			Day: block.Day, Cap: block.Cap, Unlocked: block.Unlocked, Held: block.Held, Spent: block.AllSpent(), WrittenOff: block.WrittenOff,
 			Shared: block.Shared, Mine: own[i], Available: available[i],
+			Share: max(0, book.ShareOn(budget.Analyst(user.ID), day.Range{First: block.Day, Last: block.Day})),
 		})
 	}
 	return balances, nil

@@ -32,12 +32,13 @@ func (s *Service) Slices(ctx context.Context, dataset *catalog.Dataset, days day
 		if level.Largest == 0 {
 			continue
 		}
-		tiers, err := s.Fullest(ctx, dataset, days, uint32(index+1))
+		tiers, cut, err := s.Fullest(ctx, dataset, days, uint32(index+1))
 		if err != nil {
 			return shown, err
 		}
 		table, declared := dataset.Schema.ColumnByNumber(uint32(index + 1))
 		column := apitypes.ColumnBudget{Column: dataset.Schema.NameOf(table, declared), Counter: apitypes.Level(level), Fullest: []apitypes.ValueBudget{}}
+		column.More = cut || len(tiers) > mostTiers
 		for _, tier := range tiers[:min(len(tiers), mostTiers)] {
 			column.Fullest = append(column.Fullest, apitypes.ValueBudget{Values: valuesInWords(declared, tier.Values), Largest: tier.Amount})
 		}

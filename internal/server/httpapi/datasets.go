@@ -155,15 +155,6 @@ func (s *Server) getBudget(c *call, _ none) (balances apitypes.Budget, err error
 	return balances, err
 }
 
-func (s *Server) getUsage(c *call, _ none) (usage apitypes.Usage, err error) {
-	dataset, days, err := s.datasetDays(c)
-	if err == nil && days.Len() > 0 {
-		usage, err = s.Accounts.Usage(c.context(), dataset, days)
-	}
-	usage.Analysts = orEmpty(usage.Analysts)
-	return usage, err
-}
-
 func (s *Server) listHolds(c *call, _ none) (apitypes.Holds, error) {
 	holds, err := s.Accounts.Holds(c.context())
 	if err == nil && len(holds.Holds) > 0 { // otherwise it tells only which shards are away

@@ -7,6 +7,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/server/door"
 )
 
@@ -18,12 +19,13 @@ const (
 func (s *Server) addJobRoutes() {
 	const jobPath = "/v1/jobs/{id}"
 	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
+	maxCost := parameter{"max_cost", "Refuse a new job whose cost in ρ is above this, such as its quote's.", 0.0}
 	statuses := map[int]string{
 		http.StatusAccepted: "Durably queued, and waiting for budget.",
 		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost or its answer cannot be computed.",
 	}
 	s.handle(route{
-		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: wait, witness: nobody,
+		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: append(wait, maxCost), witness: nobody,
 		summary: "Submit a job, or retry it at no new cost",
 		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.submitJob)
@@ -74,6 +76,11 @@ func (s *Server) submitJob(c *call) error {
 	request, err := s.jobRequest(c)
 	if err != nil {
 		return err
+	}
+	if text := c.request.URL.Query().Get("max_cost"); text != "" {
+		if request.MaxCost, err = privacy.ParseRho(text); err != nil || request.MaxCost <= 0 {
+			return badRequest("bad_cost", "max_cost must be a number above 0")
+		}
 	}
 	outcome, err := s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {

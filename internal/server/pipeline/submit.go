@@ -81,6 +81,9 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	}()
 	defer bug.Catch(&err)
 	p, err := s.prepare(ctx, user, request)
+	if err == nil && request.MaxCost > 0 && p.Cost > request.MaxCost {
+		err = apitypes.Errorf(http.StatusConflict, "price_changed", "the job now costs rho %s, and not %s: look at its price again", p.Cost, request.MaxCost)
+	}
 	if err != nil {
 		t.end()
 		return found(s.retryOfRefused(ctx, user, id(p.asked), request, p.asked, err))

@@ -19,7 +19,7 @@ export const describeCharge = (cost, days) => `ρ = ${rho(cost)} on ${days.from 
 // follow shows a job in place until it ends, and returns it. With a body it first submits the job, and does so again only
 // for a short while, to a node that says that it is busy. A later copy could be charged after the analyst has asked elsewhere.
 // It tells heard the job's state after each reply, or undefined if the reply gave none. Without heard, this page did not send the job.
-export async function follow(place, id, { body, signal, heard }) {
+export async function follow(place, id, { body, maxCost, signal, heard }) {
   const sendUntil = Date.now() + resendMillis;
   const cancelling = el("div", { id: "cancelling" });
   const cancel = button("Cancel job", () => {
@@ -46,9 +46,9 @@ export async function follow(place, id, { body, signal, heard }) {
   for (;;) {
     const method = body ? "PUT" : "GET";
     try {
-      const job = await askLedger(method, id, { body, signal, wait });
+      const job = await askLedger(method, id, { body, maxCost, signal, wait });
       if (job.state !== "waiting") {
-        fill(place, job.state === "answered" ? answerCard(job) : endedCard(job));
+        fill(place, job.withheld ? withheldCard(job) : job.state === "answered" ? answerCard(job) : endedCard(job));
         return job;
       }
       [body, wait, sendFailure] = [undefined, 10, ""];
@@ -82,6 +82,23 @@ const describeQuestion = (sql, days) => [el("pre.sql.muted", sql), el("p.muted.s
 
 const endedCard = (job) => el("section.card", { id: job.state }, el("h2", `Job ${job.id} `, stateBadge(job.state)), notice("", inConsoleWords(job.reason.message)));
 
+const withheldCard = (job) => el("section.card", { id: "withheld" }, el("h2", `Job ${job.id} `, stateBadge(job.state)),
+  notice("warn", el("p", "Answered, and no longer readable."), el("p", inConsoleWords(job.reason.message))));
+
+// recheckAnswer takes away the answer that a place shows, if that has become unreadable.
+export async function recheckAnswer(place, signal) {
+  const shown = place.querySelector("#answer");
+  while (shown?.isConnected) {
+    try {
+      const job = await askLedger("GET", shown.jobID, { signal });
+      return job.withheld && shown.replaceWith(withheldCard(job));
+    } catch (error) {
+      if (!error.retryable) return;
+      await sleep(retryMillis);
+    }
+  }
+}
+
 // answerCard shows an answer. A dry run has no receipt to name its query, so that is given as dummy.
 export function answerCard(job, dummy) {
   const indexes = job.columns.map((_, index) => index);
@@ -95,7 +112,7 @@ export function answerCard(job, dummy) {
   if (measures.length > 0 && job.rows.length > 0) draw();
 
   const cost = job.reused ? "An earlier answer, free" : `Charged ${describeCharge(job.charged, job)}`;
-  return el("section.card", { id: dummy ? "dummy" : "answer" },
+  return el("section.card", { id: dummy ? "dummy" : "answer", jobID: job.id },
     el("div.row",
       el("h2", dummy ? ["Dry run ", badge("warn", "dummy data")] : "Answer"),
       measures.length > 1 && job.rows.length > 0 && choice,

@@ -10,7 +10,7 @@ import { learnNodes, linksToOthers, warnOfOpenJobs, warnOfSilence } from "./node
 import { queryPage } from "./query.js";
 import { findProvider, finishSignOn, goToProvider, isBackFromProvider } from "./signon.js";
 import { resumeCancelling } from "./verdict.js";
-import { forget, keepOnlyFor, remember } from "./work.js";
+import { forget, keepOnlyFor, remember, unwanted } from "./work.js";
 
 const pages = [
   { name: "query", title: "Query", roles: ["analyst"], render: queryPage },
@@ -45,9 +45,10 @@ async function show() {
     const [, name, argument] = location.hash.split("/").map(decodeURIComponent);
     const page = allowed.find((page) => page.name === name) ?? allowed[0];
 
-    document.title = `${page.title} · Ration`;
+    document.title = page ? `${page.title} · Ration` : "Ration";
     fill(nav, allowed.map((other) => el("a", { href: `#/${other.name}`, ariaCurrent: other === page ? "page" : null }, other.title)));
     fill(account, el("span.muted", { title: user.roles.join(", ") }, user.name), user.issuer && copyTokenButton(), signOutButton);
+    if (!page) return fill(main, notice("info", `The console has no page for ${user.name}, whose role is ${user.roles.join(" and ") || "none"}. Use this token with the ration command.`));
     fill(main, el("p.muted", "Loading…"));
     fill(main, el("div.stack", { id: page.name }, await page.render({ user, argument, signal })));
   } catch (error) {
@@ -68,9 +69,16 @@ function enter() {
 
 function leave() {
   signOut();
-  forget();
   history.replaceState(null, "", "/");
   showSignIn();
+  forget();
+}
+
+// warnOfCancelling names no job, since the next user may read it.
+function warnOfCancelling() {
+  const jobs = unwanted().length;
+  return jobs > 0 && notice("bad", `${jobs === 1 ? "A job is" : `${jobs} jobs are`} not cancelled, as far as this tab has heard, and may still be charged. `
+    + "Nothing is tried while you are signed out. Sign in, here or at another node, and look under Jobs.");
 }
 
 function showSignIn(problem) {
@@ -85,6 +93,7 @@ function showSignIn(problem) {
     el("h1", "Sign in"),
     el("p.muted", "Paste the token that an operator gave you. It is kept in this tab only."),
     problem && notice("bad", problem),
+    warnOfCancelling(),
     el("label", "Token", token),
     el("button.primary", { id: "sign-in" }, "Sign in")));
   token.focus();

@@ -2,6 +2,7 @@
 
 import { get, listDatasets, send } from "./api.js";
 import { axis, chart, color, dayAxis, daySeries } from "./chart.js";
+import { isUnreadable, watchReadability } from "./dates.js";
 import { badge, button, card, download, el, figure, fill, meter, refill, select, showFailure, table } from "./dom.js";
 import { count, dateOf, daySeconds, duration, moment, number, percent, range, rho, rough, secondsOf } from "./format.js";
 import { slicesCard } from "./price.js";
@@ -31,27 +32,45 @@ export async function budgetPage({ user, argument, signal }) {
   const heading = el("div.row", el("h1", `Budget of ${name}`), datasets.length > 1 && choice, oversees && audit);
   if (loaded.length === 0) return [heading, card("No days are loaded", el("p.muted", "A steward loads them with ", el("code", "ration load"), "."))];
 
-  const whole = { from: loaded[0].from, to: loaded.at(-1).to };
+  const whole = spanOf(loaded);
   const [from, to] = ["from", "to"].map((end) => el("input", { id: `view-${end}`, type: "date", min: whole.from, max: whole.to, value: whole[end], oninput: () => refresh() }));
   const [asOf, view] = [el("span.muted.small", { id: "as-of" }), el("div.stack")];
+  for (const date of [from, to]) watchReadability(date, () => refresh());
   let reading = new AbortController();
+  let cap;
+
+  // followLoads moves an end of the view that was that of the loaded days, if those have changed.
+  async function followLoads(current) {
+    const now = (await listDatasets(current)).datasets.find((dataset) => dataset.name === name)?.loaded ?? [];
+    if (now.length === 0) return;
+    const span = spanOf(now);
+    for (const [end, input] of Object.entries({ from, to })) {
+      Object.assign(input, { min: span.from, max: span.to });
+      if (input.value === whole[end] && span[end] !== whole[end]) input.value = span[end];
+    }
+    Object.assign(whole, span);
+  }
 
   // Every figure on the page is for the days in view, and as of one moment.
   async function read() {
     reading.abort();
     const current = AbortSignal.any([signal, (reading = new AbortController()).signal]);
+    const unreadable = [from, to].find(isUnreadable);
+    if (unreadable) return fill(view, el("p.muted", `${unreadable === from ? "From" : "To"} is not a whole date.`));
+    if (cap) await followLoads(current);
     const days = { from: from.value || whole.from, to: to.value || whole.to };
     if (days.from > days.to) return fill(view, el("p.muted", "To is before From."));
     const [{ blocks, equal_share: share }, usage, forecast] = await Promise.all(
       ["budget", ...(oversees ? ["usage", "forecast"] : [])].map((part) => get(`${path}/${part}?${new URLSearchParams(days)}`, current, 60)));
     fill(asOf, `As of ${moment(Date.now())}`);
     if (blocks.length === 0) return fill(view, el("p.muted", "None of these days is loaded."));
+    cap = blocks[0].cap;
     refill(view,
-      figures(blocks, schema, user.is("analyst") && share),
+      figures(blocks, schema, user.is("analyst") && shareFigure(blocks, share)),
       card("Each day's budget", blocksChart(blocks, zoomTo), daysTable(blocks),
         el("p.muted.small", "Under the default policy, a job within its analyst's fair share can draw ahead on locked budget. Drag to look at fewer days.")),
       oversees && slicesCard(path, days, current),
-      oversees && el("div.halves", usageCard(usage, blocks[0].cap, days), forecastCard(forecast)));
+      oversees && el("div.halves", usageCard(usage, cap, days), forecastCard(forecast)));
   }
   const refresh = () => read().catch(showFailure(view));
   function zoomTo(days) {
@@ -73,10 +92,11 @@ export async function budgetPage({ user, argument, signal }) {
     const made = await stewardCards(path, whole, refresh, signal).catch(showFailure(controls));
     if (made && !steward) fill(controls, (steward = made).cards);
   }
-  const refreshAll = () => Promise.all([read(), user.is("steward") && readControls()]).catch(showFailure(view));
   if (user.is("steward")) readControls();
   const shared = el("div.stack");
-  sharedCards(path, user.is("steward"), signal).then((cards) => fill(shared, cards));
+  const sharing = sharedCards(path, { cap, mayChange: user.is("steward"), changed: refresh, signal });
+  sharing.then(({ cards }) => fill(shared, cards));
+  const refreshAll = () => Promise.all([read(), user.is("steward") && readControls(), sharing.then(({ reread }) => reread())]).catch(showFailure(view));
   return [
     heading,
     el("div.row.fields", el("label", "From", from), el("label", "To", to), button("All days", () => zoomTo(whole)), button("Refresh", refreshAll, { id: "refresh" }), asOf),
@@ -86,18 +106,28 @@ export async function budgetPage({ user, argument, signal }) {
   ];
 }
 
-// figures sums up the days. share is an equal share, if the user has one.
-function figures(blocks, { cap: declared, unit }, share) {
+const spanOf = (loaded) => ({ from: loaded[0].from, to: loaded.at(-1).to });
+const dayWithMost = (blocks, field) => blocks.reduce((best, block) => (block[field] > best[field] ? block : best));
+
+// shareFigure compares the spend and the share of one day. A node of release 0.4.0 gives only the least share of all days.
+function shareFigure(blocks, leastShare) {
+  const { day, mine, share = leastShare } = dayWithMost(blocks, "mine");
+  if (mine === 0) return figure("Your share used", percent(0), `each of these days can give you at least ρ = ${rough(leastShare)}`);
+  return figure("Your share used", percent(mine / share), `of an equal share, ρ = ${rough(share)}, on ${day}, where you spent most`);
+}
+
+// figures sums up the days.
+function figures(blocks, { cap: declared, unit }, ...more) {
   const cap = blocks[0].cap;
   const mean = (read) => blocks.reduce((sum, block) => sum + read(block), 0) / blocks.length / cap;
-  const most = (field) => blocks.reduce((best, block) => (block[field] > best[field] ? block : best));
+  const fullest = dayWithMost(blocks, "spent");
   const stated = declared.epsilon ? `ε = ${declared.epsilon}, δ = ${declared.delta}` : `ρ = ${declared.rho}`;
   return el("div.figures",
     figure("Days in view", number(blocks.length), range({ from: blocks[0].day, to: blocks.at(-1).day })),
     figure("Cap on each day", `ρ = ${rough(cap)}`, `${stated} for ${unit.days_per_year ? "a year of a patient's history" : "one patient-day"}`),
     figure("Left", percent(1 - mean((block) => Math.min(cap, block.spent + block.held))), `on average; ${percent(mean(locked))} of the cap unlocks later`),
-    figure("Most spent", percent(most("spent").spent / cap), `on ${most("spent").day}; ${percent(mean((block) => block.spent))} on average`),
-    share && figure("Your share used", percent(most("mine").mine / share), `of an equal share, ρ = ${rough(share)}, on the day where you spent most`));
+    figure("Most spent", percent(fullest.spent / cap), `on ${fullest.day}; ${percent(mean((block) => block.spent))} on average`),
+    more);
 }
 
 // daysTable has the chart's numbers, for the keyboard and for narrow windows.
@@ -172,10 +202,10 @@ function drawNarrowDays(plot, blocks) {
   canvas.restore();
 }
 
-function usageCard({ analysts }, cap, days) {
-  const total = analysts.reduce((sum, analyst) => sum + analyst.total, 0);
-  const rows = analysts.toSorted((a, b) => b.total - a.total).slice(0, mostRows).map((analyst) => [
-    analyst.name, meter(analyst.total / total), percent(analyst.total / total), percent(analyst.largest / cap), number(analyst.blocks),
+function usageCard({ analysts, others = [] }, cap, days) {
+  const total = [...analysts, ...others].reduce((sum, spender) => sum + spender.total, 0);
+  const rows = [...analysts.slice(0, mostRows), ...others].sort((a, b) => b.total - a.total).map((spender) => [
+    spender.name, meter(spender.total / total), percent(spender.total / total), percent(spender.largest / cap), number(spender.blocks),
   ]);
   return card(`Who spent ${range(days)}`,
     table(["Analyst", "Of all spend", ["", "number"], ["Most of one cap", "number"], ["Days", "number"]], rows, "Nobody has spent anything on these days."),

@@ -40,7 +40,7 @@ export async function jobsPage({ argument: id, signal }) {
     const ended = await cancelJob(id, report);
     if (!ended) return;
     cancelling.delete(id);
-    list.jobs = list.jobs.map((job) => (job.id === id ? { ...job, state: ended.state, charged: ended.charged ?? 0, reason: ended.reason } : job));
+    list.jobs = list.jobs.map((job) => (job.id === id ? { ...job, state: ended.state, charged: ended.withheld ? undefined : (ended.charged ?? 0), reason: ended.reason } : job));
     draw();
   }
   const row = (job) => [

@@ -1,16 +1,17 @@
 // What is wrong with the query form, as { field, message } in the form's own words.
 
+import { isUnreadable } from "./dates.js";
 import { range } from "./format.js";
-import { howToWrite, readNumber } from "./numbers.js";
+import { howToWrite, readCount, readNumber } from "./numbers.js";
 
 // mistakeIn finds what needs no node to tell.
 export function mistakeIn({ sql, from, to, kind, amount, size }, inputs) {
-  const unreadable = ["from", "to"].find((name) => inputs[name].validity.badInput || !/^(\d{4}-\d\d-\d\d)?$/.test(inputs[name].value));
+  const unreadable = ["from", "to"].find((name) => isUnreadable(inputs[name]));
   if (sql.trim() === "") return { field: "sql", message: "Write a query, such as SELECT COUNT(*) FROM visits." };
   if (unreadable) return { field: unreadable, message: `${unreadable === "from" ? "From" : "To"} is not a whole date.` };
   if (from && to && from > to) return { field: "to", message: "To is before From." };
   if (!(readNumber(amount) > 0)) return { field: "amount", message: `Amount must be a number above 0. ${howToWrite}` };
-  if (kind === "error" && !/^([1-9]\d{0,14})?$/.test(size.trim())) return { field: "size", message: "Least group must be a whole number of rows, in digits alone." };
+  if (kind === "error" && size.trim() && !(readCount(size) > 0)) return { field: "size", message: "Least group must be a whole number of rows, in digits alone." };
 }
 
 // blame finds the field that a refusal is about, if there is one.

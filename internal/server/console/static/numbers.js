@@ -13,3 +13,6 @@ export function readNumber(text) {
   const value = Number(text);
   return digits && Number.isFinite(value) && (value > 0 || Number(digits) === 0) ? value : NaN;
 }
+
+// readCount returns NaN unless the text is a whole number, in digits alone.
+export const readCount = (text) => (/^\d{1,15}$/.test(text.trim()) ? Number(text) : NaN);

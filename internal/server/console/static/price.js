@@ -29,7 +29,10 @@ function describeSlices({ cap, fullest_day: fullestDay, base, columns }) {
   if (columns.length === 0) return el("p.muted", "No slice has a counter on these days, so whatever they have spent is on the base.");
   const part = (amount) => el("span", { title: `ρ = ${rho(amount)}` }, percent(amount / cap));
   const row = (name, level, values) => [name, part(level.on_fullest_day), part(level.largest), meter(level.largest / cap), values];
-  const fullest = (column) => column.fullest.map(({ values, largest }) => el("div", `${values} `, el("span.muted", "(", part(largest), ")")));
+  const fullest = (column) => [
+    column.fullest.map(({ values, largest }) => el("div", `${values} `, el("span.muted", "(", part(largest), ")"))),
+    column.more && el("div.muted", "… The list is cut here, and other values may be as full as the last."),
+  ];
   return [
     table(["Charged on", [`On ${fullestDay}`, "number"], ["Most on a day", "number"], "", ["Fullest values", "wide"]],
       [row("The base", base, el("span.muted", "all rows")), ...columns.map((column) => row(el("code", column.column), column.counter, fullest(column)))]),

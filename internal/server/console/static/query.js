@@ -1,7 +1,8 @@
 // Write a query, see its price, and run it.
 
-import { answerCard, describeCharge, follow } from "./answer.js";
+import { answerCard, describeCharge, follow, recheckAnswer } from "./answer.js";
 import { call, listDatasets, retryPauseMillis, sleep } from "./api.js";
+import { watchReadability } from "./dates.js";
 import { badge, button, card, el, facts, fill, notice, showFailure } from "./dom.js";
 import { dateOf, daySeconds, number, range, rho, secondsOf } from "./format.js";
 import { blame, mistakeIn } from "./mistakes.js";
@@ -9,7 +10,7 @@ import { numberField, readNumber } from "./numbers.js";
 import { describeDataset, tablesOf } from "./schema.js";
 import { priceFacts } from "./price.js";
 import { sameBody, standingOf, withdraw } from "./replace.js";
-import { askLedger, cancelJob } from "./verdict.js";
+import { askLedger, cancelJob, isDenial } from "./verdict.js";
 import { recall, remember, seen } from "./work.js";
 
 const costKinds = { error: "Error (±, 95%)", rho: "Cost as ρ", epsilon: "Cost as ε" };
@@ -42,7 +43,7 @@ export async function queryPage({ argument, signal }) {
   const replace = el("input", { id: "replace", type: "checkbox", onchange: () => remember({ spared: replace.checked ? undefined : idsOf(priced.earlier) }) });
   let pricing = new AbortController();
   let running = new AbortController();
-  // priced is what the price on show is for, and so what Run sends: { body, days, free, again, earlier }. again is the latest job, if Run sends that.
+  // priced is what the price on show is for, and so what Run sends: { body, quote, days, free, again, earlier }. again is the latest job, if Run sends that.
   let priced;
   // undelivered is set while the cluster is not known to have the latest job. Run then sends it again, under its ID.
   let undelivered = false;
@@ -73,12 +74,12 @@ export async function queryPage({ argument, signal }) {
       const again = repeats && undelivered ? latest : undefined;
       const { earlier = [], unsure } = repeats ? {} : await standing({ body, days, free }, current);
       replace.checked = idsOf(earlier) !== recall().spared;
-      priced = { body, days, free, again, earlier };
+      priced = { body, quote, days, free, again, earlier };
       showMistake();
       fill(price,
         describeQuote(quote, (changes) => edit({ insteadOf: draft.insteadOf ?? days, ...changes })),
         again && notice("info", `Run sends your job ${again.id} again, which is charged once at most.`),
-        earlier.length > 0 && notice("warn", el("label.check", replace, describeReplacing(earlier))),
+        earlier.length > 0 && notice("warn", el("label.check", replace, describeReplacing(earlier, body))),
         unsure && notice("warn", "Your earlier jobs can't all be read now. If one made this very request, Run gives its answer, for the data as it was then."),
         repeats && latest.answered && el("div", button("Ask again", askAgain, { id: "again" })));
       runButton.disabled = repeats && !again;
@@ -90,6 +91,7 @@ export async function queryPage({ argument, signal }) {
       showMistake(mistake, showPlace(inputs.sql, error.reason?.position));
       if (!mistake) fill(price, notice("bad", error.message, offerButtons(error.offer, edit)));
       if (error.retryable) requote(retryPauseMillis);
+      if (isDenial(error)) recheckAnswer(result, current);
     }
   }
 
@@ -129,17 +131,21 @@ export async function queryPage({ argument, signal }) {
     pricing.abort();
     runButton.disabled = true;
     const [current, chosen, replacing] = [takeResult(), priced, replace.checked];
-    const { body, free, again, earlier } = chosen;
-    const atPrice = (body) => (free ? { ...body, reuse_only: true } : body);
-    // This spares the earlier jobs, which would be cancelled for one that is then refused.
-    async function confirmFree() {
-      if (free && !(await call("POST", "/v1/quote", { body, signal: current }).catch(() => current.throwIfAborted()))?.reused) {
-        throw new Error("Nothing was sent, since the answer may no longer be free. See the price, and choose Run again.");
-      }
+    const { body, quote, free, again, earlier } = chosen;
+    const atPrice = (body) => (free ? { body: { ...body, reuse_only: true } } : { body, maxCost: rho(quote.cost) });
+    // The node enforces the price too. This spares the earlier jobs, which would be cancelled for one that is then refused.
+    async function confirmPrice() {
+      const now = await call("POST", "/v1/quote", { body, signal: current }).catch((error) => {
+        current.throwIfAborted();
+        throw new Error(`Nothing was sent, since the price can't be read. ${error.message}`);
+      });
+      if (now.reused) return;
+      if (free) throw new Error("Nothing was sent, since the answer is no longer free. See the price, and choose Run again.");
+      if (termsOf(now) !== termsOf(quote)) throw new Error("Nothing was sent, since the price has changed. See the new one, and choose Run again.");
     }
     try {
       if (again) {
-        await confirmFree();
+        await confirmPrice();
         return showLatest(current, atPrice(again.body));
       }
       // The price may be hours old, and another tab may have asked since.
@@ -149,11 +155,11 @@ export async function queryPage({ argument, signal }) {
       });
       const unseen = now.earlier.filter(({ id }) => !earlier.some((job) => job.id === id));
       if (unseen.length > 0) throw new Error(`Nothing was sent, since ${describeJobs(unseen)} asks the same. See the price, and choose Run again.`);
-      await confirmFree();
+      await confirmPrice();
       const { answered, cancelled } = await withdraw(replacing ? earlier : [], current);
       fill(replaced,
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
-        answered && notice("info", "Your earlier job had been answered already, for the data as it was then, so nothing more was bought. Here is its answer."));
+        answered && notice("info", `Your earlier job had been answered already, for the data as it was then, so nothing more was bought. Here is its answer.${warnOfAccuracy(answered, body)}`));
       if (replacing && earlier.some(isAnswered) && !answered) {
         throw new Error("Nothing was sent, since your earlier job has no answer after all. See the price, and choose Run again.");
       }
@@ -166,7 +172,7 @@ export async function queryPage({ argument, signal }) {
   }
 
   // showLatest follows the latest job to its end. With a body, it submits the job.
-  async function showLatest(current, body) {
+  async function showLatest(current, { body, maxCost } = {}) {
     const { latest } = recall();
     undelivered = false;
     function heard(state) {
@@ -176,7 +182,7 @@ export async function queryPage({ argument, signal }) {
       requote();
     }
     try {
-      latest.answered = isAnswered(await follow(result, latest.id, { body, signal: current, heard }));
+      latest.answered = isAnswered(await follow(result, latest.id, { body, maxCost, signal: current, heard }));
       seen(latest.id);
     } catch (error) {
       if (error.reason?.code !== "id_reused") return showFailure(result)(error);
@@ -204,14 +210,7 @@ export async function queryPage({ argument, signal }) {
     // Days that the analyst chose are a new question. Days that were offered stand for the old one.
     input.oninput = () => edit({ [name]: input.value, ...(input.type === "date" && { insteadOf: undefined }) });
   }
-  // An empty date and an impossible one have the same value, so going from one to the other gives no input event.
-  for (const date of [inputs.from, inputs.to]) {
-    let wasBad = false;
-    date.onkeyup = date.onblur = () => {
-      if (wasBad !== date.validity.badInput) requote();
-      wasBad = date.validity.badInput;
-    };
-  }
+  for (const date of [inputs.from, inputs.to]) watchReadability(date, () => requote());
   inputs.sql.onkeydown = (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) runButton.click();
   };
@@ -239,11 +238,21 @@ export async function queryPage({ argument, signal }) {
 const isAnswered = (job) => job.state === "answered";
 const idsOf = (jobs) => jobs.map(({ id }) => id).join(" ");
 const describeJobs = (jobs) => jobs.map((job) => `your earlier job ${job.id} (${range(job)})`).join(" and ");
+const termsOf = ({ cost, from, to, errors, price }) => JSON.stringify([cost, from, to, errors, price?.slice]);
 
-function describeReplacing(jobs) {
+// warnOfAccuracy returns a sentence, unless an earlier job is known to have asked for the same accuracy as a body.
+function warnOfAccuracy({ asked }, body) {
+  if (!asked) return " It may be less accurate than this form asks.";
+  if ([...Object.keys(costKinds), "min_group_size"].every((term) => Number(asked[term] ?? 0) === (body[term] ?? 0))) return "";
+  const describe = ({ error, rho, epsilon, min_group_size: size }) =>
+    (error ? `± ${error}${size ? ` in groups of ${size}` : ""}` : rho ? `ρ = ${rho}` : `ε = ${epsilon}`);
+  return ` It was asked at ${describe(asked)}, and not at ${describe(body)}.`;
+}
+
+function describeReplacing(jobs, body) {
   const [answered, unended] = [jobs.findLast(isAnswered), jobs.filter((job) => !isAnswered(job))];
   if (!answered) return `Cancel ${describeJobs(unended)} first, so that this question is paid for once.`;
-  return `Buy nothing, and show the answer that ${describeJobs([answered])} got already, for the data as it was then.${unended.length > 0 ? ` Cancel ${describeJobs(unended)}.` : ""}`;
+  return `Buy nothing, and show the answer that ${describeJobs([answered])} got already, for the data as it was then.${warnOfAccuracy(answered, body)}${unended.length > 0 ? ` Cancel ${describeJobs(unended)}.` : ""}`;
 }
 
 function choice(id, titles) {

@@ -31,7 +31,7 @@ async function walk(sql, days, signal) {
   let last;
   for (let number = firstUnseen(series); ; number++) {
     const id = `${series}-${number}`;
-    const { state } = await askLedger("GET", id, { signal }).catch((error) => {
+    const { state, withheld, receipt } = await askLedger("GET", id, { signal }).catch((error) => {
       const code = error.reason?.code;
       if (code === "finishing" || code === "answer_unavailable") return { state: "answered" };
       if (code === "unknown_job") return { state: "free" };
@@ -40,7 +40,7 @@ async function walk(sql, days, signal) {
     });
     if (state === "free" || state === "unsure") return { id, last, unsure: state === "unsure" };
     if (last) seen(last.id);
-    last = { id, state, ...days };
+    last = { id, state: withheld ? "withheld" : state, asked: receipt?.request, ...days };
   }
 }
 
@@ -77,11 +77,11 @@ export async function standingOf(sql, days, { insteadOf, onItsWay, signal }) {
 export async function withdraw(jobs, signal) {
   const outcome = { cancelled: [] };
   for (const job of jobs) {
-    const { state } = await askLedger("DELETE", job.id, { signal }).catch((error) => {
+    const { state, receipt } = await askLedger("DELETE", job.id, { signal }).catch((error) => {
       signal.throwIfAborted();
       throw new Error(`No new job was sent, since the outcome of your earlier job ${job.id} is unknown. ${error.message}`);
     });
-    if (state === "answered") outcome.answered = job;
+    if (state === "answered") outcome.answered = { ...job, asked: receipt?.request };
     if (state === "cancelled") outcome.cancelled.push(job);
     if (state !== "answered") seen(job.id);
   }

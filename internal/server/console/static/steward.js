@@ -41,10 +41,11 @@ export function form(id, title, fields, label, act, ...rest) {
 }
 
 function unlockCard(path, days, changed, signal) {
-  const [from, to] = ["from", "to"].map((end) => el("input", { name: end, type: "date", required: true, min: days.from, max: days.to }));
+  const [from, to] = ["from", "to"].map((end) => el("input", { name: end, type: "date", required: true }));
   const part = numberField({ name: "percent", required: true });
   async function unlock() {
     if (from.value > to.value) throw new Error("To is before From.");
+    if (from.value < days.from || to.value > days.to) throw new Error(`Choose among the loaded days, ${range(days)}.`);
     const percent = readNumber(part.value);
     if (!(percent >= 0.01 && percent <= 100)) throw new Error(`% of the cap must be a number from 0.01 to 100. ${howToWrite}`);
     const body = { from: from.value, to: to.value, fraction: percent / 100 };

@@ -6,13 +6,17 @@ import { remember, unwanted } from "./work.js";
 
 export const retryMillis = 1000;
 
+export const isDenial = (error) => error.reason?.code === "access_denied";
+
 // askLedger returns the job as it is logged, or throws: the outcome is then unknown.
-export async function askLedger(method, id, { body, signal, wait = 0 } = {}) {
+// An answered job is withheld if its analyst may no longer read it. A PUT can be denied with no job behind it.
+export async function askLedger(method, id, { body, maxCost, signal, wait = 0 } = {}) {
   try {
-    const job = await call(method, `${jobPath(id)}?wait=${wait}`, { body, signal, seconds: wait + replySeconds });
+    const job = await call(method, `${jobPath(id)}?${new URLSearchParams({ wait, ...(body && maxCost && { max_cost: maxCost }) })}`, { body, signal, seconds: wait + replySeconds });
     if (job.id === id && job.state) return job;
   } catch (error) {
     if (error.id === id && error.status === 422) return { id, state: "refused", reason: error.reason };
+    if (method !== "PUT" && isDenial(error)) return { id, state: "answered", withheld: true, reason: error.reason };
     throw error;
   }
   throw notANode();
