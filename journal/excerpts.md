@@ -51,7 +51,7 @@ from a lookup that is hidden; the intervals of picked rows; and percentiles. A m
 
 None of the others was built. Fingerprints cost a job 11 to 18 µs, on a machine at a load of 100, and nothing under `--reuse off`.
 
-One row has a slice and its whole answer has none, so the same ρ pays a little less for time and buys a little less noise. A job that gives ρ or ε for some rows therefore accepts 1% more noise. One that gives an error gets no such allowance.
+One row has a slice and its whole answer has none, so the same ρ pays a little less for time and buys a little less noise. A job that gives ρ or ε for some rows therefore accepts 1% more noise. One that gives an error gets no such allowance, and nor does one that offers more than the whole answer paid. The quote shows the excerpt's own errors.
 
 ## What a second reader found
 

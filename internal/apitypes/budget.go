@@ -10,7 +10,7 @@ import (
 // Budget lists the balances of the loaded days in a range.
 type Budget struct {
 	Blocks     []Block     `json:"blocks"`
-	EqualShare privacy.Rho `json:"equal_share" doc:"The share that each of these days can give the caller: the cap over the number of analysts, or less on a day that is nearly spent."`
+	EqualShare privacy.Rho `json:"equal_share" doc:"The share that each of these days can give the caller: what shared tables leave of the cap, over the number of analysts, or less on a day that is nearly spent."`
 }
 
 // Block is one day's balance. Held + Spent ≤ Unlocked ≤ Cap, unless a rollback let the cap be spent twice.

@@ -9,7 +9,7 @@ import (
 type Price struct {
 	Cost        privacy.Rho `json:"cost" doc:"ρ on each day."`
 	Cap         privacy.Rho `json:"cap" doc:"A day's cap."`
-	Share       privacy.Rho `json:"share" doc:"The caller's equal share of a day's cap, under today's analysts and weights."`
+	Share       privacy.Rho `json:"share" doc:"The caller's equal share of the job's last day, under today's analysts, weights and shared tables."`
 	PartOfCap   float64     `json:"part_of_cap" doc:"cost over cap."`
 	PartOfShare float64     `json:"part_of_share" doc:"cost over share. It can be above 1."`
 	Slice       *Slice      `json:"slice,omitempty" doc:"Absent if the whole cost is charged on all rows."`

@@ -34,14 +34,20 @@ func (b *Book) Share(analyst Analyst) privacy.Rho {
 }
 
 // ShareOn returns the share that every one of some days can give an analyst, counting what they
-// have had. It is less on a day that others have all but used up.
+// have had. It is less on a day that has or awaits shared tables, or that others have all but used up.
 func (b *Book) ShareOn(analyst Analyst, days day.Range) privacy.Rho {
 	whole := b.Share(analyst)
 	least, accounts := whole, b.accountsOf(analyst)
 	for r, i := range b.loadedDays(days) {
-		least = min(least, b.cap-r.used[i]+accounts.on(r).used[i])
+		shared := max(r.shared[i], b.settings.SharedDue(b.cap, r.day(i), b.newest))
+		least = min(least, b.Beside(shared, whole), b.cap-r.used[i]+accounts.on(r).used[i])
 	}
 	return least
+}
+
+// Beside returns what is left of a share on a block where shared tables take some of the cap.
+func (b *Book) Beside(shared, share privacy.Rho) privacy.Rho {
+	return scale(share, int64(b.cap-shared), int64(max(1, b.cap)))
 }
 
 // OrdinaryShare returns what an analyst of ordinary weight may always draw.
@@ -69,6 +75,7 @@ type terms struct {
 	cost       privacy.Rho
 	advances   bool
 	isPurchase bool // of a shared table
+	alone      bool // it leaves proposals out
 	weight     int64
 	share      privacy.Rho
 	loan       privacy.Rho // see loanShares
@@ -110,6 +117,9 @@ func (b *Book) termsFor(claim Claim) terms {
 // what lets a pass rule jobs out before it has read their analysts' accounts.
 func (t *terms) room(r *run, i int, own *account) privacy.Rho {
 	used, mine := r.less(t.saved, i, r.used[i]+r.proposed[i]), r.less(t.savedOwn, i, own.taken(i))
+	if t.alone {
+		used, mine = r.less(t.saved, i, r.used[i]), r.less(t.savedOwn, i, own.used[i])
+	}
 	room := r.unlocked[i] - used
 	if t.isPurchase {
 		room = t.cap // it unlocks what it spends
@@ -148,9 +158,6 @@ func (t *terms) entitlement(r *run, i int, mine, asked privacy.Rho) privacy.Rho 
 		most = level - mine
 	}
 	if t.crowding != nil {
-		if t.crowding.popularity < 1 {
-			most = 0 // it would take room that other analysts' values could share
-		}
 		// A claim with a tenth of the burden may have ten times the appetite.
 		level = privacy.Rho(min(float64(level)/t.crowding.burden(r, i, t.cap), float64(OpenLevel)))
 	}

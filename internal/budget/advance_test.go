@@ -108,3 +108,29 @@ func TestAvailableIsTheLargestCostThatFits(t *testing.T) {
 		}
 	}
 }
+
+func TestSharesDivideWhatSharedTablesLeave(t *testing.T) {
+	b, today := openBook(1000, &Settings{Analysts: 10, Sharing: &Sharing{Percent: MaxSharedPercent}}), days(0, 0)
+	b.Unlock(&Step{Number: 1, Unlocked: []int64{0}, Levels: []int64{1}, Outlook: &Outlook{BaseRate: 1000}})
+	b.Charge(unsliced(Buyer, today, 700))
+	if share := b.ShareOn(1, today); share != 30 {
+		t.Fatalf("the share is %d", share)
+	}
+	for analyst := range Analyst(10) {
+		if verdict := b.Grant(unsliced(analyst, today, 30)); verdict != nil {
+			t.Errorf("analyst %d: %v", analyst, verdict)
+		}
+	}
+}
+
+func TestASliceOnlyAddsRoom(t *testing.T) {
+	b := openBook(1_000_000, &Settings{Analysts: 999})
+	b.Unlock(&Step{
+		Number: 1, Unlocked: make([]int64, 100), Levels: slices.Repeat([]int64{16_000}, 100),
+		Outlook: &Outlook{BaseRate: 1_000_000, Votes: []*Votes{{Column: 1, Values: []uint32{1, 2, 2}}}},
+	})
+	open := slices.Min(b.Available(1, days(0, 99)))
+	if verdict := b.Check(onValues(1, days(0, 99), open, 1, 1, 1)); open != 16_000 || verdict != nil {
+		t.Errorf("%d is open, and a slice gets %v", open, verdict)
+	}
+}

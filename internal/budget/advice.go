@@ -13,12 +13,27 @@ import (
 
 // Fits reports whether the policy lets a claim run now. It stops at the first obstacle.
 func (b *Book) Fits(claim Claim) bool {
-	claim = b.asCharged(claim)
+	for days, charged := range b.portions(claim) {
+		if terms := b.termsFor(charged); !b.fitsOn(&terms, charged.on(days)) {
+			return false
+		}
+	}
+	return true
+}
+
+// FitsButForProposals is Fits for one shard's book, as if nothing were proposed.
+func (b *Book) FitsButForProposals(claim Claim) bool {
+	terms := b.termsFor(b.asCharged(claim))
+	terms.alone = true
+	return b.fitsOn(&terms, claim)
+}
+
+// fitsOn judges some days of a claim by the terms of all of it.
+func (b *Book) fitsOn(terms *terms, claim Claim) bool {
 	runs, possible := b.runsOf(claim)
 	if !possible {
 		return false
 	}
-	terms := b.termsFor(claim)
 	unlimited, mostTaken := terms.limit >= b.cap, b.mostTaken(claim.Analyst)
 	for unlimited && len(runs) > 0 && terms.plainlyFits(runs[len(runs)-1], claim.Days, mostTaken) {
 		runs = runs[:len(runs)-1]
@@ -68,19 +83,22 @@ func (t *terms) plainlyFits(r *run, days day.Range, mostTaken privacy.Rho) bool 
 
 // Check returns nil if the claim Fits, and otherwise says why not.
 func (b *Book) Check(claim Claim) *Verdict {
-	if claim = b.asCharged(claim); b.Fits(claim) {
-		return nil
-	}
-	terms := b.termsFor(claim)
-	verdict := b.explain(claim, func(r *run, i int, own *account) (privacy.Rho, estimate) {
-		room := terms.room(r, i, own)
-		if room >= claim.Cost {
-			return room, estimate{}
+	var verdict *Verdict
+	for days, charged := range b.portions(claim) {
+		terms := b.termsFor(charged)
+		if b.fitsOn(&terms, charged.on(days)) {
+			continue
 		}
-		return room, terms.estimate(r, i)
-	})
+		verdict = Merge(verdict, b.explain(charged.on(days), func(r *run, i int, own *account) (privacy.Rho, estimate) {
+			room := terms.room(r, i, own)
+			if room >= claim.Cost {
+				return room, estimate{}
+			}
+			return room, terms.estimate(r, i)
+		}))
+	}
 	if verdict != nil {
-		verdict.AwaitsVault = !verdict.Final() && b.awaitsVault(claim)
+		verdict.AwaitsVault = !verdict.Final() && b.awaitsVault(b.asCharged(claim))
 	}
 	return verdict
 }
@@ -98,7 +116,9 @@ func (b *Book) TakeBack(claim Claim) {
 	if !b.scratch {
 		panic("budget: nothing may lower a ledger's spend")
 	}
-	b.move(b.asCharged(claim), movement{used: -1, spent: -1})
+	for days, charged := range b.portions(claim) {
+		b.move(charged.on(days), movement{used: -1, spent: -1})
+	}
 }
 
 // Propose makes advice count a claim that a leader has put in its log, and has

@@ -279,7 +279,9 @@ type Sharing struct {
 	// Columns that no chosen shared table may have.
 	Forbidden []string `protobuf:"bytes,4,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
 	// Set for good by the first order. Until then no job looks for shared tables.
-	HasOrdered    bool `protobuf:"varint,5,opt,name=has_ordered,json=hasOrdered,proto3" json:"has_ordered,omitempty"`
+	HasOrdered bool `protobuf:"varint,5,opt,name=has_ordered,json=hasOrdered,proto3" json:"has_ordered,omitempty"`
+	// What those who asked for the chosen ones justify, the furthest reach first. Releases before 0.5.0 chose without any.
+	Warrants      []*Warrant `protobuf:"bytes,6,rep,name=warrants,proto3" json:"warrants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,66 @@ func (x *Sharing) GetHasOrdered() bool {
 	return false
 }
 
+func (x *Sharing) GetWarrants() []*Warrant {
+	if x != nil {
+		return x.Warrants
+	}
+	return nil
+}
+
+// Warrant is the most that chosen shared tables may ever have spent on each of the newest so many days.
+type Warrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Days          uint32                 `protobuf:"varint,1,opt,name=days,proto3" json:"days,omitempty"`
+	Cost          int64                  `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warrant) Reset() {
+	*x = Warrant{}
+	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warrant) ProtoMessage() {}
+
+func (x *Warrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warrant.ProtoReflect.Descriptor instead.
+func (*Warrant) Descriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Warrant) GetDays() uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
+}
+
+func (x *Warrant) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 // Order asks for a shared table on each day.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -357,14 +419,18 @@ type Order struct {
 	// What each day is to have spent on it, for its present rows.
 	Cost int64 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
 	// Unless this is 0, it is bought only for the newest so many days.
-	Days          uint32 `protobuf:"varint,3,opt,name=days,proto3" json:"days,omitempty"`
+	Days uint32 `protobuf:"varint,3,opt,name=days,proto3" json:"days,omitempty"`
+	// If this is set, it is bought from that day on, in place of days.
+	FirstDay *int32 `protobuf:"varint,4,opt,name=first_day,json=firstDay,proto3,oneof" json:"first_day,omitempty"`
+	// What the analysts who ask for a chosen one justify on a day, or 0 if that is not known.
+	Backing       int64 `protobuf:"varint,5,opt,name=backing,proto3" json:"backing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	mi := &file_internal_budget_budget_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +442,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[2]
+	mi := &file_internal_budget_budget_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +455,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{2}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Order) GetName() string {
@@ -409,6 +475,20 @@ func (x *Order) GetCost() int64 {
 func (x *Order) GetDays() uint32 {
 	if x != nil {
 		return x.Days
+	}
+	return 0
+}
+
+func (x *Order) GetFirstDay() int32 {
+	if x != nil && x.FirstDay != nil {
+		return *x.FirstDay
+	}
+	return 0
+}
+
+func (x *Order) GetBacking() int64 {
+	if x != nil {
+		return x.Backing
 	}
 	return 0
 }
@@ -441,7 +521,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +533,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[3]
+	mi := &file_internal_budget_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +546,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{3}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Verdict) GetObstacle() Obstacle {
@@ -568,7 +648,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +660,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[4]
+	mi := &file_internal_budget_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +673,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{4}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Step) GetNumber() uint64 {
@@ -662,7 +742,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +754,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[5]
+	mi := &file_internal_budget_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +767,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{5}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ask) GetAnalyst() uint32 {
@@ -757,7 +837,7 @@ type Outlook struct {
 
 func (x *Outlook) Reset() {
 	*x = Outlook{}
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +849,7 @@ func (x *Outlook) String() string {
 func (*Outlook) ProtoMessage() {}
 
 func (x *Outlook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[6]
+	mi := &file_internal_budget_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +862,7 @@ func (x *Outlook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
 func (*Outlook) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{6}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outlook) GetFreshLevel() int64 {
@@ -831,7 +911,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +923,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[7]
+	mi := &file_internal_budget_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +936,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{7}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Votes) GetColumn() uint32 {
@@ -900,7 +980,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +992,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[8]
+	mi := &file_internal_budget_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1005,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{8}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetCap() int64 {
@@ -1038,7 +1118,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1130,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[9]
+	mi := &file_internal_budget_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1143,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{9}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Waiting) GetRun() int32 {
@@ -1098,7 +1178,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1190,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[10]
+	mi := &file_internal_budget_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1203,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{10}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outline) GetColumn() uint32 {
@@ -1155,7 +1235,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1247,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[11]
+	mi := &file_internal_budget_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1260,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{11}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CounterState) GetFold() uint64 {
@@ -1234,7 +1314,7 @@ type SlicedHold struct {
 
 func (x *SlicedHold) Reset() {
 	*x = SlicedHold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1326,7 @@ func (x *SlicedHold) String() string {
 func (*SlicedHold) ProtoMessage() {}
 
 func (x *SlicedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[12]
+	mi := &file_internal_budget_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1339,7 @@ func (x *SlicedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicedHold.ProtoReflect.Descriptor instead.
 func (*SlicedHold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{12}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SlicedHold) GetAnalyst() uint32 {
@@ -1324,7 +1404,7 @@ type KeptFold struct {
 
 func (x *KeptFold) Reset() {
 	*x = KeptFold{}
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1416,7 @@ func (x *KeptFold) String() string {
 func (*KeptFold) ProtoMessage() {}
 
 func (x *KeptFold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[13]
+	mi := &file_internal_budget_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1429,7 @@ func (x *KeptFold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFold.ProtoReflect.Descriptor instead.
 func (*KeptFold) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{13}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeptFold) GetVersion() uint64 {
@@ -1394,7 +1474,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1486,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[14]
+	mi := &file_internal_budget_budget_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1499,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{14}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Notes) GetAnalyst() uint32 {
@@ -1475,7 +1555,7 @@ type RunState struct {
 
 func (x *RunState) Reset() {
 	*x = RunState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[15]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1567,7 @@ func (x *RunState) String() string {
 func (*RunState) ProtoMessage() {}
 
 func (x *RunState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[15]
+	mi := &file_internal_budget_budget_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1580,7 @@ func (x *RunState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunState.ProtoReflect.Descriptor instead.
 func (*RunState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{15}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RunState) GetRun() int32 {
@@ -1639,7 +1719,7 @@ type AnalystState struct {
 
 func (x *AnalystState) Reset() {
 	*x = AnalystState{}
-	mi := &file_internal_budget_budget_proto_msgTypes[16]
+	mi := &file_internal_budget_budget_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1731,7 @@ func (x *AnalystState) String() string {
 func (*AnalystState) ProtoMessage() {}
 
 func (x *AnalystState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_budget_budget_proto_msgTypes[16]
+	mi := &file_internal_budget_budget_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1744,7 @@ func (x *AnalystState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnalystState.ProtoReflect.Descriptor instead.
 func (*AnalystState) Descriptor() ([]byte, []int) {
-	return file_internal_budget_budget_proto_rawDescGZIP(), []int{16}
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AnalystState) GetRun() int32 {
@@ -1727,18 +1807,26 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x10\n" +
-	"\x0e_default_limit\"\xc2\x01\n" +
+	"\x0e_default_limit\"\xf6\x01\n" +
 	"\aSharing\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x120\n" +
 	"\bdeclared\x18\x02 \x03(\v2\x14.ration.budget.OrderR\bdeclared\x12,\n" +
 	"\x06chosen\x18\x03 \x03(\v2\x14.ration.budget.OrderR\x06chosen\x12\x1c\n" +
 	"\tforbidden\x18\x04 \x03(\tR\tforbidden\x12\x1f\n" +
 	"\vhas_ordered\x18\x05 \x01(\bR\n" +
-	"hasOrdered\"C\n" +
+	"hasOrdered\x122\n" +
+	"\bwarrants\x18\x06 \x03(\v2\x16.ration.budget.WarrantR\bwarrants\"1\n" +
+	"\aWarrant\x12\x12\n" +
+	"\x04days\x18\x01 \x01(\rR\x04days\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\x03R\x04cost\"\x8d\x01\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\xb3\x02\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\x12 \n" +
+	"\tfirst_day\x18\x04 \x01(\x05H\x00R\bfirstDay\x88\x01\x01\x12\x18\n" +
+	"\abacking\x18\x05 \x01(\x03R\abackingB\f\n" +
+	"\n" +
+	"_first_day\"\xb3\x02\n" +
 	"\aVerdict\x123\n" +
 	"\bobstacle\x18\x01 \x01(\x0e2\x17.ration.budget.ObstacleR\bobstacle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
@@ -1876,55 +1964,57 @@ func file_internal_budget_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
 	(*Settings)(nil),     // 2: ration.budget.Settings
 	(*Sharing)(nil),      // 3: ration.budget.Sharing
-	(*Order)(nil),        // 4: ration.budget.Order
-	(*Verdict)(nil),      // 5: ration.budget.Verdict
-	(*Step)(nil),         // 6: ration.budget.Step
-	(*Ask)(nil),          // 7: ration.budget.Ask
-	(*Outlook)(nil),      // 8: ration.budget.Outlook
-	(*Votes)(nil),        // 9: ration.budget.Votes
-	(*Snapshot)(nil),     // 10: ration.budget.Snapshot
-	(*Waiting)(nil),      // 11: ration.budget.Waiting
-	(*Outline)(nil),      // 12: ration.budget.Outline
-	(*CounterState)(nil), // 13: ration.budget.CounterState
-	(*SlicedHold)(nil),   // 14: ration.budget.SlicedHold
-	(*KeptFold)(nil),     // 15: ration.budget.KeptFold
-	(*Notes)(nil),        // 16: ration.budget.Notes
-	(*RunState)(nil),     // 17: ration.budget.RunState
-	(*AnalystState)(nil), // 18: ration.budget.AnalystState
-	nil,                  // 19: ration.budget.Settings.WeightsEntry
-	nil,                  // 20: ration.budget.Settings.LimitsEntry
+	(*Warrant)(nil),      // 4: ration.budget.Warrant
+	(*Order)(nil),        // 5: ration.budget.Order
+	(*Verdict)(nil),      // 6: ration.budget.Verdict
+	(*Step)(nil),         // 7: ration.budget.Step
+	(*Ask)(nil),          // 8: ration.budget.Ask
+	(*Outlook)(nil),      // 9: ration.budget.Outlook
+	(*Votes)(nil),        // 10: ration.budget.Votes
+	(*Snapshot)(nil),     // 11: ration.budget.Snapshot
+	(*Waiting)(nil),      // 12: ration.budget.Waiting
+	(*Outline)(nil),      // 13: ration.budget.Outline
+	(*CounterState)(nil), // 14: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 15: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 16: ration.budget.KeptFold
+	(*Notes)(nil),        // 17: ration.budget.Notes
+	(*RunState)(nil),     // 18: ration.budget.RunState
+	(*AnalystState)(nil), // 19: ration.budget.AnalystState
+	nil,                  // 20: ration.budget.Settings.WeightsEntry
+	nil,                  // 21: ration.budget.Settings.LimitsEntry
 }
 var file_internal_budget_budget_proto_depIdxs = []int32{
-	19, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	20, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	20, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	21, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
 	3,  // 3: ration.budget.Settings.sharing:type_name -> ration.budget.Sharing
-	4,  // 4: ration.budget.Sharing.declared:type_name -> ration.budget.Order
-	4,  // 5: ration.budget.Sharing.chosen:type_name -> ration.budget.Order
-	1,  // 6: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
-	8,  // 7: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
-	7,  // 8: ration.budget.Step.asks:type_name -> ration.budget.Ask
-	9,  // 9: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
-	2,  // 10: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	17, // 11: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	18, // 12: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	8,  // 13: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	16, // 14: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	13, // 15: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
-	14, // 16: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
-	15, // 17: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
-	11, // 18: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 4: ration.budget.Sharing.declared:type_name -> ration.budget.Order
+	5,  // 5: ration.budget.Sharing.chosen:type_name -> ration.budget.Order
+	4,  // 6: ration.budget.Sharing.warrants:type_name -> ration.budget.Warrant
+	1,  // 7: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
+	9,  // 8: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
+	8,  // 9: ration.budget.Step.asks:type_name -> ration.budget.Ask
+	10, // 10: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
+	2,  // 11: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
+	18, // 12: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	19, // 13: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	9,  // 14: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	17, // 15: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	14, // 16: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	15, // 17: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	16, // 18: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	12, // 19: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_budget_budget_proto_init() }
@@ -1933,13 +2023,14 @@ func file_internal_budget_budget_proto_init() {
 		return
 	}
 	file_internal_budget_budget_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_budget_budget_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_budget_budget_proto_rawDesc), len(file_internal_budget_budget_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,8 +15,15 @@ import (
 
 // Bar returns what forbids a claim under every policy, or nil: a day that is not
 // loaded, the cap, or the analyst's limit.
-func (b *Book) Bar(claim Claim) *Verdict {
-	if claim = b.asCharged(claim); b.allows(claim) {
+func (b *Book) Bar(claim Claim) (verdict *Verdict) {
+	for days, charged := range b.portions(claim) {
+		verdict = Merge(verdict, b.barAsItIs(charged.on(days)))
+	}
+	return verdict
+}
+
+func (b *Book) barAsItIs(claim Claim) *Verdict {
+	if b.allows(claim) {
 		return nil
 	}
 	limit, saved, savedOwn := b.limitOf(claim.Analyst), b.saving(tallyUsed, claim), b.saving(tally(claim.Analyst), claim)
@@ -181,7 +188,9 @@ func (b *Book) Hold(claim Claim) *Verdict {
 func (b *Book) Charge(claim Claim) *Verdict {
 	verdict := b.Bar(claim)
 	if verdict == nil {
-		b.move(b.asCharged(claim), movement{used: 1, spent: 1})
+		for days, charged := range b.portions(claim) {
+			b.move(charged.on(days), movement{used: 1, spent: 1})
+		}
 	}
 	return verdict
 }

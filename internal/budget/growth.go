@@ -1,6 +1,10 @@
 package budget
 
-import "ration/internal/day"
+import (
+	"iter"
+
+	"ration/internal/day"
+)
 
 // The days' counters are never dropped, and one cheap claim with 64 ranges can add thousands of
 // steps to them. So each run counts the steps that claims have added, in all and for each analyst.
@@ -41,6 +45,31 @@ func (b *Book) asCharged(claim Claim) Claim {
 		return claim.Whole()
 	}
 	return claim
+}
+
+// portions yields a new claim's days, with the claim as it would be charged on them. Each shard decides that
+// for its own days, so only a copy of several shards' books can have more than one portion.
+func (b *Book) portions(claim Claim) iter.Seq2[day.Range, Claim] {
+	return func(yield func(day.Range, Claim) bool) {
+		if charged := b.asCharged(claim); charged == claim || !b.scratch || b.allShards == 1 {
+			yield(claim.Days, charged)
+			return
+		}
+		for number, days := range claim.Days.Runs() {
+			shardsLast, charged := claim.Days.Last.Run()-(claim.Days.Last.Run()-number)%day.Run(b.allShards), claim
+			if b.OnBase(claim.on(shardsLast.Days())) {
+				charged = claim.Whole()
+			}
+			if !yield(days, charged) {
+				return
+			}
+		}
+	}
+}
+
+func (c Claim) on(days day.Range) Claim {
+	c.Days = days
+	return c
 }
 
 // addGrowth counts the steps that a claim has added, or its refund has removed, on the last of its runs.

@@ -64,3 +64,35 @@ func TestAnAnalystHasSlicesAgainOnceTheirJobsEndInALaterRun(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfSeveralShardsKeepsTheSliceWhereItsShardWould(t *testing.T) {
+	both := days(day.RunDays-1, day.RunDays)
+	var books [2]*Book
+	for shard := range books {
+		books[shard] = NewBook(privacy.One, shard, len(books))
+		books[shard].Configure(&Settings{Immediate: true})
+		books[shard].Open(both, 1, both.Last)
+	}
+	wide := onValues(1, both, privacy.One/2, 1, 1, 1022)
+	for code := uint32(1); !books[0].OnBase(wide); code++ {
+		books[0].Charge(onValues(1, days(both.First, both.First), 2, 1, 1024*code+1, 1024*code+1022))
+	}
+	books[1].Charge(onValues(2, days(both.Last, both.Last), privacy.One/10*6, 1, 5000, 5000))
+	var snapshots []*Snapshot
+	for _, b := range books {
+		snapshot := b.Export(both, []Analyst{1})
+		b.ExportCounters(snapshot, both, Outlines(wide))
+		if snapshots = append(snapshots, snapshot); b.Grant(wide) != nil {
+			t.Fatal("a shard does not take the claim")
+		}
+	}
+	all := Assemble(snapshots...)
+	if bar, verdict := all.Bar(wide), all.Grant(wide); bar != nil || verdict != nil {
+		t.Fatalf("the copy says %v and %v", bar, verdict)
+	}
+	for shard, block := range all.Blocks(both) {
+		if want := books[shard].Blocks(both)[0].Spent; block.Spent != want {
+			t.Errorf("the copy has spent %v on shard %d, and not %v", block.Spent, shard, want)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"ration/internal/day"
 	"ration/internal/privacy"
 )
 
@@ -52,18 +53,36 @@ func (s *Settings) SharedLimit(dayCap privacy.Rho) privacy.Rho {
 	return scale(dayCap, int64(s.GetSharing().GetPercent()), 100)
 }
 
-// Covers reports whether the order is for a day that is age days older than the newest.
-func (o *Order) Covers(age int) bool { return o.Days == 0 || age < int(o.Days) }
+// Covers reports whether the order is for a day, given the dataset's newest.
+func (o *Order) Covers(of, newest day.Day) bool {
+	if o.FirstDay != nil {
+		return of >= day.Day(*o.FirstDay)
+	}
+	return o.Days == 0 || int(newest-of) < int(o.Days)
+}
 
-// SharedDue returns what such a day is to spend on shared tables.
-func (s *Settings) SharedDue(dayCap privacy.Rho, age int) (due privacy.Rho) {
+// SharedDue returns what a day is to spend on shared tables.
+func (s *Settings) SharedDue(dayCap privacy.Rho, of, newest day.Day) (due privacy.Rho) {
 	limit := s.SharedLimit(dayCap)
 	for _, order := range s.Orders() {
-		if order.Covers(age) {
+		if order.Covers(of, newest) {
 			due = min(due+privacy.Rho(order.Cost), limit)
 		}
 	}
 	return due
+}
+
+// Warranted returns the most that chosen shared tables may have spent on a day that is age days older than the newest.
+func (s *Sharing) Warranted(age int) (most privacy.Rho) {
+	if len(s.GetWarrants()) == 0 {
+		return privacy.MaxRho
+	}
+	for _, warrant := range s.Warrants {
+		if age < int(warrant.Days) {
+			most = privacy.Rho(warrant.Cost)
+		}
+	}
+	return most
 }
 
 // notePurchase leaves as much unlocked and unused as there was before a shared table was charged.

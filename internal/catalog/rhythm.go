@@ -17,10 +17,12 @@ const (
 	mostNewDays, mostLateDays = 7, 31
 	// Once this many nights are known, the one that went furthest back is taken for an exception.
 	nightsForAnException = 7
+	// A source is usual on a day if it has loaded one of the usualDays before, and no steward has said whether to expect it.
+	usualDays = 3
 )
 
 // A night is a run of one table's loads. It ends after half a day, or when a second of its loads would add a newer day.
-// A load is late for a day that already had all of its expected sources.
+// A load is late for a day that already had all of its expected sources, unless the day lacked a usual one and this is it.
 type night struct {
 	began, ended   time.Time
 	before, newest day.Day // the table's newest day before the night, and after it
@@ -38,13 +40,13 @@ func (d *Dataset) noteNight(load *Load) {
 	if len(nights) > 0 {
 		last := nights[len(nights)-1]
 		tonight.before, tonight.newest = last.newest, last.newest
-		if at.Sub(last.began).Abs() < d.DayLength()/2 && (load.Days.Last <= last.newest || last.newest == last.before) {
+		if at.Sub(last.began).Abs() < d.NightLength() && (load.Days.Last <= last.newest || last.newest == last.before) {
 			tonight, nights = last, nights[:len(nights)-1]
 		}
 	}
 	tonight.ended, tonight.newest = at, max(tonight.newest, load.Days.Last)
 	for of := load.Days.Last; of >= load.Days.First && tonight.newest-load.Days.First <= mostLateDays; of-- {
-		if (!tonight.hasLate || of < tonight.oldestLate) && d.HasExpectedSources(load.Table, of) {
+		if (!tonight.hasLate || of < tonight.oldestLate) && d.HasExpectedSources(load.Table, of) && !d.isUsualArrival(load, of) {
 			tonight.hasLate, tonight.oldestLate = true, of
 		}
 	}
@@ -54,6 +56,31 @@ func (d *Dataset) noteNight(load *Load) {
 // DayLength returns how long the scheduler takes a day to be.
 func (d *Dataset) DayLength() time.Duration {
 	return time.Duration(d.Settings.DayMillis()) * time.Millisecond
+}
+
+// NightLength returns the longest that a night's loads are taken to last.
+func (d *Dataset) NightLength() time.Duration { return d.DayLength() / 2 }
+
+// LacksUsualSource reports whether a usual source has yet to load a table on a day.
+func (d *Dataset) LacksUsualSource(table int, of day.Day) bool {
+	return len(d.usualLacking(table, of)) > 0
+}
+
+func (d *Dataset) isUsualArrival(load *Load, of day.Day) bool {
+	return slices.Contains(d.usualLacking(load.Table, of), load.Source)
+}
+
+func (d *Dataset) usualLacking(table int, of day.Day) (sources []uint32) {
+	for _, today := range d.eachDay(day.Range{First: of, Last: of}) {
+		for _, before := range d.eachDay(day.Range{First: of - usualDays, Last: of - 1}) {
+			for feed := range before.arrived.without(today.arrived) {
+				if f := d.feeds[feed]; f.table == table && f.source != 0 && !d.expected.statedFeeds().has(feed) {
+					sources = append(sources, f.source)
+				}
+			}
+		}
+	}
+	return sources
 }
 
 // Rhythm says which loads a table can still expect.

@@ -58,3 +58,23 @@ func TestATablesRhythmFollowsItsRoutineNights(t *testing.T) {
 	l.load(0, "", bucket.Append, nights(80, 99)) // a correction, which brings no new day
 	l.equal(l.dataset().RhythmOf(0), Rhythm{})
 }
+
+func TestADayAwaitsTheSourcesThatLoadedTheDaysBefore(t *testing.T) {
+	l := newFeedLog(t)
+	l.load(0, "north", bucket.Append, nights(0, 99))
+	l.load(0, "south", bucket.Append, nights(0, 99))
+	for newest := 100; newest < 110; newest++ {
+		l.now = l.now.Add(24 * time.Hour)
+		tonight := nights(newest, newest)
+		l.load(0, "north", bucket.Append, tonight)
+		if lacks := l.dataset().LacksUsualSource(0, tonight.First); lacks != (newest <= 103+usualDays) {
+			t.Errorf("night %d lacks a source: %v", newest, lacks)
+		}
+		if newest <= 103 {
+			l.load(0, "south", bucket.Append, tonight)
+			if d := l.dataset(); d.LacksUsualSource(0, tonight.First) || d.RhythmOf(0).Settling() > 0 {
+				t.Errorf("night %d is not over once both sources have loaded", newest)
+			}
+		}
+	}
+}

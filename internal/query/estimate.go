@@ -21,7 +21,7 @@ type estimate struct {
 //
 // If the intervals of several aggregates must hold together, each may miss only its share of the 5%.
 func (a *aggregate) margin(noise privacy.Noise) float64 {
-	const normal95, negligible, missing = 1.959964, 0.1, 0.05
+	const negligible, missing = 0.1, 0.05
 	width := max(noise.HalfWidth95(), normal95*math.Sqrt(noise.Variance()))
 	joint := float64(max(1, a.joint))
 	silentScale := 0.2

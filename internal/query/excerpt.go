@@ -26,9 +26,37 @@ type shownAnswer struct {
 	Intervals [][][2]float64
 }
 
+// AsExcerptOf returns the plan with the noise of a whole plan that holds it. It returns nil if there is no such excerpt,
+// or if the whole answer both paid less than the plan offers and has more noise than that buys.
+func (p *Plan) AsExcerptOf(whole *Plan, paid privacy.Rho) *Plan {
+	plan := p.withNoiseOf(whole)
+	if plan == nil || paid < p.Cost && len(p.Searches) > 0 && !privacy.ScalesOf(plan.Noises).Within(p.Searches[0].Limits) {
+		return nil
+	}
+	return plan
+}
+
+func (p *Plan) withNoiseOf(whole *Plan) *Plan {
+	if !p.canExcerpt() || !whole.IsWhole() {
+		return nil
+	}
+	own, theirs := p.shape(), whole.shape()
+	plan := *p
+	plan.Noises = nil
+	for _, statistic := range own.statistics {
+		same := slices.Index(theirs.statistics, statistic)
+		if same < 0 {
+			return nil
+		}
+		plan.Noises = append(plan.Noises, whole.Noises[same])
+	}
+	return &plan
+}
+
 // Excerpt returns the plan's answer, as Release does, from the answer of a whole plan. That plan has the noise that was drawn.
 func (p *Plan) Excerpt(whole *Plan, answer []byte, notes ...string) ([]byte, error) {
-	if !p.canExcerpt() || !whole.IsWhole() {
+	plan := p.withNoiseOf(whole)
+	if plan == nil {
 		return nil, ErrNoExcerpt
 	}
 	own, theirs := p.shape(), whole.shape()
@@ -39,11 +67,6 @@ func (p *Plan) Excerpt(whole *Plan, answer []byte, notes ...string) ([]byte, err
 	shown, err := whole.readShown(answer)
 	if err != nil {
 		return nil, err
-	}
-	plan := *p
-	plan.Noises = nil
-	for _, statistic := range own.statistics {
-		plan.Noises = append(plan.Noises, whole.Noises[slices.Index(theirs.statistics, statistic)])
 	}
 	r := plan.newResult()
 	r.estimate()

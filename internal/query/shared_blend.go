@@ -1,16 +1,19 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"ration/internal/privacy"
+	"ration/internal/query/expr"
 )
 
 const (
 	// roundingVariance is what rounding a weighted mean to a whole number adds.
 	roundingVariance = 1.0 / 12
+	normal95         = 1.959964
 	addendTime       = 3 * time.Nanosecond
 )
 
@@ -37,6 +40,7 @@ type Blend struct {
 
 	question  *Question
 	variances []float64       // by statistic; no group has more
+	steps     []steps         // likewise
 	noises    []privacy.Noise // likewise
 	// addUp writes each statistic of each group, given the totals of each of Places.
 	addUp func(totals []Totals, results [][]float64)
@@ -44,7 +48,7 @@ type Blend struct {
 
 // Blend takes the purchases of each of the question's days. It returns nil if some day has none that fits.
 func (q *Question) Blend(held [][]Purchase) *Blend {
-	b := &Blend{question: q, Time: q.plan.Work.ReleaseTime, variances: make([]float64, len(q.plan.statistics))}
+	b := &Blend{question: q, Time: q.plan.Work.ReleaseTime, variances: make([]float64, len(q.plan.statistics)), steps: make([]steps, len(q.plan.statistics))}
 	blend := b.blendCells
 	if q.box != nil {
 		blend = b.blendByLeastSquares
@@ -52,10 +56,33 @@ func (q *Question) Blend(held [][]Purchase) *Blend {
 	if !blend(held) || len(b.Places) == 0 {
 		return nil
 	}
-	for _, variance := range b.variances {
+	rules := q.plan.rules // a copy, since the plan's paid answers are as they were
+	for i, variance := range b.variances {
+		if b.steps[i].largest > 1 && rules.Mends(expr.Sampler050) {
+			variance = b.steps[i].widen(variance, q.plan.showsOnlyPlainTotals())
+		}
 		b.noises = append(b.noises, privacy.Noise{Mechanism: privacy.Gaussian, Sensitivity: 1, Scale: math.Sqrt(variance + roundingVariance)})
 	}
 	return b
+}
+
+// steps bounds what one unit of a cell's noise adds to a statistic.
+type steps struct{ least, largest float64 }
+
+func (s *steps) include(step float64) {
+	if step > 0 {
+		s.least, s.largest = min(cmp.Or(s.least, step), step), max(s.largest, step)
+	}
+}
+
+// widen returns a variance whose margin, which allows for steps of 1, covers a noise that moves in these steps.
+// That reaches half a step further than a smooth noise. If it is shown as it is and all steps are equal, it ends on one.
+func (s steps) widen(variance float64, isShown bool) float64 {
+	reach := float64(normal95*math.Sqrt(variance)) + s.largest/2
+	if isShown && s.least == s.largest {
+		reach = float64(math.Floor(reach/s.largest) * s.largest)
+	}
+	return max(variance, float64(reach*reach)/(normal95*normal95))
 }
 
 func (b *Blend) addPlace(day, index, addends int) {

@@ -16,6 +16,7 @@ type cellSum struct {
 	addends []addend
 	// spread has, for each statistic, the largest variance of any group, if a count's noise has variance 1.
 	spread []float64
+	steps  []steps // by statistic
 }
 
 type addend struct {
@@ -59,6 +60,12 @@ func (b *Blend) blendCells(held [][]Purchase) bool {
 			b.variances[i] = max(b.variances[i], variances[[2]int{offset, i}])
 		}
 	}
+	for place, sum := range sums {
+		for i, own := range sum.steps {
+			b.steps[i].include(weights[place*statistics+i] * own.least)
+			b.steps[i].include(weights[place*statistics+i] * own.largest)
+		}
+	}
 	b.addUp = func(totals []Totals, results [][]float64) {
 		for place, sum := range sums {
 			offset, weights := q.offsets[b.Places[place].Day], weights[place*statistics:]
@@ -94,7 +101,11 @@ func (q *Question) sumCells(t *SharedTable) *cellSum {
 	if f.steps > maxFitSteps {
 		return nil
 	}
-	return &cellSum{f.addends, f.spreads()}
+	sum := &cellSum{f.addends, f.spreads(), make([]steps, len(q.plan.statistics))}
+	for _, a := range f.addends {
+		sum.steps[a.statistic].include(math.Abs(a.weight))
+	}
+	return sum
 }
 
 type fitter struct {
@@ -199,14 +210,20 @@ func (f *fitter) spreads() []float64 {
 	// The interval of a mean or a ratio takes its statistics to be independent. If up to k of them
 	// read one noisy number, any weighted sum of them still has at most k times the variance that it would then.
 	factor := 1.0
-	for _, o := range f.plan.outputs {
-		if i, isPlain := f.plan.plainTotal(o); o.noisy && (!isPlain || f.plan.aggregates[i].centred) {
-			factor = float64(f.mostReaders)
-		}
+	if !f.plan.showsOnlyPlainTotals() {
+		factor = float64(f.mostReaders)
 	}
 	for i := range largest {
 		// A statistic that no cell adds to is exactly 0, but weights need a variance to divide by.
 		largest[i] = max(factor*largest[i], 1e-30)
 	}
 	return largest
+}
+
+// showsOnlyPlainTotals reports whether each noisy output is one statistic as it is.
+func (p *Plan) showsOnlyPlainTotals() bool {
+	return !slices.ContainsFunc(p.outputs, func(o output) bool {
+		i, isPlain := p.plainTotal(o)
+		return o.noisy && (!isPlain || p.aggregates[i].centred)
+	})
 }

@@ -282,3 +282,25 @@ func TestAQuestionPassesOverTheSharedTablesOfAnotherTable(t *testing.T) {
 		}
 	}
 }
+
+func TestIntervalsCoverANoiseThatMovesInLargeSteps(t *testing.T) {
+	const trials = 2000
+	data := clinicData(2, 100)
+	data.days.Last = data.days.First
+	table := must(ParseSharedTable("count by sex", onlyOf(clinic)))
+	const sql = "SELECT SUM(CASE WHEN sex = 'F' THEN 100 END) FROM visits"
+	plan, truth := data.plan(t, sql, privacy.Ask{Rho: "0.001"}), data.exactly(t, sql).Rows[0][0].(float64)
+	const cost = privacy.One / 5
+	unit := must(table.Prepare(0, cost)).Noises[0].Variance()
+	for _, sigma := range []float64{0.45, 1, 2} {
+		held, covered := data.buy(table, privacy.Rho(float64(cost)*unit/(sigma*sigma))), 0.0
+		for seed := 1; seed <= trials; seed++ {
+			if got, _ := data.fromTables(plan, seed, held); covers(got.Intervals[0][0], truth) {
+				covered++
+			}
+		}
+		if covered/trials < 0.94 {
+			t.Errorf("at a sigma of %v, %v of %d intervals cover", sigma, covered, trials)
+		}
+	}
+}

@@ -19,7 +19,7 @@ const (
 	// mostOpened bounds the conditions that a job tries as keys.
 	mostOpened = 3
 	// One row has a slice, and so pays a little less for time than its whole answer. This
-	// much more noise is allowed, so that the same rho or epsilon still finds that answer.
+	// much more noise is allowed, so that the same rho or epsilon still finds that answer. A higher one does not: see AsExcerptOf.
 	timeSlack             = 1.01
 	wholeFingerprintBytes = 16
 )
@@ -92,6 +92,16 @@ func (p *Plan) IsWhole() bool {
 // filed if that is whole. In both, statistics are in the order of their digests. Either may be empty.
 // firstOf returns the table at a position as it was first declared, so that an update of other columns changes neither.
 func (p *Plan) Wholes(firstOf func(table int) *schema.Schema) (search, filed Search) {
+	return p.wholes(firstOf, timeSlack)
+}
+
+// AsAccurateWholes is the search of Wholes for only those answers that will do whatever they paid.
+func (p *Plan) AsAccurateWholes(firstOf func(table int) *schema.Schema) Search {
+	search, _ := p.wholes(firstOf, 1)
+	return search
+}
+
+func (p *Plan) wholes(firstOf func(table int) *schema.Schema, mostSlack float64) (search, filed Search) {
 	if !p.canExcerpt() || p.Program != nil || len(p.Searches) == 0 { // a derived table's columns mean nothing outside its plan
 		return search, filed
 	}
@@ -111,7 +121,7 @@ func (p *Plan) Wholes(firstOf func(table int) *schema.Schema) (search, filed Sea
 	slack := 1.0
 	for _, condition := range p.openable() {
 		if shapes = append(shapes, p.opened(own, condition)); p.pricedError == "" {
-			slack = timeSlack
+			slack = mostSlack
 		}
 	}
 	for _, meaning := range slices.Compact([]digest{meaning, meaningOf(p.table)}) { // release 0.4.0 filed answers under the second

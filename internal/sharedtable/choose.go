@@ -58,11 +58,12 @@ type candidate struct {
 	cost               privacy.Rho // for each day
 }
 
-// Choose returns the shared tables that some requests call for, the most wanted first. The settings must count the analysts.
+// Choose returns the shared tables that some requests call for, the most wanted first, and what their analysts justify.
+// The settings must count the analysts.
 //
 // It starts with all the budget that they may have, divided by their requests. Each round then
 // finds the jobs that they would answer, drops those that answer too few, and lowers the budget to what the jobs justify.
-func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Request) (orders []*budget.Order) {
+func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Request) (orders []*budget.Order, warrants []*budget.Warrant) {
 	dayCap, candidates := dataset.DayCap(), candidatesFor(dataset, settings, requests)
 	most := spendable(settings.SharedLimit(dayCap))
 	var declared []query.Purchase
@@ -80,13 +81,38 @@ func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Reque
 		total = min(most, justified(candidates, len(requests), dayCap))
 	}
 	divide(total, candidates)
+	var answered []question
 	for _, c := range candidates {
 		if c.cost > 0 {
-			orders = append(orders, &budget.Order{Name: c.shared.Name, Cost: int64(c.cost), Days: c.reach()})
+			own := warrantsOf(c.answered, settings, dayCap)
+			orders = append(orders, &budget.Order{Name: c.shared.Name, Cost: int64(c.cost), Days: c.reach(), Backing: own[len(own)-1].Cost})
+			answered = append(answered, c.answered...)
 		}
 	}
-	return orders
+	return orders, warrantsOf(answered, settings, dayCap)
 }
+
+// warrantsOf returns what the analysts of some questions justify on the days that each reaches. It ends once that is the cap.
+func warrantsOf(questions []question, settings *budget.Settings, dayCap privacy.Rho) (warrants []*budget.Warrant) {
+	counted, total := map[budget.Analyst]bool{}, privacy.Rho(0)
+	for _, q := range slices.SortedFunc(slices.Values(questions), furthestFirst) {
+		if counted[q.Analyst] || total == dayCap {
+			continue
+		}
+		counted[q.Analyst] = true
+		total = min(dayCap, total+privacy.Rho(min(float64(dayCap), stakeOf(q.Analyst, settings, dayCap)/stakeParts)))
+		if len(warrants) == 0 || warrants[len(warrants)-1].Days != q.reach() {
+			warrants = append(warrants, &budget.Warrant{Days: q.reach()})
+		}
+		warrants[len(warrants)-1].Cost = int64(total)
+	}
+	return warrants
+}
+
+// reach counts the days from a question's first to the one that was newest.
+func (q question) reach() uint32 { return uint32(q.Newest-q.Plan.Days.First) + 1 }
+
+func furthestFirst(a, b question) int { return cmp.Compare(b.reach(), a.reach()) }
 
 // candidatesFor gives each request to the most popular shared table that suits it.
 func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests []Request) []*candidate {
@@ -216,11 +242,10 @@ func justified(candidates []*candidate, requests int, dayCap privacy.Rho) privac
 // reach returns for how many days back a candidate is worth buying. The jobs that reach so far
 // are more than a few, are of two analysts at least, and have the stakes to cover its cost.
 func (c *candidate) reach() (days uint32) {
-	reachOf := func(q question) int { return int(q.Newest-q.Plan.Days.First) + 1 }
-	slices.SortStableFunc(c.answered, func(a, b question) int { return reachOf(b) - reachOf(a) })
+	slices.SortStableFunc(c.answered, furthestFirst)
 	stakes, isOfSeveral := 0.0, false
 	for i, q := range c.answered {
-		days, stakes, isOfSeveral = uint32(reachOf(q)), stakes+q.stake, isOfSeveral || q.Analyst != c.answered[0].Analyst
+		days, stakes, isOfSeveral = q.reach(), stakes+q.stake, isOfSeveral || q.Analyst != c.answered[0].Analyst
 		if isOfSeveral && stakes >= float64(c.cost) && float64(i+1) >= (1-reachCovered)*float64(len(c.answered)) {
 			break
 		}

@@ -42,7 +42,8 @@ func asking(analysts int, selected string, ask privacy.Ask) (requests []Request)
 
 func chosen(settings *budget.Settings, requests []Request) string {
 	var orders []string
-	for _, order := range Choose(visits, settings, requests) {
+	made, _ := Choose(visits, settings, requests)
+	for _, order := range made {
 		orders = append(orders, fmt.Sprintf("%s: %.2f for %d days", order.Name, privacy.Rho(order.Cost).Float64(), order.Days))
 	}
 	return fmt.Sprint(orders)
@@ -123,6 +124,31 @@ func TestLacks(t *testing.T) {
 		}
 		if fmt.Sprint(got) != c.want {
 			t.Errorf("%s: got %v, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestChangingRequestsHaveADaySpendNoMoreThanTheirAnalystsJustify(t *testing.T) {
+	const justified = 5 * privacy.One / 100
+	for _, others := range []int{0, 200} {
+		settings := &budget.Settings{Sharing: &budget.Sharing{Percent: budget.MaxSharedPercent}, Analysts: 900, Limits: map[uint32]int64{}}
+		for analyst := range uint32(5) {
+			settings.Limits[analyst] = int64(privacy.One / 50)
+		}
+		of, theirs := Day{Block: budget.Block{Cap: privacy.One}}, privacy.Rho(0)
+		for age := 18; age < 58; age++ {
+			requests := slices.Repeat(asking(5, fmt.Sprintf("COUNT(*) FROM visits WHERE age >= %d", age), privacy.Ask{Rho: "0.001"}), JobsPerAnalyst)
+			requests = append(requests, asking(5+others, "COUNT(*) FROM visits WHERE sex = 'F'", privacy.Ask{Rho: "0.001"})[5:]...)
+			settings.Sharing.Chosen, settings.Sharing.Warrants = Choose(visits, settings, requests)
+			for _, lack := range of.Lacks(settings, settings.Orders()) {
+				of.Purchases = append(of.Purchases, query.Purchase{Shared: must(query.ParseSharedTable(lack.Name, visits)), Cost: lack.Cost})
+				if of.Spent, of.Shared = of.Spent+lack.Cost, of.Shared+lack.Cost; lack.Name != "count by sex" {
+					theirs += lack.Cost
+				}
+			}
+		}
+		if theirs == 0 || theirs > justified {
+			t.Errorf("beside %d others, five analysts who justify %v have had %v spent", others, justified, theirs)
 		}
 	}
 }

@@ -119,3 +119,45 @@ func TestWhatAPaidAnswerHoldsIsFree(t *testing.T) {
 		t.Error("an excerpt is of the rows before a load")
 	}
 }
+
+func TestAWaitingJobIsGivenAnExcerptUnasked(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 7, schema.Paced)
+	grace, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "grace", Roles: []string{"analyst"}})
+	clustertest.Must(t, err)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		_, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: name, Roles: []string{"analyst"}})
+		clustertest.Must(t, err)
+	}
+	other := cluster.Admin.WithToken(grace.Token)
+	cluster.Run("dataset", "policy", "visits", "--weight", "admin=100", "--weight", "grace=0.1")
+	request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE region = 'R02'", From: days.First, To: days.Last, Rho: "0.2"}
+	submit(t, other, "row", request, http.StatusAccepted)
+	whole := request
+	whole.SQL = "SELECT region, COUNT(*) FROM visits GROUP BY region"
+	submit(t, cluster.Admin, "whole", whole, http.StatusOK)
+	cluster.Run("dataset", "unlock", "visits", "--from", days.First.String(), "--to", days.Last.String(), "--fraction", "1")
+	if got, err := other.Run(t.Context(), "row", request, nil); err != nil || got.Charged != 0 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	wantSpent(t, cluster, days, "0.2")
+}
+
+func TestAnExcerptIsAsAccurateAsItsQuoteAndPaidAsMuchAsItsJobOffers(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 7, schema.Immediate)
+	request := client.JobRequest{SQL: "SELECT region, COUNT(*) FROM visits GROUP BY region", From: days.First, To: days.Last, Rho: "0.00001"}
+	paid := quoteOf(t, cluster.Admin, request)
+	submit(t, cluster.Admin, "whole", request, http.StatusOK)
+	request.SQL = "SELECT COUNT(*) FROM visits WHERE region = 'R02'"
+	if quote := quoteOf(t, cluster.Admin, request); !quote.Reused || *quote.Errors[0].Error != *paid.Errors[0].Error {
+		t.Errorf("one row is quoted as reused: %v, at ± %v, and its whole answer has ± %v", quote.Reused, *quote.Errors[0].Error, *paid.Errors[0].Error)
+	}
+	request.Rho = "0.0000101"
+	if quoteOf(t, cluster.Admin, request).Reused {
+		t.Error("a higher rho is quoted as free")
+	}
+	if got, err := cluster.Admin.Run(t.Context(), "finer", request, nil); err != nil || got.Charged == 0 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ration/client"
+	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -54,4 +55,18 @@ func TestAMeanMeetsItsErrorInGroupsOfTheStatedSize(t *testing.T) {
 	}
 	request.MinGroupSize++
 	submit(t, cluster.Admin, "mean", request, http.StatusConflict)
+}
+
+func TestAnOfferNamesNoRetiredDay(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 40, schema.Immediate)
+	submit(t, cluster.Admin, "fill", count(day.Range{First: days.First + 10, Last: days.First + 19}, "0.9"), http.StatusOK)
+	cluster.Run("dataset", "retire", "visits", "--through", (days.First + 9).String(), "--yes")
+	request := count(day.Range{First: days.First + 10, Last: days.First + 12}, "0.5")
+	offer := quoteOf(t, cluster.Admin, request).Offer
+	if offer == nil || offer.From == nil {
+		t.Fatalf("the offer is %+v", offer)
+	}
+	request.From, request.To = *offer.From, *offer.To
+	submit(t, cluster.Admin, "offered", request, http.StatusOK)
 }

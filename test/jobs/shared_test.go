@@ -277,3 +277,27 @@ func TestDaysThatANightsLoadsCoverWaitForThemAndKeepBudgetForTheNext(t *testing.
 	c.Run("dataset", "policy", "clinic", "--day-seconds", "10") // which shortens the 15 minutes
 	wantNewestSpent(dates(1, 11), "125000")                     // a sixth of 75% of the cap
 }
+
+func TestDaysThatAreLoadedAfterADeclarationAllBuyIt(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 10, schema.Paced)
+	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by sex", "--rho", "0.1", "--days", "1")
+	later := cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 7, Rows: 100, Seed: 2})
+	awaitFree(t, cluster.Admin, client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: days.Last, To: later.Last, Error: "1000"})
+	wantSpent(t, cluster, day.Range{First: days.First, Last: days.Last - 1}, "0")
+}
+
+func TestAQuoteIsFreeOnlyIfItsLargeAnswerIs(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 140, schema.Immediate)
+	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by facility, age(18,40,65)", "--rho", "0.00001")
+	request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: days.First, To: days.Last, Error: "1000000"}
+	awaitFree(t, cluster.Admin, request)
+	request.SQL = "SELECT visit_date, facility, CASE WHEN age < 18 THEN 0 WHEN age < 40 THEN 1 WHEN age < 65 THEN 2 ELSE 3 END, COUNT(*) FROM visits GROUP BY 1, 2, 3"
+	request.Rho, request.Error = "0.000001", ""
+	quote := quoteOf(t, cluster.Admin, request)
+	got, err := cluster.Admin.Run(t.Context(), "large", request, nil)
+	if err != nil || got.Charged == 0 || quote.Reused || !strings.Contains(quote.NotFree, "too large") {
+		t.Errorf("the quote is %+v, and the job paid %v: %v", quote, got.Charged, err)
+	}
+}

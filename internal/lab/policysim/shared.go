@@ -59,7 +59,7 @@ func (s *sharedTables) answer(job *Job, newest int) bool {
 
 func (r *replay) buySharedTables() {
 	s, settings := r.shared, r.book.Settings()
-	settings.Sharing.Chosen = sharedtable.Choose(s.dataset, settings, slices.DeleteFunc(slices.Concat(s.recent...), func(job sharedtable.Request) bool {
+	settings.Sharing.Chosen, settings.Sharing.Warrants = sharedtable.Choose(s.dataset, settings, slices.DeleteFunc(slices.Concat(s.recent...), func(job sharedtable.Request) bool {
 		return r.newest-int(job.Newest) > sharedtable.DemandDays
 	}))
 	clear(s.today)

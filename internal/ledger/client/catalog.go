@@ -46,9 +46,10 @@ func settingsOf(view *catalog.View, dataset *catalog.Dataset) *budget.Settings {
 	return settings
 }
 
-// EqualShare returns an analyst's equal share of a day's cap, without asking a shard.
-func EqualShare(view *catalog.View, dataset *catalog.Dataset, analyst budget.Analyst) privacy.Rho {
-	return budget.Assemble(&budget.Snapshot{Cap: int64(dataset.Schema.DayCap()), Settings: settingsOf(view, dataset)}).Share(analyst)
+// EqualShare returns a claim's analyst's equal share of its last day, without asking a shard.
+func EqualShare(view *catalog.View, dataset *catalog.Dataset, claim budget.Claim) privacy.Rho {
+	book := budget.Assemble(&budget.Snapshot{Cap: int64(dataset.Schema.DayCap()), Settings: settingsOf(view, dataset)})
+	return book.Beside(dataset.Settings.SharedDue(book.Cap(), claim.Days.Last, dataset.Newest), book.Share(claim.Analyst))
 }
 
 // MeaningsOf returns a view's Meanings, or 0 while some node could not read that in a shard's log.

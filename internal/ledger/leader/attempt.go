@@ -16,6 +16,9 @@ import (
 // vettingTime is how long after one went uncharged an analyst's new jobs are vetted before they hold.
 const vettingTime = 10 * time.Second
 
+// longestBehindSlices bounds how long others' claims can put off the judging of a new job.
+const longestBehindSlices = 5 * time.Second
+
 // attempt is the home's side of one try at running a job.
 type attempt struct {
 	encoded []byte // the Job
@@ -31,7 +34,7 @@ type attempt struct {
 	given *pb.Obstacle
 	// cannotWait says that it arrived when its analyst's queue was full. A probe then comes first, and claims no ID.
 	cannotWait bool
-	// isDerived says that it comes with its answer, from shared tables.
+	// isDerived says that it comes with its answer, from shared tables or from a whole answer.
 	isDerived bool
 	// probe asks the shards what stands in the job's way, and holds nothing.
 	probe bool
@@ -220,7 +223,10 @@ func (l *leader) conclude(a *attempt) {
 	// The log would find out if a job without data can never fit, but one that cannot wait does not get that far.
 	unjudged := a.cannotWait && a.given.GetNoData() && !a.obstacle.Unchecked
 	if unjudged || a.obstacle == nil && !a.counted && !a.holdsAt(l.index) {
-		if verdict := l.advise(a.claim); verdict != nil {
+		if verdict := l.advise(a.claim); verdict != nil && l.mayFitAfterSlices(a) {
+			l.lastSliced.then(func() { l.conclude(a) })
+			return
+		} else if verdict != nil {
 			a.refuse(verdict)
 		}
 	}
@@ -239,11 +245,18 @@ func (l *leader) conclude(a *attempt) {
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_QUEUE_FULL})
 		return
 	}
-	if a.obstacle == nil || a.submitter != nil || a.readable != nil || a.obstacle.Verdict.Final() || l.isPast(a.untilMillis) {
+	if a.obstacle == nil || a.submitter != nil || a.readable != nil || a.isDerived || a.obstacle.Verdict.Final() || l.isPast(a.untilMillis) {
 		l.proposeDecision(a, pin)
 	} else {
 		l.endAttempt(a, state.Result{}) // it waited before and still does
 	}
+}
+
+// mayFitAfterSlices reports whether a new job is to be judged again once the sliced claims that are being logged
+// have been applied. Until then the book counts their whole costs, though they may take the same room as each other.
+func (l *leader) mayFitAfterSlices(a *attempt) bool {
+	return a.submitter != nil && a.obstacle == nil && a.reserve == nil && l.lastSliced != nil && l.lastSliced.counted &&
+		l.recently(a.startedAt, longestBehindSlices) && l.Dataset(a.claim.Dataset).Book().FitsButForProposals(a.claim.Budget())
 }
 
 // pinFor names the data of a job that nothing else blocks, and blocks one that could not be
@@ -292,6 +305,9 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 // count makes the home's advice to other jobs count an attempt's claim, until it is resolved.
 func (l *leader) count(a *attempt) {
 	a.counted = true
+	if a.reserve == nil && len(a.claim.Slice) > 0 {
+		l.lastSliced = a
+	}
 	l.Dataset(a.claim.Dataset).Book().Propose(a.claim.Budget())
 }
 

@@ -24,6 +24,8 @@ type home struct {
 	attempts  map[pb.Key]*attempt
 	undecided map[uint64]*attempt
 	sequence  uint64
+	// lastSliced is the last attempt that was counted with a slice, for an entry of this shard alone.
+	lastSliced *attempt
 	// secrets are the last decision's nonce and seed.
 	secrets [ledger.NonceBytes + len(privacy.Seed{})]byte
 
@@ -47,6 +49,7 @@ type note struct {
 	clashed        bool      // a granted attempt lost to another job
 	lacking        *day.Day  // one of its days that had no copy within reach
 	granted        bool      // it is in planner.granted
+	whole          offeredWhole
 	watchers       watchers
 }
 

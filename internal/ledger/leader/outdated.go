@@ -36,7 +36,7 @@ func (l *leader) startWaiting(a *attempt, job *pb.Job) {
 	replanner, plans := l.env.(Replanner)
 	a.checkedVersion = l.DataVersion(job.Claim)
 	if l.isPast(job.UntilMillis) || !plans || !replanner.IsOutdated(job.Sampler) && !replanner.PredatesValues(job, a.checkedVersion) {
-		l.start(a, job)
+		l.startOrExcerpt(a, job)
 		return
 	}
 	a.key, a.claim, a.startedAt = job.Key(), job.Claim, l.now
@@ -82,7 +82,7 @@ func (l *leader) resume(a *attempt, job *pb.Job, right bool) {
 	stored, upgraded := pb.Decode[pb.Job](a.encoded), l.WriteFormat() >= state.FormatV4
 	switch {
 	case !upgraded && right && job.Sampler == stored.Sampler && bytes.Equal(job.Fingerprint, stored.Fingerprint):
-		l.start(a, stored)
+		l.startOrExcerpt(a, stored)
 	case !upgraded || right && job.Fingerprint == nil:
 		end() // it waits until the shard has heard that every node is upgraded, and this node can plan it
 	case !right:
@@ -90,6 +90,6 @@ func (l *leader) resume(a *attempt, job *pb.Job, right bool) {
 		l.proposeEnd(a.key, pb.State_STATE_CANCELLED, end)
 	default:
 		a.encoded = pb.Encode(job)
-		l.start(a, job)
+		l.startOrExcerpt(a, job)
 	}
 }

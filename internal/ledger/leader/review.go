@@ -18,6 +18,7 @@ type review struct {
 	unreviewedTicket uint64
 	reviewedAt       time.Time
 	replanning       replanning
+	excerpting       int // see mostExcerpting
 }
 
 func (l *leader) reviewWaiting() {
@@ -55,5 +56,5 @@ func (l *leader) needsReview(waiter *pb.Waiter) bool {
 	if obstacle.GetNoData() && !l.stillLacksData(waiter) {
 		return true
 	}
-	return l.isPast(l.tokenEnd(record.Job)) || l.OriginalFor(record.Job) != nil
+	return l.isPast(l.tokenEnd(record.Job)) || l.OriginalFor(record.Job) != nil || l.wholeToTry(record.Job) != nil
 }

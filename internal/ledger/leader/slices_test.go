@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,5 +68,18 @@ func TestAShardHoldsNoSliceForAHomeThatLacksItsFold(t *testing.T) {
 		if len(reply.Refusals) != wantRefusals {
 			t.Errorf("a hold for version %d got %v", version, reply)
 		}
+	}
+}
+
+func TestJobsOnOtherValuesThatArriveTogetherAllRun(t *testing.T) {
+	c := newCluster(t, 1, immediate())
+	var calls []uint64
+	for value := range uint32(20) {
+		job := slicedJob(fmt.Sprint(value), value)
+		job.PatienceMillis = 0
+		calls = append(calls, c.begin(job))
+	}
+	for _, call := range calls {
+		c.wantState(pb.Decode[pb.Record](c.await(call).Record), pb.State_STATE_ANSWERED)
 	}
 }

@@ -50,6 +50,9 @@ const (
 	// that a level stays high enough for their rare large jobs.
 	rareInsurance, rareClass = 0.04, shareClass + 8
 
+	// At the end of its life a block keeps at most so many times the demand that it still expects.
+	demandMargin = 20
+
 	// The level is multiplied by this, and by up to 2 as appetites grow alike: turning a job away
 	// gains nothing if the job that takes its place is no better, and that one may never come.
 	stretch = 0.85
@@ -106,7 +109,9 @@ func fairStep(book *budget.Book, asks []*budget.Ask) *budget.Step {
 		unlocked := max(block.Unlocked-block.Advanced, block.Spent)
 		lifeSteps := max(budget.StepsPerDay*max(o.horizonDays-future.age, 0), budget.StepsPerDay*budget.ShortestLifeDays-float64(block.Steps), 1)
 		surplus := max(0, float64(block.Cap-unlocked)-future.reserve()*limit)
-		more := min(privacy.Rho(math.Ceil(surplus/lifeSteps)), book.FastestPace())
+		// What the fastest pace could not open in time is kept only for the block's own demand.
+		overdue := float64(block.Cap-unlocked) - max((lifeSteps-1)*float64(book.FastestPace()), demandMargin*future.demand()*limit)
+		more := privacy.Rho(min(math.Ceil(max(surplus/lifeSteps, overdue)), float64(book.FastestPace())))
 		step.Unlocked[block.Day-span.First] = int64(unlocked + more)
 	}
 	return step
@@ -149,7 +154,7 @@ func newOutlook(book *budget.Book, f *Forecast) *outlook {
 // first chooses them after a day, so until then a busy dataset keeps all that they may have.
 func (o *outlook) keptForSharing(book *budget.Book, block budget.Block) float64 {
 	settings := book.Settings()
-	due := float64(settings.SharedDue(book.Cap(), int(book.Newest()-block.Day)))
+	due := float64(settings.SharedDue(book.Cap(), block.Day, book.Newest()))
 	if o.usedDays < undecidedDays && settings.FollowsDemand() && settings.Analysts >= budget.LeastSharers {
 		due = max(due, o.pressure*float64(settings.SharedLimit(book.Cap())))
 	}
@@ -196,6 +201,14 @@ func (f future) expected(class int) float64 {
 		lingers += f.rare * min(1, float64(class)/rareClass)
 	}
 	return f.ahead[f.band][class]*(1-f.through) + f.ahead[f.band+1][class]*f.through + lingers
+}
+
+// demand returns all that the block is expected to be asked for, without any insurance.
+func (f future) demand() (sum float64) {
+	for _, class := range [...]int{0, classes - 1} {
+		sum += f.ahead[f.band][class]*(1-f.through) + f.ahead[f.band+1][class]*f.through + f.daily[f.band][class]*f.lingerDays
+	}
+	return max(0, sum)
 }
 
 // level returns the appetite up to which the expected demand fits what is left.

@@ -139,3 +139,11 @@ func TestAFloodDoesNotPassForModestDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestOldDaysThatNobodyAsksAboutOpenBesideBusyOnes(t *testing.T) {
+	book := openBook(privacy.One, &budget.Settings{Analysts: 20, HorizonDays: 30})
+	flood(book, budget.ShortestLifeDays+1, false)
+	if verdict := book.Check(claim(100, 0, 6, privacy.One)); verdict != nil {
+		t.Errorf("past the horizon: %v", verdict)
+	}
+}

@@ -11,13 +11,13 @@ import (
 // Offer returns two claims near this one that would run now: the largest cost
 // on the same days, up to the claim's own, and the nearest days at the same
 // cost. The cost is zero, or the days are empty, if there is none. The book
-// must hold the analyst's spend, and only its days can be offered.
+// must hold the analyst's spend, and only those of its days that the job can read are offered.
 //
 // The nearest days are the most that can be kept of the claim's, extended to
 // the claim's length where there is room. If none can be kept, they are the
 // closest range of that length.
-func Offer(book *budget.Book, claim budget.Claim) (cost privacy.Rho, days day.Range) {
-	return largestCost(book, claim), nearestDays(book, claim)
+func Offer(book *budget.Book, claim budget.Claim, canRead func(day.Day) bool) (cost privacy.Rho, days day.Range) {
+	return largestCost(book, claim), nearestDays(book, claim, canRead)
 }
 
 func largestCost(book *budget.Book, claim budget.Claim) privacy.Rho {
@@ -26,12 +26,12 @@ func largestCost(book *budget.Book, claim budget.Claim) privacy.Rho {
 	}))
 }
 
-func nearestDays(book *budget.Book, claim budget.Claim) day.Range {
+func nearestDays(book *budget.Book, claim budget.Claim, canRead func(day.Day) bool) day.Range {
 	asked, span := claim.Days, book.Span()
 	best, bestCloseness := day.Range{First: 1}, 0
 	for first := span.First; first <= span.Last; first++ {
 		open := day.Range{First: first, Last: first - 1}
-		for claim.Days = (day.Range{First: first, Last: first}); book.Fits(claim); claim.Days = (day.Range{First: first, Last: first}) {
+		for claim.Days = (day.Range{First: first, Last: first}); book.Fits(claim) && canRead(first); claim.Days = (day.Range{First: first, Last: first}) {
 			open.Last = first
 			first++
 		}

@@ -7,6 +7,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/scheduler"
 )
 
@@ -15,12 +16,12 @@ const OfferTimeout = 250 * time.Millisecond
 
 // Offer returns what would run now in place of a user's claim, as far as the
 // shards that answer promptly can tell, or nil.
-func (s *Service) Offer(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim) *apitypes.Offer {
+func (s *Service) Offer(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim, canRead func(day.Day) bool) *apitypes.Offer {
 	ctx, cancel := context.WithTimeout(ctx, OfferTimeout)
 	defer cancel()
 	book := s.Glance(ctx, user, dataset, budget.Outlines(claim))
 	book.UnlockForArrival(book.Span()) // whichever days the job that takes the offer has
-	cost, days := scheduler.Offer(book, claim)
+	cost, days := scheduler.Offer(book, claim, canRead)
 	if days.Len() > 0 {
 		return &apitypes.Offer{Rho: cost, From: &days.First, To: &days.Last}
 	}

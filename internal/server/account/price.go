@@ -14,7 +14,7 @@ import (
 // Price describes a claim's cost to its analyst. It reads no balance, so it tells nothing of other jobs.
 func (s *Service) Price(dataset *catalog.Dataset, claim budget.Claim) apitypes.Price {
 	price := apitypes.Price{Cost: claim.Cost, Cap: dataset.Schema.DayCap()}
-	price.Share = client.EqualShare(s.catalog.View(), dataset, claim.Analyst)
+	price.Share = client.EqualShare(s.catalog.View(), dataset, claim)
 	price.PartOfCap = float64(price.Cost) / float64(max(1, price.Cap))
 	price.PartOfShare = float64(price.Cost) / float64(max(1, price.Share))
 	if slice := claim.Sliced.Slice; slice != "" {

@@ -45,9 +45,9 @@ func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes
 	if !s.Catalog.View().Allows(catalog.Release040) {
 		return apitypes.SharedTables{}, &catalog.Error{Code: catalog.CodeUpgrading, Message: "shared tables need release 0.4.0 on every node: finish the upgrade"}
 	}
-	declared := dataset.Schema
+	before, declared := dataset, dataset.Schema
 	dataset, err = s.Catalog.Configure(catalog.Setting(c.context(), "the shared tables of "+declared.Name), c.user.Name, declared.Name, func(settings *budget.Settings) error {
-		if err := applySharing(declared, settings, change); err != nil {
+		if err := applySharing(before, settings, change); err != nil {
 			return badRequest("bad_shared_table", "%v", err)
 		}
 		return nil
@@ -61,7 +61,8 @@ func (s *Server) changeSharing(c *call, change apitypes.SharingChange) (apitypes
 	return s.Jobs.SharedTablesFor(c.context(), c.user, dataset, nil)
 }
 
-func applySharing(dataset *schema.Dataset, settings *budget.Settings, change apitypes.SharingChange) error {
+func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change apitypes.SharingChange) error {
+	dataset := loaded.Schema
 	if len(change.Declare)+len(change.Drop)+len(change.Forbid)+len(change.Allow) > 4*budget.MaxOrders {
 		return errors.New("that is too many changes at once")
 	}
@@ -86,6 +87,11 @@ func applySharing(dataset *schema.Dataset, settings *budget.Settings, change api
 			return err
 		}
 		order := &budget.Order{Name: shared.Name, Cost: int64(declared.Rho), Days: min(declared.Days, math.MaxUint16)}
+		if !loaded.HasDays() {
+			order.Days = 0
+		} else if order.Days > 0 {
+			order.FirstDay = new(int32(loaded.Newest) - int32(order.Days) + 1)
+		}
 		sharing.Declared = append(slices.DeleteFunc(sharing.Declared, isOrderOf(shared.Name)), order)
 		sharing.Chosen, sharing.HasOrdered = slices.DeleteFunc(sharing.Chosen, isOrderOf(shared.Name)), true
 	}

@@ -1,11 +1,15 @@
 package pipeline
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
 	"ration/internal/admission"
+	"ration/internal/apitypes"
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
@@ -50,6 +54,9 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 		return nil, nil
 	}
 	plan, err := s.replan(ctx, whole)
+	if err == nil && p.AsExcerptOf(plan, whole.Request.Claim.Cost) == nil {
+		return nil, nil
+	}
 	var paid client.Answer
 	if err == nil {
 		paid, err = s.readAnswer(ctx, *whole.Stored, time.Time{})
@@ -65,6 +72,47 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	derived = &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	whole.NameAsOriginal(derived)
 	return holding(derived, paid.JSON), nil
+}
+
+// quoteExcerpt says in a quote whether its job would get an excerpt of a whole answer, and how accurate that is.
+func (s *Service) quoteExcerpt(ctx context.Context, quote *apitypes.Quote, p prepared, whole *client.Draw) error {
+	excerpt, err := s.excerpt(ctx, p, whole)
+	if err != nil || excerpt == nil && whole.Stored != nil {
+		return err
+	}
+	paid, err := s.replan(ctx, whole)
+	if errors.Is(err, client.ErrHopeless) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if plan := p.AsExcerptOf(paid, whole.Request.Claim.Cost); plan != nil {
+		quote.Reused, quote.Errors = true, columnErrors(plan.Errors())
+	}
+	return nil
+}
+
+var _ client.Excerpter = worker{}
+
+func (w worker) ExcerptWaiting(job *client.Request, whole *client.Draw) (derived *client.Derived, err error) {
+	defer bug.Catch(&err)
+	ctx, cancel := context.WithTimeout(admission.For(w.ctx, uint32(job.Claim.Analyst)), checkPatience)
+	defer cancel()
+	if _, err := w.pinnedData(ctx, whole); err != nil { // so that the notes are those of its data
+		return nil, err
+	}
+	var request apitypes.JobRequest
+	if err := json.Unmarshal(job.Text, &request); err != nil {
+		return nil, err
+	}
+	p, err := w.prepareOn(ctx, job.Dataset, request)
+	if _, isBusy := errors.AsType[*admission.Error](err); isBusy || ctx.Err() != nil {
+		return nil, cmp.Or(err, ctx.Err())
+	}
+	if err != nil || p.Days != job.Claim.Days || p.dataset.Revision != job.Revision() && !bytes.Equal(p.fingerprint(), job.Fingerprint) {
+		return nil, nil //nolint:nilerr // An update has changed the question.
+	}
+	return w.excerpt(ctx, p, whole)
 }
 
 // Excerpt is query.Plan.Excerpt, in the caller's turn.

@@ -3,18 +3,25 @@ package pipeline
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
+	"ration/internal/sharedtable/stock"
 )
 
 // offer returns what would run now in place of a request, or nil. The ledger goes by the claim alone, so
 // each part is planned: the query may rule out other days, cost more on them, or have a least price.
 func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, claim budget.Claim, request apitypes.JobRequest) *apitypes.Offer {
-	offer := s.Accounts.Offer(ctx, user, dataset, claim)
+	asked, err := s.planOn(ctx, dataset, request)
+	if err != nil {
+		return nil
+	}
+	offer := s.Accounts.Offer(ctx, user, dataset, claim, readableDays(dataset, asked))
 	if offer == nil {
 		return nil
 	}
@@ -24,7 +31,7 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 	if offer.From != nil {
 		request.From, request.To = *offer.From, *offer.To
 		offer.From, offer.To = nil, nil
-		if plan := s.planWithin(ctx, dataset, request, claim); plan != nil { // its WHERE may narrow the days
+		if plan := s.planWithin(ctx, dataset, request, claim); plan != nil && checkLoaded(dataset, plan, nil) == nil { // its WHERE may narrow the days
 			offer.From, offer.To = new(plan.Days.First), new(plan.Days.Last)
 		}
 	}
@@ -32,6 +39,16 @@ func (s *Service) offer(ctx context.Context, user *catalog.User, dataset *catalo
 		return nil
 	}
 	return offer
+}
+
+// readableDays tells on which days all the tables of events that a plan reads are loaded.
+func readableDays(dataset *catalog.Dataset, plan *query.Plan) func(day.Day) bool {
+	reads := plan.Reads()
+	return func(of day.Day) bool {
+		return !dataset.IsRetired(of) && !slices.ContainsFunc(reads, func(read query.TableDays) bool {
+			return dataset.Schema.Tables[read.Table].HasEvents() && dataset.MissingDay(read.Table, day.Range{First: of, Last: of}) != nil
+		})
+	}
 }
 
 // planWithin returns a request's plan if it costs no more than a claim that fits, both in all and on the base. Otherwise it returns nil.
@@ -89,5 +106,12 @@ func (s *Service) offerIfIdle(ctx context.Context, user *catalog.User, dataset *
 	if dataset.Settings.GetReuse() != budget.Reuse_REUSE_OFF {
 		prospect, _ = s.Ledger.Check(ctx, user, p.dataset, p.request(user, "")) // empty after an error
 	}
-	return withFree(offer, s.freeOffer(ctx, p, s.quoteShared(ctx, new(apitypes.Quote), p, user, request), prospect, request))
+	var m *stock.Match
+	if p.Work.AnswerBytes <= mostDerivedBytes { // to try a larger answer it would wait for memory while its job holds some
+		m = s.match(ctx, p, p.sharedQuestion(user, request))
+	}
+	if m != nil && m.Suffices() { // yet the job was not free
+		m = nil
+	}
+	return withFree(offer, s.freeOffer(ctx, p, m, prospect, request))
 }

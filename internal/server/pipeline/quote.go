@@ -25,7 +25,10 @@ func (s *Service) Quote(ctx context.Context, user *catalog.User, request apitype
 	}
 	defer end()
 	quote := apitypes.Quote{Cost: p.Cost, From: p.Days.First, To: p.Days.Last, Notes: p.Notes, Errors: columnErrors(p.Errors())}
-	match := s.quoteShared(ctx, &quote, p, user, request)
+	match, err := s.quoteShared(ctx, &quote, p, user, request)
+	if err != nil {
+		return quote, err
+	}
 	prospect, err := s.Ledger.Check(ctx, user, p.dataset, p.request(user, ""))
 	if err != nil {
 		return quote, err
@@ -54,11 +57,9 @@ func (s *Service) quoteBudget(
 		quote.Reused = err == nil
 	}
 	if prospect.Whole != nil && !quote.Reused {
-		excerpt, err := s.excerpt(ctx, p, prospect.Whole)
-		if err != nil {
+		if err := s.quoteExcerpt(ctx, &quote, p, prospect.Whole); err != nil {
 			return quote, err
 		}
-		quote.Reused = excerpt != nil || prospect.Whole.Stored == nil
 	}
 	if !quote.Reused && request.ReuseOnly {
 		quote.Reason = explain(client.Obstacle{Verdict: budget.NotFree()}, claim, 0, p.dataset.Settings)

@@ -91,7 +91,7 @@ func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
 		isDue := dataset.Settings.Sharing.Percent > 0 && purchaseDue(dataset, table, dataset.RhythmOf(table), of, has).Before(time.Now())
 		return isDue && slices.ContainsFunc(dataset.Settings.Orders(), func(order *budget.Order) bool {
 			shared := s.stock.Parse(dataset.Schema, order.Name)
-			return shared != nil && question.Fits(shared) && order.Covers(int(dataset.Newest-p.Days.First))
+			return shared != nil && question.Fits(shared) && order.Covers(p.Days.First, dataset.Newest)
 		})
 	}
 	return false
@@ -99,17 +99,24 @@ func (s *Service) expectsPurchase(p prepared, question *query.Question) bool {
 
 // derive answers a job from shared tables, or returns nil if it is to go on as any other job.
 func (s *Service) derive(ctx context.Context, p prepared, question *query.Question) (*client.Derived, error) {
+	_, derived, err := s.deriveIf(ctx, p, question, (*stock.Match).Suffices)
+	return derived, err
+}
+
+// deriveIf returns the best match that can be read, if any. If that is wanted, it also returns its answer, unless that is too large.
+func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Question, isWanted func(*stock.Match) bool) (*stock.Match, *client.Derived, error) {
 	const tries = 2 // the second does without the purchases that could not be read
 	for range tries {
 		m := s.match(ctx, p, question)
-		if m == nil || !m.Suffices() {
-			break
+		if m == nil || !isWanted(m) {
+			return m, nil, nil
 		}
 		if totals, err := s.stock.Totals(s.ctx, m); err == nil {
-			return s.deriveFrom(ctx, p, m, totals)
+			derived, err := s.deriveFrom(ctx, p, m, totals)
+			return m, derived, err
 		}
 	}
-	return nil, nil
+	return nil, nil, nil
 }
 
 func (s *Service) deriveFrom(ctx context.Context, p prepared, m *stock.Match, totals []query.Totals) (*client.Derived, error) {

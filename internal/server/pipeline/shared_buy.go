@@ -82,7 +82,7 @@ func (r *round) buyAll(ctx context.Context) (err error) {
 	days, orders := r.dataset.UnretiredDays(), r.dataset.Settings.Orders()
 	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.isNewest(r.dataset); run-- {
 		part := run.Days().Intersect(days)
-		if slices.ContainsFunc(orders, func(order *budget.Order) bool { return order.Covers(int(days.Last - part.Last)) }) {
+		if slices.ContainsFunc(orders, func(order *budget.Order) bool { return order.Covers(part.Last, days.Last) }) {
 			err = errors.Join(err, r.buyRun(ctx, part))
 		}
 	}
@@ -103,7 +103,7 @@ func (r *round) buyRun(ctx context.Context, days day.Range) error {
 	buys.SetLimit(budget.MaxOrders) // each mostly waits for its answer to be stored
 	for _, block := range slices.Backward(book.Blocks(days)) {
 		has := known[block.Day-days.First]
-		of := sharedtable.Day{Block: block, Age: int(r.dataset.Newest - block.Day), Settling: settling, Purchases: has.Bought}
+		of := sharedtable.Day{Block: block, Age: int(r.dataset.Newest - block.Day), Settling: settling, Purchases: has.Bought, Declared: has.Declared(r.dataset.Settings)}
 		for _, lack := range of.Lacks(r.dataset.Settings, orders) { // so a table that is loaded first leaves room for the others
 			table := r.stock.Parse(r.dataset.Schema, lack.Name).Position()
 			switch due := purchaseDue(r.dataset, table, rhythms[table], block.Day, has); {
@@ -133,7 +133,10 @@ func (r *round) orders() (orders []*budget.Order, rhythms map[int]catalog.Rhythm
 // purchaseDue returns when a day may buy a table's shared tables, so that a string of loads does not end one purchase after another.
 func purchaseDue(dataset *catalog.Dataset, table int, rhythm catalog.Rhythm, of day.Day, has stock.Day) time.Time {
 	var busyUntil time.Time
-	if int(dataset.Newest-of) < rhythm.Nightly {
+	if dataset.LacksUsualSource(table, of) {
+		_, loadedAt := dataset.LastLoadOf(table, of)
+		busyUntil = loadedAt.Add(dataset.NightLength())
+	} else if int(dataset.Newest-of) < rhythm.Nightly {
 		busyUntil = rhythm.BusyUntil
 	} else if has.HasEnded() {
 		_, busyUntil = dataset.LastLoadOf(table, of)

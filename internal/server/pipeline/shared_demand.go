@@ -61,15 +61,16 @@ func (s *Service) chooseFor(ctx context.Context, dataset *catalog.Dataset) (err 
 	}
 	counted := proto.CloneOf(dataset.Settings)
 	counted.Analysts = uint32(min(s.Catalog.View().Analysts, mostAnalystsRead))
-	chosen := sharedtable.Choose(dataset.Schema, counted, asks)
-	if slices.EqualFunc(chosen, dataset.Settings.GetSharing().GetChosen(), func(a, b *budget.Order) bool { return proto.Equal(a, b) }) {
+	chosen, warrants := sharedtable.Choose(dataset.Schema, counted, asks)
+	sharing := counted.Sharing
+	if sharing.Chosen, sharing.Warrants = chosen, warrants; proto.Equal(sharing, dataset.Settings.Sharing) {
 		return nil
 	}
 	_, err = s.Catalog.Configure(ctx, catalog.Buyer.Name, dataset.Schema.Name, func(settings *budget.Settings) error {
 		if !proto.Equal(settings, dataset.Settings) { // a steward may have forbidden one of them
 			return errSettingsChanged
 		}
-		settings.Sharing.Chosen, settings.Sharing.HasOrdered = chosen, true
+		settings.Sharing.Chosen, settings.Sharing.Warrants, settings.Sharing.HasOrdered = chosen, warrants, true
 		return nil
 	})
 	return err

@@ -91,22 +91,37 @@ func (s *Service) sharedTables(ctx context.Context, dataset *catalog.Dataset) (a
 	return list, nil
 }
 
-// quoteShared says in a quote what shared tables can do for its job, and returns their match if it falls short.
-func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) *stock.Match {
+// quoteShared says in a quote what shared tables can do for its job, and returns their match if it only falls short.
+// It works the answer out as the job would, since nothing else tells whether that can be done and kept.
+func (s *Service) quoteShared(ctx context.Context, quote *apitypes.Quote, p prepared, user *catalog.User, request apitypes.JobRequest) (*stock.Match, error) {
 	question := p.sharedQuestion(user, request)
-	switch m := s.match(ctx, p, question); {
-	case !p.mayShare(user, request):
-	case question == nil:
-		quote.NotFree = "Shared tables answer only counts of rows, and sums, means and variances of one column, with no comparison between columns."
+	if question == nil {
+		if p.mayShare(user, request) {
+			quote.NotFree = "Shared tables answer only counts of rows, and sums, means and variances of one column, with no comparison between columns."
+		}
+		return nil, nil
+	}
+	t := &turn{ctx: ctx}
+	defer t.end()
+	if err := s.reserveMemory(ctx, t, p.Plan); err != nil {
+		return nil, err
+	}
+	isTried := func(m *stock.Match) bool { return m.Suffices() || p.Work.AnswerBytes > mostDerivedBytes }
+	m, derived, err := s.deriveIf(ctx, p, question, isTried)
+	switch {
+	case err != nil:
+		return nil, err
 	case m == nil:
 		quote.NotFree = s.whyNoMatch(p, question)
+	case derived == nil && isTried(m):
+		quote.NotFree = "Its answer is too large to be given from shared tables. Ask for fewer groups or days at a time."
 	case !m.Suffices():
 		quote.NotFree = "The shared tables of these days are less accurate than it asks."
-		return m
+		return m, nil
 	default:
 		quote.FromSharedTables, quote.Errors = true, columnErrors(m.Errors())
 	}
-	return nil
+	return nil, nil
 }
 
 func (s *Service) whyNoMatch(p prepared, question *query.Question) string {
@@ -119,5 +134,5 @@ func (s *Service) whyNoMatch(p prepared, question *query.Question) string {
 	if needed := question.SharedTable(); needed != nil && lacking > 0 {
 		return fmt.Sprintf("It needs a shared table such as %q, which is missing on %d of its days, most recently %s.", needed.Name, lacking, newest)
 	}
-	return "It tells too many combinations of values apart for a shared table."
+	return "It tells too many combinations of values apart for a shared table, or those that fit it cannot be read now."
 }

@@ -14,6 +14,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/ledger/client"
+	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"
 	"ration/internal/sharedtable"
@@ -94,6 +95,16 @@ func (d Day) AddSpend(byName map[string]float64) {
 	for _, p := range d.all {
 		byName[p.Name] += p.cost.Float64()
 	}
+}
+
+// Declared returns what the day has spent on the shared tables that are now declared.
+func (d Day) Declared(settings *budget.Settings) (spent privacy.Rho) {
+	for _, p := range d.all {
+		if sharedtable.IsDeclared(settings, p.Name) {
+			spent += p.cost
+		}
+	}
+	return spent
 }
 
 // Parse returns nil for a name that a schema cannot read.

@@ -1,0 +1,18 @@
+# Jobs that fitted did not run
+
+**Found by** a tester of the budget.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `jobs-on-other-slices-expire-though-all-fit` | Forty jobs about forty facilities came together, and some expired at a fifth of the cap. | A claim that is being logged counts at its whole cost. | A new job that only such claims keep out is judged again once they are applied, for up to five seconds. | `TestJobsOnOtherValuesThatArriveTogetherAllRun` |
+| `sliced-job-waits-within-what-is-open` | A job about one facility waited, and the same job about all rows ran. | Rules 4 and 5 left out slices that others might share. | They apply to every claim. | `TestASliceOnlyAddsRoom` |
+| `wide-sliced-job-fits-and-waits-for-good` | No pass ran a job that every shard would take. | A copy of all shards dropped its slice everywhere if one shard would. | The copy judges and charges each run as its shard does. | `TestACopyOfSeveralShardsKeepsTheSliceWhereItsShardWould` |
+| `old-days-stay-locked-past-the-horizon` | Days that nobody asked about stayed four fifths locked. | Their margin went by the whole dataset's demand. | What the fastest pace could not open by the horizon is kept only for the day's own demand. | `TestOldDaysThatNobodyAsksAboutOpenBesideBusyOnes` |
+
+On `crowd`, `studies`, `peers`, `young`, `surge`, `flooder`, `archive` and `newcomers` of bench/policies, the default policy's figures are the same to two decimals before and after.
+[shared-tables-spent-wrongly.md](shared-tables-spent-wrongly.md) has those with slices.
+
+## Still open: `modest-job-is-refused-after-one-advance`
+
+Of ten analysts, one draws 24% of a fresh day, and the other nine then can't all have a tenth. Shares add up to the cap, so to keep every unclaimed share is to let nobody ever pass their own.
+That would end rules 1 and 3 to 5, and unlocking by the horizon, wherever one analyst is idle. The two promises can't both hold without exception, so one of them has to change.
