@@ -81,6 +81,11 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 		if err := node.AwaitRunning(*dir); err != nil {
 			return err
 		}
+		if len(groups) < len(restorer.Groups()) {
+			if err := node.CheckHasDisk(*dir); err != nil {
+				return err
+			}
+		}
 		if err := carryOutRestore(command.Context(), restorer, groups, *wait); err != nil {
 			return err
 		}

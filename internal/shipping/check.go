@@ -41,7 +41,10 @@ func (l *leader) checkFiles() {
 	}
 	l.checking, l.checkedAt, l.checksBegun = true, l.now, turn+1
 	l.call(func(files Files) error {
-		names, err := FilesOf(files, record)
+		names, isReported, err := filesOf(files, record)
+		if isReported {
+			return ErrLacksFiles
+		}
 		if err != nil {
 			return err
 		}
@@ -58,36 +61,57 @@ func (l *leader) checkFiles() {
 	})
 }
 
-// FilesOf returns the names of the files that a record with a head needs, if a listing has them all.
-func FilesOf(files Files, r Reading) ([]string, error) {
+// reportName is that of an empty file, by which anybody can ask the leader to replace a snapshot and its chunks. It goes when they do.
+func (g Group) reportName(snapshot *Snapshot) string { return g.partName(snapshot, 0) + "-spoiled" }
+
+// filesOf returns the names of the files that a record with a head needs, if a listing has them all.
+func filesOf(files Files, r Reading) (names []string, isReported bool, _ error) {
 	listed, err := files.List(r.Group.snapshotFolder())
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var names []string
 	for part := range r.Snapshot.Parts {
 		name := r.Group.partName(r.Snapshot, part)
 		if _, isListed := slices.BinarySearch(listed, name); !isListed {
-			return nil, fmt.Errorf("%w: %s", ErrLacksFiles, name)
+			return nil, false, fmt.Errorf("%w: %s", ErrLacksFiles, name)
 		}
 		names = append(names, name)
 	}
 	chunks, err := chunksOf(files, r)
-	return append(names, chunks...), err
+	return append(names, chunks...), slices.Contains(listed, r.Group.reportName(r.Snapshot)), err
 }
 
-// CanRestore reads all of a group's files, and reports whether the vault has a sound copy of each.
-func CanRestore(files Files, group Group) (bool, error) {
-	record, err := Read(files, group)
-	var names []string
-	if record.GetHead() != nil {
-		names, err = FilesOf(files, record)
+// IsWhole reads all of a record's files, and reports whether the vault has a sound copy of each.
+func IsWhole(files Files, r Reading) (bool, error) {
+	if r.GetHead() == nil {
+		return false, nil
 	}
+	names, _, err := filesOf(files, r)
 	for i := 0; i < len(names) && err == nil; i++ {
-		_, _, err = files.Get(names[i])
+		var tag string
+		if _, tag, err = files.Get(names[i]); err == nil && tag == "" {
+			err = ErrLacksFiles
+		}
 	}
 	if errors.Is(err, ErrLacksFiles) || errors.Is(err, ErrDamaged) {
 		return false, nil
 	}
-	return err == nil && record.GetHead() != nil, err
+	return err == nil, err
+}
+
+// ReportSpoiled has the group's leader replace the files of a record with a head.
+func ReportSpoiled(files Files, r Reading) error {
+	return files.Put(r.Group.reportName(r.Snapshot), nil)
+}
+
+// CanRestore reports whether a group has a sound record that IsWhole.
+func CanRestore(files Files, group Group) (bool, error) {
+	record, err := Read(files, group)
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return IsWhole(files, record)
 }

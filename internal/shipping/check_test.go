@@ -40,7 +40,7 @@ func TestALeaderReplacesTheFilesThatItsRecordLacks(t *testing.T) {
 			m.settle()
 		}
 		_, record := m.replay()
-		names, err := FilesOf(m.files, record)
+		names, _, err := filesOf(m.files, record)
 		if m.must(err); len(names) < 3 {
 			t.Fatal("there are too few files")
 		}
@@ -84,5 +84,15 @@ func TestAGroupThatIsRestartedFillsTheRecordThatItsOldEpochWasAskedFor(t *testin
 	m := w.lead(store, 0)
 	if m.log(); m.settle().shipped == 0 || m.status.Fenced {
 		t.Errorf("it has shipped nothing: %+v", m.status)
+	}
+}
+
+func TestALeaderReplacesTheFilesThatAreReportedSpoiled(t *testing.T) {
+	m := startShipping(t)
+	_, before := m.replay()
+	m.must(ReportSpoiled(m.files, before))
+	m.now = m.now.Add(leastCheckPause)
+	if _, after := m.settle().replay(); after.Snapshot.Id == before.Snapshot.Id || m.status.LacksFiles {
+		t.Errorf("the snapshot is still %v", after.Snapshot)
 	}
 }

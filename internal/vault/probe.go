@@ -17,6 +17,9 @@ var ErrIgnoresConditions = errors.New("this store does not honour conditional wr
 // ProbeTimeout is long enough for a Probe or a Claim, which make about twenty calls in a row, on a store that is busy.
 const ProbeTimeout = 30 * time.Second
 
+// WriteProbe is the name of an empty file that anybody may write, to see whether the store takes writes.
+const WriteProbe = "probes/write"
+
 // probeTries lets a probe pass although some replies are lost.
 const probeTries = 4
 

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"ration/internal/server/node"
@@ -19,6 +20,7 @@ func TestARestoreOfTheCatalogLeavesALateDiskAlone(t *testing.T) {
 	must(t, os.Mkdir(disk, 0o700))
 	cluster.Restart(3)
 	awaitProblem(t, cluster.Through(1), "its data_dir is empty")
+	refused(t, cluster, "waits for its disk", "restore", "--config", cluster.ConfigDir(3), "--catalog", "--yes")
 	restore(cluster, "--catalog")
 	cluster.Kill(3)
 	must(t, os.Remove(disk)) // which fails unless it is still empty
@@ -40,4 +42,22 @@ func TestUpRestoresWithoutANodeThatWasRemoved(t *testing.T) {
 	each([]int{1, 2, 3, 4}, func(id int) { must(t, os.RemoveAll(cluster.Node(id).Dir)) })
 	defer runUp(t, cluster, "--restore")()
 	w.checkOldIDs(cluster.Admin)
+}
+
+func TestARestoreOfTheCatalogWaitsForTheNodesOfTheShards(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Nodes: 2, Replicas: 1, Vault: "file://" + t.TempDir()})
+	w.mustAnswer(cluster, loaded, largeCost)
+	status := cluster.AwaitHealthy()
+	lost, kept := int(status.Catalog.Leader), int(status.Shards[0].Leader)
+	if !slices.Equal(slices.Sorted(slices.Values([]int{lost, kept})), []int{1, 2}) {
+		t.Fatal("one node has both groups")
+	}
+	cluster.Kill(kept)
+	loseDisks(t, cluster, lost)
+	order := []string{"restore", "--config", cluster.ConfigDir(lost), "--catalog", "--yes", "--wait"}
+	refused(t, cluster, "no node has finished it", append(order, "15s")...)
+	cluster.Restart(kept)
+	cluster.Run(append(order, clustertest.Patience.String())...)
+	w.checkOldIDs(cluster.Through(lost))
 }

@@ -101,6 +101,15 @@ func TestARebuildMendsARecordThatIsDamagedOrNamesLostFiles(t *testing.T) {
 	checkWholeRestore(t, cluster, w)
 }
 
+func TestARebuildEndsOnlyOnceADamagedLogIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster, w, folder := startWithFolder(t)
+	spoil(t, filepath.Join(folder, "groups/1/state"), damage)
+	cluster.Run("vault", "rebuild", "--lost", "--retry-for", clustertest.Patience.String())
+	cluster.AwaitHealthy()
+	checkWholeRestore(t, cluster, w)
+}
+
 func TestARebuildRefusesAMountPoint(t *testing.T) {
 	t.Parallel()
 	cluster, _, folder := startWithFolder(t)
@@ -148,4 +157,29 @@ func TestALostVaultIsRebuiltWithNoToken(t *testing.T) {
 		return err
 	})
 	w.checkOldIDs(cluster.Admin.WithToken(replaced.Token))
+}
+
+func TestAClusterThatHasRefusedAnOldVaultIsFreedByARebuild(t *testing.T) {
+	t.Parallel()
+	cluster, w, folder := startWithFolder(t)
+	each(nodes, cluster.Kill)
+	oldVault := backUp(t, folder)
+	each(nodes, cluster.Restart)
+	cluster.LoadMore("visits", visitsOn(late))
+	cluster.AwaitHealthy()
+	each(nodes, cluster.Kill)
+	oldVault()
+	each(nodes, cluster.Restart)
+	refused(t, cluster, "rebuild --lost --config", "restore", "--config", cluster.ConfigDir(1), "--all", "--yes")
+	await(t, func() error { return logged(cluster, "has fenced a group") })
+
+	each(nodes, cluster.Kill)
+	unmount(t, folder)
+	each(nodes, cluster.Restart)
+	await(t, func() error {
+		return cluster.Command("vault", "rebuild", "--lost", "--on-own-disk", "--config", cluster.ConfigDir(1)).Run()
+	})
+	cluster.AwaitHealthy()
+	w.mustAnswer(cluster, loaded, largeCost)
+	checkWholeRestore(t, cluster, w)
 }

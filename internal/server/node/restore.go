@@ -170,11 +170,15 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 	if r.host.Err() != nil || time.Since(r.orderedAt) < r.waitBeforeClaim(view, reports) {
 		return r.host.Err()
 	}
+	if r.host.Lineage() == 0 && mayHaveLineage(view, reports) && !r.siteRestoreIsOrdered(ctx) {
+		return nil // a new lineage would shut out the shards that are not restored
+	}
 	refusal, err := r.findRefusal(ctx, view, reports)
 	switch files := restore.Files(ctx, r.vault); {
 	case err != nil:
 	case refusal != "":
-		err = shipping.Refuse(files, record, refusal+", so this vault is a copy or was rolled back, and restoring from it would give spent budget back", rand.Uint64())
+		err = shipping.Refuse(files, record, refusal+", so this vault is a copy or was rolled back, and restoring from it would give spent budget back. "+
+			`Put the true vault back. If that is gone and the nodes' disks are sound, empty this one, and run "ration vault rebuild --lost --config DIR"`, rand.Uint64())
 	default:
 		if record, err = shipping.Claim(files, record, r.nonce); err == nil {
 			r.claimed, r.nonce = &record, 0
@@ -194,6 +198,16 @@ func (r *restorer) waitBeforeClaim(view *catalog.View, reports []report) (wait t
 		}
 	}
 	return wait
+}
+
+// mayHaveLineage reports whether some node has one, or is silent.
+func mayHaveLineage(view *catalog.View, reports []report) bool {
+	for id := range view.Peers() {
+		if said := reports[id-1]; !said.Node.Up || said.Disk == 0 || said.Lineage != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // findRefusal names a node that has seen more of any group than the vault has now.

@@ -52,6 +52,19 @@ func AwaitRunning(dir string) error {
 	return fmt.Errorf("nothing was changed: run this on the machine of a running node, with that node's configuration folder. The node of %s is not running here", dir)
 }
 
+// CheckHasDisk fails if the node of a configuration folder waits for its disk, as it goes on doing unless every group is restored.
+func CheckHasDisk(dir string) error {
+	d, err := readDisks(dir)
+	if err != nil {
+		return err
+	}
+	defer d.release()
+	if missing, _ := d.survey(); missing != nil && d.config.Disks != TemporaryDisks { // the node itself reports any other fault
+		return fmt.Errorf(`nothing was changed: the node of %s waits for its disk. Mount that, or run "ration disk new", or use another node`, dir)
+	}
+	return nil
+}
+
 func newRestorer(dir string, store vault.Store, identity Identity) (restore.Restorer, error) {
 	restorer := restore.Restorer{Store: store, Founding: new(catalogpb.Entry), Claimant: claimantAt(dir)}
 	if err := proto.Unmarshal(identity.Founding, restorer.Founding); err != nil {

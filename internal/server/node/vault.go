@@ -233,7 +233,7 @@ func (n *node) checkVaultWrites(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
 	defer cancel()
 	since := cmp.Or(failed, &vaultOutage{since: time.Now()}).since
-	if err := n.vault.Put(ctx, "probes/write", nil); err != nil {
+	if err := n.vault.Put(ctx, vault.WriteProbe, nil); err != nil {
 		n.vault.unwritable.Store(&vaultOutage{since, err})
 	} else {
 		n.vault.unwritable.Store(nil)

@@ -76,13 +76,14 @@ func (n *node) ifCatalogLeader(do chore) chore {
 func (n *node) backfiller(ctx context.Context) chore {
 	var answers *answerstore.Backfill
 	var rows *segmentstore.VaultScrub // nil once it has read all that the vault still had
+	var logs logCheck
 	var started uint64
 	return func(view *catalog.View) error {
 		if !view.Vault.Backfilling {
 			return nil
 		}
 		if started != view.Vault.BackfillStarted {
-			answers, rows, started = n.answers.NewBackfill(), n.segments.NewVaultScrub(), view.Vault.BackfillStarted
+			answers, rows, logs, started = n.answers.NewBackfill(), n.segments.NewVaultScrub(), newLogCheck(), view.Vault.BackfillStarted
 		}
 		if rows != nil && started != view.Vault.Attached {
 			if _, err := rows.Step(ctx, math.MaxInt64); err != nil {
@@ -90,7 +91,7 @@ func (n *node) backfiller(ctx context.Context) chore {
 			}
 			rows = nil
 		}
-		if err := errors.Join(n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view)); err != nil {
+		if err := errors.Join(n.segments.FillVault(ctx), n.backfillAnswers(ctx, view, answers), n.checkLogsInVault(ctx, view, logs)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(view.Datasets(), func(dataset *catalog.Dataset) bool { return !dataset.OnSegments() }) {

@@ -1,15 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/store/answerstore"
+	"ration/internal/vault"
 )
 
 // The catalog's leader keeps comparing the vault with what the catalog and the ledger say that it must have.
@@ -70,23 +73,41 @@ func (n *node) answerScrubber(ctx context.Context) chore {
 // scrubTimeout ends a walk's wait for a shard that has no leader. The next try carries on.
 const scrubTimeout = 5 * time.Minute
 
-// checkLogsInVault fails unless the vault has all files of each group's record. Nobody can mend those of a frozen shard.
-func (n *node) checkLogsInVault(ctx context.Context, view *catalog.View) error {
-	reports, files := n.gather(ctx, view), restore.Files(ctx, n.vault)
+// A logCheck reads the groups' files in the vault for one backfill.
+type logCheck struct {
+	whole   map[replica.GroupID]bool
+	spoiled map[replica.GroupID]*shipping.Snapshot // which the leader was asked to replace
+}
+
+func newLogCheck() logCheck {
+	return logCheck{map[replica.GroupID]bool{}, map[replica.GroupID]*shipping.Snapshot{}}
+}
+
+// checkLogsInVault fails until each group has had a record with sound files. Nobody can mend those of a frozen shard.
+func (n *node) checkLogsInVault(ctx context.Context, view *catalog.View, c logCheck) (err error) {
+	reports, files := n.gather(ctx, view), restore.Files(ctx, vault.Patient(n.vault))
 	for group := range view.Placement {
-		if frozen(view, group, reports) {
+		if c.whole[group] || frozen(view, group, reports) {
 			continue
 		}
-		record, err := shipping.Read(files, shipping.Group(group))
-		if err == nil && record.GetHead() == nil {
-			err = shipping.ErrNoLog
-		}
-		if err == nil {
-			_, err = shipping.FilesOf(files, record)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", catalog.GroupName(group), err)
+		if failure := c.check(files, group); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", catalog.GroupName(group), failure))
 		}
 	}
-	return nil
+	return err
+}
+
+func (c logCheck) check(files shipping.Files, group replica.GroupID) error {
+	record, err := shipping.Read(files, shipping.Group(group))
+	if err != nil || record.GetHead() == nil || c.spoiled[group] != nil && c.spoiled[group].Id == record.Snapshot.Id {
+		return cmp.Or(err, shipping.ErrLacksFiles)
+	}
+	if c.whole[group], err = shipping.IsWhole(files, record); c.whole[group] || err != nil {
+		return err
+	}
+	if err := shipping.ReportSpoiled(files, record); err != nil {
+		return err
+	}
+	c.spoiled[group] = record.Snapshot
+	return shipping.ErrLacksFiles
 }

@@ -103,7 +103,7 @@ func (r Restorer) Await(ctx context.Context, groups []replica.GroupID) error {
 		select {
 		case <-time.After(awaitInterval):
 		case <-ctx.Done():
-			return errors.Join(fmt.Errorf("the restore of %s is ordered, and no node has finished it: start the nodes, and read their logs. "+
+			return errors.Join(fmt.Errorf("the restore of %s is ordered, and no node has finished it: start the nodes, give any new disks to them, and read their logs. "+
 				"If a node stopped in the middle of it, repeat this command for the groups that have no leader", catalog.GroupName(groups[0])), err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -128,7 +129,7 @@ type sealing struct {
 func (s *Store) seal(ctx context.Context, view *catalog.View, dataset *catalog.Dataset, how sealing) (*catalog.Checkpoint, error) {
 	p, buckets, newest := s.placementOf(view, dataset), bucketsOf(dataset), dataset.Storage.Newest
 	// The files of a try that fails stay until another succeeds, so none is begun that is bound to fail.
-	if slices.ContainsFunc(buckets, func(b bucketID) bool { return !p.Survives(s.sealers(p, b)) }) {
+	if slices.ContainsFunc(buckets, func(b bucketID) bool { return !p.Survives(sealers(p, b, s.config.Network.Up)) }) {
 		return nil, ErrUnavailable
 	}
 	if view.Vault != nil && s.config.Vault.Outage() != nil {
@@ -156,10 +157,10 @@ func (s *Store) seal(ctx context.Context, view *catalog.View, dataset *catalog.D
 }
 
 // sealers returns the keepers that are up. If they are too few it adds other nodes, which fetch what they need.
-func (s *Store) sealers(p *placement, b bucketID) []transport.NodeID {
-	nodes := those(p.keepers(b), s.config.Network.Up)
+func sealers(p *placement, b bucketID, isUp func(transport.NodeID) bool) []transport.NodeID {
+	nodes := those(p.keepers(b), isUp)
 	for _, node := range append(those(p.ranking(b)[p.Durable:], p.IsActive), p.Draining...) {
-		if !p.Survives(nodes) && s.config.Network.Up(node) {
+		if !p.Survives(nodes) && isUp(node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -171,7 +172,7 @@ func (s *Store) sealBucket(ctx context.Context, view *catalog.View, p *placement
 	var manifests []key
 	var makers []transport.NodeID
 	b := bucketID(request.Bucket)
-	_, failure := s.askUntil(ctx, s.sealers(p, b), request, func(replies map[transport.NodeID]*fileReply) bool {
+	areEnough := func(replies map[transport.NodeID]*fileReply) bool {
 		nodes := namedBy(request.Dataset, replies)
 		for _, reply := range replies {
 			keys := decodeKeys(request.Dataset, reply.Keys)
@@ -180,7 +181,16 @@ func (s *Store) sealBucket(ctx context.Context, view *catalog.View, p *placement
 			}
 		}
 		return manifests != nil
-	})
+	}
+	asked := sealers(p, b, s.config.Network.Up)
+	_, failure := s.askUntil(ctx, asked, request, areEnough)
+	if manifests == nil { // a node that waits for its disk is up, and serves nothing
+		serving := s.askEach(ctx, slices.Collect(maps.Keys(view.Peers())), &fileRequest{Verb: segmentstorepb.FileRequest_SEEK})
+		others := sealers(p, b, func(node transport.NodeID) bool { return serving[node] != nil })
+		if p.Survives(others) && slices.ContainsFunc(others, func(node transport.NodeID) bool { return !slices.Contains(asked, node) }) {
+			_, failure = s.askUntil(ctx, others, request, areEnough)
+		}
+	}
 	if manifests == nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(failure, errors.New("the nodes computed different files, which is a bug in Ration")))
 	}

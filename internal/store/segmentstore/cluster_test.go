@@ -69,7 +69,7 @@ type simulatedNode struct {
 	view    atomic.Pointer[catalog.View]
 	servers sync.Map // by kind
 
-	isCutOff, diskHangs                      atomic.Bool
+	isCutOff, diskHangs, standsBy            atomic.Bool
 	writesHang, diskIsFull, diskIsNearlyFull atomic.Bool
 	readBytes                                atomic.Int64
 	prefetchedBytes                          atomic.Int64
@@ -325,6 +325,9 @@ func (n *simulatedNode) Call(ctx context.Context, to transport.NodeID, kind tran
 	defer context.AfterFunc(peer.ctx, cancel)()
 	if kind == transport.BucketScan && c.beforeScan != nil && len(payload) > len("only progress") {
 		c.beforeScan(serving, to)
+	}
+	if peer.standsBy.Load() && peer != n {
+		return nil, transport.RemoteError("the node serves nothing yet")
 	}
 	serve, _ := peer.servers.Load(kind)
 	var served []byte

@@ -205,3 +205,14 @@ func TestTheOnlyCopyOfAManifestIsWrittenAgainFromMemory(t *testing.T) {
 		c.scanEverywhere(c.view(), allDays)
 	})
 }
+
+func TestOtherNodesMergeForKeepersThatWaitForTheirDisks(t *testing.T) {
+	simulate(t, 6, 3, func(c *cluster) {
+		c.fill()
+		c.must(c.load(1, newDays, bucket.Replace)) // its merge waits for a quiet moment
+		for _, id := range those(c.placement().keepers(firstBucket), func(id transport.NodeID) bool { return id != 1 })[:2] {
+			c.node(id).standsBy.Store(true)
+		}
+		c.eventually("the load was merged", func() bool { return !headOf(c.dataset()).isDerived() })
+	})
+}

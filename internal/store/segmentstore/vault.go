@@ -14,6 +14,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/store/scanning"
 	"ration/internal/vault"
 )
 
@@ -85,7 +86,7 @@ func forEach[File any](ctx context.Context, files []File, timeout func(File) tim
 	return nil
 }
 
-// listVault returns the names that start with a prefix.
+// listVault returns the names of the files of rows that start with a prefix. It leaves out strays, such as a file manager's.
 func (s *Store) listVault(ctx context.Context, prefix string) (map[string]bool, error) {
 	if err := s.config.Vault.Outage(); err != nil {
 		return nil, err
@@ -97,7 +98,9 @@ func (s *Store) listVault(ctx context.Context, prefix string) (map[string]bool, 
 		if err != nil {
 			return nil, namelessError{err}
 		}
-		names[name] = true
+		if hashText.MatchString(name) {
+			names[name] = true
+		}
 	}
 	return names, nil
 }
@@ -117,9 +120,20 @@ func (s *Store) putParcelInVault(ctx context.Context, file liveFile, data []byte
 	}
 	err := s.config.Vault.Outage()
 	if err == nil {
-		err = forEachFile(ctx, []liveFile{file}, func(ctx context.Context, file liveFile) error { return s.config.Vault.Put(ctx, file.vaultName(), data) })
+		watched, end := s.whileVaultTakesWrites(ctx)
+		defer end()
+		err = forEachFile(watched, []liveFile{file}, func(ctx context.Context, file liveFile) error { return s.config.Vault.Put(ctx, file.vaultName(), data) })
 	}
 	return s.loadNeedsVault(ctx, err)
+}
+
+// whileVaultTakesWrites returns a context that ends if even an empty file is not written in time. A large one may rightly take minutes.
+func (s *Store) whileVaultTakesWrites(ctx context.Context) (_ context.Context, end func()) {
+	return scanning.WhileAdvancing(ctx, askTimeout/2, func(ctx context.Context) bool {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		return s.config.Vault.Put(ctx, vault.WriteProbe, nil) == nil || ctx.Err() == nil
+	})
 }
 
 // confirmInVault covers the parcels that were put before their node knew of the vault.
@@ -127,7 +141,9 @@ func (s *Store) confirmInVault(ctx context.Context, dataset *catalog.Dataset, lo
 	if s.view().Vault == nil {
 		return nil
 	}
-	return s.loadNeedsVault(ctx, s.copyAbsent(ctx, dataset, parcelFileOf(dataset.ID, load, catalog.Parcel{}).vaultFolder(), parcels))
+	watched, end := s.whileVaultTakesWrites(ctx)
+	defer end()
+	return s.loadNeedsVault(ctx, s.copyAbsent(watched, dataset, parcelFileOf(dataset.ID, load, catalog.Parcel{}).vaultFolder(), parcels))
 }
 
 // serveShip copies new manifests and their new files to the vault.

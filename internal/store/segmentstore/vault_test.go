@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -164,6 +165,38 @@ func TestAnErasureLeavesNoDraftInTheVault(t *testing.T) {
 			if purge(); len(must(s.listVault(s.ctx, vault.Drafts))) > 0 {
 				c.t.Errorf("step %d has left a draft", step)
 			}
+		}
+	})
+}
+
+func TestAStrayFileInTheVaultHoldsUpNoErasure(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.attachVault()
+		c.fill()
+		s := c.node(1).store
+		c.must(errors.Join(c.vault.Put(s.ctx, "segments/1/.DS_Store", nil), c.load(1, allDays, bucket.Erase)))
+		c.settle()
+		c.must(s.NewVaultCleaner().Clean(s.ctx))
+		c.expectPurged(true, "beside a stray file")
+	})
+}
+
+// frozenVault can be read, and its writes hang.
+type frozenVault struct{ vault.Link }
+
+func (frozenVault) Put(ctx context.Context, _ string, _ []byte) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestALoadSoonLearnsThatWritesToTheVaultHang(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.attachVault()
+		c.must(c.node(1).Await(c.t.Context(), c.view().Version))
+		s, began := &Store{config: c.node(1).store.config}, time.Now()
+		s.config.Vault = frozenVault{c.vault}
+		if err := s.putParcelInVault(c.t.Context(), liveFile{}, nil); !apitypes.HasCode(err, apitypes.CodeVaultUnavailable) || time.Since(began) > 20*time.Second {
+			c.t.Errorf("after %v it gets %v", time.Since(began), err)
 		}
 	})
 }
