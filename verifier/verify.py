@@ -41,6 +41,7 @@ RUN_DAYS = 28
 MARK_BYTES = 16
 BUYER, BUYER_NAME = 2**31 - 1, "(shared tables)"  # the user whose jobs buy shared tables
 YEAR_DAYS = 365
+LOOKUPS_UNIT = "none: lookups are public"
 MOST_RANGES = 64  # of a slice
 EPOCH = date(1970, 1, 1)
 UNUSABLE = (ValueError, KeyError, TypeError, AttributeError, ArithmeticError, RecursionError, struct.error)
@@ -1018,8 +1019,9 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             raise ValueError("it is not a job's reply, as it has neither a state nor a receipt")
         if signed is None and reply.get("rows") is None and reply["state"] != "answered":
             return "not_answers"
-        has_no_patients = reply.get("id") == "dry-run" or reply.get("unit") == "none: lookups are public"
-        if signed is None and has_no_patients and reply["charged"] == 0:
+        is_of_lookups = [reply.get(name) for name in ("unit", "from", "to")] == [LOOKUPS_UNIT, None, None]
+        has_no_patients = reply.get("id") == "dry-run" or is_of_lookups
+        if signed is None and has_no_patients and reply["charged"] == 0 and reply["charged"] is not False:
             return "not_answers"
         if signed is None or signed["format"] not in (1, 2, 3, 4):
             raise ValueError("it is an answer without a receipt of a known format")

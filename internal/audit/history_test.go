@@ -75,7 +75,9 @@ func TestAnAnswerOfLookupsNeedsNoReceipt(t *testing.T) {
 	b := usualBooks(t)
 	const browsed = `{"id":"a","state":"answered","columns":["code"],"rows":[["J10"]],"unit":"none: lookups are public","charged":0}`
 	verifyBoth(t, evidence{export: b.export(), answers: append(b.answers, browsed)})
-	verifyBoth(t, evidence{export: b.export(), answers: append(b.answers, strings.Replace(browsed, "none: lookups are public", "patient-day", 1))}, CodeMalformed)
+	for was, is := range map[string]string{"none: lookups are public": "patient-day", `"charged":0`: `"charged":false`, `"rows"`: `"to":"1970-01-01","rows"`} {
+		verifyBoth(t, evidence{export: b.export(), answers: append(b.answers, strings.Replace(browsed, was, is, 1))}, CodeMalformed)
+	}
 }
 
 func TestAForgottenPurchaseNeedsAWriteOff(t *testing.T) {

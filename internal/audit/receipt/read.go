@@ -78,7 +78,8 @@ func Open(reader *canonical.Reader, json []byte, keys Keys) (*Opened, error) {
 // releasesNothing recognises a dry run, whose rows are made up, and a query of lookups alone.
 func releasesNothing(reply canonical.Value) bool {
 	has := func(name, text string) bool { return reply.Get(name).Present() && reply.Get(name).Text() == text }
-	return (has("id", "dry-run") || has("unit", "none: lookups are public")) && reply.Get("charged").Float() == 0
+	isOfLookups := has("unit", "none: lookups are public") && !reply.Get("from").Present() && !reply.Get("to").Present()
+	return (has("id", "dry-run") || isOfLookups) && reply.Get("charged").Float() == 0
 }
 
 // readRelease reads the fields that came after format 1.
