@@ -71,6 +71,7 @@ func TestADayAwaitsTheSourcesThatLoadedTheDaysBefore(t *testing.T) {
 			t.Errorf("night %d lacks a source: %v", newest, lacks)
 		}
 		if newest <= 103 {
+			l.now = l.now.Add(time.Hour)
 			l.load(0, "south", bucket.Append, tonight)
 			if d := l.dataset(); d.LacksUsualSource(0, tonight.First) || d.RhythmOf(0).Settling() > 0 {
 				t.Errorf("night %d is not over once both sources have loaded", newest)
