@@ -43,6 +43,7 @@ type Dataset struct {
 
 	schemaJSON    []byte     // Schema as it was logged, to which the next update is a patch
 	earlier       []revision // in order of version
+	schemaLog     schemaLog
 	days          pages[dayPage]
 	nights        map[int][]night // by table
 	daysAfter     []daysAfterLoad // for each of Loads

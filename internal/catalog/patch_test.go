@@ -5,7 +5,10 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"runtime"
+	"slices"
 	"testing"
+	"weak"
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/schema"
@@ -63,4 +66,31 @@ func BenchmarkTenYearsOfMonthlyCodes(b *testing.B) {
 		l.equal(c.Close(), nil)
 		return c
 	})
+}
+
+func TestAReplacedLookupLeavesMemoryAndCanStillBeRead(t *testing.T) {
+	l := newFeedLog(t)
+	var versions []uint64
+	var lookups []weak.Pointer[schema.Lookup]
+	codes := []string{"a", "b", "c", "d"}
+	for count := range codes {
+		d := l.dataset()
+		updated := *d.Schema
+		updated.Lookups = []*schema.Lookup{{Name: "codes", Columns: []schema.LookupColumn{{Name: "code", Type: schema.Text, Values: codes[:count+1]}}}}
+		text, err := json.Marshal(updated.Pack())
+		l.equal(err, nil)
+		change := &catalogpb.UpdateDataset{Dataset: "health", SchemaPatch: makePatch(d.schemaJSON, text), BaseRevision: d.Revision}
+		l.apply(&catalogpb.Entry{Change: &catalogpb.Entry_UpdateDataset{UpdateDataset: change}})
+		versions, lookups = append(versions, l.dataset().Revision), append(lookups, weak.Make(l.dataset().Schema.Lookups[0]))
+	}
+	runtime.GC()
+	for i, version := range versions {
+		if isKept := lookups[i].Value() != nil; isKept != (i == len(versions)-1) {
+			t.Errorf("update %d: its lookup is in memory is %v", i, isKept)
+		}
+		lookup := l.dataset().SchemaAt(version).Lookup("codes")
+		if whole := lookup.WithRows(); !slices.Equal(whole.Columns[0].Values, codes[:i+1]) || whole.Digest() != lookup.Digest() {
+			t.Errorf("update %d: its lookup has %v", i, whole.Columns)
+		}
+	}
 }

@@ -13,7 +13,7 @@ import (
 
 // Each update of a dataset's schema makes a revision, which is named by the update's version of the catalog.
 // The schema that the dataset was created with is revision 0. All revisions are kept, since a job
-// is finished under the one that it was planned under.
+// is finished under the one that it was planned under. The lookups of earlier ones are shelved.
 
 // CodeBadSchema refuses an invalid schema, or an update that would change the meaning of stored rows or of past charges.
 const CodeBadSchema = "bad_schema"
@@ -127,7 +127,8 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 	}
 	updated.Share(d.Schema)
 	markOnSegments(updated)
-	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema})
+	d.schemaLog = d.schemaLog.then(d.schemaJSON, change.SchemaPatch)
+	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema.Shelved(d.schemaLog.beforeLast)})
 	d.Schema, d.Revision, d.schemaJSON = updated, version, text
 	d.extendRules()
 	return nil

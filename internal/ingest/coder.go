@@ -112,6 +112,9 @@ func (c *coder) hashPatients() error {
 			return fmt.Errorf("%s: %s is %.80q, %w", c.layout.file.Where(line), c.layout.key, written, c.explain(err))
 		}
 		kept, c.hashes = append(kept, row), append(c.hashes, c.plan.hash(id))
+		if len(id) > len(written) {
+			c.noteExponent(written, id)
+		}
 	}
 	c.selected = kept
 	c.coded += int64(len(kept))

@@ -36,7 +36,7 @@ func (c *coder) identifyQuickly(written []byte, kind table.Kind) ([]byte, error)
 	model := &c.idModels[len(written)][len(number)]
 	if model.spelled != nil && model.kind == kind && string(prefix) == string(model.prefix) {
 		copy(model.spelled[len(model.spelled)-len(number):], number)
-		return model.spelled, nil
+		return model.spelled, c.checkSign(written)
 	}
 	id, err := c.identify(written, kind)
 	letters := bytes.TrimRight(prefix, "0")

@@ -21,6 +21,9 @@ import (
 type IDForm struct {
 	Form  string `json:"form,omitempty"`  // or several, with | between them; it only grows
 	Exact bool   `json:"exact,omitempty"` // case and leading zeros tell patients apart; it never changes
+	// Signed or Unsigned says how the first load wrote 64-bit numbers: see idSigns.
+	Signed   bool `json:"signed,omitempty"`
+	Unsigned bool `json:"unsigned,omitempty"`
 	// Shapes is release 0.3's description of the IDs. A node of that release stores no IDForm without one.
 	Shapes []json.RawMessage `json:"shapes,omitempty"`
 }
@@ -98,6 +101,9 @@ func (c *coder) identify(written []byte, kind table.Kind) ([]byte, error) {
 		written = zeroFraction.ReplaceAll(written, nil) // 17,0 is 17
 	}
 	id, err := c.ids.spell(written)
+	if err == nil {
+		err = c.checkSign(cutZeroFraction(written))
+	}
 	switch {
 	case kind == table.Bytes && string(written) == table.NotText:
 		return nil, errors.New("which stands for a value that is binary and not text; export it as hexadecimal")
@@ -193,6 +199,11 @@ func (d *Days) IDForm(stored IDForm) (IDForm, error) {
 			"this file's IDs have the form '%s'", read.Form)
 	}
 	if next.Form = cmp.Or(next.Form, read.Form); !next.Keeps(read, unit) {
+		return stored, ErrFormChanged
+	}
+	if signs := &d.plan.signs; !stored.IsSettled() {
+		signs.settle(&next)
+	} else if (stored.Signed && signs.unsigned.Load() || stored.Unsigned && signs.signed.Load()) && !read.Signed && !read.Unsigned {
 		return stored, ErrFormChanged
 	}
 	return next, nil

@@ -71,6 +71,7 @@ type Days struct {
 	hasIDs      bool // some row that was read names a patient
 	clamps      clampsByDay
 	crowded     []atomic.Int64 // by day: see countCrowded
+	merged      atomic.Value   // an ID with an exponent that is hardly one person's
 	ifReplacing error          // see CheckReplacing
 	report      Report
 
@@ -169,7 +170,7 @@ func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
 // Rows returns all of a day's rows as they are uploaded. It may be called concurrently, and gives the same order each time.
 func (d *Days) Rows(of day.Day) (column.Rows, error) {
 	rows, _, err := d.spill.read(of)
-	d.crowded[of-d.spill.days.First].Store(countCrowded(rows.Patients, d.plan.schema.Unit.RowsPerDay))
+	d.crowded[of-d.spill.days.First].Store(d.countCrowded(rows.Patients))
 	return rows, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dchest/siphash"
@@ -31,6 +32,9 @@ type plan struct {
 	ids     IDForm // as of this load; its Form is empty if the load has to settle it
 	guess   formGuess
 	forms   []form // ids.Form, parsed
+	signs   idSigns
+	// withExponent holds, by their hashes, the IDs that may have been rounded: see noteExponent.
+	withExponent sync.Map
 
 	midnightZone *time.Location // if Options.Midnight names one
 
@@ -132,8 +136,7 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 		if options.OnlyKeys && i != s.Index(s.Key) && column.Name != s.Day.Span.End {
 			continue
 		}
-		// Datasets of earlier releases had no such setting, and were promised a match in any case.
-		ignoreCase := column.IgnoreCase || s.Unit.IDRules < schema.OneFormIDRules
+		ignoreCase := column.IgnoresCase(s.Unit.IDRules)
 		for position, source := range column.Sources() {
 			from := input{}
 			switch {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -145,7 +146,7 @@ func (d *Dataset) ValidateNew() error {
 	if err := d.validate((*Schema).ValidateNew); err != nil {
 		return err
 	}
-	return d.CheckSize()
+	return cmp.Or(d.CheckSize(), d.checkLookupCodes())
 }
 
 func (d *Dataset) validate(validateTable func(*Schema) error) error {

@@ -25,6 +25,7 @@ type Lookup struct {
 
 	digested sync.Once
 	digest   [sha256.Size]byte
+	shelf    *shelf // if the columns have no Values: see WithRows
 }
 
 // LookupColumn has one value for each of its lookup's rows.
@@ -36,7 +37,7 @@ type LookupColumn struct {
 }
 
 // Len returns the number of rows.
-func (l *Lookup) Len() int { return len(l.Columns[0].Values) }
+func (l *Lookup) Len() int { return len(l.WithRows().Columns[0].Values) }
 
 // Digest is a hash of the lookup's name, columns and rows.
 func (l *Lookup) Digest() [sha256.Size]byte {
@@ -138,4 +139,41 @@ func (l *Lookup) readCSV(file io.Reader) error {
 			column.Values = append(column.Values, value)
 		}
 	}
+}
+
+var floatedCode = regexp.MustCompile(`^-?[0-9]+\.0$`)
+
+// checkLookupCodes refuses a lookup's column of text that has a category's codes as floats, as pandas writes a column with a gap.
+// Loading takes a row's 9201.0 for the declared 9201, so that row would never join the lookup's.
+func (d *Dataset) checkLookupCodes() error {
+	for _, lookup := range d.Lookups {
+		for _, column := range lookup.Columns {
+			if column.Type != Text || slices.ContainsFunc(column.Values, func(value string) bool { return value != "" && !floatedCode.MatchString(value) }) {
+				continue
+			}
+			if code := d.codeWithoutFraction(column.Values); code != "" {
+				return fmt.Errorf("lookup %s: %s has %s.0 where a category declares %[3]s, so the two would not join; "+
+					"write its codes without .0, or declare it as decimal if they are amounts", lookup.Name, column.Name, code)
+			}
+		}
+	}
+	return nil
+}
+
+// codeWithoutFraction returns a declared value that is one of some numbers without its .0, unless any of them is declared as it is.
+func (d *Dataset) codeWithoutFraction(numbers []string) (code string) {
+	written := map[string]bool{}
+	for _, number := range numbers {
+		written[number] = true
+	}
+	for _, column := range d.Columns() {
+		for _, value := range column.Values {
+			if written[value] {
+				return ""
+			} else if code == "" && written[value+".0"] {
+				code = value
+			}
+		}
+	}
+	return code
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // Updated returns the dataset that d becomes when it takes a newer schema file, which is valid.
@@ -43,7 +44,7 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 			}
 		}
 	}
-	return next, errors.Join(next.Validate(), next.CheckSize())
+	return next, errors.Join(next.Validate(), next.CheckSize(), next.checkLookupCodes())
 }
 
 func (d *Dataset) updateTable(table, newer *Schema) error {
@@ -66,7 +67,7 @@ func (d *Dataset) updateTable(table, newer *Schema) error {
 		if at < 0 {
 			return fmt.Errorf("the file lacks the column %s, and a column can't be removed; put it back", column.Name)
 		}
-		if err := column.update(newer.Columns[at]); err != nil {
+		if err := column.update(newer.Columns[at], d.Unit.IDRules); err != nil {
 			return fmt.Errorf("column %s: %w", column.Name, err)
 		}
 	}
@@ -88,12 +89,17 @@ func (d *Dataset) addColumn(table *Schema, column Column) {
 	table.number(len(table.Columns)-1, uint32(d.ColumnCount()))
 }
 
-func (c *Column) update(newer Column) error {
+func (c *Column) update(newer Column, rules IDRules) error {
 	if c.Type != newer.Type || c.Min != newer.Min || c.Max != newer.Max || c.Places != newer.Places {
 		return errors.New("its type, bounds and places can't be changed; add a column of another name with the same source")
 	}
 	if c.Nullable && !newer.Nullable {
 		return errors.New("stored rows may have no value in it; keep nullable: true")
+	}
+	if newer.IgnoresCase(rules) {
+		if err := c.checkCaseIsKept(&newer); err != nil {
+			return err
+		}
 	}
 	stored := c.Coder()
 	added := slices.DeleteFunc(slices.Clone(newer.Values), func(value string) bool {
@@ -105,6 +111,26 @@ func (c *Column) update(newer Column) error {
 	return nil
 }
 
+// checkCaseIsKept refuses a list that has a stored value only in another case. The stored one
+// would stay, so loads would split between the two what the file says is one value.
+func (c *Column) checkCaseIsKept(newer *Column) error {
+	listed, byLowerCase := newer.Coder(), map[string]string{}
+	for _, value := range newer.Values {
+		byLowerCase[strings.ToLower(value)] = value
+	}
+	for _, value := range c.Values {
+		_, isListed := listed(value)
+		if respelled, found := byLowerCase[strings.ToLower(value)]; found && !isListed {
+			return fmt.Errorf("the dataset has the value %q, which can't be respelled as %q; keep %[1]q in the list, since it matches in any case", value, respelled)
+		}
+	}
+	return nil
+}
+
+// IgnoresCase reports whether a category's values match in any case. Datasets of releases
+// 0.1 and 0.2 had no such setting, and were promised that.
+func (c *Column) IgnoresCase(rules IDRules) bool { return c.IgnoreCase || rules < OneFormIDRules }
+
 // IsReadAs reports whether two revisions of a column make the same of each field of a file, apart from the codes that one lacks.
 func (c *Column) IsReadAs(other *Column) bool {
 	return c.Source == other.Source && c.Format == other.Format && c.IgnoreCase == other.IgnoreCase && reflect.DeepEqual(c.Other, other.Other) &&
@@ -114,12 +140,16 @@ func (c *Column) IsReadAs(other *Column) bool {
 // Share makes d use the memory of each code list and lookup that an earlier revision has too.
 // Nobody else may have d yet.
 func (d *Dataset) Share(earlier *Dataset) {
+	var grown [][]string
 	for position, table := range earlier.Tables {
 		for i, column := range table.Columns {
 			if later := &d.Tables[position].Columns[i]; len(later.Values) == len(column.Values) {
 				later.Values = column.Values
+			} else if same := slices.IndexFunc(grown, func(list []string) bool { return slices.Equal(list, later.Values) }); same >= 0 {
+				later.Values = grown[same]
 			} else {
 				copy(later.Values, column.Values) // an update only appends
+				grown = append(grown, later.Values)
 			}
 		}
 	}

@@ -127,3 +127,38 @@ func TestAnUpdateMovesNoTableToAnotherZone(t *testing.T) {
 		t.Errorf("got %+v, %v", after, err)
 	}
 }
+
+func TestAnUpdateCannotSplitAValueByCase(t *testing.T) {
+	for values, refused := range map[string]bool{
+		"[b, d], ignore_case: true": true, "[B, D, b], ignore_case: true": false, "[D, e], ignore_case: true": false, "[b, d]": false,
+	} {
+		d := mustParseHealth(t, codes)
+		d.Unit.IDRules = OneFormIDRules
+		if _, err := d.Updated(mustParseHealth(t, codes, "[B, D]", values)); (err != nil) != refused {
+			t.Errorf("%s: got %v", values, err)
+		}
+	}
+}
+
+func TestALookupCannotHaveACategorysCodesAsFloats(t *testing.T) {
+	for _, test := range []struct {
+		values, rows string
+		refused      bool
+	}{
+		{`["250", "401"]`, "250.0,,1\n,,2\n", true},
+		{`["250", "401"]`, "250.0,,1\n250.1,,2\n", false},
+		{`["250", "250.0"]`, "250.0,,1\n", false},
+		{`["250", "401"]`, "1.0,,1\n", false},
+	} {
+		d, err := parseHealth("code,chronic,weight\n"+test.rows, "[B, D]", test.values)
+		if err == nil {
+			_, err = mustParseHealth(t, codes).Updated(d)
+			if created := d.ValidateNew(); (created == nil) != (err == nil) {
+				t.Errorf("%v: an update gets %v, and a new dataset %v", test, err, created)
+			}
+		}
+		if (err != nil) != test.refused {
+			t.Errorf("%v: got %v", test, err)
+		}
+	}
+}

@@ -103,6 +103,21 @@ func TestFilesThatAreRefused(t *testing.T) {
 	}
 }
 
+func TestGzipCutInALaterHeaderIsRefused(t *testing.T) {
+	var second bytes.Buffer
+	packer := gzip.NewWriter(&second)
+	packer.Name, packer.Comment, packer.Extra = "south.csv", "nightly", []byte("xy")
+	_, _ = packer.Write([]byte("2,b\n"))
+	packer.Close()
+	first := gzipped("id,visit_date\n") + strings.Repeat(gzipped("1,a\n")+gzipped(""), 20)
+	for length := 1; length <= second.Len(); length++ {
+		rows, err := readAll(t, first+second.String()[:length], "id")
+		if isWhole := length == second.Len(); (err == nil) != isWhole || isWhole && len(rows) != 21 {
+			t.Errorf("with %d of %d bytes, got %d rows, and %v", length, second.Len(), len(rows), err)
+		}
+	}
+}
+
 func TestGzipCutAnywhereIsRefused(t *testing.T) {
 	packed := gzipped("id\n" + strings.Repeat("1\n22\n", 3000))
 	for size := 2; size < len(packed); size++ {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -111,7 +112,7 @@ func isEmptyPart(path string, size int64) bool {
 		return false
 	}
 	probe := part{closeUnpacker: func() {}}
-	text, err := probe.unpack(bytes.NewReader(packed), packed[:min(len(packed), magicBytes)])
+	text, err := probe.unpack(bufio.NewReader(bytes.NewReader(packed)), packed[:min(len(packed), magicBytes)])
 	if err != nil {
 		return false
 	}

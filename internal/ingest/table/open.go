@@ -95,7 +95,7 @@ func (p *part) readHeader() error {
 }
 
 // unpack undoes the compression that a file's first bytes announce.
-func (p *part) unpack(raw io.Reader, magic []byte) (io.Reader, error) {
+func (p *part) unpack(raw *bufio.Reader, magic []byte) (io.Reader, error) {
 	const gzipBlocksAhead = 8
 	switch {
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
@@ -104,7 +104,8 @@ func (p *part) unpack(raw io.Reader, magic []byte) (io.Reader, error) {
 			return nil, err
 		}
 		p.closeUnpacker = func() { _ = unpacked.Close() }
-		return unpacked, nil
+		unpacked.Multistream(false)
+		return gzipMembers{unpacked, raw}, nil
 	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")), bytes.HasPrefix(magic, []byte("\x50\x2a\x4d\x18")):
 		unpacked, err := zstd.NewReader(raw)
 		if err != nil {
@@ -116,6 +117,32 @@ func (p *part) unpack(raw io.Reader, magic []byte) (io.Reader, error) {
 		return bzip2.NewReader(raw), nil
 	}
 	return raw, nil
+}
+
+// gzipMembers reads joined gzip files. Left to itself, pgzip takes a cut in a later one's header for the end.
+type gzipMembers struct {
+	member *pgzip.Reader
+	raw    *bufio.Reader
+}
+
+func (g gzipMembers) Read(buffer []byte) (int, error) {
+	for {
+		n, err := g.member.Read(buffer)
+		if err != io.EOF {
+			return n, err
+		} else if n > 0 {
+			return n, nil
+		}
+		if _, err := g.raw.Peek(1); err != nil {
+			return 0, err
+		}
+		if err := g.member.Reset(g.raw); err == io.EOF {
+			return 0, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return 0, err
+		}
+		g.member.Multistream(false)
+	}
 }
 
 func (p *part) close() {

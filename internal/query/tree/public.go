@@ -55,10 +55,10 @@ var parsed = memo.Of(func(lookup *schema.Lookup) *parsedLookup {
 })
 
 // VariablesOf returns a variable for each column of a lookup, which can hold its values.
-func VariablesOf(lookup *schema.Lookup) []*expr.Node { return parsed(lookup).variables }
+func VariablesOf(lookup *schema.Lookup) []*expr.Node { return parsed(lookup.WithRows()).variables }
 
 func (b *binder) lookup(lookup *schema.Lookup, offset int) *Relation {
-	if !slices.Contains(b.query.Lookups, lookup) {
+	if lookup = lookup.WithRows(); !slices.Contains(b.query.Lookups, lookup) {
 		b.query.Lookups = append(b.query.Lookups, lookup)
 	}
 	b.allowFor(lookup.Len())

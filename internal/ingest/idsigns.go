@@ -1,0 +1,45 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+)
+
+// Half of all 64-bit hashes are negative in one program and above 2⁶³ in another. Both spellings have the form
+// <number>, so a dataset's first load also settles which of the two its IDs have, if they show it.
+type idSigns struct{ signed, unsigned atomic.Bool }
+
+var errTwoSigns = errors.New("and some of the dataset's IDs are 64-bit numbers with a sign while others have none, so one person " +
+	"could be stored as two; export them all in one way, or give --trust-ids if these are other people")
+
+// checkSign fails once the stored IDs and the file's have shown both spellings.
+func (c *coder) checkSign(written []byte) error {
+	const leastBytes, twoTo63, twoTo64 = 19, "9223372036854775808", "18446744073709551616"
+	if len(written) < leastBytes || len(written) > len(twoTo64) {
+		return nil
+	}
+	digits, isNegative := bytes.CutPrefix(written, []byte("-"))
+	signs, shown := &c.plan.signs, &c.plan.signs.unsigned
+	switch {
+	case !allDigits(digits) || digits[0] == '0':
+		return nil
+	case isNegative:
+		shown = &signs.signed
+	case len(digits) == len(twoTo63) && string(digits) < twoTo63, len(digits) == len(twoTo64) && string(digits) >= twoTo64:
+		return nil
+	}
+	if !shown.Load() {
+		shown.Store(true)
+	}
+	if stored := c.plan.ids; (stored.Signed || signs.signed.Load()) && (stored.Unsigned || signs.unsigned.Load()) && !c.ids.vouched {
+		return errTwoSigns
+	}
+	return nil
+}
+
+// settle records the one spelling that a first load showed.
+func (s *idSigns) settle(form *IDForm) {
+	signed, unsigned := s.signed.Load(), s.unsigned.Load()
+	form.Signed, form.Unsigned = signed && !unsigned, unsigned && !signed
+}
