@@ -104,6 +104,9 @@ func (c *call) decodeBytes(data []byte, into any) (err error) {
 }
 
 func decodeObject(data []byte, into any) error {
+	if err := checkListSizes(data, into); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {

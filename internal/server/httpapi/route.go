@@ -122,9 +122,11 @@ func (s *Server) refuseUnknownRoute(c *call) error {
 		}
 	}
 	if len(allowed) == 0 {
-		return apitypes.Errorf(http.StatusNotFound, "unknown_path", "there is no such endpoint; %s lists them all", openAPIPath)
+		return errUnknownPath
 	}
 	methods := strings.Join(allowed, ", ")
 	c.writer.Header().Set("Allow", methods)
 	return apitypes.Errorf(http.StatusMethodNotAllowed, "wrong_method", "this endpoint takes only %s", methods)
 }
+
+var errUnknownPath = apitypes.Errorf(http.StatusNotFound, "unknown_path", "there is no such endpoint; %s lists them all", openAPIPath)

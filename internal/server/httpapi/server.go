@@ -10,6 +10,8 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -122,4 +124,15 @@ func New(config Config) *Server {
 	return s
 }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+// ServeHTTP answers the paths that ServeMux would tidy by a redirect with no body.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if strings.HasPrefix(r.URL.EscapedPath(), "//") { // the client's base address ends in a slash
+		r = r.Clone(r.Context())
+		r.URL.Path, r.URL.RawPath = r.URL.Path[1:], strings.TrimPrefix(r.URL.RawPath, "/")
+	}
+	if written := r.URL.EscapedPath(); written != "/" && strings.TrimSuffix(written, "/") != path.Clean(written) {
+		s.guard(route{roles: catalog.AllRoles}, func(*call) error { return errUnknownPath })(w, r)
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
