@@ -185,7 +185,12 @@ func TestInAnOutageOnlyRevocationsBind(t *testing.T) {
 		cluster.Kill(leader)
 		cluster.Restart(leader)
 	}
-	w.mustAnswer(cluster, loaded, smallCost)
+	await(t, func() error {
+		if !w.try(cluster, loaded, smallCost) {
+			return errors.New("no job is answered from the allowance")
+		}
+		return nil
+	})
 	if users, err := cluster.Admin.Users(t.Context()); err != nil || len(users) != 3 {
 		t.Errorf("in the outage the users are %+v, %v", users, err)
 	}
