@@ -22,6 +22,9 @@ type disaster struct {
 	boundSettings map[string]uint64
 	// outages says that the vault may be out of reach, so that a job may be forgotten and paid for again.
 	outages bool
+	// If all machines are rolled back, late messages can make each give up its disk. The site is then
+	// lost, which ends the run. RunWithLostSite has the restore for that.
+	allRolledBack, siteLost bool
 }
 
 func (w *world) disaster(strike func(*disaster)) {
@@ -42,7 +45,10 @@ func (w *world) disaster(strike func(*disaster)) {
 	w.model.fork, w.model.disaster = newFork(), d
 	w.meanCost = pick[int64](w, w.meanCost, blockCap/100, blockCap/300)
 	for range 1 + w.random.IntN(2) {
-		strike(d)
+		if strike(d); d.siteLost {
+			w.count("disaster: every disk set aside")
+			return
+		}
 		w.demandCoveringSpend()
 	}
 	for _, j := range w.jobs {
@@ -86,6 +92,7 @@ func (w *world) strikeAndRestore(d *disaster) {
 		}
 	case kind == 1 && w.releasesOnlyShipped():
 		w.count("disaster: every machine rolled back")
+		d.allRolledBack = true
 		for _, n := range w.nodes {
 			w.restore(n, n.backups[len(n.backups)-1])
 		}
@@ -111,8 +118,18 @@ func (w *world) cutVaultOff() {
 func (w *world) restoreShards(shards []int, avoided []*node) {
 	setAside := w.report.Counts[diskSetAside]
 	for _, shard := range shards {
-		for !w.restoreShard(shard, avoided) {
-			w.run(checkInterval)
+		for began := w.now; !w.restoreShard(shard, avoided); w.run(checkInterval) {
+			if w.now < began+2*time.Minute {
+				continue
+			}
+			avoided = nil
+			if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process.mayRestore() }) {
+				if !w.model.disaster.allRolledBack {
+					failf("no node is left that could restore shard %d", shard)
+				}
+				w.model.disaster.siteLost = true
+				return
+			}
 		}
 	}
 	w.work(6 * time.Second)
@@ -123,7 +140,9 @@ func (w *world) restoreShards(shards []int, avoided []*node) {
 		w.count("disaster: a disk lost during a restore")
 		w.restoreShards(w.random.Perm(w.shards), nil)
 	}
-	w.await("the restore", 2*time.Minute, w.whole)
+	if !w.model.disaster.siteLost {
+		w.await("the restore", 2*time.Minute, w.whole)
+	}
 }
 
 // keepIgnorant keeps the news of a restore from some nodes until the next healing. They may still reach all others.
@@ -141,10 +160,12 @@ func (w *world) keepIgnorant(nodes []*node, withoutVault bool) {
 	}
 }
 
+func (p *process) mayRestore() bool { return p != nil && p.replicas != nil && p.log.Lineage() != 0 }
+
 // restoreShard does what an operator's command and then one node do. It reports whether the new group has started.
 func (w *world) restoreShard(shard int, avoided []*node) bool {
 	p := pick(w, w.nodes...).process
-	if p == nil || p.replicas == nil || p.log.Lineage() == 0 || slices.Contains(avoided, p.node) {
+	if !p.mayRestore() || slices.Contains(avoided, p.node) {
 		return false
 	}
 	if w.latest().Vault == nil {
