@@ -19,6 +19,6 @@ The other places that sync were read too:
 | Day blocks, a folder vault, configuration | The draft is deleted, and never gets its name. |
 | A node's copy of the catalog | The running node writes the entries again. After a restart it does not, but each has a checksum, and a copy that ends before its mark is fetched from the peers. |
 
-**Cost.** A merge waits for each file's sync, and spare copies and trials are synced too.
+**Cost.** A merge waits for each file's sync, and spare copies and trials are synced too. Loading and merging five million rows of three years on three nodes of one machine took 3.0 to 4.4 s before, and 3.1 to 3.6 s after, in three alternating runs each. A disk with slow syncs was not tried.
 
 **Test.** `TestAFileThatIsConfirmedAfterAFailedSyncOutlivesAPowerCut`. `TestAPowerCutDamagesNoCopy` replaces a test that allowed damaged spare copies.
