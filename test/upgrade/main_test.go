@@ -40,7 +40,7 @@ var exactQuery = client.JobRequest{
 type record struct {
 	AnalystToken, RevokedToken string
 	Ended                      []endedJob
-	Waiting                    []waitingJob
+	Waiting, Unfinished        []waitingJob
 	Blocks                     map[string][]client.Block // by dataset, as the analyst sees them
 	Policy                     client.Policy             // of scarce
 	ExactRows                  [][]any

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -95,6 +96,19 @@ func checkJobs(t *testing.T, analyst *client.Client, old record) {
 			t.Errorf("job %s got %d %s\nand now gets %d %s, %v", job.ID, job.Status, job.Body, reply.Status, reply.Body, err)
 		}
 	}
+	for _, paid := range old.Unfinished {
+		job, err := analyst.Submit(t.Context(), paid.ID, paid.Request, time.Minute)
+		clustertest.Must(t, err)
+		var count int
+		for _, row := range job.Rows {
+			n, _ := strconv.Atoi(fmt.Sprint(row[len(row)-1]))
+			count += n
+		}
+		// Its days had 400 rows at its charge, and were then replaced by 800.
+		if job.State != apitypes.Answered || paid.ID == "unfinished-replaced" && (count < 300 || count > 500) {
+			t.Errorf("job %s was paid for, and now gets %s", paid.ID, job.Raw)
+		}
+	}
 	for _, waiting := range old.Waiting {
 		clustertest.Await(t, func() error {
 			want := apitypes.Waiting
@@ -108,7 +122,7 @@ func checkJobs(t *testing.T, analyst *client.Client, old record) {
 		})
 	}
 	list, err := analyst.Jobs(t.Context(), "", 100)
-	if want := len(old.Ended) + len(old.Waiting); err != nil || len(list.Jobs) != want {
+	if want := len(old.Ended) + len(old.Waiting) + len(old.Unfinished); err != nil || len(list.Jobs) != want {
 		t.Errorf("want a list of %d jobs, got %+v, %v", want, list, err)
 	}
 }

@@ -73,7 +73,7 @@ func writeCluster(t *testing.T) string {
 
 	w.ExactRows = w.end("exact", exactQuery, http.StatusOK).Rows
 	mendDisks := failAnswerWrites(t, cluster)
-	w.submitUnfinished()
+	w.submitUnfinished(cluster)
 	cluster.LoadMore(replaced.Name, synth.Spec{From: days.First, Days: days.Len(), Rows: 800, Seed: 4})
 	var err error
 	w.Policy, err = cluster.Admin.Policy(t.Context(), "scarce")
@@ -127,8 +127,11 @@ func failAnswerWrites(t *testing.T, cluster *clustertest.Cluster) (mend func()) 
 	}
 }
 
-// submitUnfinished gets answers that the next release must compute again, byte for byte.
-func (w *writer) submitUnfinished() {
+// submitUnfinished pays for answers that the next release must compute. With no vault, none is released before it is stored.
+func (w *writer) submitUnfinished(cluster *clustertest.Cluster) {
+	hasty, err := client.New(client.Config{URLs: []string{cluster.Node(1).URL}, Token: w.AnalystToken, RetryFor: time.Nanosecond})
+	clustertest.Must(w.t, err)
+	defer hasty.Close()
 	for id, request := range map[string]client.JobRequest{
 		"gaussian": {SQL: "SELECT region, COUNT(*), AVG(cost), COUNT(DISTINCT patient_id) FROM visits GROUP BY 1", Rho: "0.01"},
 		"median":   {SQL: "SELECT sex, MEDIAN(wait_minutes) FROM visits GROUP BY 1", Rho: "0.01"},
@@ -137,7 +140,14 @@ func (w *writer) submitUnfinished() {
 		"replaced": {SQL: "SELECT visit_date, COUNT(*) FROM replaced GROUP BY 1", Rho: "1"},
 	} {
 		request.From, request.To = days.First, days.Last
-		w.end("unfinished-"+id, request, http.StatusOK)
+		clustertest.Await(w.t, func() error {
+			reply, err := hasty.SubmitRaw(w.t.Context(), "unfinished-"+id, request, 0)
+			if err == nil && !apitypes.HasCode(reply.Err(), "finishing") {
+				err = fmt.Errorf("job %s got %s", id, reply.Body)
+			}
+			return err
+		})
+		w.Unfinished = append(w.Unfinished, waitingJob{ID: "unfinished-" + id, Request: request})
 	}
 }
 
