@@ -78,7 +78,7 @@ func (s *steps) include(step float64) {
 // widen returns a variance whose margin, which allows for steps of 1, covers a noise that moves in these steps.
 // That reaches half a step further than a smooth noise. If it is shown as it is and all steps are equal, it ends on one.
 func (s steps) widen(variance float64, isShown bool) float64 {
-	reach := float64(normal95*math.Sqrt(variance)) + s.largest/2
+	reach := float64(normal95*math.Sqrt(variance)) + float64(s.largest/2)
 	if isShown && s.least == s.largest {
 		reach = float64(math.Floor(reach/s.largest) * s.largest)
 	}
