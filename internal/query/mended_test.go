@@ -4,13 +4,16 @@ package query
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"ration/internal/bug"
 	"ration/internal/cohort"
+	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
@@ -162,4 +165,57 @@ func TestAnIntegerThatMayPass32BitsIsDescribedAsABigint(t *testing.T) {
 	if ColumnsOf(dataset, "concepts")[0].Type != expr.Bigint || ColumnsOf(dataset, "drugs")[3].Type != expr.Bigint {
 		t.Error("the catalog lists an integer")
 	}
+}
+
+func TestAJoinThatSampler3TookForSmallFailsItsJob(t *testing.T) {
+	const sql = `WITH steps AS (SELECT visit_date, COUNT(*) n, LAG(visit_date) OVER (ORDER BY visit_date) previous FROM visits GROUP BY 1),
+		codes AS (SELECT code, COUNT(*) n FROM visits GROUP BY 1)
+		SELECT code, visit_date, codes.n * steps.n expected FROM codes, steps WHERE visit_date = previous + 1 ORDER BY 3 DESC LIMIT 10`
+	for codes, fails := range map[int]bool{10: false, 4000: true} {
+		var values []string
+		for code := range codes {
+			values = append(values, fmt.Sprint("D", code))
+		}
+		dataset := must(schema.ParseWith([]byte(`{name: health, cap: {rho: 1000000}, unit: {column: patient_id, days_per_year: 24}, tables: {visits: {day: {column: visit_date},
+			rows_per_day: 2, columns: {code: {type: category, values: [`+strings.Join(values, ",")+`]}}}}}`), nil))
+		year := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}
+		plan := must(Prepare(must(Parse(sql)).Under(SamplerBeside040), dataset, year, privacy.Ask{Rho: "0.01"}))
+		results := runParts(plan, dataset, randomPatients(dataset, year, 10, 1))
+		err := bug.Contained(func() error {
+			plan.ReleaseParts(results, privacy.NewSeed(), nil)
+			return nil
+		})()
+		if (err != nil) != fails || fails && !strings.Contains(err.Error(), "hashJoin") {
+			t.Errorf("with %d codes, got %v", codes, err)
+		}
+	}
+}
+
+// FuzzCohortQuery is FuzzQuery for a dataset of several tables. A plan must also be made again as it was charged.
+func FuzzCohortQuery(f *testing.F) {
+	for seed := range uint64(100) {
+		f.Add(randomCohortQuery(seed))
+	}
+	rows := randomPatients(ward, wardDays, 5, 1)
+	f.Fuzz(func(t *testing.T, sql string) {
+		statement, err := Parse(sql)
+		var plan *Plan
+		if err == nil {
+			plan, err = Prepare(statement, ward, wardDays, privacy.Ask{Rho: "0.5"})
+		}
+		if _, isRefusal := errors.AsType[*Error](err); isRefusal {
+			return
+		} else if err != nil {
+			t.Fatalf("got %#v", err)
+		}
+		charged, err := PrepareCharged(statement, ward, Charge{Sampler: Sampler, Days: plan.Days, Noises: plan.Noises, Cost: plan.Cost, Slice: plan.Slice})
+		if err != nil || charged.Hash() != plan.Hash() {
+			t.Fatalf("another plan once it is charged: %v", err)
+		}
+		if plan.Cells < 5000 {
+			if text := plan.ReleaseParts(runParts(plan, ward, rows), privacy.NewSeed(), nil); !json.Valid(text) {
+				t.Fatalf("got %s", text)
+			}
+		}
+	})
 }

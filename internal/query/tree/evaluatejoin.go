@@ -13,7 +13,12 @@ type hashJoin struct {
 	test                formula
 	noLeft, noRight     Row  // all NULL
 	doubtful            bool // noise decides which rows match
+	mostPairs           int  // see overrunCells
 }
+
+// Samplers before Sampler050 could take a join for smaller than it is, and their jobs are planned as they were. Such a
+// join may run on to overrunCells, so that its answer stays the same. Past that its job fails, before its node would.
+const overrunCells = 4 * maxCells
 
 func (b *binder) joinStep(r *Relation, s, left, right *step) {
 	equal, rest := b.equalities(r.Conditions, r.Inputs[1])
@@ -32,6 +37,7 @@ func (b *binder) joinStep(r *Relation, s, left, right *step) {
 	} else if b.matchesOnce(r.Inputs[0], r.Conditions) {
 		pairs = min(pairs, right.rows)
 	}
+	j.mostPairs = max(pairs, overrunCells/max(1, len(left.columns)+len(right.columns)))
 	const stepsPerHash = 3
 	s.work += pairs*(j.test.Size+len(s.columns)) + left.rows*(stepsPerHash+stepsOf(j.leftKeys...)) + right.rows*(stepsPerHash+stepsOf(j.rightKeys...))
 
@@ -86,6 +92,9 @@ func (j *hashJoin) run(left, right []Row) (rows []Row) {
 		}
 	}
 	for _, row := range left {
+		if len(rows) > j.mostPairs+len(left) {
+			panic("a join has far more rows than were planned")
+		}
 		key, _ := hashKey(j.leftKeys, row)
 		found := false
 		for _, i := range candidates[key] {
