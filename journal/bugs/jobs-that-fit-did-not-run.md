@@ -9,7 +9,7 @@
 | `wide-sliced-job-fits-and-waits-for-good` | No pass ran a job that every shard would take. | A copy of all shards dropped its slice everywhere if one shard would. | The copy judges and charges each run as its shard does. | `TestACopyOfSeveralShardsKeepsTheSliceWhereItsShardWould` |
 | `old-days-stay-locked-past-the-horizon` | Days that nobody asked about stayed four fifths locked. | Their margin went by the whole dataset's demand. | What the fastest pace could not open by the horizon is kept only for the day's own demand. | `TestOldDaysThatNobodyAsksAboutOpenBesideBusyOnes` |
 
-On `crowd`, `studies`, `peers`, `young`, `surge`, `flooder`, `archive` and `newcomers` of bench/policies, the default policy's figures are the same to two decimals before and after.
+On 15 of the 22 workloads of bench/policies, which are all that were run, the default policy's figures are the same to two decimals before and after.
 [shared-tables-spent-wrongly.md](shared-tables-spent-wrongly.md) has those with slices.
 
 ## Still open: `modest-job-is-refused-after-one-advance`

@@ -31,9 +31,11 @@ On seed 501, at 1,500 jobs a day for 42 days, with all of this round's changes t
 
 | Jobs answered | Before | After |
 |---|---|---|
-| `reporting` | 60.79% | 60.74% |
-| `shifting` | 60.08% | 60.07% |
+| `reporting` | 60.79% | 60.75% |
+| `shifting` | 60.08% | 59.98% |
+| `one-offs` | 60.21% | 59.66% |
 
+- `one-offs` buys no shared table. It loses because rules 4 and 5 now apply to slices.
 - A day whose warrant is used up buys nothing again after a load that nobody expected.
 - Spend on a declared table that was dropped counts as earlier spend.
 - When a source stops for good, three days buy 12 hours late.
