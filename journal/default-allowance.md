@@ -25,7 +25,10 @@ The old default remains as `unlocked`. Under any allowance, a leader now uses it
 With an allowance, a rollback can still forget what was spent in a real outage, and a snapshot with memory passes test 2. That is what choosing one accepts.
 
 **A ceiling follows what is spent, and not what is held.** The [argument for ceilings](ceilings.md#the-argument) holds for any wanted ceiling, so this is safe. Holds that are open when an outage begins now use up some of its allowance.
-The entry that changes an allowance still counts holds, since stored entries keep their meaning. So a hold that is open at that very entry can leave its days' ceiling higher, until the next change.
+An entry that changed the allowance before release 0.5.0 still counts holds, since stored entries keep their meaning.
+
+**With no allowance, a restore keeps the counters of slices.** It folds them only because a forgotten job's slice is unknown. Here the record's ceilings are 0, and a logged ceiling rises only from a record.
+So the old group releases nothing beyond the head, even if it logs another allowance. Every released job is then a charge in the replayed counters, or a hold, which is written off whole and so counts under every value.
 
 ## Stored clusters
 

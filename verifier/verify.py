@@ -479,6 +479,7 @@ class Shard:
     at: Mark = field(default_factory=Mark)
     blocks: dict[int, tuple[int, int]] = field(default_factory=dict)  # charged and held
     kept: list[int] = field(default_factory=list)  # the length of the log at each restore
+    folds_at: list[int] = field(default_factory=list)  # the same, for those that were not exact
     folded_at: int = 0
 
 
@@ -554,8 +555,14 @@ class Ledger:
                 elif kind == "shard" and self.unit and line["shard"] == len(self.shards) < self.shard_count:
                     head = Mark(int(line["charges"]), bytes.fromhex(line["chain"]))
                     self.open_shard(head, int(line["settled"]))
-                elif kind == "restore" and self.is_within_shard() and not self.shards[-1].at.length:
+                elif (
+                    kind in ("restore", "exact_restore")
+                    and self.is_within_shard()
+                    and not self.shards[-1].at.length
+                ):
                     self.shards[-1].kept.append(index(line["charges"]))
+                    if kind == "restore":
+                        self.shards[-1].folds_at.append(index(line["charges"]))
                 elif kind in ("charge", "hold") and self.is_within_shard():
                     self.part(self.shards[-1], line, kind == "charge")
                 elif kind == "block" and self.is_within_shard():
@@ -640,7 +647,7 @@ class Ledger:
         decode_point(self.key)
         self.keys = {0: self.key}  # by the catalog version from which each is in force
         self.newest_key = self.key
-        if header["format"] not in (1, 2, 3, 4) or self.shard_count < 1:
+        if header["format"] not in (1, 2, 3, 4, 5) or self.shard_count < 1:
             raise ValueError("its format is unknown: use a newer verifier")
         was = self.earlier
         if was and (was.key, was.dataset, was.shard_count) != (self.key, self.dataset, self.shard_count):
@@ -745,7 +752,7 @@ class Ledger:
         sliced = read_slice(line["slice"], line["version"], cost) if line.get("slice") is not None else None
         on_base = line.get("on_base") is True
         if (
-            shard.at.length in shard.kept and shard.at.length != shard.folded_at
+            shard.at.length in shard.folds_at and shard.at.length != shard.folded_at
         ):  # a restore starts new counters
             shard.folded_at = shard.at.length
             shard.spent.fold()

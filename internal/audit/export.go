@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"time"
 
@@ -46,6 +47,8 @@ const (
 	FormatV3 = 3
 	// FormatV4 has slices and restores.
 	FormatV4 = 4
+	// FormatV5 has restores that keep the counters of slices. An export with none has format 4.
+	FormatV5 = 5
 )
 
 // Export is one dataset's ledger, as read from a live cluster.
@@ -73,6 +76,8 @@ type Shard struct {
 	Blocks []budget.Block
 	// Restores has the length of the log at each restore.
 	Restores []uint64
+	// ExactRestores are the places in Restores of those that kept the counters of slices.
+	ExactRestores []uint32
 	// Absent says that the shard has days of the dataset, and could not be read.
 	Absent bool
 }
@@ -93,8 +98,12 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 	if e.CatalogUnconfirmed {
 		unconfirmed = `,"catalog":"unconfirmed"`
 	}
+	format := FormatV4
+	if slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
+		format = FormatV5
+	}
 	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"%s}`+"\n",
-		FormatV4, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339), unconfirmed)
+		format, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339), unconfirmed)
 	for _, change := range e.Changes {
 		text, err := json.Marshal(change)
 		if err != nil {
@@ -108,8 +117,12 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 			continue
 		}
 		fmt.Fprintf(out, `{"type":"shard","shard":%d,"settled":%d,"charges":%d,"chain":"%x"}`+"\n", index, shard.Settled, shard.Charges, shard.Chain)
-		for _, charges := range shard.Restores {
-			fmt.Fprintf(out, `{"type":"restore","charges":%d}`+"\n", charges)
+		for i, charges := range shard.Restores {
+			kind := "restore"
+			if slices.Contains(shard.ExactRestores, uint32(i)) {
+				kind = "exact_restore"
+			}
+			fmt.Fprintf(out, `{"type":"%s","charges":%d}`+"\n", kind, charges)
 		}
 		for charge, err := range shard.Log {
 			if err == nil {

@@ -19,7 +19,8 @@ type shardLog struct {
 	meter       meter  // of the charges and then the holds, so held is what the holds would add to spent
 	blocks      map[day.Day]budget.Block
 	encoded     []byte
-	foldedAt    uint64 // the length of the log when a restore last cleared the meter
+	foldsAt     []uint64 // the length of the log at each restore that was not exact
+	foldedAt    uint64   // the length of the log when a restore last cleared the meter
 }
 
 func (v *verifier) openShard(head mark, settled uint64) {
@@ -61,7 +62,7 @@ func (v *verifier) count(charge ledger.Charge, into totals) {
 
 // passRestore starts new counters if a restore came after the charges so far.
 func (v *verifier) passRestore() {
-	if s := v.shard; s.foldedAt != s.at.length && slices.Contains(v.kept[s.index], s.at.length) {
+	if s := v.shard; s.foldedAt != s.at.length && slices.Contains(s.foldsAt, s.at.length) {
 		s.meter, s.foldedAt = meter{}, s.at.length
 	}
 }

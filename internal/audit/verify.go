@@ -185,7 +185,7 @@ func parseLine(reader *canonical.Reader, text []byte) line {
 		if get("written_off").Present() {
 			l.other.block.WrittenOff = get("written_off").Rho()
 		}
-	case "restore":
+	case "restore", "exact_restore":
 		l.other = &otherLine{head: mark{length: get("charges").Whole(64)}}
 	case "end":
 		l.other = &otherLine{hash: get("sha256").Hash(), signature: get("signature").Text()}
@@ -228,9 +228,11 @@ func (v *verifier) take(number int, text []byte, l *line) error {
 	case l.kind == "absent" && v.isNextShard(l.other.shard):
 		v.closeShard()
 		v.skipShard()
-	case l.kind == "restore" && v.shard != nil && v.shard.at.length == 0:
+	case (l.kind == "restore" || l.kind == "exact_restore") && v.shard != nil && v.shard.at.length == 0:
 		v.kept[v.shard.index] = append(v.kept[v.shard.index], l.other.head.length)
-		v.report.Restores++
+		if v.report.Restores++; l.kind == "restore" {
+			v.shard.foldsAt = append(v.shard.foldsAt, l.other.head.length)
+		}
 	case l.kind == "charge" && v.shard != nil:
 		v.charge(l.charge)
 	case l.kind == "hold" && v.shard != nil:
@@ -251,7 +253,7 @@ func (v *verifier) isNextShard(shard uint64) bool {
 }
 
 func (v *verifier) begin(header *otherLine) error {
-	if header.format < FormatV1 || header.format > FormatV4 {
+	if header.format < FormatV1 || header.format > FormatV5 {
 		return fmt.Errorf("it has format %d: use a newer version of Ration", header.format)
 	}
 	if header.shards == 0 {

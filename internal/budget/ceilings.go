@@ -31,11 +31,16 @@ func (a Allowance) None() bool { return a.Limited && a.PartsPerMillion == 0 }
 func (b *Book) UseVault(allowance Allowance) { b.allowance = &allowance }
 
 // ChangeAllowance lowers the logged ceilings to what a new allowance wants. Before the first, they are the cap.
-func (b *Book) ChangeAllowance(allowance Allowance) {
+// Entries from before release 0.5.0 count holds.
+func (b *Book) ChangeAllowance(allowance Allowance, countsHolds bool) {
 	first := b.allowance == nil
 	b.UseVault(allowance)
 	for r, i := range b.loadedDays(b.Span()) {
-		if wanted := b.partOfCap(b.ceilingOver(r.used[i], r, i)); first || wanted < r.ceilings[i] {
+		parts := b.wantedCeiling(r, i)
+		if countsHolds {
+			parts = b.ceilingOver(r.used[i], r, i)
+		}
+		if wanted := b.partOfCap(parts); first || wanted < r.ceilings[i] {
 			r.ceilings[i], r.changed = wanted, true
 		}
 	}

@@ -19,7 +19,7 @@ func pacedBook() *Book {
 	for d := range tenYears.Last {
 		b.UnlockEarly(day.Range{First: d, Last: d}, uint32(int64(tenYears.Last-d)*million/defaultHorizonDays))
 	}
-	b.ChangeAllowance(Allowance{})
+	b.ChangeAllowance(Allowance{}, false)
 	return b
 }
 
@@ -34,7 +34,7 @@ func TestTheVaultsCeilingsAreNeverBelowTheLoggedOnesAndFallOnlyWithThem(t *testi
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		b := NewBook([]privacy.Rho{997, privacy.One / 26, privacy.MaxRho}[seed%3], int(seed%2), 2)
-		b.ChangeAllowance(Allowance{})
+		b.ChangeAllowance(Allowance{}, false)
 		var encoded []byte
 		floor := map[day.Day]privacy.Rho{}
 		for range 60 {
@@ -43,7 +43,7 @@ func TestTheVaultsCeilingsAreNeverBelowTheLoggedOnesAndFallOnlyWithThem(t *testi
 			b.Open(days, 1, days.Last)
 			b.Charge(Claim{Analyst: 1, Days: days, Cost: 1 + privacy.Rho(random.Int64N(int64(b.cap/8)))})
 			if random.IntN(10) == 0 {
-				b.ChangeAllowance(Allowance{random.IntN(3) > 0, random.Uint32N(million / 4)})
+				b.ChangeAllowance(Allowance{random.IntN(3) > 0, random.Uint32N(million / 4)}, false)
 				encoded, floor = nil, map[day.Day]privacy.Rho{}
 			}
 			encoded = b.Ceilings(encoded)
@@ -68,7 +68,7 @@ func TestAnUnshippedClaimCountsWholeAgainstTheCeiling(t *testing.T) {
 	b.Configure(&Settings{Immediate: true})
 	b.Open(day.Range{}, 1, 0)
 	allowance := Allowance{true, million / 10}
-	b.ChangeAllowance(allowance)
+	b.ChangeAllowance(allowance, false)
 	onValue := func(value uint32) Claim {
 		return Claim{Analyst: 1, Cost: 40, Sliced: slicing.Part{Slice: slicing.New(1, slicing.Range{First: value, Last: value}), Cost: 39}}
 	}
@@ -117,7 +117,7 @@ func BenchmarkUnderCeilings(b *testing.B) {
 func TestAnUnlimitedAllowanceCountsClaimsByTheirSlices(t *testing.T) {
 	b := openBook(1000, &Settings{Policy: PolicyDPFT, Limits: map[uint32]int64{2: 320}})
 	b.UnlockEarly(b.Span(), million*3/10)
-	b.ChangeAllowance(Allowance{})
+	b.ChangeAllowance(Allowance{}, false)
 	b.Charge(onValues(1, days(0, 0), 281, 1, 1, 1))
 	ceilings, shipped := b.Ceilings(nil), restart(t, b, map[string][]byte{})
 	b.SetReach(OnAllowance)
@@ -128,7 +128,7 @@ func TestAnUnlimitedAllowanceCountsClaimsByTheirSlices(t *testing.T) {
 	}
 	// The restore writes off only 39, and forgets that analyst 2 has spent 285 of their 320.
 	shipped.UseVault(Allowance{})
-	shipped.WriteOff(slices.Collect(shipped.Restarts(ceilings, nil)))
+	shipped.WriteOff(slices.Collect(shipped.Restarts(ceilings, nil)), false)
 	if verdict := shipped.Bar(unsliced(2, days(0, 0), 36)); verdict.GetObstacle() != Obstacle_OBSTACLE_OVER_LIMIT {
 		t.Errorf("after the restore they can pass their limit: %v", verdict)
 	}
@@ -136,11 +136,11 @@ func TestAnUnlimitedAllowanceCountsClaimsByTheirSlices(t *testing.T) {
 
 func TestARefundedHoldLeavesNoCeilingRaised(t *testing.T) {
 	b := openBook(1000, &Settings{Immediate: true})
-	b.ChangeAllowance(Allowance{true, million / 20})
 	claim := unsliced(1, days(0, 0), 900)
 	if verdict := b.Hold(claim); verdict != nil {
 		t.Fatal(verdict)
 	}
+	b.ChangeAllowance(Allowance{true, million / 20}, false)
 	ceilings := b.Ceilings(nil)
 	b.RaiseCeilings(ceilings)
 	b.Refund(claim)

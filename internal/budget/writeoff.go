@@ -38,7 +38,8 @@ func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 // WriteOff makes each day's total its base, with no counters. Every hold must have been refunded.
 // Nobody knows who spent what is written off, so it counts against every analyst's limit. So do the largest
 // counters, since forgotten jobs on other values may have lain under them, and raised no total.
-func (b *Book) WriteOff(restarts []Restart) {
+// The counters may be kept only if no job can have been forgotten. What is written off then goes under them.
+func (b *Book) WriteOff(restarts []Restart, keepsCounters bool) {
 	for key, column := range b.byKey {
 		if key.tally != tallySpent || b.allowance != nil && b.allowance.None() {
 			continue
@@ -59,5 +60,7 @@ func (b *Book) WriteOff(restarts []Restart) {
 	for _, r := range b.runs {
 		r.vaulted, r.changed = vaulted{writtenOff: r.writtenOff, againstLimits: r.againstLimits}, true
 	}
-	b.clearCounters(slicing.AllDays, func(counterKey) bool { return true })
+	if !keepsCounters {
+		b.clearCounters(slicing.AllDays, func(counterKey) bool { return true })
+	}
 }

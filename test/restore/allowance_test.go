@@ -1,10 +1,14 @@
 package restore
 
 import (
+	"fmt"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"ration/client"
 	"ration/internal/testing/clustertest"
 )
 
@@ -38,6 +42,39 @@ func TestABackupThatStartsWithoutItsVaultSpendsNothingUnderAnyAllowance(t *testi
 	for range 2 {
 		if w.try(cluster, loaded, largeCost) {
 			t.Fatal("the cap was spent again")
+		}
+	}
+}
+
+func TestARestoreWithNoAllowanceKeepsEachSlicesBudget(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Shards: 2, Vault: "file://" + t.TempDir()})
+	ask := func(age, want int) {
+		t.Helper()
+		request := client.JobRequest{SQL: fmt.Sprint("SELECT COUNT(*) FROM visits WHERE age = ", age), From: early.First, To: early.Last, Rho: "0.6", Reuse: new(false)}
+		id := client.NewID()
+		reply, err := cluster.Admin.SubmitRaw(t.Context(), id, request, clustertest.Patience)
+		if reply.Status != want {
+			t.Fatalf("a job on the age %d got %d %s, %v", age, reply.Status, reply.Body, err)
+		}
+		if want == http.StatusOK {
+			w.answers[id] = answer{request: request, body: reply.Body}
+		}
+	}
+	for age := 30; age < 32; age++ {
+		ask(age, http.StatusOK)
+		loseDisks(t, cluster, nodes...)
+		restore(cluster, "--all")
+		cluster.AwaitHealthy()
+		ask(age, http.StatusUnprocessableEntity)
+	}
+	ask(32, http.StatusOK)
+	w.checkAudit(cluster)
+	if python, err := exec.LookPath("python3"); err == nil {
+		export := filepath.Join(t.TempDir(), "export")
+		cluster.Run("audit", "export", "visits", "--out", export)
+		if output, err := exec.Command(python, "../../verifier/verify.py", export, "--earlier", export).CombinedOutput(); err != nil {
+			t.Errorf("the second verifier says %s", output)
 		}
 	}
 }

@@ -25,6 +25,8 @@ type ShardState struct {
 	CatalogVersion uint64
 	// Restores has the length of the charge log at each of the shard's restores.
 	Restores []uint64
+	// ExactRestores are the places in Restores of those that kept the counters of slices.
+	ExactRestores []uint32
 	// Err is set, and nothing else, if the shard did not answer.
 	Err error
 }
@@ -44,7 +46,7 @@ func (c *Client) States(ctx context.Context, dataset *catalog.Dataset) []ShardSt
 		}
 		states[i] = ShardState{
 			Settled: before[i].GetHead().GetCharges(), Head: Head{reply.Head.Charges, reply.Head.Chain},
-			Blocks: budget.Assemble(reply.Snapshot).Blocks(everyDay), CatalogVersion: reply.CatalogVersion, Restores: reply.Restores,
+			Blocks: budget.Assemble(reply.Snapshot).Blocks(everyDay), CatalogVersion: reply.CatalogVersion, Restores: reply.Restores, ExactRestores: reply.ExactRestores,
 		}
 		for _, hold := range reply.Holds {
 			states[i].Holds = append(states[i].Holds, hold.Charge())

@@ -122,7 +122,7 @@ func (l *leader) answerRead(to caller, read *pb.Read) {
 		l.describeReuse(read.Reuse, reply)
 	}
 	if read.ListHolds {
-		reply.CatalogVersion, reply.Restores = l.CatalogVersion(), l.ChargesAtRestores(d)
+		reply.CatalogVersion, reply.Restores, reply.ExactRestores = l.CatalogVersion(), l.ChargesAtRestores(d), d.ExactRestores()
 		reply.Holds = slices.DeleteFunc(l.OpenHolds(), func(hold *pb.Hold) bool { return hold.Claim.Dataset != read.Dataset })
 	}
 }

@@ -17,14 +17,17 @@ func (s *Shard) Allowance() (allowance budget.Allowance, attached bool) {
 func (s *Shard) Attached() bool { return s.allowance != nil }
 
 func (s *Shard) changeAllowance(next *pb.Allowance) {
-	if next == nil || s.Attached() && next.Limited == s.allowance.Limited && next.PartsPerMillion == s.allowance.PartsPerMillion {
+	if next == nil {
 		return
 	}
-	s.allowance = next
+	isSame := s.Attached() && next.Limited == s.allowance.Limited && next.PartsPerMillion == s.allowance.PartsPerMillion
+	if s.allowance = next; isSame {
+		return
+	}
 	s.edition++
 	allowance, _ := s.Allowance()
 	for _, d := range s.datasets {
-		d.book.ChangeAllowance(allowance)
+		d.book.ChangeAllowance(allowance, !next.Exact)
 	}
 }
 

@@ -49,12 +49,16 @@ func (s *Shard) WriteOffs(ceilings []byte) (days []ledger.WriteOff) {
 // Restore makes the state the first of a new epoch. A dropped hold gets no outcome, since the old group may still give it either.
 func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 	s.epoch, s.format, s.readableFormat = epoch, max(s.format, FormatV4), max(s.readableFormat, FormatV4)
+	allowance, _ := s.Allowance()
+	isExact := s.allowance.GetExact() && allowance.None() && len(ceilings) > 0 // the vault has every charge that was released
 	for _, id := range s.DatasetIDs() {
 		d, restarts := s.datasets[id], s.restartsOf(id, ceilings)
 		for _, claim := range s.heldClaims(id) {
 			d.book.Refund(claim)
 		}
-		d.book.WriteOff(restarts)
+		if d.book.WriteOff(restarts, isExact); isExact {
+			d.exactRestores = append(d.exactRestores, uint32(s.Restores()-1))
+		}
 		d.restores = append(d.restores, d.charges.length)
 	}
 	clear(s.holds)
@@ -69,6 +73,9 @@ func (s *Shard) Restores() int { return s.epoch.Restores() }
 func (s *Shard) ChargesAtRestores(d *Dataset) []uint64 {
 	return append(make([]uint64, s.Restores()-len(d.restores)), d.restores...)
 }
+
+// ExactRestores lists those of the shard's restores, counted from 0, that kept a dataset's counters.
+func (d *Dataset) ExactRestores() []uint32 { return d.exactRestores }
 
 // NewAttempt names an attempt of this home's, with the epochs that it knows the claim's shards to be in.
 func (s *Shard) NewAttempt(claim *pb.Claim, term, sequence uint64) *pb.Attempt {

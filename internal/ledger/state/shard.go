@@ -73,6 +73,7 @@ type Dataset struct {
 	settingsVersion uint64
 	isClosed        bool     // as in a DatasetChange
 	restores        []uint64 // as in the DatasetHeader
+	exactRestores   []uint32
 	loads           loadVersions
 	sharedUses      map[uint64]uint64 // see SharedUses
 	// demand is advice for unlocking. It is not stored, and nothing here reads it.
@@ -115,7 +116,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
 		d.isClosed = stored.Closed
-		d.restores = stored.Restores
+		d.restores, d.exactRestores = stored.Restores, stored.ExactRestores
 		for _, use := range stored.SharedUses {
 			d.sharedUses[use.Key] = use.Jobs
 		}
@@ -177,7 +178,7 @@ func (s *Shard) Savepoint() {
 		d.charges.savepoint()
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
-			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, SharedUses: d.SharedUses(), Closed: d.isClosed,
+			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, ExactRestores: d.exactRestores, SharedUses: d.SharedUses(), Closed: d.isClosed,
 		})
 	}
 	s.outcomes.savepoint()

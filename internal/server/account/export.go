@@ -57,7 +57,7 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 			continue
 		}
 		shard := audit.Shard{
-			Settled: state.Settled, Charges: state.Head.Charges, Chain: state.Head.Chain, Restores: state.Restores,
+			Settled: state.Settled, Charges: state.Head.Charges, Chain: state.Head.Chain, Restores: state.Restores, ExactRestores: state.ExactRestores,
 			Log: ofKnownUsers(view, s.Charges(ctx, dataset, index, state.Head.Charges)), Blocks: state.Blocks, Holds: state.Holds,
 		}
 		for _, block := range shard.Blocks {

@@ -2205,7 +2205,9 @@ type Reply struct {
 	Answers       *ListedAnswers `protobuf:"bytes,65,opt,name=answers,proto3" json:"answers,omitempty"`
 	AnsweredJobs  *AnsweredJobs  `protobuf:"bytes,90,opt,name=answered_jobs,json=answeredJobs,proto3" json:"answered_jobs,omitempty"`
 	// With list_holds: the length of the charge log at each restore.
-	Restores      []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
+	Restores []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
+	// See DatasetHeader.
+	ExactRestores []uint32 `protobuf:"varint,151,rep,packed,name=exact_restores,json=exactRestores,proto3" json:"exact_restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2453,6 +2455,13 @@ func (x *Reply) GetAnsweredJobs() *AnsweredJobs {
 func (x *Reply) GetRestores() []uint64 {
 	if x != nil {
 		return x.Restores
+	}
+	return nil
+}
+
+func (x *Reply) GetExactRestores() []uint32 {
+	if x != nil {
+		return x.ExactRestores
 	}
 	return nil
 }
@@ -3070,7 +3079,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\x8f\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xb7\n" +
 	"\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
@@ -3104,7 +3113,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x0ecoarser_wholes\x18/ \x03(\v2\x15.ration.ledger.ScalesR\rcoarserWholes\x126\n" +
 	"\aanswers\x18A \x01(\v2\x1c.ration.ledger.ListedAnswersR\aanswers\x12@\n" +
 	"\ranswered_jobs\x18Z \x01(\v2\x1b.ration.ledger.AnsweredJobsR\fansweredJobs\x12\x1a\n" +
-	"\brestores\x182 \x03(\x04R\brestores\"]\n" +
+	"\brestores\x182 \x03(\x04R\brestores\x12&\n" +
+	"\x0eexact_restores\x18\x97\x01 \x03(\rR\rexactRestores\"]\n" +
 	"\x10ReadAnsweredJobs\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12/\n" +
 	"\x04from\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04from\"\x83\x01\n" +

@@ -2236,7 +2236,9 @@ type DatasetHeader struct {
 	SteppedMillis   int64                  `protobuf:"varint,4,opt,name=stepped_millis,json=steppedMillis,proto3" json:"stepped_millis,omitempty"`
 	SettingsVersion uint64                 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// The length of the charge log at each restore.
-	Restores      []uint64     `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
+	Restores []uint64 `protobuf:"varint,50,rep,packed,name=restores,proto3" json:"restores,omitempty"`
+	// Those of the shard's restores, counted from 0, that kept the counters of slices.
+	ExactRestores []uint32     `protobuf:"varint,51,rep,packed,name=exact_restores,json=exactRestores,proto3" json:"exact_restores,omitempty"`
 	SharedUses    []*SharedUse `protobuf:"bytes,45,rep,name=shared_uses,json=sharedUses,proto3" json:"shared_uses,omitempty"`
 	Closed        bool         `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2311,6 +2313,13 @@ func (x *DatasetHeader) GetSettingsVersion() uint64 {
 func (x *DatasetHeader) GetRestores() []uint64 {
 	if x != nil {
 		return x.Restores
+	}
+	return nil
+}
+
+func (x *DatasetHeader) GetExactRestores() []uint32 {
+	if x != nil {
+		return x.ExactRestores
 	}
 	return nil
 }
@@ -3822,8 +3831,10 @@ type Allowance struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Limited         bool                   `protobuf:"varint,1,opt,name=limited,proto3" json:"limited,omitempty"`
 	PartsPerMillion uint32                 `protobuf:"varint,2,opt,name=parts_per_million,json=partsPerMillion,proto3" json:"parts_per_million,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set once every node has release 0.5.0. Holds then raise no ceiling, and with no allowance a restore keeps the counters of slices.
+	Exact         bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Allowance) Reset() {
@@ -3868,6 +3879,13 @@ func (x *Allowance) GetPartsPerMillion() uint32 {
 		return x.PartsPerMillion
 	}
 	return 0
+}
+
+func (x *Allowance) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
 }
 
 // Ceilings are a shard's part of its record in the vault.
@@ -4327,14 +4345,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\trelisting\x18P \x01(\v2\x18.ration.ledger.RelistingR\trelisting\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\x9b\x02\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\xc2\x02\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
 	"\x04head\x18\x03 \x01(\v2\x13.ration.ledger.HeadR\x04head\x12%\n" +
 	"\x0estepped_millis\x18\x04 \x01(\x03R\rsteppedMillis\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1a\n" +
-	"\brestores\x182 \x03(\x04R\brestores\x129\n" +
+	"\brestores\x182 \x03(\x04R\brestores\x12%\n" +
+	"\x0eexact_restores\x183 \x03(\rR\rexactRestores\x129\n" +
 	"\vshared_uses\x18- \x03(\v2\x18.ration.ledger.SharedUseR\n" +
 	"sharedUses\x12\x16\n" +
 	"\x06closed\x18F \x01(\bR\x06closed\"\x95\x01\n" +
@@ -4451,10 +4470,11 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06Unlock\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x04step\x18\x02 \x01(\v2\x13.ration.budget.StepR\x04step\x12%\n" +
-	"\x0estepped_millis\x18\x03 \x01(\x03R\rsteppedMillis\"Q\n" +
+	"\x0estepped_millis\x18\x03 \x01(\x03R\rsteppedMillis\"g\n" +
 	"\tAllowance\x12\x18\n" +
 	"\alimited\x18\x01 \x01(\bR\alimited\x12*\n" +
-	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"`\n" +
+	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\x12\x14\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\"`\n" +
 	"\bCeilings\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12:\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1e.ration.ledger.DatasetCeilingsR\bdatasets\"5\n" +
