@@ -47,16 +47,31 @@ A table of patients kept the first row and dropped the other. When the first sou
 All but one lie on the day after the table's own, in the same segment, and no job reads that day. When the shown row goes, the reserve of the source that was named first takes over, in the same load.
 
 The table still shows one row of a patient, chosen from that patient's rows alone, and it changes only with a load of the table. So [its argument](patients-and-enrolment.md#a-table-of-patients) holds. An erasure clears both days.
+A load with no source used to empty the reserves, unseen. Now every named source's row of a patient whom it lists stays as a reserve. A patient whom it lacks loses a shown row too, so that load stops.
 A note, or a stop that names the other source, would tell a token whom others have sent. Rows that 0.4.0 dropped come back only when their source sends them again.
 
 ## What a source's token is compared with
 
 A token's rows were compared with all rows that have no source, and a stop told it whether one was equal. Five loads named a diagnosis. Hiding that one stop is not enough: a repeat is not stored, and the token's next load
 shows whether it was, by lacking it. So a token's load is never compared with such rows, by value or by key. To keep a renamed feed from counting twice, it stops on any day that a load without a source has covered. That follows from the list of loads alone.
+`--beside-unnamed` says that those rows are another sender's. `--repeats keep` said so at first, but an append then doubled the token's own rows. `--repeats skip` can't say it, since a renamed feed gives that for its overlap with its old rows, which would then count twice.
 
 What is given up: a token that sends, under a new day and without `--correct`, a keyed visit that was loaded with no source is no longer stopped.
 
 A token can still learn whether its own row found room, and so [whether a patient was seen elsewhere](loads-that-do-not-collide.md#what-a-sources-token-learns). The stop on removed rows is one more way to ask that. It is kept, since rows that are lost can't be had back.
+
+## A token and an erased patient
+
+A token sends a row of one patient, and then the day without it. The second load stops unless the patient is erased. This is open. To answer alike in both cases, the nodes would have to do one of these:
+
+| Option | Why not |
+|---|---|
+| Remember on which days a source sent an erased patient | That is a record of their visits, which the erasure is to remove. |
+| Remember only how many rows a source sent, and stop if it sends fewer | The token swaps the patient for another, and asks the same with equal counts. |
+| Never stop a token at removed rows | An export that is cut short deletes rows again. |
+| Stop every token that replaces a loaded day | Every nightly overlap would need `--allow-fewer`, which ends the guard. |
+
+Each patient who was not erased costs the token one of its ten stops in a day, and auditors see those.
 
 ## Cost
 

@@ -94,8 +94,9 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	request, err := l.checkIDs(ticket)
 	request.Clamps, request.MaxLoss, request.Restore = l.rows.Clamps(), trim.Bound(o.MaxLossPercent), string(o.Restore)
 	request.AllowFewer, request.SkipRepeats = o.AllowFewer, o.Repeats == SkipRepeats
-	request.LackedColumns = l.rows.LackedColumns()
-	request.KeepRepeats = o.Repeats == KeepRepeats && !o.Append && !ticket.SeesCounts
+	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
+		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
+	}
 	if err == nil {
 		err = l.checkEmptyDays(ticket)
 	}
@@ -182,5 +183,10 @@ func (l *loader) describe(ctx context.Context, ticket apitypes.LoadTicket, outco
 		report.Appended = &Appended{Added: int(counts.Stored), OverLimit: int(counts.BeyondRows), Repeats: int(counts.MaybeFurther)}
 	}
 	report.Report, report.Groups, err = l.rows.Explain(ctx, outcome)
+	for i := range report.Findings {
+		if found := &report.Findings[i]; found.Problem == ingest.OthersPatient && !ticket.IsUpgraded {
+			found.Problem = ingest.NoReserve
+		}
+	}
 	return report, err
 }

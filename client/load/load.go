@@ -51,8 +51,10 @@ type Options struct {
 	// Repeats says what an appended row is if it equals a stored one in every
 	// declared column that takes more than the day from this file. Unless it is set, a file with both such rows and new ones is refused.
 	// SkipRepeats also lets a load of a Source, or a correction, go on beside stored rows that it can't change.
-	// KeepRepeats also lets a folder have the same rows in several of its files, and a source's own token load days that have rows without a source.
+	// KeepRepeats also lets a folder have the same rows in several of its files.
 	Repeats Repeats
+	// BesideUnnamed is for a source's own token. It says that the rows which were loaded without a source are another sender's.
+	BesideUnnamed bool
 	// AllowFewer lets the file remove stored rows that it lacks. Without it, a load that doesn't append may only add
 	// rows and correct values: those of its Source, or else those of days that the same steward loaded from one file.
 	AllowFewer bool

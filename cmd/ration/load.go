@@ -57,6 +57,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.BoolVar(&options.Delete, "delete", false, "remove the stored rows that have the patient and key of a row of the file")
 	flags.BoolVar(&options.Append, "append", false, "add the rows to those that the days already have")
 	flags.StringVar((*string)(&options.Repeats), "repeats", "", "`skip` or keep appended rows that equal stored ones in every declared column of this file")
+	flags.BoolVar(&options.BesideUnnamed, "beside-unnamed", false, "for a source's token: the rows that were loaded without --source are another sender's")
 	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file remove stored rows that it lacks, whoever loaded them")
 	flags.StringVar(&maxLoss, "max-loss", "", "`percent` of a year's rows that may be dropped or clamped from now on; answers quote it (at first 2%)")
 	flags.BoolVar(&options.AllowEmptyDays, "allow-empty-days", false, "let the load create over 1,200 days before the file's first row")

@@ -76,6 +76,7 @@ type LoadTicket struct {
 	Source     string `json:"source,omitempty"`
 	Revision   uint64 `json:"revision"`
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
+	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Every node has release 0.5.0. Until then, a commit may not have lacked_columns or beside_unnamed."`
 }
 
 // UploadReply answers an upload.
@@ -95,8 +96,8 @@ type CommitRequest struct {
 	Clamps        []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
 	AllowFewer    bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
 	SkipRepeats   bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
-	LackedColumns []int           `json:"lacked_columns,omitempty" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer."`
-	KeepRepeats   bool            `json:"keep_repeats,omitempty" doc:"For a source's own token: the rows that were loaded on these days with no source are other visits."`
+	LackedColumns []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: those in which it has no value."`
+	BesideUnnamed bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token: the rows that were loaded with no source are another sender's."`
 	Restore       string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	MaxLoss       trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 }

@@ -114,7 +114,10 @@ func (a *applier) apply(before *State) error {
 	if err := a.applyRuns(); err != nil {
 		return err
 	}
-	return a.countMoved()
+	if err := a.countMoved(); err != nil {
+		return err
+	}
+	return a.countCrowdedOut()
 }
 
 // A loadedRun is a load's rows of one run, on their way through applyRuns.

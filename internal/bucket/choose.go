@@ -205,7 +205,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 	free := max(0, c.load.Table.Unit.RowsPerDay-taken)
 	var claims []row
 	if c.load.follows(KeepsPlaces) && len(c.leaving) > 0 {
-		claims = c.takeClaims()
+		claims = c.takeClaims(patient)
 	}
 	if c.load.Kind != AppendRepeats && taken > 0 {
 		c.leaveOutRepeats(of, free-len(claims), tally)

@@ -79,7 +79,9 @@ type Load struct {
 	Restore Restore
 	// Reread is needed only in a trial. It returns the columns whose files may be read otherwise than when a day got its rows.
 	Reread func(day.Day) []int
-	// Revisions is needed only if the Kind withdraws. It has each revision up to the load's own, the newest first.
+	// Emptied is needed only in a trial. It returns the days, among some, from which earlier loads may have removed rows that still count against their patients.
+	Emptied func(day.Range) []day.Range
+	// Revisions is needed only if the Kind withdraws, or with Emptied. It has each revision up to the load's own, the newest first.
 	Revisions []*schema.Dataset
 }
 
@@ -134,6 +136,10 @@ type Tally struct {
 	Unplaced int `json:"unplaced,omitempty"`
 	// Blanked has the positions of the columns that a file may lack, in which some patient's rows have fewer values than before.
 	Blanked RowSet `json:"blanked,omitempty"`
+	// Filled has those of such columns in which a row of the load has a value.
+	Filled RowSet `json:"filled,omitempty"`
+	// CrowdedOut is set on a load's first day: see crowding.go.
+	CrowdedOut int `json:"crowded_out,omitempty"`
 	// GoneBySource divides Changed plus Removed among the sources whose rows they were.
 	GoneBySource map[uint32]int `json:"gone_by_source,omitempty"`
 	// WasLost says that the day's stored rows were given up as lost.

@@ -32,7 +32,7 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 			source = 0
 		}
 		maps.DeleteFunc(sent, func(o owner, _ uint32) bool {
-			goes := kind == ReplaceAll || o.source == source && (kind == Replace) != slices.Contains(patients, o.patient) && kind != Correct
+			goes := kind == ReplaceAll && !slices.Contains(patients, o.patient) || o.source == source && (kind == Replace) != slices.Contains(patients, o.patient) && kind != Correct
 			if goes {
 				removed++
 			}
@@ -42,7 +42,9 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 			rows.Codes[0][i] = random.Uint32N(2)
 			sent[owner{patients[i], source}] = rows.Codes[0][i] + 1
 		}
-		maps.DeleteFunc(shown, func(patient uint64, source uint32) bool { return sent[owner{patient, source}] == 0 })
+		maps.DeleteFunc(shown, func(patient uint64, source uint32) bool {
+			return kind == ReplaceAll || sent[owner{patient, source}] == 0
+		})
 		for source := range uint32(4) {
 			for o := range sent {
 				if _, has := shown[o.patient]; !has && o.source == source {

@@ -10,9 +10,12 @@ import (
 // A row without a key is succeeded by any other of its day, and a span without one by a span that overlaps it. A row with no successor is lost.
 
 // takeClaims takes from the rivals those that equal a leaving row or have its key, and returns them. It marks those leaving rows.
-func (c *chooser) takeClaims() []row {
+// A changed span claims no place if the year before has dropped it, since no job would see it from there.
+func (c *chooser) takeClaims(patient uint64) []row {
 	pairOff(c.leaving, c.rivals, c.visitColumns)
-	pairWhere(c.leaving, c.rivals, hasSameKey)
+	pairWhere(c.leaving, c.rivals, func(stored, sent row) bool {
+		return hasSameKey(stored, sent) && (len(c.lostSpans) == 0 || c.lostSpans[c.spanHash(patient, sent)] == 0)
+	})
 	c.claims = c.claims[:0]
 	for _, r := range c.rivals {
 		if r.paired {
@@ -118,9 +121,9 @@ func (c *chooser) noteBlanked(winners []row, tally *Tally) {
 	}
 }
 
-// countMoved ends a trial. It counts a removed row as changed if its key is on another day now, and as unplaced if that day had no room for it.
+// countMoved ends a trial. It counts a removed row as changed if its key is on another day now, and as unplaced if that day, or any of a span's years, had no room for it.
 func (a *applier) countMoved() error {
-	departed, unplaced := a.chooser.departed.keys, map[patientKey]bool{}
+	departed, isUnplaced := a.chooser.departed.keys, map[patientKey]bool{} // of the keys that the load has
 	if len(departed) == 0 {
 		return nil
 	}
@@ -129,23 +132,20 @@ func (a *applier) countMoved() error {
 			tally := &a.tallies[rows.Day-a.load.Days.First]
 			for position, hash := range rows.Keys {
 				number, found := a.state.numbers.find(rows.Patients[position])
-				switch key := (patientKey{number, hash}); {
-				case !found || departed[key] == nil:
-				case tally.drops(position) && !a.chooser.isVoid(rows, position):
-					unplaced[key] = true
-				default:
-					for _, left := range departed[key] {
-						left.Changed, left.Removed = left.Changed+1, left.Removed-1
-					}
-					delete(departed, key)
+				if key := (patientKey{number, hash}); found && departed[key] != nil {
+					isUnplaced[key] = isUnplaced[key] || tally.drops(position) && !a.chooser.isVoid(rows, position)
 				}
 			}
 		}
 		return nil
 	})
-	for key := range unplaced {
+	for key, unplaced := range isUnplaced {
 		for _, left := range departed[key] {
-			left.Unplaced++
+			if unplaced {
+				left.Unplaced++
+			} else {
+				left.Changed, left.Removed = left.Changed+1, left.Removed-1
+			}
 		}
 	}
 	return err

@@ -78,7 +78,7 @@ func (w twin) apply(load Load, sent []twinRow) (twin, []twinTally) {
 			found, _ := divide(rows, func(s twinRow) bool { return r.key != 0 && s.key == r.key && s.patient == r.patient })
 			return len(found)
 		}
-		if tally := &tallies[r.day-load.Days.First]; count(sent) == count(dropped) {
+		if tally := &tallies[r.day-load.Days.First]; count(sent) == 0 || count(dropped) > 0 {
 			tally.changed, tally.removed, tally.unplaced = tally.changed-1, tally.removed+1, tally.unplaced+min(1, count(sent))
 		}
 	}

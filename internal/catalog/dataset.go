@@ -79,8 +79,8 @@ type Load struct {
 	Delivery
 
 	unixMillis int64
-	covered    day.Range // see Changed
-	recent     feedSet   // what recentFeeds returned for its last day, just before it
+	covered    day.Range   // see Changed
+	owed       []owedFeeds // see owedOnNewDays
 	// These are the dataset's as of this load. An answer that pins the load quotes them.
 	bound    trim.Bound // trim.Unknown before the dataset's first load that counted its losses
 	expected *expectations

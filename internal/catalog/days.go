@@ -52,7 +52,7 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 	load.History, load.expected = binary.BigEndian.Uint64(hash[:]), d.expected
 
 	d.noteNight(&load)
-	load.covered, load.recent = d.OpenDays(), d.recentFeeds(load.Days.Last)
+	load.covered, load.owed = d.OpenDays(), d.owedOnNewDays(&load)
 	lasting := load
 	lasting.Parcels = nil
 	after := daysAfterLoad{load: &lasting, isMeasured: isMeasured}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"ration/internal/day"
 )
@@ -26,6 +27,34 @@ func (d *Dataset) recentFeeds(before day.Day) (recent feedSet) {
 	return recent
 }
 
+// owedFeeds owe those of a load's new days that come before the next owedFeeds.
+type owedFeeds struct {
+	from  day.Day
+	feeds feedSet
+}
+
+// owedOnNewDays returns, in order, what recentFeeds does for each day that a load is about to create.
+func (d *Dataset) owedOnNewDays(load *Load) (owed []owedFeeds) {
+	var last feedSet
+	for of := load.Days.First; of <= load.Days.Last && !load.CreatesNoDay(); of++ {
+		if page := d.days.page(pageOf(of)); page != nil && page.days[placeInPage(of)].last != nil {
+			continue
+		}
+		if feeds := d.recentFeeds(of); !slices.Equal(feeds, last) {
+			owed, last = append(owed, owedFeeds{of, feeds}), feeds
+		}
+	}
+	return owed
+}
+
+// owedOn returns the feeds that owe a day which the load has created.
+func (l *Load) owedOn(of day.Day) feedSet {
+	if count := sort.Search(len(l.owed), func(i int) bool { return l.owed[i].from > of }); count > 0 {
+		return l.owed[count-1].feeds
+	}
+	return nil
+}
+
 // lapses returns the days of a range that sources owe and have not loaded. It leaves out some feeds.
 func (d *Dataset) lapses(days day.Range, stated feedSet) (gaps []Gap) {
 	var before *loadedDay
@@ -45,13 +74,11 @@ func (d *Dataset) lapses(days day.Range, stated feedSet) (gaps []Gap) {
 		if loaded.first.Rules == 0 { // an earlier release may have answered about this day
 			continue
 		}
-		if len(lastSeen) == 0 && loaded.arrived.hasAll(loaded.first.recent) {
+		owed := loaded.first.owedOn(of)
+		if len(lastSeen) == 0 && loaded.arrived.hasAll(owed) {
 			continue
 		}
-		owing := slices.Collect(maps.Keys(lastSeen))
-		if of == loaded.first.Days.Last {
-			owing = slices.AppendSeq(owing, loaded.first.recent.without(loaded.arrived))
-		}
+		owing := slices.AppendSeq(slices.Collect(maps.Keys(lastSeen)), owed.without(loaded.arrived))
 		for _, feed := range slices.Compact(slices.Sorted(slices.Values(owing))) {
 			if f := d.feeds[feed]; f.source != 0 && !stated.has(feed) && f.table < len(d.Schema.Tables) && d.Schema.Tables[f.table].HasEvents() {
 				if byFeed[feed] == nil {

@@ -75,6 +75,14 @@ func (d *Dataset) UnreclaimedRemovals(days day.Range) (removals []*Load) {
 	return removals
 }
 
+// EmptiedDays returns the parts of a range that its UnreclaimedRemovals cover.
+func (d *Dataset) EmptiedDays(days day.Range) (emptied []day.Range) {
+	for _, load := range d.UnreclaimedRemovals(days) {
+		emptied = append(emptied, load.Days.Intersect(days).Intersect(d.UnretiredDays()))
+	}
+	return emptied
+}
+
 // HasErasedSince reports whether patients were erased after a version.
 func (d *Dataset) HasErasedSince(version uint64) bool { return d.erased > version }
 

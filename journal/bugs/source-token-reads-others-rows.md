@@ -10,6 +10,6 @@
 | Twelve sound corrections at once barred the token for a day. | "Another load came first" counted as a stop. | What follows from the list of loads alone is checked before the trial, and does not count. |
 | In a table of patients, `--correct` and `--delete` changed nothing beside a row with no source. | The search for keys skipped such tables. | It includes them. A token stops by the list of loads. |
 
-**Cost.** A token needs `--repeats keep` on days that were loaded without a source.
+**Cost.** A token needs `--beside-unnamed` on days that were loaded without a source.
 
 **Tests.** `TestASourcesTokenLearnsNoValueOfARowWithNoSource`, `TestASourcesTokenDoesNotLearnWhoWasErased`, `TestEachTrialThatLoadsNothingCountsAgainstASourcesToken` and `TestACorrectionStopsAtAPatientsRowThatItCannotChange`.

@@ -49,11 +49,11 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 
 // checkUnnamed stands for all checks against the rows without a source, in a load by a source's own token. Those would tell it the rows' values.
 func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
-	switch areOthers := c.Kind == bucket.AppendRepeats || c.request.KeepRepeats && c.load.Rules&bucket.KeepsApart != 0; {
+	switch areOthers := c.Kind == bucket.AppendRepeats || c.request.BesideUnnamed && c.load.Rules&bucket.KeepsApart != 0; {
 	case seesCounts(c.user) || areOthers:
 	case dataset.HasFed(c.load.Table, 0, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
-			"such loads; load only days that they don't cover, have a steward load the file, or give --repeats keep if their rows are another sender's")
+			"such loads; load only days that they don't cover, or have a steward load the file. If their rows are another sender's, give --beside-unnamed, which works once every node is upgraded")
 	case c.Kind.GoesByKey() && !c.request.SkipRepeats && dataset.MayHaveRows(c.load.Table, 0):
 		return stop(apitypes.CodeUnsureRepeats, "other days of %s were loaded without --source, and a source's token can neither search nor change their rows; "+
 			"give --repeats skip if the file is about none of those, or else have a steward load it", c.table(dataset).Name)

@@ -1,7 +1,11 @@
 package upload_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +14,9 @@ import (
 	"ration/client/load"
 	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ingest"
@@ -119,7 +125,7 @@ func TestAResentFileKeepsItsRowsBesideEqualOnesWithNoSource(t *testing.T) {
 
 func TestASourcesTokenLearnsNoValueOfARowWithNoSource(t *testing.T) {
 	t.Parallel()
-	for _, options := range []load.Options{{}, {Repeats: load.SkipRepeats}, {Repeats: load.KeepRepeats}} {
+	for _, options := range []load.Options{{}, {Repeats: load.SkipRepeats}, {Repeats: load.KeepRepeats}, {BesideUnnamed: true}} {
 		c := newCluster(t)
 		c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,7", "2,2020-12-01,8"))
 		c.useSourcesToken()
@@ -132,10 +138,21 @@ func TestASourcesTokenLearnsNoValueOfARowWithNoSource(t *testing.T) {
 			c.options.AllowFewer = true
 			_, _ = c.load(t.Context(), 1, false)
 			heard[i] = fmt.Sprint(replacing, appending, emptying)
-			c.equal(replacing == nil, options.Repeats == load.KeepRepeats)
+			c.equal(replacing == nil, options.BesideUnnamed)
 		}
 		c.equal(heard[0], heard[1])
 	}
+}
+
+func TestASourcesTokenAppendsEachRowOnceBesideRowsWithNoSource(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,7"))
+	c.useSourcesToken()
+	c.options.BesideUnnamed, c.options.Repeats = true, load.SkipRepeats
+	c.loaded(c.load(t.Context(), 1, true, "2,2020-12-01,8"))
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,7", "2,2020-12-01,8"))
+	c.expect("[[7 7 8]]")
 }
 
 func TestASourcesTokenDoesNotLearnWhoWasErased(t *testing.T) {
@@ -225,6 +242,9 @@ func TestASourceThatLoadedRecentDaysIsMissed(t *testing.T) {
 	c.loaded(c.load(t.Context(), 2, false))
 	c.loaded(c.loadDay(first+2, false))
 	c.equal(gaps(first+2, first+2), "[south has not loaded visits for 2020-12-03]")
+	c.loaded(c.loadRange(t.Context(), day.Range{First: first + 3, Last: first + 35}, false))
+	c.equal(gaps(first+4, first+5), "[south has not loaded visits for 2 days between 2020-12-05 and 2020-12-06]")
+	c.equal(gaps(first+32, first+35), "[]")
 	c.loaded(c.load(t.Context(), 40, false))
 	c.equal(gaps(first, first+39), "[south has not loaded visits for 31 days between 2020-12-02 and 2021-01-01]")
 	c.check(c.catalogs.Catalog(1).ExpectSources(t.Context(), "admin", "visits", 0, []string{"south"}, day.Range{First: 1}, 0))
@@ -275,6 +295,45 @@ func TestAFileThatLacksAnAddedColumnWipesNoValue(t *testing.T) {
 	c.loaded(send("id,date,n,later", "1,2020-12-01,false,true"))
 	c.wouldRemove(send("id,date,n", "1,2020-12-01,false"))
 	c.loaded(send("id,date,n,later", "1,2020-12-01,false,"))
+
+	// The command of release 0.4.0 doesn't say which columns its file lacks.
+	c.editCommits(func(fields map[string]any) { delete(fields, "lacked_columns") })
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,false,true", "2,2020-12-01,false,true"))
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,false,true", "2,2020-12-01,false,"))
+	c.header = "id,date,n"
+	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,false", "2,2020-12-01,false"))
+}
+
+func (c *cluster) editCommits(edit func(fields map[string]any)) {
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if fields := map[string]any{}; strings.HasSuffix(r.URL.Path, "/commit") && json.NewDecoder(r.Body).Decode(&fields) == nil {
+			edit(fields)
+			body, _ := json.Marshal(fields)
+			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		}
+		serve()
+	}))
+}
+
+func TestALoadDuringAnUpgradeSendsAndPromisesNothingNew(t *testing.T) {
+	t.Parallel()
+	c := &cluster{T: t, header: "id,n", catalogs: catalogtest.FoundedBy(t, catalog.Release040, 3, 1, 3), dirs: []string{t.TempDir(), t.TempDir(), t.TempDir()}}
+	c.start()
+	members := func(table string) *schema.Dataset {
+		declared, err := schema.ParseDataset([]byte(`{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: ` + table + `}}`))
+		c.check(err)
+		return declared
+	}
+	_, err := c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", members(patientsTable), budget.DefaultSettings())
+	c.check(err)
+	c.editCommits(func(fields map[string]any) {
+		c.equal(fmt.Sprint(fields["lacked_columns"], fields["beside_unnamed"]), "<nil> <nil>")
+	})
+	var report *load.Report
+	for _, source := range []string{"north", "south"} {
+		report = c.loaded(load.File(t.Context(), c.client, "members", c.write([]string{"1,1"}), load.Options{Source: source, Undated: true, BesideUnnamed: true}))
+	}
+	c.equal(report.Findings[len(report.Findings)-1].Problem, ingest.NoReserve)
 }
 
 func TestRoundedKeysStopALoadAndKeysInTensDoNot(t *testing.T) {

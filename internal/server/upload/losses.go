@@ -31,16 +31,16 @@ func (t *trial) checkOwnLosses() error {
 	for _, tally := range t.tallies {
 		sent, dropped = sent+tally.Stored+tally.Repeated+tally.Dropped, dropped+tally.Dropped
 	}
-	table, bound, beyondDays := t.table(t.dataset), cmp.Or(t.dataset.NewestLossBound(), trim.Default), t.load.Counts.BeyondDays
+	table, bound := t.table(t.dataset), cmp.Or(t.dataset.NewestLossBound(), trim.Default)
 	passes := func(rows int64, percent trim.Bound) bool { return rows >= fewRows && 100*rows > int64(percent)*sent }
 	const accept = "To accept the loss, a steward can give --max-loss %d%%, which is the bound already"
 	switch {
 	case table.HasSpans() && passes(dropped, bound):
 		return stop(apitypes.CodeFewerRows, "the limits on a patient would drop %s of the file's spans, counting each once for every year, and their members would not be covered then; "+
 			"a steward's --dry-run lists them. "+accept, t.quote(dropped), bound)
-	case passes(beyondDays, bound) && (t.load.Counts.Removed+t.removedNearby())*int64(table.Unit.RowsPerDay) >= beyondDays:
+	case passes(t.crowdedOut, bound) && passes((t.load.Counts.Removed+t.removedNearby())*int64(table.Unit.RowsPerDay), bound):
 		return stop(apitypes.CodeFewerRows, "days_per_year would drop %s of the file's rows, and days whose rows were removed still count against their patients; "+
-			`if those rows were misdated, first run "ration dataset reclaim". `+accept, t.quote(beyondDays), bound)
+			`if those rows were misdated, first run "ration dataset reclaim". `+accept, t.quote(t.crowdedOut), bound)
 	case dropped > trim.FreeRows && passes(dropped, max(bound, mostFilePercent)):
 		return stop(apitypes.CodeFewerRows, "the limits on a patient would drop %s of the file's rows, which is over %d%% of them; a steward's --dry-run lists them. "+accept,
 			t.quote(dropped), max(bound, mostFilePercent), bound)

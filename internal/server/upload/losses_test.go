@@ -156,6 +156,26 @@ func TestRemovedRowsCrowdOutNoTrueOnesUnseen(t *testing.T) {
 	c.wouldRemove(c.loadDay(first+1, false, visits(first+1, 1, 9, 1)))
 }
 
+func TestRemovedRowsStopNoLoadThatTheyDoNotCrowd(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 8, burst: 1")
+	c.options.AllowFewer = true
+	c.loaded(c.loadDay(first-300, false, visits(first-300, 1, 9, 1)))
+	c.loaded(c.loadDay(first-300, false)) // the same patients, long ago
+	c.loaded(c.loadDay(first, false, visits(first, 1, 18, 1)))
+	c.loaded(c.loadDay(first, false, visits(first, 1, 9, 1))) // others, just before
+	c.equal(c.loaded(c.loadDay(first+1, false, visits(first+1, 1, 9, 1))).Kept, int64(0))
+	c.wouldRemove(c.loadDay(first+2, false, visits(first+2, 10, 9, 1)))
+}
+
+func TestOneFileCrowdsOutNoRowsByMovingThem(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 8, burst: 1")
+	c.options.AllowFewer = true
+	c.loaded(c.loadDay(first, false, visits(first, 1, 9, 1)))
+	c.wouldRemove(c.load(t.Context(), 2, false, visits(first+1, 1, 9, 1)...))
+}
+
 func TestAnAppendCountsEachDroppedRowOnce(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

@@ -69,6 +69,21 @@ func TestASpanThatAYearDropsIsLostInAllLaterYears(t *testing.T) {
 	c.equal(c.loaded(c.loadMembers(load.Options{Source: "new"}, endOf2020, "1,2018-06-01,", "2,2018-06-01,")).Kept, int64(3))
 }
 
+func TestASpanIsNotMovedIntoAFullYear(t *testing.T) {
+	t.Parallel()
+	full := []string{"1,2019-01-01,2019-01-31,A", "1,2019-02-01,2019-02-28,B"}
+	for stored, moved := range map[string]string{
+		"1,2020-01-01,,C":           "1,2019-12-01,,C",
+		"1,2020-02-01,,C":           "1,2018-12-01,,C",
+		"1,2018-01-01,2018-01-31,C": "1,2019-03-01,2019-03-31,C",
+	} {
+		c := newMembers(t, keyedSpans, "id,began,ended,plan")
+		c.loaded(c.loadMembers(load.Options{Source: "payer"}, endOf2020, append(full, stored)...))
+		c.wouldRemove(c.loadMembers(load.Options{Source: "payer", Correct: true}, endOf2020, moved))
+		c.wouldRemove(c.loadMembers(load.Options{Source: "payer"}, endOf2020, append(full, moved)...))
+	}
+}
+
 func TestChangesOpenNoYearOfSpansAfterARetirement(t *testing.T) {
 	t.Parallel()
 	c, endOf2018 := newMembers(t, keyedSpans, "id,began,ended,plan"), day.Date(2018, 12, 31)

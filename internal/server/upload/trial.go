@@ -42,6 +42,9 @@ type trial struct {
 	meetsUnnamed bool
 	unreached    *bucket.Unreached
 	hasKeyTwice  bool
+	crowdedOut   int64
+	// lacked has the positions of the columns that the file doesn't have.
+	lacked []int
 	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
 	addsRows bool
 }
@@ -82,6 +85,7 @@ func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *cand
 	if t.byBucket, err = s.store.Try(ctx, dataset, c.load); err != nil {
 		return nil, err
 	}
+	t.lacked = t.lackedColumns()
 	for i, clamps := range c.request.Clamps {
 		if c.Kind != bucket.Delete {
 			t.tallies[i] = trim.Tally{Clamped: clamps.Rows, Cuts: clamps.Cuts}
@@ -95,6 +99,21 @@ func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *cand
 	}
 	t.excess = dataset.ExcessLoss(c.load, t.tallies, c.request.MaxLoss)
 	return t, nil
+}
+
+// lackedColumns goes by the loader's word. If that says nothing, the file may lack any column in which it has no value.
+func (t *trial) lackedColumns() (lacked []int) {
+	if t.request.LackedColumns != nil || t.load.Rules == 0 { // older nodes don't say which are filled
+		return t.request.LackedColumns
+	}
+	for column := range t.table(t.dataset).Columns {
+		if !slices.ContainsFunc(t.byBucket, func(found segmentstore.Trial) bool {
+			return slices.ContainsFunc(found.Tallies, func(tally bucket.Tally) bool { return tally.Filled.Has(column) })
+		}) {
+			lacked = append(lacked, column)
+		}
+	}
+	return lacked
 }
 
 // add includes one bucket's tally of the day at an index.
@@ -111,10 +130,11 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.erased, sum.unplaced = sum.erased+tally.Erased, sum.unplaced+tally.Unplaced
 	t.addsRows = t.addsRows || tally.Stored > 0 || guarded.Stored > 0 && !seesCounts(t.user)
-	sum.losesLacked = sum.losesLacked || slices.ContainsFunc(t.request.LackedColumns, func(column int) bool { return column >= 0 && tally.Blanked.Has(column) })
+	sum.losesLacked = sum.losesLacked || slices.ContainsFunc(t.lacked, func(column int) bool { return column >= 0 && tally.Blanked.Has(column) })
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
+	t.crowdedOut += int64(tally.CrowdedOut)
 
 	counts := &t.load.Counts
 	counts.Stored += tally.Stored

@@ -243,6 +243,7 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 		files := s.filesOf(ctx, dataset, b, base, load)
 		judged := applied
 		judged.Reread = func(of day.Day) []int { return dataset.RereadColumns(load.Table, of) }
+		judged.Emptied, judged.Revisions = dataset.EmptiedDays, dataset.RevisionsUpTo(dataset.Revision)
 		if after, trial.Tallies, err = before.Try(judged, files); err == nil {
 			trial.Unreached, err = before.FindUnreached(withAllParcels(applied, load), anyParcels{files, &load})
 		}
