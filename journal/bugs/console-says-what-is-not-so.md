@@ -13,5 +13,6 @@
 | A column's fullest values were cut with no mark. | The reply did not say. | It has `more`, which the console and the command show. | `marks-a-list-that-is-cut` |
 | "Buy nothing" at ± 30 gave an answer at ± 100 with no word. | The offer ignored the earlier job's terms. | The offer and the result name both. | `says-that-an-earlier-answer-is-less-accurate` |
 | 11/31/2026 in To showed all days. | An impossible date reads as an empty one. | Both pages use `dates.js`. | `shows-no-days-for-an-impossible-date` |
+| Under load, that test showed "Failed to fetch" in place of the message. | A reply that the page dropped halfway failed with an error of another name, which was shown. | A dropped request always fails as dropped. | The same, on a busy machine |
 
 **Cost.** Usage also reads the days' balances. Each reading of the budget page lists the datasets.

@@ -94,6 +94,7 @@ func TestTheBudgetPage(t *testing.T) {
 		if now := sharing(t); now.Percent != 5 {
 			t.Errorf("the percent is now %d", now.Percent)
 		}
+		change(t, client.SharingChange{Percent: new(uint32(0))}) // or demand could buy what the tests below spend
 	})
 
 	run("follows-a-load", func(_ *testing.T, b *tab) {

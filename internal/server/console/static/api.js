@@ -62,7 +62,8 @@ export async function send(method, path, { body, signal, seconds = replySeconds 
     if (failure.status === 401 && token === currentToken()) refusalWatcher(failure);
     throw failure;
   } catch (error) {
-    if (error instanceof Failure || signal?.aborted) throw error;
+    signal?.throwIfAborted(); // a body that is dropped halfway fails with another error
+    if (error instanceof Failure) throw error;
     if (seconds >= replySeconds) silenceWatcher(true); // a shorter wait says nothing of the node
     throw new Failure(0, { reason: { message: "This node does not answer." } });
   } finally {
