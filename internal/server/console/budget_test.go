@@ -123,7 +123,7 @@ func TestTheBudgetPage(t *testing.T) {
 		clustertest.Must(t, err)
 		budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
 		clustertest.Must(t, err)
-		share := budget.Blocks[0].Cap / 2
+		share := budget.EqualShare // which no analyst's spend has lowered yet
 		spend(t, cluster.Admin, "", days.First, share/5*2)
 		spend(t, cluster.Admin.WithToken(credential.Token), "", days.First+1, share/10*19)
 		b.refreshUntil("Your share used\n40%", "on 2024-01-01, where you spent most")
