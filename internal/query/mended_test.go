@@ -89,6 +89,20 @@ func TestDigitsThatAFunctionLostDecideNothing(t *testing.T) {
 	}
 }
 
+func TestRowsAreNotSortedOrToldApartByDigitsThatWereLost(t *testing.T) {
+	const weight = "EXP(-amount::float)"
+	for _, rows := range []string{
+		"(SELECT DISTINCT ON (patient_id) code FROM drugs ORDER BY patient_id, " + weight + ") t WHERE code = 'a'",
+		"(SELECT DISTINCT patient_id, " + weight + " FROM drugs) t",
+		"(SELECT COUNT(DISTINCT " + weight + ") n FROM drugs GROUP BY patient_id) t WHERE n > 1",
+		"(SELECT MAX(" + weight + ") m FROM drugs GROUP BY patient_id) t WHERE LN(m) < -25",
+	} {
+		if _, err := Prepare(must(Parse("SELECT COUNT(*) FROM "+rows)), ward, wardDays, hugeRho); !strings.Contains(fmt.Sprint(err), "nine decimal places") {
+			t.Errorf("%s: got %v", rows, err)
+		}
+	}
+}
+
 func TestALimitOnGroupsKeepsTheFirstThatAPatientReaches(t *testing.T) {
 	statement := must(Parse("SELECT code, COUNT(*) FROM drugs WHERE code <> 'x' GROUP BY 1")).Within(Limits{Groups: 1})
 	rows := cohort.Memory{1: {{Day: wardDays.First, Codes: []uint32{1, 0, 0}}, {Day: wardDays.Last, Codes: []uint32{0, 0, 0}}}, 2: nil}

@@ -245,6 +245,9 @@ var extremes = map[*expr.Function]cohort.Kind{expr.Smaller: cohort.Least, expr.L
 func (c compiler) ofOneArgument(n *expr.Node) value {
 	varying := slices.DeleteFunc(slices.Clone(n.Args), func(arg *expr.Node) bool { return arg.Op == expr.Constant })
 	arguments := c.nodes(varying...)
+	for _, argument := range arguments {
+		c.told(argument)
+	}
 	if slices.ContainsFunc(arguments, func(v value) bool { return v.role != tree.Plain }) {
 		refuseIdentifier(n.Offset)
 	}

@@ -35,8 +35,7 @@ func (c compiler) productOf(a, b value) value {
 }
 
 func (c compiler) quotientOf(a, b value) value {
-	c.refuseLossIf(c.mayBeLost(b, b.loss))
-	result := c.divide(a, b)
+	result := c.divide(a, c.told(b))
 	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
 		result.loss = math.Max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low)))
 		c.refuseLossIf(result.loss > mostLoss)
@@ -48,6 +47,12 @@ func (c compiler) quotientOf(a, b value) value {
 func (c compiler) checkComparable(a, b value) {
 	loss := max(a.loss, b.loss)
 	c.refuseLossIf(loss > 0 && c.mayBeLost(a, loss) && c.mayBeLost(b, loss))
+}
+
+// told returns a value by which rows are to be sorted or told apart, or of which a function is taken. It refuses one that can be lost.
+func (c compiler) told(v value) value {
+	c.refuseLossIf(c.mayBeLost(v, v.loss))
+	return v
 }
 
 func (c compiler) refuseLossIf(decides bool) {

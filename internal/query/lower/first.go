@@ -36,7 +36,7 @@ func (l *lowering) attachFirstRow(r rows, top *tree.Relation, kind tree.JoinKind
 		return d
 	}
 	for _, term := range top.Order {
-		number := m.both.ordered(term.Expr).number
+		number := m.both.told(m.both.ordered(term.Expr)).number
 		if term.Descending {
 			number = times(number, -1)
 		}

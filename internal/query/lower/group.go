@@ -16,7 +16,11 @@ func (l *lowering) group(relation *tree.Relation, above need) rows {
 	keys, calls := relation.Columns[:relation.Keys], above.among(relation.Columns[relation.Keys:])
 	input := l.input(relation.Inputs[0], need{distinct: ignoreRepeats(calls)}, definitions(slices.Concat(keys, calls))...)
 	l.checkPartition(relation, input, definitions(keys))
-	grouped := l.reshaped(cohort.Group, l.computed(input, keys), keys, nil)
+	keyed := l.computed(input, keys)
+	for _, key := range keys {
+		l.on(keyed).told(keyed.values[key])
+	}
+	grouped := l.reshaped(cohort.Group, keyed, keys, nil)
 	return l.aggregated(grouped, len(grouped.node.Values), l.on(input), calls, cohort.Frame{})
 }
 
@@ -122,7 +126,7 @@ func (c compiler) argumentOf(call *tree.Expr) (cohort.Function, value) {
 		argument = c.compile(call.Args[0])
 	}
 	if clauses.Distinct && function == cohort.Count {
-		function = cohort.CountDistinct
+		function, argument = cohort.CountDistinct, c.told(argument)
 	}
 	c.noteUndeclared(call)
 	argument.number = choose(c.test(clauses.Filter), argument.number, null)

@@ -18,7 +18,7 @@ func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, or
 		}
 	}
 	for _, key := range partition {
-		if number := c.compile(key).number; number.Kind != cohort.Constant {
+		if number := c.told(c.compile(key)).number; number.Kind != cohort.Constant {
 			node.Values = append(node.Values, number)
 		}
 	}
@@ -27,7 +27,7 @@ func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, or
 		if slices.ContainsFunc(partition, func(key *tree.Expr) bool { return expr.Equal(l.bind(key), l.bind(term.Expr)) }) {
 			continue
 		}
-		if number := c.ordered(term.Expr).number; number.Kind != cohort.Constant {
+		if number := c.told(c.ordered(term.Expr)).number; number.Kind != cohort.Constant {
 			node.Order = append(node.Order, cohort.Sort{Value: number, Descending: term.Descending, NullsLast: !term.NullsFirst})
 		}
 	}
