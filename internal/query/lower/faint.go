@@ -1,8 +1,6 @@
 package lower
 
 import (
-	"math"
-
 	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
@@ -28,7 +26,7 @@ func (c compiler) mayBeLost(v value, loss float64) bool {
 func (c compiler) productOf(a, b value) value {
 	result := c.multiplyBeforeCutting(a, b)
 	if a.loss > 0 || b.loss > 0 {
-		result.loss = a.loss*c.size(b) + b.loss*c.size(a)
+		result.loss = float64(a.loss*c.size(b)) + float64(b.loss*c.size(a))
 		c.refuseLossIf(result.loss > mostLoss)
 	}
 	return result
@@ -37,7 +35,7 @@ func (c compiler) productOf(a, b value) value {
 func (c compiler) quotientOf(a, b value) value {
 	result := c.divide(a, c.told(b))
 	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
-		result.loss = math.Max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low)))
+		result.loss = max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low)))
 		c.refuseLossIf(result.loss > mostLoss)
 	}
 	return result
