@@ -29,16 +29,18 @@ by an empty group, and by two free refusals of a `WHERE` that no row can pass.
 
 The session's settings are written into the text too, so nothing between nodes changes.
 
-- A table that the path finds in a dataset gets that dataset's name. Before it passes over a schema, a node confirms its catalog.
+- A table that the path finds in a dataset gets that dataset's name, unless the query's names alone find the same dataset. If they
+  stop doing so while the query runs, it is refused. Before it passes over a schema, a node confirms its catalog.
 - The same pass types each literal that has a zone. A date or a timestamp ignores the zone, and a `timestamptz` is moved to the
   session's. The planner then refuses any time but midnight. A difference of two `timestamptz` is refused in a zone that may
-  have summer time.
+  have summer time. PostgreSQL counts its days as 24 hours each, so March in Berlin has 30, and the planner would say 31.
 - Refusing every zone but UTC would have refused JDBC, which sets its machine's zone on every connection.
 
 ## Cost
 
 - The door parses each query once more.
-- A query whose undeclared parameters were never described, or that has a time with a zone, now has another text. It pays once
-  more after the upgrade.
+- A query with a parameter whose type has changed, described or not, now has another text. So has one with a time with a zone.
+  It pays once more after the upgrade. To find the old text, the door would have to keep the search by samples, and could not
+  tell which of its answers were right.
 - A path that lists neither `public` nor a table's dataset no longer finds that table.
-- The zone database adds about 400 KB to the program.
+- Under a path, a flat query pays once more when a second dataset gets a table of the same name.

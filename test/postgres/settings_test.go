@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -37,6 +39,31 @@ func TestTheSearchPathChoosesTheDataset(t *testing.T) {
 	}
 }
 
+func TestAQueryOfTheSameTableIsOneJobUnderAnyPath(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 1;"+count)
+	f.expect(c, "SET search_path = visits;"+count, "")
+	f.expectSpent("1")
+	if _, err := f.exec(c, "SET search_path = nowhere;"+count); err == nil || !strings.Contains(err.Error(), "DATASET.visits") {
+		t.Errorf("a path without the table gave %v", err)
+	}
+}
+
+func TestParametersKeepTheirTypesWhereThePathChoosesTheDataset(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	north := synth.WholeHealthSchema()
+	north.Name = "north"
+	_, err := f.Admin.CreateDataset(t.Context(), north)
+	clustertest.Must(t, err)
+	described, err := f.connect(1, "SET search_path = north").PgConn().Prepare(t.Context(), "", count+"AND age > $1 AND visit_date > $2", nil)
+	clustertest.Must(t, err)
+	if !slices.Equal(described.ParamOIDs, []uint32{pgtype.Int4OID, pgtype.DateOID}) {
+		t.Errorf("the types are %v", described.ParamOIDs)
+	}
+}
+
 func TestAnInstantIsReadInTheSessionsZone(t *testing.T) {
 	t.Parallel()
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
@@ -49,6 +76,8 @@ func TestAnInstantIsReadInTheSessionsZone(t *testing.T) {
 	}{
 		{"America/New_York", "2024-01-02 00:00:00+00", pgtype.TimestamptzOID, true},
 		{"America/New_York", "2024-01-02 05:00:00+00", pgtype.TimestamptzOID, false},
+		{"CET", "2024-01-01 23:00:00+00", pgtype.TimestamptzOID, false},
+		{"localtime", "2024-01-02 00:00:00+00", pgtype.TimestamptzOID, true},
 		{"GMT-05:30", "2024-01-01 18:30:00Z", pgtype.TimestamptzOID, false},
 		{"Nowhere/Known", "2024-01-02 00:00:00+00", pgtype.TimestamptzOID, true},
 		{"Nowhere/Known", "2024-01-02 00:00:00-05", 0, false}, // a date ignores its zone
@@ -58,6 +87,14 @@ func TestAnInstantIsReadInTheSessionsZone(t *testing.T) {
 		if (err != nil) != test.isRefused || err == nil && string(rows[0][0]) != twoDays {
 			t.Errorf("%+v: got %s, %v, and two days have %s", test, rows, err, twoDays)
 		}
+	}
+	const overlaps = count + "AND (visit_date, visit_date) OVERLAPS ('2023-12-01 00:00:00+01', $1)"
+	f.expect(c, "SET timezone = 'Europe/Berlin'", "")
+	if rows, err := f.withValues(c, overlaps, "2024-01-02 23:00:00+00"); err != nil || string(rows[0][0]) != twoDays {
+		t.Errorf("a period that ends after two days has %s, %v, and those have %s", rows, err, twoDays)
+	}
+	if rows, err := f.withValues(c, overlaps, "2024-01-02 00:00:00+00"); err == nil {
+		t.Errorf("a period that ends at 01:00 has %s", rows)
 	}
 	const elapsed = count + "AND EXTRACT(day FROM date_trunc('day', visit_date) - DATE '2023-07-01') > 185"
 	f.expect(c, "SET timezone = 'America/New_York';"+elapsed, "0A000")

@@ -40,10 +40,12 @@ func (p *parser) overlaps(first *Expr) *Expr {
 	at := p.take().offset
 	operator := func(text string, args ...*Expr) *Expr { return p.node(Operator, at, text, args...) }
 	periods, starts, known := []*Expr{first, p.expr(sign)}, []*Expr{}, operator("and")
+	var ends []*Expr
 	for _, period := range periods {
 		if period.Kind != Operator || period.Text != "row" || len(period.Args) != 2 {
 			Refuse(BadSyntax, period.Offset, "give each period as two dates, as in (day, end_day) OVERLAPS (start_date, end_date)")
 		}
+		ends = append(ends, period.Args...)
 		for i, end := range period.Args {
 			period.Args[i] = p.node(Cast, end.Offset, "date", end)
 			known.Args = append(known.Args, operator("not", operator("is null", period.Args[i])))
@@ -55,7 +57,12 @@ func (p *parser) overlaps(first *Expr) *Expr {
 		end := p.node(Call, at, "greatest", periods[1-i].Args...)
 		startsInside.Args = append(startsInside.Args, operator("and", operator(">", start, starts[1-i]), operator("<", start, end)))
 	}
-	return p.node(Case, at, "", startsInside, p.node(Boolean, at, "true"), known, operator("=", starts...), p.node(Null, at, ""))
+	spelled := p.node(Case, at, "", startsInside, p.node(Boolean, at, "true"), known, operator("=", starts...), p.node(Null, at, ""))
+	if p.periodEnds == nil {
+		p.periodEnds = map[*Expr][]*Expr{}
+	}
+	p.periodEnds[spelled] = ends
+	return spelled
 }
 
 // multiple returns count * INTERVAL '1 unit'.

@@ -18,6 +18,7 @@ func Parse(sql string) (statement *Select, err error) {
 		p.expected("the end of the query; clauses go in the order WHERE, GROUP BY, HAVING, ORDER BY, LIMIT")
 	}
 	statement.SQL, statement.Digest = sql, digestOf(p.tokens)
+	statement.Overlaps = p.periodEnds
 	statement.Tables, statement.Counted, statement.Flat = p.tables, p.counted, p.flat && len(p.tables) == 1
 	statement.Needs040 = p.needs040 || !statement.Flat
 	return statement, nil
@@ -45,6 +46,7 @@ type parser struct {
 	// See the fields of Select.
 	tables         []*FromItem
 	counted        []*Expr
+	periodEnds     map[*Expr][]*Expr
 	flat, needs040 bool
 }
 

@@ -27,6 +27,8 @@ type Select struct {
 	Flat bool
 	// Needs040 says that release 0.3.0 could not parse it.
 	Needs040 bool
+	// Overlaps has the four ends of each OVERLAPS as they were written, by the CASE that spells it.
+	Overlaps map[*Expr][]*Expr
 	// Counted has the argument of each COUNT(DISTINCT ...).
 	Counted []*Expr
 

@@ -117,11 +117,7 @@ func (s *session) findPlaces(sql tokens, types []uint32, uses map[int]use) error
 
 // typesOf types a query by the columns that its user may see.
 func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typing.Types, err error) {
-	var names []string
-	for _, source := range q.tree.Tables {
-		names = append(names, qualified(source.Dataset, source.Table))
-	}
-	dataset, err := s.DatasetWith(s.request.ctx, names...)
+	dataset, err := s.DatasetWith(s.request.ctx, q.tables...)
 	if err != nil {
 		return found, err
 	}

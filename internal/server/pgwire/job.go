@@ -45,7 +45,11 @@ func (s *session) jobCommand(q question) (command, error) {
 
 // checkDescribed refuses a query whose columns have changed since the client was told of them, as PostgreSQL does.
 func (s *session) checkDescribed(q question, described []query.Column, meanings uint64) error {
-	if s.Catalog.View().Meanings() == meanings {
+	view := s.Catalog.View()
+	if !q.implied.holdsIn(view) { // another dataset has since taken the tables' names
+		return errOtherColumns
+	}
+	if view.Meanings() == meanings {
 		return nil
 	}
 	columns, err := s.Describe(s.request.ctx, q.sql)

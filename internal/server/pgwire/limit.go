@@ -19,6 +19,7 @@ type question struct {
 	whole string // without the LIMIT at its end
 	limit int
 
+	implied                 implied
 	isSorted, withIntervals bool
 }
 

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"ration/internal/catalog"
@@ -68,7 +69,7 @@ func (s *session) namespaceOf(view *catalog.View, table string) (string, error) 
 	if hasPublic { // the query's other tables may tell which is meant
 		return publicNamespace, nil
 	}
-	return "", refuse(stateNoTable, "no schema of the search_path has a table %.80q: add public or its dataset to the path, or write DATASET.%[1].80s", table)
+	return "", refuse(stateNoTable, "no schema of the search_path has a table %.80q: add public or its dataset to the path, or write DATASET.%.80[1]s", table)
 }
 
 func (s *session) isOnPath(view *catalog.View, r relation) bool {
@@ -86,30 +87,57 @@ func (s *session) currentNamespace() string {
 	return ""
 }
 
-// withNamespaces writes its dataset before each table that the path finds in one.
-func (s *session) withNamespaces(q parsedQuery) (sql tokens, err error) {
-	view, isConfirmed, tables := s.Catalog.View(), false, map[int]bool{}
-	for _, source := range q.tree.Tables {
-		tables[source.Offset] = true
+// findTables looks for a query's tables on the path. It notes namespaces only if the names alone would
+// mean something else, so that a query of the same tables is the same job under any path.
+func (s *session) findTables(q *parsedQuery) error {
+	view, isConfirmed, offsets := s.Catalog.View(), false, q.offsets()
+	namespaces, written := map[int]string{}, slices.Clone(q.tables)
+	for i, source := range q.tree.Tables {
+		at, _ := slices.BinarySearch(offsets, source.Offset)
+		if q.at(at + 1).Is(".") {
+			continue
+		}
+		namespace, err := s.namespaceOf(view, source.Table)
+		if (err != nil || namespace != s.path()[0]) && !isConfirmed { // this node may not have heard of a table that comes first
+			if view, err = s.confirmedView(); err == nil {
+				namespace, err = s.namespaceOf(view, source.Table)
+			}
+			isConfirmed = true
+		}
+		if err != nil {
+			return err
+		}
+		if namespace != publicNamespace {
+			namespaces[at], q.tables[i] = namespace, qualified(namespace, source.Table)
+		}
 	}
-	for i, offset := range q.offsets() {
-		token := q.tokens[i]
-		if tables[offset] && !q.at(i+1).Is(".") {
-			namespace, err := s.namespaceOf(view, token.Text)
-			if (err != nil || namespace != s.path()[0]) && !isConfirmed { // this node may not have heard of a table that comes first
-				if view, err = s.confirmedView(); err == nil {
-					namespace, err = s.namespaceOf(view, token.Text)
-				}
-				isConfirmed = true
-			}
-			if err != nil {
-				return nil, err
-			}
-			if namespace != publicNamespace {
-				sql, token.Spaced = append(sql, syntax.Token{Kind: syntax.QuotedNameToken, Spaced: true, Text: namespace}, symbol(".")), false
-			}
+	for _, namespace := range namespaces {
+		if q.implied = (implied{namespace, written}); !q.implied.holdsIn(view) {
+			q.implied, q.namespaces = implied{}, namespaces
+			break
+		}
+	}
+	return nil
+}
+
+// implied is a dataset that the path chose, and that a query's text leaves to the names of its tables.
+type implied struct {
+	dataset string // empty for none
+	tables  []string
+}
+
+func (i implied) holdsIn(view *catalog.View) bool {
+	found := view.DatasetsWith(i.tables...)
+	return i.dataset == "" || len(found) == 1 && found[0].Schema.Name == i.dataset
+}
+
+// withNamespaces writes a dataset before the tables at some indexes.
+func withNamespaces(plain tokens, namespaces map[int]string) (sql tokens) {
+	for at, token := range plain {
+		if namespace, ok := namespaces[at]; ok {
+			sql, token.Spaced = append(sql, syntax.Token{Kind: syntax.QuotedNameToken, Spaced: true, Text: namespace}, symbol(".")), false
 		}
 		sql = append(sql, token)
 	}
-	return sql, nil
+	return sql
 }

@@ -11,10 +11,13 @@ import (
 
 // A job has no session. So a query is respelled until it means by itself what it means in its session.
 
-// parsedQuery is a query whose tables are named so that they need no search_path.
+// parsedQuery is a query whose tables have been found on the search_path.
 type parsedQuery struct {
 	tokens
-	tree *syntax.Select
+	tree       *syntax.Select
+	tables     []string       // named so that they need no path
+	namespaces map[int]string // that the text needs, by the index of a table's token
+	implied    implied
 }
 
 // isQuery reports whether a statement is for the planner.
@@ -28,22 +31,21 @@ func (s *session) compute(sql tokens, work func()) error {
 	return s.Admission.Cores.Compute(s.request.ctx, tokenTime*time.Duration(len(sql)), work)
 }
 
-func (s *session) parseTokens(sql tokens) (parsedQuery, error) {
+func (s *session) parseQuery(sql tokens) (parsedQuery, error) {
 	var fault error
 	q := parsedQuery{tokens: sql}
 	ended := s.compute(sql, func() { q.tree, fault = syntax.Parse(sql.String()) })
-	return q, cmp.Or(ended, fault)
-}
-
-func (s *session) parseQuery(sql tokens) (parsedQuery, error) {
-	q, err := s.parseTokens(sql)
-	if err != nil || s.settings.get("search_path") == publicNamespace {
+	if err := cmp.Or(ended, fault); err != nil {
 		return q, err
 	}
-	if sql, err = s.withNamespaces(q); err != nil {
-		return q, err
+	for _, source := range q.tree.Tables {
+		q.tables = append(q.tables, qualified(source.Dataset, source.Table))
 	}
-	return s.parseTokens(sql)
+	if s.settings.get("search_path") == publicNamespace {
+		return q, nil
+	}
+	err := s.findTables(&q)
+	return q, err
 }
 
 // questionIn returns what a query asks in this session.
@@ -55,7 +57,8 @@ func (s *session) questionIn(sql tokens) (question, error) {
 	if err != nil {
 		return question{}, err
 	}
-	q := questionOf(sql)
+	q := questionOf(withNamespaces(sql, parsed.namespaces))
+	q.implied = parsed.implied
 	err = s.compute(sql, func() {
 		if parsed.tree.Limit == 0 || query.DropsEveryRow(parsed.tree) {
 			q.limit = 0

@@ -7,11 +7,11 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	_ "time/tzdata" // so that a node needs no files to know a session's zone
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/query/syntax"
+	"ration/internal/schema/zones"
 )
 
 // The planner's only instants are the starts of days, in no zone. Those are the midnights of the session's zone.
@@ -53,8 +53,8 @@ func zoneOf(name string) (*time.Location, error) {
 	if zone := fixedZone(name); zone != nil {
 		return zone, nil
 	}
-	zone, err := time.LoadLocation(name)
-	if err != nil || !strings.Contains(name, "/") { // PostgreSQL reads such as CET and Local in other ways
+	zone, err := zones.Load(name)
+	if err != nil {
 		return nil, refuse(stateBadValue, "this query depends on the time zone, and Ration does not know %.80q: "+
 			"compare days with dates, or name a zone as in SET timezone = 'Europe/Paris'", name)
 	}

@@ -51,6 +51,10 @@ func (t *typer) typeOf(e *syntax.Expr, in *scope) uint32 {
 	case syntax.Cast:
 		return t.settleAll(t.values(e.Args[:1], in), typesByName[e.Text])
 	case syntax.Case:
+		if ends := t.values(t.overlaps[e], in); len(ends) > 0 {
+			t.settleAll(ends, instantFor(ends))
+			return boolean
+		}
 		var results []value
 		for i, arm := range e.Args {
 			if i%2 == 1 || i == len(e.Args)-1 {

@@ -68,6 +68,7 @@ type typer struct {
 	parameters map[int]*uint32
 	typed      map[*syntax.Expr]uint32 // expressions may be shared
 	commons    map[*syntax.Common][]Column
+	overlaps   map[*syntax.Expr][]*syntax.Expr
 }
 
 // StandIn is the text of a quoted literal that takes a parameter's place. The parser takes it even as a range's bounds.
@@ -76,7 +77,7 @@ const StandIn = "[]"
 // Of types a statement that has a StandIn for each parameter. For the offset of each of those,
 // parameters points to the parameter's type, which Of sets if it is 0.
 func Of(statement *syntax.Select, columnsOf func(table string) []Column, parameters map[int]*uint32) Types {
-	t := typer{Types{Places: map[int]Place{}}, columnsOf, parameters, map[*syntax.Expr]uint32{}, map[*syntax.Common][]Column{}}
+	t := typer{Types{Places: map[int]Place{}}, columnsOf, parameters, map[*syntax.Expr]uint32{}, map[*syntax.Common][]Column{}, statement.Overlaps}
 	t.query(statement, nil)
 	return t.Types
 }
