@@ -49,13 +49,15 @@ Rules go by name, and the manual's way to widen a column is to read the same hea
 | **Work out the copies from the schemas** | Chosen. It needs no new entry, so it also mends stored datasets. |
 
 A column is a **copy** of another if, in any revisions, it was read from all the headers that the other was read from. All revisions count, since stored rows keep what they were loaded with.
-Headers are compared as loads compare them. Those of the patient file are the same in every table. The headers of the day and of a span's ends are left out, since every analyst can pick rows by them.
+Headers are compared as loads compare them. Those of the patient file are the same in every table, and match those of a table of patients, since one file may serve as both.
+A copy of a copy is one too, as the first may have followed a header through a change of its name. Both can only hide more. The headers of the day and of a span's ends are left out, since every analyst can pick rows by them.
 If that leaves a restricted column with none, ranges alone would show it. Such a rule is refused, and a stored one binds its whole table.
 
 A copy with a rule of its own follows that, since the steward has spoken about it. `--everyone` is kept as such a rule for as long as it lifts another, so a coarse copy can be opened.
 An update that hides a column which existed before is a withdrawal, and raises standings. Replicas must agree on standings, so these count copies only from release 5 on.
+The entry that records that release is therefore a withdrawal of the copies, and cancels waiting jobs. Until then a shard may charge such a job, so its answer is given, as an old node would give it. New queries are refused at once.
 
-Ration cannot know that two headers, or the files of two tables, hold the same values. Those remain the steward's to restrict.
+Ration cannot know that two headers, or the files of two other tables, hold the same values. Those remain the steward's to restrict.
 
 ## A withdrawal binds
 
@@ -69,7 +71,7 @@ by a change, whatever its kind. It raises their standing, and notes the version 
 5. The catalog refuses a change whose author's standing is old. A read that needs a witness compares the standing after it.
 
 So after a confirmation, a request that was checked under the old rules reaches no answer. Restores need nothing new: a confirmed change is in the vault, and a restored
-shard logs the catalog before it serves. A catalog that is rolled back without a vault repeats lost changes of access, as it does revocations.
+shard logs the catalog before it serves. A catalog that is rolled back without a vault repeats lost changes of access, as it does revocations. For a provider's user it records the groups of the newest token that either history saw.
 
 Two kinds of rows pass no shard. A query of lookups alone first has the catalog's majority or any shard confirm the standing. The rest of a result that is fetched in parts was released when it ran,
 so each fetch compares the standing with the node's own copy, and asks a witness only if that copy is over three seconds old. A barrier for each fetch would allow 50 rows a second to a client that fetches one at a time.

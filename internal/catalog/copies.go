@@ -30,11 +30,12 @@ func (d *Dataset) extendRules() {
 		if d.Schema.ShowsInRanges(partOf(rule)) {
 			extendTo(schema.Part{Table: rule.Table})
 		}
+		copies := readings.CopiesOf(partOf(rule))
 		for _, table := range d.Schema.Tables {
 			for _, column := range table.Columns {
 				part := schema.Part{Table: table.Name, Column: column.Name}
 				switch {
-				case !readings.IsCopy(part, partOf(rule)):
+				case !copies[part]:
 				case slices.ContainsFunc(d.Rules, func(own Rule) bool { return partOf(own) == part }):
 					lifting[part] = true
 				default:
@@ -44,6 +45,17 @@ func (d *Dataset) extendRules() {
 		}
 	}
 	d.Rules = slices.DeleteFunc(slices.Clone(d.Rules), func(rule Rule) bool { return rule.Everyone && !lifting[partOf(rule)] })
+}
+
+// AsShardsKnow returns a dataset under the rules that can cancel a job. Those lack Extensions
+// until every node is upgraded, since all replicas must agree on standings.
+func (v *View) AsShardsKnow(dataset *Dataset) *Dataset {
+	if v.Allows(Release050) {
+		return dataset
+	}
+	plain := *dataset
+	plain.Extensions = nil
+	return &plain
 }
 
 func partOf(rule Rule) schema.Part { return schema.Part{Table: rule.Table, Column: rule.Column} }

@@ -73,7 +73,14 @@ func (v *View) raiseRelease(change *catalogpb.RaiseRelease) error {
 	if change.BaseVersion != v.Arranged {
 		return errNodesChanged
 	}
+	var before []*Dataset
+	for _, dataset := range v.Datasets() {
+		before = append(before, v.AsShardsKnow(dataset))
+	}
 	v.Release = max(v.Release, Release(change.Release))
+	for _, dataset := range before {
+		v.noteWithdrawals(dataset) // of the copies of hidden columns
+	}
 	return nil
 }
 

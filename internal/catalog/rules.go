@@ -15,21 +15,15 @@ import (
 type Rule = apitypes.Rule
 
 // HiddenFrom returns the parts of the dataset whose rules leave a user out.
-func (d *Dataset) HiddenFrom(user *User) schema.Hidden {
-	hidden := d.hiddenByName(user)
-	for _, extension := range d.Extensions {
-		if !user.passes(extension.Rule) {
-			hidden = append(hidden, partOf(extension.Rule))
-		}
-	}
-	return hidden
-}
-
-// hiddenByName is HiddenFrom without Extensions.
-func (d *Dataset) hiddenByName(user *User) (hidden schema.Hidden) {
+func (d *Dataset) HiddenFrom(user *User) (hidden schema.Hidden) {
 	for _, rule := range d.Rules {
 		if !user.passes(rule) {
 			hidden = append(hidden, partOf(rule))
+		}
+	}
+	for _, extension := range d.Extensions {
+		if !user.passes(extension.Rule) {
+			hidden = append(hidden, partOf(extension.Rule))
 		}
 	}
 	return hidden

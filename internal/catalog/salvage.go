@@ -141,6 +141,9 @@ func (c *Catalog) salvage(ctx context.Context, history [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if err := c.repeatGroups(ctx, other); err != nil {
+		return err
+	}
 	fork, shared := sharedNumbers(c.View(), other)
 	fork.Common = common
 	report := &catalogpb.ReportLoss{Fork: fork, Loss: c.describeLost(lost) + altered + shared}

@@ -58,6 +58,24 @@ func (c *Catalog) repeatAccessChanges(ctx context.Context, other *View, lost, ke
 	return said, nil
 }
 
+// repeatGroups records again the groups of each person whose newest token only another history has seen.
+// Tokens are ordered by when they were issued, so an older one that a kept change has recorded does not count.
+func (c *Catalog) repeatGroups(ctx context.Context, other *View) error {
+	for _, lost := range other.users {
+		user := c.View().UserWith(lost.Identity)
+		if lost.IsLocal() || user == nil || user.groupsIssued >= lost.groupsIssued {
+			continue
+		}
+		change := &catalogpb.SetUser{User: user.Name, Membership: &catalogpb.Membership{Groups: lost.Groups, IssuedUnixSeconds: lost.groupsIssued}}
+		id := fmt.Appendf(nil, "%sgroups %d %d", repeatPrefix, user.ID, lost.groupsIssued)
+		_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_SetUser{SetUser: change}})
+		if err != nil && !hasCode(err, CodeConflict) { // which says that a newer token has come meanwhile
+			return err
+		}
+	}
+	return nil
+}
+
 func isRepeat(entry *catalogpb.Entry) bool { return bytes.HasPrefix(entry.Id, []byte(repeatPrefix)) }
 
 // followDataset aims a lost rule at the dataset that it was made for, whatever that is named now. It

@@ -68,12 +68,8 @@ func (v *View) losesAny(userBefore *User, before *Dataset, userAfter *User) bool
 	if !userBefore.Roles.Has(Analyst) {
 		return false
 	}
-	hiddenIn := (*Dataset).HiddenFrom
-	if !v.Allows(Release050) {
-		hiddenIn = (*Dataset).hiddenByName // all replicas must agree on standings
-	}
-	wasHidden := hiddenIn(before, userBefore)
-	for _, part := range hiddenIn(v.DatasetByID(before.ID), userAfter) {
+	wasHidden := v.AsShardsKnow(before).HiddenFrom(userBefore)
+	for _, part := range v.AsShardsKnow(v.DatasetByID(before.ID)).HiddenFrom(userAfter) {
 		table := before.Schema.Table(part.Table)
 		isNew := part.Column != "" && (table == nil || table.Index(part.Column) < 0)
 		if !isNew && !wasHidden.Covers(part.Table, part.Column) {

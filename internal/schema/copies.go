@@ -3,15 +3,23 @@ package schema
 import "slices"
 
 // A header is a column of a table's own file, or of the patient file if table is empty.
-type header struct{ table, name string }
+type header struct {
+	table, name string
+	ofPatients  bool // the file has one row for each patient
+}
+
+// mayBe reports whether two headers can be of one file. That of a table of patients may also be given as the patient file.
+func (h header) mayBe(other header) bool {
+	return h.name == other.name && (h.table == other.table || h.ofPatients && other.ofPatients && (h.table == "" || other.table == ""))
+}
 
 // headersOf returns what a column is read from, apart from the row's dates, which a job's range shows anyway.
 func (s *Schema) headersOf(c *Column) (headers []header) {
 	for _, source := range c.Sources() {
 		if name, found := PatientHeader(source); found {
-			headers = append(headers, header{name: Identifier(name)})
+			headers = append(headers, header{"", Identifier(name), true})
 		} else if !s.datesRows(source) {
-			headers = append(headers, header{s.Name, Identifier(source)})
+			headers = append(headers, header{s.Name, Identifier(source), s.IsUndated()})
 		}
 	}
 	return headers
@@ -53,12 +61,25 @@ func ReadingsOf(revisions []*Dataset) Readings {
 	return readings
 }
 
-// IsCopy reports whether a column has been read from all the headers that another has been read from.
-func (r Readings) IsCopy(column, original Part) bool {
+// CopiesOf returns a column's copies, and theirs in turn, since a copy may have followed a header through a change of its name.
+func (r Readings) CopiesOf(original Part) map[Part]bool {
+	copies := map[Part]bool{}
+	for found := []Part{original}; len(found) > 0; found = found[1:] {
+		for column := range r {
+			if column != original && !copies[column] && r.isCopy(column, found[0]) {
+				copies[column], found = true, append(found, column)
+			}
+		}
+	}
+	return copies
+}
+
+// isCopy reports whether a column has been read from all the headers that another has been read from.
+func (r Readings) isCopy(column, original Part) bool {
 	for _, own := range r[column] {
 		for _, originals := range r[original] {
-			if !slices.ContainsFunc(originals, func(h header) bool { return !slices.Contains(own, h) }) {
-				return column != original
+			if !slices.ContainsFunc(originals, func(h header) bool { return !slices.ContainsFunc(own, h.mayBe) }) {
+				return true
 			}
 		}
 	}

@@ -57,6 +57,41 @@ func TestACopyOfAHiddenColumnIsHiddenUntilAStewardOpensIt(t *testing.T) {
 	}
 }
 
+func TestARuleFollowsACopyThroughANewHeader(t *testing.T) {
+	t.Parallel()
+	c := start(t, clustertest.Options{Nodes: 1})
+	c.Run("dataset", "access", "clinic", "--table", "visits", "--column", "diagnosis_secret", "--nobody")
+	const values = "type: category, values: [secret1, secret2], nullable: true"
+	c.update("columns: {sex:", "columns: {twin: {source: diagnosis_secret, "+values+"}, sex:")
+	c.update("columns: {sex:", "columns: {twin: {source: dx, "+values+"}, third: {source: dx, "+values+"}, sex:")
+	ada := c.addUser("ada", "analyst")
+	c.expect(ada, "SELECT third, COUNT(*) FROM visits"+onToday+" GROUP BY 1", "access_denied")
+	c.expect(ada, openQuery, "answered")
+}
+
+func TestARuleOfThePatientsTableBindsWhatIsReadFromThePatientFile(t *testing.T) {
+	t.Parallel()
+	c := start(t, clustertest.Options{Nodes: 1})
+	c.Run("dataset", "create", c.write("people.yaml", `name: people
+cap: {rho: 1000}
+unit: {column: patient, days_per_year: 10}
+tables:
+  patients: {one_row_per: patient, columns: {born: {type: date, min: 1900-01-02, max: 2039-12-31}}}
+  stays:
+    day: {column: day}
+    rows_per_day: 1
+    patients: {key: patient}
+    columns:
+      age: {type: integer, min: 0, max: 110, years_between: [patients.born, day]}
+      born: {type: date, min: 1900-01-02, max: 2039-12-31}
+`))
+	listed := c.Run("dataset", "access", "people", "--table", "patients", "--column", "born", "--nobody")
+	if strings.Contains(listed, "stays.born") {
+		t.Errorf("a header of another file is hidden: %s", listed)
+	}
+	c.expect(c.addUser("ada", "analyst"), "SELECT COUNT(*) FROM stays"+onToday+" AND age > 90", "access_denied")
+}
+
 func TestTheEndsOfSpansAreRestrictedOnlyWithTheirTable(t *testing.T) {
 	t.Parallel()
 	c := start(t, clustertest.Options{Nodes: 1})

@@ -261,6 +261,41 @@ func TestLostWithdrawalsOfAccessAreRepeated(t *testing.T) {
 	}
 }
 
+func TestTheGroupsOfANewerTokenOutlastARollback(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	provider := oidctest.Start(t)
+	cluster.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=staff")
+	cluster.Run("dataset", "access", "visits", "--group", "research")
+	issued := func(ago time.Duration, groups ...string) string {
+		claims := provider.Claims("eve", groups...)
+		claims["iat"] = time.Now().Add(-ago).Unix()
+		return provider.Token(claims)
+	}
+	first, older, newest := issued(20*time.Minute, "staff", "research"), issued(10*time.Minute, "staff", "research"), issued(0, "staff")
+	_, err := count(t.Context(), cluster.Admin.WithToken(first), days)
+	must(t, err)
+	isDenied := func() error {
+		_, err := count(t.Context(), cluster.Admin.WithToken(older), days)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != "access_denied" {
+			return fmt.Errorf("the older token got %w", err)
+		}
+		return nil
+	}
+	forkCatalog(t, cluster, func() {
+		addAnalyst(t, cluster.Admin, "bob")
+		clustertest.Await(t, func() error {
+			_, err := cluster.Admin.WithToken(newest).Me(t.Context())
+			return errors.Join(err, isDenied())
+		})
+	}, func(through *client.Client) {
+		addAnalyst(t, through, "carl")
+		_, err := through.WithToken(older).Me(t.Context())
+		must(t, err)
+	})
+	must(t, isDenied())
+}
+
 func TestALostRuleIsRepeatedWithoutTheUsersWhoWereLost(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	days := loadVisits(t, cluster)

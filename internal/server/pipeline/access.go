@@ -85,7 +85,7 @@ func (s *Service) checkAccessTo(ctx context.Context, user *catalog.User, stored 
 			return err
 		}
 		return confirmDenial(ctx, s.Catalog, user, func(view *catalog.View) error {
-			dataset := cmp.Or(view.DatasetByID(planned.ID), planned)
+			dataset := view.AsShardsKnow(cmp.Or(view.DatasetByID(planned.ID), planned)) // or a job could pay, and then be denied
 			return denial(user, cmp.Or(dataset.Under(planned.Revision), dataset), statement)
 		})
 	})
