@@ -5,7 +5,7 @@ code as it was when the decision was made. The [manual](../README.md#the-manual)
 
 Start with [what is open](open-work.md) and [the contracts between the parts](contracts.md). A *trial* is a test of a
 finished part on real processes, as its users would run it. The folder [bugs](bugs) has a note on each bug that was found
-before the work on 0.4.0.
+before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 
 ## Privacy and prices
 
@@ -42,6 +42,7 @@ before the work on 0.4.0.
 - [What a waiting job is told](stated-waits.md)
 - [When a change binds](when-a-change-binds.md)
 - [One seed, one input, one scan](leases.md)
+- [A job has one meaning, fixed once](one-meaning.md)
 - [Why two sides of a partition can both use an ID](one-id-two-sides.md)
 - [Who gets a free answer, and how that is recorded](free-answers.md)
 - [Working an answer out from a paid one](excerpts.md)
@@ -57,6 +58,8 @@ before the work on 0.4.0.
 - [Shipping logs to the vault, and restoring from it](shipping.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The vault, checked on real processes](vault-check.md)
+- [Checking the vault](checking-the-vault.md)
+- [No allowance by default](default-allowance.md)
 
 ## Storing rows
 
@@ -100,6 +103,7 @@ before the work on 0.4.0.
 - [What a load costs on segments](speed-of-loads.md)
 - [A node's memory while a history is loaded](memory-in-loads.md)
 - [When a load may take stored rows away](replacing-rows.md)
+- [Which stored rows a load takes away](rows-that-go.md)
 - [One row for each key of a source](one-row-for-a-key.md)
 - [Giving back days that no job has read](reclaiming-days.md)
 - [Loads that do not collide](loads-that-do-not-collide.md)
@@ -107,6 +111,7 @@ before the work on 0.4.0.
 - [A catalog of 730,000 loads](many-loads.md)
 - [Thinning the catalog's log](thinning-the-catalog.md)
 - [A public bound on what loading loses](bound-on-losses.md)
+- [A load that one patient stops](stops-that-leak.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)
 
 ## The cluster and its disks
@@ -161,6 +166,7 @@ before the work on 0.4.0.
 - [A trial of access rules, sign-on and the PostgreSQL door](access-trial.md)
 - [A second door, for PostgreSQL's clients](postgres-door.md)
 - [Trying the PostgreSQL door as analysts would](postgres-trial.md)
+- [What a statement means at PostgreSQL's door](postgres-meaning.md)
 - [A package, an image and Kubernetes](packages.md)
 
 ## Tests and measurements
