@@ -218,7 +218,7 @@ func TestADatasetNeedsNoTableOfEvents(t *testing.T) {
 	}
 	p.Run("erase", "plan", "--patients", p.file("patient_id\n4\n"))
 	p.expect(membersBySex, `[["F",2],["M",0]]`)
-	p.Run("dataset", "access", "plan", "--table", "enrolment", "--column", "first_day", "--nobody")
+	p.refuses("restrict the whole table", "dataset", "access", "plan", "--table", "enrolment", "--column", "first_day", "--nobody")
 	p.expect("SELECT COUNT(*) FROM enrolment", `[[3]]`)
 	p.refuses("no column", append([]string{"query", "--rho", "1", "SELECT COUNT(*) FROM enrolment WHERE plan = 1"}, bothYears...)...)
 	p.audit()
