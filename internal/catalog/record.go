@@ -15,16 +15,20 @@ import (
 	"ration/internal/shipping"
 )
 
-// Changes returns the records of all of this node's versions.
+// Changes returns the records of all of this node's versions. Auditors compare exports, so a stored entry must give the same bytes in every release.
 func (c *Catalog) Changes() (records []apitypes.Change, _ error) {
 	schemas := map[string][]byte{} // by dataset
+	var release Release            // of the cluster, at each entry
 	for all := c.log(); uint64(len(records)) < all.version; {
 		entries, err := all.after(uint64(len(records)), 4<<20)
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range decodeEntries(entries) {
-			r := c.newRecord(entry)
+			if release = max(release, Release(entry.GetRaiseRelease().GetRelease())); entry.GetFound() != nil {
+				release = Release(entry.Release)
+			}
+			r := c.newRecord(entry, release)
 			if update := entry.GetUpdateDataset(); update != nil {
 				if r.Schema, err = applyPatch(schemas[r.Dataset], update.SchemaPatch); err != nil {
 					return nil, err
@@ -39,14 +43,14 @@ func (c *Catalog) Changes() (records []apitypes.Change, _ error) {
 	return records, nil
 }
 
-func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
+func (c *Catalog) newRecord(entry *catalogpb.Entry, release Release) apitypes.Change {
 	r := apitypes.Change{Version: entry.Version, Time: time.UnixMilli(entry.UnixMillis).UTC(), Actor: entry.Actor}
 	switch change := entry.Change.(type) {
 	case *catalogpb.Entry_Found:
 		r.Kind, r.Nodes = "found", nodeRecords(change.Found.Arrange)
 		r.User, r.Roles = change.Found.Admin.Name, Roles(change.Found.Admin.Roles).Names()
 		if vault := change.Found.Vault; vault != nil {
-			r.Allowance = decodeAllowance(vault.Allowance).String()
+			r.Allowance = allowanceRecord(vault.Allowance, release)
 		}
 	case *catalogpb.Entry_AddUser:
 		r.Kind, r.User, r.Roles = "add_user", change.AddUser.Name, Roles(change.AddUser.Roles).Names()
@@ -124,7 +128,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 	case *catalogpb.Entry_AcknowledgeLosses:
 		r.Kind, r.Losses = "acknowledge_losses", change.AcknowledgeLosses.Losses
 	case *catalogpb.Entry_AttachVault:
-		r.Kind, r.Allowance = "attach_vault", decodeAllowance(change.AttachVault.Allowance).String()
+		r.Kind, r.Allowance = "attach_vault", allowanceRecord(change.AttachVault.Allowance, release)
 	case *catalogpb.Entry_Migrate:
 		r.Kind, r.Dataset = "migrate", change.Migrate.Dataset
 	case *catalogpb.Entry_Checkpoint:
@@ -135,7 +139,7 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 			r.Kind = "rebuild_vault"
 		}
 	case *catalogpb.Entry_SetAllowance:
-		r.Kind, r.Allowance = "set_allowance", decodeAllowance(change.SetAllowance).String()
+		r.Kind, r.Allowance = "set_allowance", allowanceRecord(change.SetAllowance, release)
 	case *catalogpb.Entry_RotateKey:
 		r.Kind = apitypes.KindRotateKey
 		c.describeRotation(&r)
@@ -143,6 +147,14 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry) apitypes.Change {
 		r.Kind, r.Node = "renew_certificate", change.RenewCertificate.Node
 	}
 	return r
+}
+
+// allowanceRecord names an allowance as the oldest node did when it was set. Release 0.4.0 calls "unlocked" the default.
+func allowanceRecord(encoded *catalogpb.Allowance, release Release) string {
+	if !encoded.GetLimited() && release < Release050 {
+		return "default"
+	}
+	return decodeAllowance(encoded).String()
 }
 
 // Loaded returns the runs of consecutive days that are loaded, and not retired.

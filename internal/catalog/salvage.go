@@ -286,7 +286,7 @@ const mostNamed = 10
 func (c *Catalog) describeLost(lost []*catalogpb.Entry) string {
 	var names []string
 	for _, entry := range lost {
-		r := c.newRecord(entry)
+		r := c.newRecord(entry, ThisRelease)
 		name := strings.TrimSpace(r.Kind + " " + r.User + r.Dataset)
 		if r.From != nil {
 			name += fmt.Sprintf(" from %s to %s", *r.From, *r.To)

@@ -103,13 +103,13 @@ func (c *Catalog) SetAllowance(ctx context.Context, actor string, allowance Allo
 	return c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_SetAllowance{SetAllowance: allowance.encode()}})
 }
 
-func (v *View) attachVault(change *catalogpb.AttachVault) error {
+func (v *View) attachVault(change *catalogpb.AttachVault, proposedBy Release) error {
 	if err := v.CheckAttach(); err != nil {
 		return err
 	}
 	v.Vault = &Vault{URL: change.Url, ID: change.Id, Attached: v.Version, Backfilling: v.lastLoad != 0, BackfillStarted: v.Version}
 	err := v.setAllowance(change.Allowance)
-	v.Vault.HasOldDefault = !v.Vault.Allowance.Limited && !v.Allows(Release050)
+	v.Vault.HasOldDefault = !v.Vault.Allowance.Limited && proposedBy < Release050
 	return err
 }
 

@@ -128,7 +128,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_AcknowledgeLosses:
 		err = next.acknowledgeLosses(change.AcknowledgeLosses)
 	case *catalogpb.Entry_AttachVault:
-		err = next.attachVault(change.AttachVault)
+		err = next.attachVault(change.AttachVault, release)
 	case *catalogpb.Entry_Migrate:
 		err = next.migrate(change.Migrate)
 	case *catalogpb.Entry_Checkpoint:
@@ -158,7 +158,7 @@ func (v *View) found(change *catalogpb.Found, release Release) error {
 		return err
 	}
 	if change.Vault != nil {
-		if err := v.attachVault(change.Vault); err != nil {
+		if err := v.attachVault(change.Vault, release); err != nil {
 			return err
 		}
 	}

@@ -6,4 +6,4 @@
 
 **Fix.** [The default is no allowance](../default-allowance.md), and an upgraded cluster that never chose one changes to it.
 
-**Tests.** `TestARestoreWithNoFlagsWritesOffNothing`, `TestAnUpgradeReplacesOnlyAnAllowanceThatNobodyChose`.
+**Tests.** `TestARestoreWithNoFlagsWritesOffNothing`, `TestOnlyAnAllowanceThatNobodyChoseIsTheOldDefault`.

@@ -36,13 +36,16 @@ func (n *node) migrateDatasets(ctx context.Context) {
 	}
 }
 
-// checkMigrations lets "ration status --wait" end only once an upgraded cluster takes loads.
+// checkMigrations lets "ration status --wait" end only once an upgraded cluster takes loads, and has its new allowance.
 func checkMigrations(view *catalog.View, reports []report) (found problems) {
 	isUpgraded := max(view.Release, oldestRelease(view, reports)) >= catalog.Release040
 	for _, dataset := range view.Datasets() {
 		if isUpgraded && dataset.KeepsBlocks() {
 			found.add(nothing, "%s is moving to this release's format, and takes no load until it has", dataset.Schema.Name)
 		}
+	}
+	if view.Vault != nil && view.Vault.HasOldDefault && max(view.Release, oldestRelease(view, reports)) >= catalog.Release050 {
+		found.add(nothing, "every node is upgraded, and the vault's allowance has yet to change from the old default to none")
 	}
 	if silent := holdUpUpgrade(view, reports); silent != nil {
 		found.add(nothing, "the upgrade can't finish while the lost nodes %v may come back with an older release: upgrade and start them, or remove them", silent)
