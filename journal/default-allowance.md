@@ -47,7 +47,9 @@ With no allowance, a hold that is open when an outage begins lasts until it ends
 | A home that has checked its record | The same, if its snapshot has its memory: it had checked, and the commit came later. |
 | The shard itself, if it never said yes | A snapshot with memory from between the hold and the yes. The record's head is then in its log, so it is not even fenced. |
 
-In each case the node sees just what it would see had nothing been rolled back, and only the vault can tell the two apart. The hold costs little, since no job can spend that budget during the outage anyway.
+In each case the node sees just what it would see had nothing been rolled back, and only the vault can tell the two apart.
+If every shard has lost the vault, the hold costs little, since no job can spend that budget anyway. If only the home has, the hold also stays on the sound shards.
+It then keeps out jobs that would fit there, until the home has its vault again. That is still open.
 
 ## The cost
 

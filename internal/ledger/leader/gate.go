@@ -21,6 +21,9 @@ import (
 // ceilingsInterval is the least time between two entries that log ceilings.
 const ceilingsInterval = 100 * time.Millisecond
 
+// longestVote is how long a yes to a hold waits for a slow vault. It is well within longestCall.
+const longestVote = 10 * time.Second
+
 type gate struct {
 	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
 	reach         budget.Reach
@@ -28,6 +31,8 @@ type gate struct {
 	endedAt map[pb.Key]uint64
 	ledFrom uint64
 	parcels []parcel // oldest first
+	// lateVotes are the parcels with a yes that an outage has let through the gate unshipped.
+	lateVotes []lateVote
 
 	vaultCeilings, loggedCeilings []byte // as this leader last heard of them, and logged them
 	loggingCeilings               bool
@@ -46,6 +51,11 @@ type parcel struct {
 	send  func(shipped bool)
 }
 
+type lateVote struct {
+	parcel
+	since time.Time
+}
+
 // atGate calls send once the vault has all that is applied now, or in an outage. With no vault that is at once.
 func (l *leader) atGate(send func(shipped bool)) {
 	if !l.Attached() {
@@ -55,11 +65,33 @@ func (l *leader) atGate(send func(shipped bool)) {
 	l.parcels = append(l.parcels, parcel{l.applied, send})
 }
 
+// voteAtGate is atGate for a yes. That would become a no in a barred outage, which may be only a slow write, so it waits through one for a while.
+func (l *leader) voteAtGate(send func(shipped bool)) {
+	vote := lateVote{parcel{l.applied, send}, l.now}
+	l.atGate(func(shipped bool) {
+		if shipped {
+			send(true)
+		} else {
+			l.lateVotes = append(l.lateVotes, vote)
+		}
+	})
+}
+
+// isDue never lets a vote leave unshipped while the vault is in reach, since the allowance would then cover it.
+func (l *leader) isDue(vote lateVote) bool {
+	return vote.index <= l.head || l.reach == budget.OnAllowance || l.reach == budget.Barred && !l.recently(vote.since, longestVote)
+}
+
 // openGate sends the parcels that need wait no longer.
 func (l *leader) openGate() {
 	for len(l.parcels) > 0 && (l.reach != budget.InReach || l.parcels[0].index <= l.head) {
 		next := l.parcels[0]
 		l.parcels[0], l.parcels = parcel{}, l.parcels[1:]
+		next.send(next.index <= l.head)
+	}
+	for len(l.lateVotes) > 0 && l.isDue(l.lateVotes[0]) {
+		next := l.lateVotes[0]
+		l.lateVotes[0], l.lateVotes = lateVote{}, l.lateVotes[1:]
 		next.send(next.index <= l.head)
 	}
 }

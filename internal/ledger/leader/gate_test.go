@@ -351,3 +351,20 @@ func TestNobodyIsToldOfAnEndThatARestoreCouldUndo(t *testing.T) {
 	m.restore()
 	c.wantState(c.lookup(late), pb.State_STATE_CANCELLED)
 }
+
+func TestAWideJobRunsOverAVaultWhoseWritesOutlastTheSilence(t *testing.T) {
+	for _, allowance := range []*pb.Allowance{{}, {Limited: true}} {
+		c := newVaultedCluster(t, 2, allowance)
+		job := newJob("wide", 0, day.RunDays, 10)
+		vault := &c.members[1-c.homeOf(job)].vault
+		vault.slow = true
+		call := c.begin(job)
+		c.run(shipping.SilentAfter)
+		vault.slow, vault.down, vault.barred = false, true, true
+		if c.run(4 * time.Second); c.replies[call] != nil {
+			t.Fatalf("before its hold is shipped, the job gets %v", pb.Decode[pb.Record](c.replies[call].Record).Obstacle)
+		}
+		vault.down = false
+		c.wantSeed(pb.Decode[pb.Record](c.await(call).Record), true)
+	}
+}

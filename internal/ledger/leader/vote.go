@@ -44,7 +44,11 @@ func (l *leader) vote(from caller, round *pb.Round) {
 		if len(round.Listings) > 0 {
 			reply.Lacking = l.lackingIndexes()
 		}
-		l.atGate(func(shipped bool) {
+		if len(holding) == 0 {
+			l.reply(from, reply)
+			return
+		}
+		l.voteAtGate(func(shipped bool) {
 			if !shipped {
 				l.refuseUncovered(round, holding, reply)
 			}
