@@ -20,7 +20,10 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-var runSlow = flag.Bool("slow", false, "also run the cases that are slow or large")
+var (
+	runSlow  = flag.Bool("slow", false, "also run the cases that are slow")
+	runLarge = flag.Bool("large", false, "also run the cases that need a machine to themselves")
+)
 
 // A script says in lines of its own how it is to be run.
 const (
@@ -28,6 +31,10 @@ const (
 	racy = "# known: racy\n"
 	// slow is for a script that takes over half a minute, much memory, or root.
 	slow = "# known: slow\n"
+	// large is for a script that takes minutes of several cores.
+	large = "# known: large\n"
+	// old is for a script that starts from release 0.3.0, which is built from the repository's history.
+	old, oldCommit = "# known: needs 0.3.0\n", "8ff9a0e"
 )
 
 const (
@@ -61,9 +68,15 @@ func TestKnownBugsStillShow(t *testing.T) {
 			t.Parallel()
 			script := read(t, path)
 			if strings.Contains(script, slow) && !*runSlow {
-				t.Skip("it is slow or large: give -slow")
+				t.Skip("it is slow: give -slow")
+			} else if strings.Contains(script, large) && !*runLarge {
+				t.Skip("it is large: give -large")
 			}
-			output := run(t, path)
+			var settings []string
+			if strings.Contains(script, old) {
+				settings = append(settings, "RATION_PREVIOUS_BIN="+buildOld(t))
+			}
+			output := run(t, path, settings)
 			switch said := verdict.FindString(output); {
 			case strings.HasPrefix(said, "BUG"):
 				t.Skip("KNOWN ", said)
@@ -78,12 +91,24 @@ func TestKnownBugsStillShow(t *testing.T) {
 	}
 }
 
-func run(t *testing.T, path string) string {
+func buildOld(t *testing.T) (binary string) {
+	if exec.Command("git", "cat-file", "-e", oldCommit).Run() != nil {
+		t.Skip("this checkout lacks the history of release 0.3.0")
+	}
+	folder := t.TempDir()
+	build := exec.Command("sh", "-ec", `git -C ../.. archive "$1" | tar -x -C "$2"; cd "$2"; go build ./cmd/ration`, "sh", oldCommit, folder)
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return filepath.Join(folder, "ration")
+}
+
+func run(t *testing.T, path string, settings []string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), longestCase)
 	defer cancel()
 	command := exec.CommandContext(ctx, "python3", "-B", path)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // so that it stops its nodes
-	command.Env = append(os.Environ(), "PYTHONPATH=lib", "RATION_SRC=../..", "RATION_BIN="+clustertest.Binary(t),
+	command.Env = append(append(os.Environ(), settings...), "PYTHONPATH=lib", "RATION_SRC=../..", "RATION_BIN="+clustertest.Binary(t),
 		fmt.Sprint("PORT=", clustertest.FreePort(t, nodesPerCase)))
 	output, _ := command.CombinedOutput() // the verdict says more than the exit code
 	return string(output)

@@ -1,0 +1,32 @@
+"""A file that is cut off inside its last field loads with exit 0, and gives that visit to another patient.
+
+Promise: a load stops if it would misread the file (docs/first-dataset.md; F1). F26 admits the fault.
+
+Trigger: a transfer ends early, in the patient's ID, which is the last column. The rest of the file is lost.
+
+Cause: ingest sees that every line but the last has a line end, and only notes it (internal/ingest/report.go).
+
+The control has the whole file.
+"""
+
+from defaults_steps import DAY, category, count, days, declare, events, load
+from lab import CONTROL, Cluster, verdict, write
+
+c = Cluster(nodes=1, replicas=1)
+declare(c, {"visits": events(2, kind=category("stay"))})
+text = "visit_date,kind,patient_id\n" + "".join(f"{DAY},stay,{n + 1}\n" for n in range(1000))
+done = load(
+    c,
+    "visits",
+    write("visits.csv", text if CONTROL else text[: text.index(",317\n") + 3]),
+    *days(),
+    check=False,
+)
+if done.returncode:
+    verdict(not CONTROL, "the load stops")
+rows = count(c)
+twice = count(c, "SELECT COUNT(*) FROM (SELECT patient_id FROM visits GROUP BY 1 HAVING COUNT(*) > 1) again")
+verdict(
+    (rows, twice) == (1000, 0),
+    f"of 1000 patients with one visit each, {rows} visits are stored, and {twice} patient has two",
+)

@@ -1,0 +1,42 @@
+# known: slow
+"""Lost days that are restored from the very file that first loaded them come back without their frequent
+patients.
+
+Promise: loading a day again rebuilds its rows (docs/recovery.md; V35, D35).
+
+Trigger: with no vault, every copy of the rows is lost. 40 patients had one day more than the limit keeps.
+
+Cause: the record of who was kept is lost too, and a patient whose days in the file don't all fit keeps none
+of them, then or later (internal/bucket/keptdays.go).
+
+In the control no patient passes the limit.
+"""
+
+import shutil
+
+from defaults_steps import category, count, csv, day, days, declare, events, every, kill_all, load, start_all
+from lab import CONTROL, Cluster, verdict
+from steps import folder, healthy, problems, until
+
+c = Cluster()
+declare(c, {"visits": events(kind=category("checkup", "stay"))})
+rows = [(n + 101, day(n % 20), "checkup") for n in range(1000)] + [
+    (n + 1, day(5 + d), "stay") for n in range(40) for d in range(3 if CONTROL else 4)
+]
+file, month = csv("patient_id,visit_date,kind", rows), (day(0), day(19))
+load(c, "visits", file, *days(*month))
+STAYS = "SELECT COUNT(*) FROM visits WHERE kind = 'stay'"
+before = count(c, STAYS, *month)
+healthy(c)
+
+kill_all(c)
+for node in every(c):
+    shutil.rmtree(folder(c, node) / "blocks")
+start_all(c)
+assert until(lambda: all("lost" in problems(c, node) for node in every(c)))
+load(c, "visits", file, *days(*month), "--restore", "all")
+after = count(c, STAYS, *month)
+verdict(
+    after == before,
+    f"{before} days of stays were stored, and {after} after a restore from the same file, which exited 0",
+)
