@@ -118,7 +118,7 @@ Somebody else read that reader's own changes, and the later ones:
 | Promise | Result |
 |---|---|
 | 1. No day passes its cap, also under slices and shared tables, and both verifiers confirm it | Held |
-| 2. A reservation is all or nothing, and an abandoned hold ends within 30 seconds | Held while the job's home had a majority. **Broken** without one, which is [a known issue](../docs/known-issues.md). |
+| 2. A reservation is all or nothing, and an abandoned hold ends within 30 seconds | Held while the job's home had a majority. **Broken** without one, which is [a known issue](../README.md#known-issues). |
 | 3. No answer leaves before its charge is durable, and a retry gets the same bytes free | Held, also through power cuts. **Broken** in the rollback with memory above. |
 | 4. A minority grants nothing, and says why | Held |
 | 5. A job that fits runs within five minutes, and one that waits is told why | Held |

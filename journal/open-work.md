@@ -1,6 +1,6 @@
 # Open work after 0.4.0
 
-This page gives each aim of the release as reached, missed or not measured. [The known issues](../docs/known-issues.md) list the open bugs, and [the performance page](../docs/performance.md) has the methods.
+This page gives each aim of the release as reached, missed or not measured. [The known issues](../README.md#known-issues) list the open bugs, and [the performance page](../docs/performance.md) has the methods.
 
 ## Next, in order
 

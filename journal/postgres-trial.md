@@ -30,7 +30,7 @@ The last two have one cause: the catalog knows a query by its shape, and even a 
 ## What remains
 
 - Nine of twelve dbplyr pipelines run, over both RPostgreSQL and ODBC. The other three compute a column, which dbplyr writes as a subquery.
-- Connections that wait for the same query share [a cancel](../docs/known-issues.md). If only the job's first connection could cancel it, Ctrl-C after a reconnection would leave it to be charged.
+- Connections that wait for the same query share [a cancel](../README.md#known-issues). If only the job's first connection could cancel it, Ctrl-C after a reconnection would leave it to be charged.
 - With intervals off, the top rows by a noisy value get a general warning. HTTP says which of them may be empty.
 - Repeats of paid queries, sent in a row, take 20 ms each, and new queries 5 ms. A repeat confirms the catalog first.
 - If another cluster holds a node's PostgreSQL port, `ration up` still starts, and lists that address.

@@ -65,5 +65,5 @@ A steward who prefers privacy to the stops on values has `--allow-bad-values`, w
 
 ## What is promised now
 
-[The guarantee](../docs/privacy.md#the-protected-unit) is between datasets whose loads had the same outcomes, and it is a [known issue](../docs/known-issues.md#leaks-about-patients). What leaks is one bit for each stop, to somebody who knows that no other row
+[The guarantee](../docs/privacy.md#the-protected-unit) is between datasets whose loads had the same outcomes, and it is a [known issue](../README.md#leaks-about-patients). What leaks is one bit for each stop, to somebody who knows that no other row
 could have caused it. A day after today shows that somebody has a row on it.

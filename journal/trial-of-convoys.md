@@ -24,7 +24,7 @@ Most runs had one year of the health dataset, with 4.6 million rows, under (10, 
 ## What is open
 
 - **A scan that runs alone also has steps that cannot pause,** between its rows and its delay. Emptying a table of a million cells took 1.4 to 1.8 ms, where a slice is 0.25 ms. Renewing a distinct count's tables for each bucket, and reading the disk, are others.
-  A request that waits for the core can feel them. The machine was too busy to measure what that tells of a patient. Mending one of them would leave the rest, so this is a [known issue](../docs/known-issues.md#leaks-about-patients).
+  A request that waits for the core can feel them. The machine was too busy to measure what that tells of a patient. Mending one of them would leave the rest, so this is a [known issue](../README.md#leaks-about-patients).
 - **The top ten of a sum is refused for 116 to 146 facilities** by 74,000 diagnoses, free of charge, as `query_too_complex`. It is accepted for 113, and from 152 to 226.
 
 I found no fault in the rule for reading an index, the jitter of days that no total has, or the argument for offers. I checked the first two by reading alone.

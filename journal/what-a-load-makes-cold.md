@@ -118,7 +118,7 @@ Three nodes had 25 MB of files each, in two tables. Each row of the table is one
 |---|---|---|
 | 1.35 | A deletion over a year | It failed after 21 s, blamed absent nodes, and called its outcome unknown. **Mended:** the catalog refuses it for good with `no_room`, after 5 s. |
 | 1.6 | An erasure | It failed, and up to 10 MB of its trial's files stayed. **Mended:** discarding a load drops its trial's state, and the files were gone 5 s later. That state is only a cache, so dropping it is always safe. |
-| 1.7 | A deletion over a year in each table, one just after the other | Both committed, since the check counts only its own load. Long paid jobs then waited for room, and short ones ran. This is a [known issue](../docs/known-issues.md#jobs-that-wait). Counting unmerged loads too would count a running merge twice, and refuse loads that fit. |
+| 1.7 | A deletion over a year in each table, one just after the other | Both committed, since the check counts only its own load. Long paid jobs then waited for room, and short ones ran. This is a [known issue](../README.md#jobs-that-wait). Counting unmerged loads too would count a running merge twice, and refuse loads that fit. |
 | 1.95 | An erasure | It committed, which takes only one keeper with room for each bucket. Jobs left the patients out, but the merge and all loads waited for room, as the status said. |
 | 0.8, on one node | That node is emptied, and an erasure and a deletion follow | It stopped fetching at half of its reserve. Both steps went through. |
 | 1.04 and 1.15 | A restore from the vault | Jobs were answered. At 1.04 the status reported a full disk, which it did not before the reserve. |

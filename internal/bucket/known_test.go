@@ -14,7 +14,7 @@ func TestKnownOnePatientDecidesHowMuchTheFirstJobAfterALoadWaitsFor(t *testing.T
 		return must(before.Apply(loadOf(table, Append, files, visitsOf(1, patients...)), files)).UnmergedRows()
 	}
 	if rowsToSort(7) == rowsToSort(7, 8) {
-		t.Fatal("the bug has gone, so take it out of docs/known-issues.md")
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: until the load is merged, a job must wait while the days that it changed are sorted")
 }
@@ -30,7 +30,7 @@ func TestKnownAnErasuresWorkShowsWhetherItsPatientHasRows(t *testing.T) {
 		return files.readBytes
 	}
 	if bytesRead(7) == bytesRead(8) {
-		t.Fatal("the reads are equal: if the same days are decoded too, take the bug out of docs/known-issues.md")
+		t.Fatal("the reads are equal: if the same days are decoded too, take the bug out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: an erasure reads and decodes more for a patient with rows, and a job can have to wait for it")
 }

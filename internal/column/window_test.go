@@ -112,7 +112,7 @@ func TestADayThatDidNotPayChoosesNoAddress(t *testing.T) {
 }
 
 // A job may be priced for day blocks, and then run on the segments that they have become. A table takes as long in both,
-// though day blocks keep a lower price for it: see docs/known-issues.md.
+// though day blocks keep a lower price for it: see the README's known issues.
 func TestSegmentsHaveASmallerShiftThanDayBlocks(t *testing.T) {
 	for seed := range *seeds {
 		m := newMaker(seed)

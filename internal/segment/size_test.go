@@ -45,7 +45,7 @@ func TestAPatientWithManyRowsRarelyChangesASegmentsSize(t *testing.T) {
 func TestKnownAScanReadsMoreIfOtherDaysHaveMoreRows(t *testing.T) {
 	t.Parallel()
 	if bytesRead(t, 0, 0) == bytesRead(t, 0, 8*column.PageBytes) {
-		t.Fatal("the bug has gone, so take it out of docs/known-issues.md")
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: a day that the job does not pay for changes how much it reads")
 }

@@ -56,7 +56,7 @@ func TestKnownHidingAColumnCancelsWaitingJobsThatDoNotReadIt(t *testing.T) {
 	}
 	c.Run("dataset", "access", "clinic", "--table", "visits", "--column", "diagnosis_secret", "--nobody")
 	if got := c.fateOfQueued(c.AdminToken); got != "cancelled" {
-		t.Fatal("the bug has gone, so take it out of docs/known-issues.md: the job is", got)
+		t.Fatal("the bug has gone, so take it out of the README's known issues: the job is", got)
 	}
 	t.Skip("KNOWN BUG: a job was cancelled for a column that it does not read")
 }

@@ -16,7 +16,7 @@ func TestKnownASourceThatHasLeftMustLoadItsSpansEachYear(t *testing.T) {
 	p.load("enrolment", header+"2,2025-03-01,\n", "--source", "staying", "--from", "2025-01-01", "--to", "2026-12-31")
 	output, err := p.Command("query", "SELECT COUNT(*) FROM enrolment", "--rho", "1", "--from", "2026-01-01", "--to", "2026-01-01").CombinedOutput()
 	if err == nil {
-		t.Fatal("the bug has gone, so take it out of docs/known-issues.md")
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	} else if !strings.Contains(string(output), "--source gone") {
 		t.Fatalf("the job failed for another reason: %s", output)
 	}

@@ -1,7 +1,7 @@
 // Package known shows the bugs that are still open, on real processes.
 //
 // Each is a script, cases/NAME.py, that exits with 1 and prints "BUG: ..." if it shows its bug, and with
-// 0 and "right: ..." if it does not. lib/lab.py says more. docs/known-issues.md links to every one.
+// 0 and "right: ..." if it does not. lib/lab.py says more. The README links to every one.
 package known
 
 import (
@@ -83,7 +83,7 @@ func TestKnownBugsStillShow(t *testing.T) {
 			case strings.Contains(script, racy):
 				t.Skip("it rests on a race, and did not show this time:\n", output)
 			case said != "":
-				t.Errorf("the bug has gone, so make its script a test and take it out of docs/known-issues.md: %s", said)
+				t.Errorf("the bug has gone, so make its script a test and take it out of the README's known issues: %s", said)
 			default:
 				t.Errorf("the script could not run:\n%s", output)
 			}
@@ -115,10 +115,10 @@ func run(t *testing.T, path string, settings []string) string {
 }
 
 func TestTheManualListsEveryKnownBug(t *testing.T) {
-	page := read(t, "../../docs/known-issues.md")
+	page := read(t, "../../README.md")
 	for _, path := range scripts(t) {
-		if !strings.Contains(page, "(../test/known/"+path+")") {
-			t.Errorf("docs/known-issues.md has no link to %s", path)
+		if !strings.Contains(page, "(test/known/"+path+")") {
+			t.Errorf("the README has no link to %s", path)
 		}
 	}
 }

@@ -372,7 +372,7 @@ func TestOutages(t *testing.T) {
 		other.expect("#price", "Cost")
 		other.leaveAJobWaiting()
 		g.mend()
-		f.awaitJobs(client.Cancelled) // once this fails, take the bug out of docs/known-issues.md
+		f.awaitJobs(client.Cancelled) // once this fails, take the bug out of the README's known issues
 		f.t.Skip("KNOWN BUG: the first tab's Cancel ended the second tab's job")
 	})
 

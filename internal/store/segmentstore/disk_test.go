@@ -166,7 +166,7 @@ func TestKnownALongScanWaitsIfEveryKeeperFillsAfterACommit(t *testing.T) {
 		n.diskIsNearlyFull.Store(true)
 		c.must(c.scan(1, c.view(), oldDays))
 		if c.scan(1, c.view(), days) == nil {
-			c.t.Error("the bug has gone, so take it out of docs/known-issues.md")
+			c.t.Error("the bug has gone, so take it out of the README's known issues")
 		}
 		n.diskIsNearlyFull.Store(false)
 		c.must(c.scan(1, c.view(), days))

@@ -64,7 +64,7 @@ func TestKnownAScanWithNoRoomReadsTheDiskAmongItsRows(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		if early, late := c.bytesRead(must(plainQuestion(c.dataset().Schema, 0, sumOfAllDays))); late == 0 {
-			c.t.Error("the bug has gone, so take it out of docs/known-issues.md")
+			c.t.Error("the bug has gone, so take it out of the README's known issues")
 		} else if early > 0 {
 			c.t.Errorf("%d bytes were read twice", early)
 		}

@@ -183,7 +183,7 @@ func (c *cluster) loseRecordOfRetiredDays() *Store {
 func TestKnownTheStatusOmitsTheLostRecordOfRetiredDays(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		if len(c.loseRecordOfRetiredDays().Status().Lost) > 0 {
-			c.t.Error("the bug has gone, so take it out of docs/known-issues.md")
+			c.t.Error("the bug has gone, so take it out of the README's known issues")
 		}
 	}, func(c *cluster) { c.dayLimit = ", days_per_year: 100, burst: 50" })
 	t.Skip("KNOWN BUG: loads stop, and the status names no loss")
