@@ -53,6 +53,6 @@ It then keeps out jobs that would fit there, until the home has its vault again.
 
 ## The cost
 
-- By default, an outage of the vault stops all new spending. Stored answers are still served. A steward can choose an allowance beforehand, but not during the outage.
+- By default, an outage of the vault stops all new answers, [even free ones](bugs/restore-forgets-a-free-answer.md). Paid answers are still retried. A steward can choose an allowance beforehand, but not during the outage.
 - A vault that hangs is noticed after three seconds, and not one. An allowance is then used only once a call times out, which takes up to 30 seconds.
 - If every replica of a shard restarts during an outage, its allowance is unusable until the vault is back.

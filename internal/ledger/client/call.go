@@ -127,7 +127,7 @@ func (c *Client) LeaderChanged(shard int) {
 func (c *Client) NodeSilent(node transport.NodeID) { c.relays.NodeSilent(node) }
 
 var errEndUnconfirmed = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable,
-	"this job was cancelled or has expired, uncharged, but the vault is out of reach, and a restore could let it run after all: ask again once the vault is back")
+	"this job has ended uncharged (it was answered for free, was cancelled or has expired), but the vault is out of reach, and a restore could forget that: ask again once the vault is back")
 
 // deliver ends the calls that a leader's message replies to.
 func (c *Client) deliver(payload []byte) {

@@ -364,6 +364,7 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 		l.rest(l.leaseCharged(r.Charged))
 		l.announce(key)
 	case r.Record != nil:
+		l.noteFreeAnswer(key)
 		l.announce(key)
 	}
 	switch {

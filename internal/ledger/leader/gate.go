@@ -27,7 +27,7 @@ const longestVote = 10 * time.Second
 type gate struct {
 	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
 	reach         budget.Reach
-	// endedAt has an index by which each job was cancelled or had expired, until that is shipped. Earlier leaders' jobs had by ledFrom.
+	// endedAt has an index by which each job had ended uncharged, until that is shipped. Earlier leaders' jobs had by ledFrom.
 	endedAt map[pb.Key]uint64
 	ledFrom uint64
 	parcels []parcel // oldest first
@@ -146,10 +146,23 @@ func (l *leader) noteEnd(key pb.Key) {
 	}
 }
 
-// replyWithEnd is reply for the record of a job that was cancelled or has expired. Until the vault has
-// that, a restore could bring the job back and charge it. So in an outage the caller is told only to ask again.
-func (l *leader) replyWithEnd(to caller, reply *pb.Reply, key pb.Key) {
-	endedBy := max(l.endedAt[key], l.ledFrom)
+// keepsFreeAnswers reports whether a restore must know each job that was answered for free. An allowance lets it forget even paid ones.
+func (l *leader) keepsFreeAnswers() bool {
+	allowance, _ := l.Allowance()
+	return l.Attached() && allowance.None()
+}
+
+// noteFreeAnswer follows an entry that may have answered a job for free.
+func (l *leader) noteFreeAnswer(key pb.Key) {
+	if _, isNoted := l.endedAt[key]; !isNoted && l.keepsFreeAnswers() {
+		l.noteEnd(key)
+	}
+}
+
+// replyWithEnd is reply for the record of a job that has ended uncharged. Until the vault has that, a restore could bring
+// the job back and charge it. So in an outage the caller is told only to ask again. If the reply has a seed, chargedAt is its lease's.
+func (l *leader) replyWithEnd(to caller, reply *pb.Reply, key pb.Key, chargedAt uint64) {
+	endedBy := max(l.endedAt[key], l.ledFrom, chargedAt)
 	l.atGate(func(shipped bool) {
 		if !shipped && endedBy > l.head {
 			reply = &pb.Reply{Status: pb.Status_STATUS_BEHIND, Obstacle: &pb.Obstacle{Verdict: &budget.Verdict{AwaitsVault: true}}}

@@ -368,3 +368,33 @@ func TestAWideJobRunsOverAVaultWhoseWritesOutlastTheSilence(t *testing.T) {
 		c.wantSeed(pb.Decode[pb.Record](c.await(call).Record), true)
 	}
 }
+
+func TestWithNoAllowanceAFreeAnswerWaitsForTheVault(t *testing.T) {
+	c := newVaultedCluster(t, 1, &pb.Allowance{Limited: true})
+	m, paid := c.members[0], newJob("paid", 0, 0, 10)
+	reusing := func(id string) *pb.Job {
+		job := newJob(id, 0, 0, 10)
+		job.Fingerprint, job.Reuse = paid.Fingerprint, true
+		return job
+	}
+	wantWithheld := func(id string) {
+		t.Helper()
+		if reply := c.await(c.begin(reusing(id))); reply.Record != nil || !reply.Obstacle.GetVerdict().GetAwaitsVault() {
+			t.Fatalf("%s is not in the vault, and gets %v", id, reply)
+		}
+	}
+	nonce := c.submit(paid).Draw.Nonce
+	c.wantState(c.submit(reusing("early")), pb.State_STATE_REUSED)
+	m.vault.down = true
+	wantWithheld("with the seed")
+	c.notifyStored(paid, nonce)
+	c.run(lazyDelay * 2)
+	wantWithheld("late")
+	c.wantState(c.lookup(reusing("early")), pb.State_STATE_REUSED)
+	m.restart()
+	wantWithheld("late")
+	m.vault.down = false
+	c.wantState(c.lookup(reusing("late")), pb.State_STATE_REUSED)
+	m.restore()
+	c.wantState(c.lookup(reusing("late")), pb.State_STATE_REUSED)
+}
