@@ -2,6 +2,7 @@ package restore
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -60,4 +61,23 @@ func TestARestoreOfTheCatalogWaitsForTheNodesOfTheShards(t *testing.T) {
 	cluster.Restart(kept)
 	cluster.Run(append(order, clustertest.Patience.String())...)
 	w.checkOldIDs(cluster.Through(lost))
+}
+
+func TestADamagedShardAndASilentNodeDoNotBarTheRestoreOfTheRest(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	cluster, _ := start(t, clustertest.Options{Shards: 2, Vault: "file://" + folder})
+	each(nodes, cluster.Kill)
+	spoil(t, filepath.Join(folder, "groups", "2"), func(path string) error {
+		if filepath.Base(path) == "record" {
+			return nil
+		}
+		return damage(path)
+	})
+	for _, id := range []int{1, 2} {
+		must(t, os.RemoveAll(cluster.Node(id).Dir))
+		cluster.Restart(id)
+	}
+	refused(t, cluster, "shard 1 cannot be restored", "restore", "--config", cluster.ConfigDir(2), "--all", "--yes")
+	restore(cluster, "--catalog", "--shard", "0")
 }

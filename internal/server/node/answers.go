@@ -28,14 +28,14 @@ type answersReport struct {
 	Version          uint64
 	Missing, Surplus int
 	Fault            string
-	Closed           bool // by that fault, so that it cannot be read either
-	RefilledFor      int  // see node.refilledFor
+	Closed           bool   // by that fault, so that it cannot be read either
+	RefilledForLoss  string // see node.refilledFor
 }
 
 func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
 	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Closed: status.Closed}
-	r.RefilledFor = int(n.refilledFor.Load())
+	r.RefilledForLoss, _ = n.refilledFor.Load().(string)
 	if status.Fault != nil {
 		r.Fault = diskFault(status.Fault)
 	}
@@ -151,7 +151,7 @@ func (n *node) checkList(ctx context.Context, view *catalog.View, reports []repo
 // vaultMayHave is true until all of the vault's answers have been fetched, and some are missing all the same.
 // An answer that the vault has yet to get still has its seed, and is computed again.
 func vaultMayHave(view *catalog.View, reports []report, missing missingAnswers) bool {
-	isRefilled := slices.ContainsFunc(reports, func(r report) bool { return r.Answers.RefilledFor >= missing.count })
+	isRefilled := slices.ContainsFunc(reports, func(r report) bool { return r.Answers.RefilledForLoss == missing.loss })
 	return view.Vault != nil && (!isRefilled || summarizeVault(view, reports, new(problems)).AnswersBehind > 0)
 }
 

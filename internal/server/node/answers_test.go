@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/store/answerstore"
 )
 
 func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
@@ -22,6 +23,17 @@ func TestHealthWaitsForAnswersOnActiveAndDrainingNodes(t *testing.T) {
 		found := checkAnswers(view, []report{{Node: up, Answers: states[0]}, {Node: up, Answers: states[1]}})
 		if got := strings.Join(found.texts(), "; "); got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestARefillForOtherAnswersDoesNotMakeTheseLost(t *testing.T) {
+	view := &catalog.View{Vault: new(catalog.Vault), Nodes: []catalog.Node{{ID: 1}}}
+	sought, later := answerstore.Missing{Count: 64, First: 1, Last: 64}, answerstore.Missing{Count: 3, First: 65, Last: 67}
+	reports := []report{{Node: apitypes.NodeStatus{Up: true}, Answers: answersReport{RefilledForLoss: sought.Loss()}}}
+	for missing, want := range map[answerstore.Missing]bool{sought: false, later: true} {
+		if got := vaultMayHave(view, reports, missingAnswers{count: missing.Count, loss: missing.Loss()}); got != want {
+			t.Errorf("the vault may have %v: got %v", missing, got)
 		}
 	}
 }

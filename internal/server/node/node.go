@@ -69,7 +69,7 @@ type node struct {
 	urls                 sync.Map // by node ID, as each last said
 	answerChecker        *answerstore.Checker
 	missingAnswers       atomic.Int64 // as findMissing last counted them
-	refilledFor          atomic.Int64 // how many of those the refiller has looked for, through the whole vault
+	refilledFor          atomic.Value // the loss, as a string, that the refiller has looked for, through the whole vault
 	hiddenFolder         atomic.Bool  // the node works in another folder than data_dir now names
 	frozenGroups         atomic.Pointer[[]replica.GroupID]
 	installedCertificate atomic.Pointer[tls.Certificate] // from the files

@@ -170,8 +170,10 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 	if r.host.Err() != nil || time.Since(r.orderedAt) < r.waitBeforeClaim(view, reports) {
 		return r.host.Err()
 	}
-	if r.host.Lineage() == 0 && mayHaveLineage(view, reports) && !r.siteRestoreIsOrdered(ctx) {
-		return nil // a new lineage would shut out the shards that are not restored
+	if r.host.Lineage() == 0 {
+		if err := r.checkNewLineage(ctx, view, reports); err != nil {
+			return err
+		}
 	}
 	refusal, err := r.findRefusal(ctx, view, reports)
 	switch files := restore.Files(ctx, r.vault); {
@@ -200,14 +202,33 @@ func (r *restorer) waitBeforeClaim(view *catalog.View, reports []report) (wait t
 	return wait
 }
 
-// mayHaveLineage reports whether some node has one, or is silent.
-func mayHaveLineage(view *catalog.View, reports []report) bool {
+// checkNewLineage fails if a new lineage might shut out a shard that is not restored, and that other nodes still have.
+func (r *restorer) checkNewLineage(ctx context.Context, view *catalog.View, reports []report) error {
+	var others []transport.NodeID // which have a lineage, or are silent
 	for id := range view.Peers() {
 		if said := reports[id-1]; !said.Node.Up || said.Disk == 0 || said.Lineage != 0 {
-			return true
+			others = append(others, id)
 		}
 	}
-	return false
+	if len(others) == 0 {
+		return nil
+	}
+	slices.Sort(others)
+	for _, group := range r.restores.Groups() {
+		record, err := r.restores.Read(ctx, group)
+		if record.GetStage() == shipping.Stage_STAGE_ORDERED {
+			continue
+		}
+		// A shard that cannot be ordered is lost anyway, if those nodes are too few to be its majority.
+		if 2*len(others) < view.Replicas {
+			var restorable bool
+			if restorable, err = shipping.CanRestore(restore.Files(ctx, r.vault), shipping.Group(group)); err == nil && !restorable {
+				continue
+			}
+		}
+		return errors.Join(fmt.Errorf("nodes %v may still have %s: start them, with new disks if theirs are lost, or restore that too", others, catalog.GroupName(group)), err)
+	}
+	return nil
 }
 
 // findRefusal names a node that has seen more of any group than the vault has now.

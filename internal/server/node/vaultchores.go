@@ -116,25 +116,28 @@ func (n *node) backfillAnswers(ctx context.Context, view *catalog.View, answers 
 // refiller has the catalog's leader fetch the vault's answers if some are on no node. If that brings none of them back, it does not try again.
 func (n *node) refiller(ctx context.Context) chore {
 	var refill *answerstore.VaultWalk
-	var sought int64
+	var sought string // the loss as that walk began; a later one may lie before where it has got to
 	return func(view *catalog.View) error {
-		missing := n.missingAnswers.Load()
-		if n.host.Leader(catalog.Group) != n.transport.Self() {
-			missing = 0
+		if n.missingAnswers.Load() == 0 || n.host.Leader(catalog.Group) != n.transport.Self() {
+			refill = nil
+			n.refilledFor.Store("")
+			return nil
 		}
-		if missing > n.refilledFor.Load() {
-			ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
-			defer cancel()
-			if missing > sought { // some may lie before where the walk has got to
-				refill = n.answers.NewRefill()
-			}
-			sought = missing
-			if err := refill.Run(ctx, n.answerList(view, n.gather(ctx, view))); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
+		defer cancel()
+		reports := n.gather(ctx, view)
+		if refill == nil {
+			missing, err := n.findMissing(ctx, view, reports, 0) // the last count may be from before the last walk ended
+			if err != nil || missing.count == 0 || missing.loss == n.refilledFor.Load() {
 				return err
 			}
+			refill, sought = n.answers.NewRefill(), missing.loss
 		}
-		n.refilledFor.Store(missing)
-		sought = 0
+		if err := refill.Run(ctx, n.answerList(view, reports)); err != nil {
+			return err
+		}
+		refill = nil
+		n.refilledFor.Store(sought)
 		return nil
 	}
 }
