@@ -301,3 +301,14 @@ func TestAQuoteIsFreeOnlyIfItsLargeAnswerIs(t *testing.T) {
 		t.Errorf("the quote is %+v, and the job paid %v: %v", quote, got.Charged, err)
 	}
 }
+
+func TestADeclarationBeforeTheFirstLoadSparesItsHistory(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Shards: 1})
+	_, err := cluster.Admin.CreateDataset(t.Context(), schema.Of(synth.Schema()))
+	clustertest.Must(t, err)
+	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by sex", "--rho", "0.1", "--days", "3")
+	days := cluster.LoadMore("visits", synth.Spec{From: day.Date(2024, 1, 1), Days: 10, Rows: 1000, Seed: 1})
+	awaitFree(t, cluster.Admin, client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: days.Last - 2, To: days.Last, Error: "1000"})
+	wantSpent(t, cluster, day.Range{First: days.First, Last: days.Last - 3}, "0")
+}

@@ -87,9 +87,7 @@ func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change api
 			return err
 		}
 		order := &budget.Order{Name: shared.Name, Cost: int64(declared.Rho), Days: min(declared.Days, math.MaxUint16)}
-		if !loaded.HasDays() {
-			order.Days = 0
-		} else if order.Days > 0 {
+		if order.Days > 0 && loaded.HasDays() { // with no day to count from, it follows the newest
 			order.FirstDay = new(int32(loaded.Newest) - int32(order.Days) + 1)
 		}
 		sharing.Declared = append(slices.DeleteFunc(sharing.Declared, isOrderOf(shared.Name)), order)
