@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -67,7 +68,8 @@ func (e *JobError) Unwrap() error { return e.Err }
 func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func(*Job)) (*Job, error) {
 	// Later rounds submit again, rather than read, because the request names
 	// the job's home shard and so needs no other.
-	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery), finishBy: never}
+	submit := submission(job, new(delivery))
+	submit.finishBy = never
 	for wait := time.Duration(0); ; wait = pollWait {
 		reply, err := c.sendJob(ctx, id, submit, wait)
 		if err == nil {
@@ -103,7 +105,15 @@ func (c *Client) SubmitRaw(ctx context.Context, id string, job JobRequest, wait 
 }
 
 func (c *Client) submit(ctx context.Context, id string, job JobRequest, wait time.Duration, sent *delivery) (Reply, error) {
-	return c.awaitJob(ctx, id, request{method: http.MethodPut, body: jobBody(job), delivery: sent}, wait)
+	return c.awaitJob(ctx, id, submission(job, sent), wait)
+}
+
+func submission(job JobRequest, sent *delivery) request {
+	r := request{method: http.MethodPut, body: jobBody(job), delivery: sent}
+	if job.MaxCost > 0 {
+		r.query = url.Values{"max_cost": {job.MaxCost.String()}}
+	}
+	return r
 }
 
 func (c *Client) awaitJob(ctx context.Context, id string, r request, wait time.Duration) (Reply, error) {
@@ -120,7 +130,8 @@ func (c *Client) awaitJob(ctx context.Context, id string, r request, wait time.D
 // SubmitQueueing is SubmitRaw with the wait offered from the start, so that a busy node queues the job
 // for that long and needs no retry. The price is that a node which hangs is noticed only after the wait.
 func (c *Client) SubmitQueueing(ctx context.Context, id string, job JobRequest, wait time.Duration) (Reply, error) {
-	submit := request{method: http.MethodPut, body: jobBody(job), delivery: new(delivery), finishBy: time.Now().Add(wait)}
+	submit := submission(job, new(delivery))
+	submit.finishBy = time.Now().Add(wait)
 	return c.sendJob(ctx, id, submit, wait)
 }
 
@@ -147,7 +158,10 @@ func (c *Client) sendJob(ctx context.Context, id string, r request, wait time.Du
 func (r request) offering(wait time.Duration) request {
 	r.timeout, r.hedgeAfter = wait+jobTimeout, wait+hedgeAfter
 	if wait > 0 {
-		r.query = url.Values{"wait": {strconv.FormatFloat(wait.Seconds(), 'f', -1, 64)}}
+		query := url.Values{} // copies of the request share the old one
+		maps.Copy(query, r.query)
+		query.Set("wait", strconv.FormatFloat(wait.Seconds(), 'f', -1, 64))
+		r.query = query
 	}
 	return r
 }
@@ -155,7 +169,7 @@ func (r request) offering(wait time.Duration) request {
 // offeringToQueue gives a request that has no wait a short one, if its caller has
 // the time. A busy node refuses those without one first.
 func (r request) offeringToQueue() request {
-	if r.query != nil || time.Until(r.finishBy) < queueWait {
+	if r.query.Has("wait") || time.Until(r.finishBy) < queueWait {
 		return r
 	}
 	return r.offering(queueWait)

@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
+	"ration/internal/apitypes"
 	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -69,4 +72,23 @@ func TestAnOfferNamesNoRetiredDay(t *testing.T) {
 	}
 	request.From, request.To = *offer.From, *offer.To
 	submit(t, cluster.Admin, "offered", request, http.StatusOK)
+}
+
+func TestTheClientSendsAJobsMaxCost(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 3, schema.Immediate)
+	request := count(days, "0.5")
+	request.MaxCost = privacy.One/2 - 1
+	_, ran := cluster.Admin.Query(t.Context(), request)
+	_, submitted := cluster.Admin.Submit(t.Context(), "submitted", request, 0)
+	queued, err := cluster.Admin.SubmitQueueing(t.Context(), "queued", request, time.Minute)
+	clustertest.Must(t, err)
+	for way, err := range []error{ran, submitted, queued.Err()} {
+		if !apitypes.HasCode(err, "price_changed") {
+			t.Errorf("way %d: got %v", way, err)
+		}
+	}
+	request.MaxCost++
+	submit(t, cluster.Admin, "within", request, http.StatusOK)
+	wantSpent(t, cluster, days, "0.5")
 }
