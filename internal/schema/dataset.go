@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -146,7 +145,7 @@ func (d *Dataset) ValidateNew() error {
 	if err := d.validate((*Schema).ValidateNew); err != nil {
 		return err
 	}
-	return cmp.Or(d.CheckSize(), d.checkLookupCodes())
+	return d.CheckSize()
 }
 
 func (d *Dataset) validate(validateTable func(*Schema) error) error {

@@ -44,7 +44,7 @@ func (d *Dataset) Updated(file *Dataset) (*Dataset, error) {
 			}
 		}
 	}
-	return next, errors.Join(next.Validate(), next.CheckSize(), next.checkLookupCodes())
+	return next, errors.Join(next.Validate(), next.CheckSize())
 }
 
 func (d *Dataset) updateTable(table, newer *Schema) error {

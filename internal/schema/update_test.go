@@ -140,25 +140,12 @@ func TestAnUpdateCannotSplitAValueByCase(t *testing.T) {
 	}
 }
 
-func TestALookupCannotHaveACategorysCodesAsFloats(t *testing.T) {
-	for _, test := range []struct {
-		values, rows string
-		refused      bool
-	}{
-		{`["250", "401"]`, "250.0,,1\n,,2\n", true},
-		{`["250", "401"]`, "250.0,,1\n250.1,,2\n", false},
-		{`["250", "250.0"]`, "250.0,,1\n", false},
-		{`["250", "401"]`, "1.0,,1\n", false},
-	} {
-		d, err := parseHealth("code,chronic,weight\n"+test.rows, "[B, D]", test.values)
-		if err == nil {
-			_, err = mustParseHealth(t, codes).Updated(d)
-			if created := d.ValidateNew(); (created == nil) != (err == nil) {
-				t.Errorf("%v: an update gets %v, and a new dataset %v", test, err, created)
-			}
-		}
-		if (err != nil) != test.refused {
-			t.Errorf("%v: got %v", test, err)
-		}
+func TestALookupMayHaveVersionsBesideANumberedCategory(t *testing.T) {
+	d, err := parseHealth("code,chronic,weight\n1.0,,1\n2.0,,2\n", "[B, D]", `["1", "2"]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err = mustParseHealth(t, codes).Updated(d); err != nil || d.ValidateNew() != nil {
+		t.Errorf("an update gets %v, and a new dataset %v", err, d.ValidateNew())
 	}
 }
