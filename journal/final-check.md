@@ -58,7 +58,7 @@ These ran on c58eb5d9, which has the release's code. No product code changed aft
 | Three with no vault | No rule broken, in 22,766 jobs under 51 faults, with 16 power cuts |
 | `test/faults`, three rounds | No violation in 74,205 jobs under 117 faults |
 | The independent checker's five scenarios of hung, idle and throttled nodes | All passed. Its other scenarios were not repeated. |
-| The 120 cases of earlier bugs | 115 are right, and [five no longer fit](open-work.md#known-bugs). |
+| The 120 cases of earlier bugs | 115 are right, and [five no longer fit](aims-of-0.4.0.md#known-bugs). |
 
 ## A second reading of changed tests
 
@@ -154,4 +154,4 @@ The first cuts of the true build found one bug. A keeper synced a file that the 
 
 ## Open
 
-The things that [were seen once](limits-review.md#bugs-that-had-no-test) each have a possible cause, and did not come back. [Some doubts](open-work.md#known-bugs) remain.
+The things that [were seen once](limits-review.md#bugs-that-had-no-test) each have a possible cause, and did not come back. [Some doubts](aims-of-0.4.0.md#known-bugs) remain.

@@ -33,9 +33,10 @@ const (
 	slow = "# known: slow\n"
 	// large is for a script that takes minutes of several cores.
 	large = "# known: large\n"
-	// old is for a script that starts from release 0.3.0, which is built from the repository's history.
-	old, oldCommit = "# known: needs 0.3.0\n", "8ff9a0e"
 )
+
+// oldCommits is for a script that starts from an earlier release, which is built from the repository's history.
+var oldCommits = map[string]string{"# known: needs 0.3.0\n": "8ff9a0e", "# known: needs 0.4.0\n": "9f65a2cf"}
 
 const (
 	// nodesPerCase gives a script 100 ports.
@@ -73,8 +74,10 @@ func TestKnownBugsStillShow(t *testing.T) {
 				t.Skip("it is large: give -large")
 			}
 			var settings []string
-			if strings.Contains(script, old) {
-				settings = append(settings, "RATION_PREVIOUS_BIN="+buildOld(t))
+			for line, commit := range oldCommits {
+				if strings.Contains(script, line) {
+					settings = append(settings, "RATION_PREVIOUS_BIN="+buildOld(t, commit))
+				}
 			}
 			output := run(t, path, settings)
 			switch said := verdict.FindString(output); {
@@ -91,12 +94,12 @@ func TestKnownBugsStillShow(t *testing.T) {
 	}
 }
 
-func buildOld(t *testing.T) (binary string) {
-	if exec.Command("git", "cat-file", "-e", oldCommit).Run() != nil {
-		t.Skip("this checkout lacks the history of release 0.3.0")
+func buildOld(t *testing.T, commit string) (binary string) {
+	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
+		t.Skip("this checkout lacks the commit", commit)
 	}
 	folder := t.TempDir()
-	build := exec.Command("sh", "-ec", `git -C ../.. archive "$1" | tar -x -C "$2"; cd "$2"; go build ./cmd/ration`, "sh", oldCommit, folder)
+	build := exec.Command("sh", "-ec", `git -C ../.. archive "$1" | tar -x -C "$2"; cd "$2"; go build ./cmd/ration`, "sh", commit, folder)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
