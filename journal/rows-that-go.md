@@ -47,7 +47,7 @@ A table of patients kept the first row and dropped the other. When the first sou
 All but one lie on the day after the table's own, in the same segment, and no job reads that day. When the shown row goes, the reserve of the source that was named first takes over, in the same load.
 
 The table still shows one row of a patient, chosen from that patient's rows alone, and it changes only with a load of the table. So [its argument](patients-and-enrolment.md#a-table-of-patients) holds. An erasure clears both days.
-A load with no source used to empty the reserves, unseen. Now every named source's row of a patient whom it lists stays as a reserve. A patient whom it lacks loses a shown row too, so that load stops.
+A replacement with no source empties the reserves. Each counts as removed, so that load stops without `--allow-fewer`. Keeping them [brought replaced rows back](bugs/deleted-patient-returns-with-replaced-values.md).
 A note, or a stop that names the other source, would tell a token whom others have sent. Rows that 0.4.0 dropped come back only when their source sends them again.
 
 ## What a source's token is compared with

@@ -152,3 +152,10 @@ type Tally struct {
 func (t *Tally) drops(position int) bool {
 	return t.BeyondRows.Has(position) || t.BeyondDays.Has(position)
 }
+
+func (t *Tally) noteGone(source uint32) {
+	if t.GoneBySource == nil {
+		t.GoneBySource = map[uint32]int{}
+	}
+	t.GoneBySource[source]++
+}

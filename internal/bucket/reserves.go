@@ -36,8 +36,8 @@ func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers
 	if a.load.Kind != ReplaceAll {
 		waiting = a.chooseReserves(reserved, others, numbers, shown.joined(), tally)
 		shown, waiting = promote(shown, waiting.joined())
-	} else if a.load.follows(KeepsPlaces) { // or else Apply has not read the stored rows
-		waiting = namedRowsOf(shown.joined().Patients, slices.Concat(before, reserved).joined())
+	} else {
+		countRemoved(reserved.joined(), tally)
 	}
 	e.set(Undated, before, shown)
 	e.set(reserveDay, reserved, waiting)
@@ -98,17 +98,10 @@ func promote(shown openDay, reserves segment.Rows) (_, waiting openDay) {
 	return shown.with(appendRows(segment.Rows{}, &reserves, promoted)), waiting.with(appendRows(segment.Rows{}, &reserves, others))
 }
 
-// namedRowsOf returns the rows that named sources have of some patients. A load with no source shows its own rows in front of those.
-func namedRowsOf(patients []uint32, stored segment.Rows) openDay {
-	var isListed RowSet
-	for _, number := range patients {
-		isListed.Add(int(number))
+// countRemoved counts the reserves that a load with no source empties. None has a successor, since the load's row of a patient succeeds the shown one.
+func countRemoved(reserves segment.Rows, tally *Tally) {
+	for position := range reserves.Patients {
+		tally.noteGone(at(reserves.Sources, position))
+		tally.Removed++
 	}
-	var positions []int32
-	for position, number := range stored.Patients {
-		if isListed.Has(int(number)) && at(stored.Sources, position) != 0 {
-			positions = append(positions, int32(position))
-		}
-	}
-	return openDay{}.with(appendRows(segment.Rows{}, &stored, positions))
 }

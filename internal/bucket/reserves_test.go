@@ -32,8 +32,9 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 			source = 0
 		}
 		maps.DeleteFunc(sent, func(o owner, _ uint32) bool {
-			goes := kind == ReplaceAll && !slices.Contains(patients, o.patient) || o.source == source && (kind == Replace) != slices.Contains(patients, o.patient) && kind != Correct
-			if goes {
+			isListed := slices.Contains(patients, o.patient)
+			goes := kind == ReplaceAll || o.source == source && (kind == Replace) != isListed && kind != Correct
+			if hasSuccessor := kind == ReplaceAll && isListed && shown[o.patient] == o.source; goes && !hasSuccessor {
 				removed++
 			}
 			return goes
@@ -42,9 +43,7 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 			rows.Codes[0][i] = random.Uint32N(2)
 			sent[owner{patients[i], source}] = rows.Codes[0][i] + 1
 		}
-		maps.DeleteFunc(shown, func(patient uint64, source uint32) bool {
-			return kind == ReplaceAll || sent[owner{patient, source}] == 0
-		})
+		maps.DeleteFunc(shown, func(patient uint64, source uint32) bool { return sent[owner{patient, source}] == 0 })
 		for source := range uint32(4) {
 			for o := range sent {
 				if _, has := shown[o.patient]; !has && o.source == source {
@@ -61,8 +60,7 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 		isWrong := func(r twinRow) bool {
 			return shown[r.patient] != r.source || sent[owner{r.patient, r.source}] != r.values[0]
 		}
-		if len(got) != len(shown) || slices.ContainsFunc(got, isWrong) || s.Rows() != int64(len(sent)) || tried.Rows() != s.Rows() ||
-			kind != ReplaceAll && tallies[0].Removed != removed {
+		if len(got) != len(shown) || slices.ContainsFunc(got, isWrong) || s.Rows() != int64(len(sent)) || tried.Rows() != s.Rows() || tallies[0].Removed != removed {
 			t.Fatalf("step %d, of kind %d: the table has %d rows and shows %v after %+v; want those of %v among %v", step, kind, s.Rows(), got, tallies[0], shown, sent)
 		}
 	}

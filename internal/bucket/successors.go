@@ -89,10 +89,7 @@ func (c *chooser) countGone(winners []row, tally *Tally) {
 	pairWhere(c.leaving, winners, hasSameKey)
 	pairWhere(c.leaving, winners, c.revises)
 	for _, r := range c.leaving {
-		if tally.GoneBySource == nil {
-			tally.GoneBySource = map[uint32]int{}
-		}
-		tally.GoneBySource[r.source()]++
+		tally.noteGone(r.source())
 		if r.paired {
 			if tally.Changed++; lasts && r.key() == 0 {
 				c.departed.revisedSpans[c.spanHash(uint64(r.number()), r)] = true

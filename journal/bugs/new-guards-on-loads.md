@@ -7,7 +7,7 @@
 | Beside a feed with no source, a token's overlapping appends counted 50 rows twice. | Only `--repeats keep` passed the stop on such days, and it also keeps the token's own repeats. | `--beside-unnamed` says only that those rows are another sender's. |
 | The new command could not load a file that lacks an added column through a node of 0.4.0. | It sent a field that the node refuses. | The ticket says whether every node is upgraded, and the command sends new fields only then. |
 | Two rows deleted in January stopped a sound file in June. | Any removal within a year was taken to cause the rows that `days_per_year` dropped. | The buckets count only dropped rows whose own patient has an emptied day nearby. |
-| A table of patients, loaded again with no source, removed a source's rows and reported none. | It emptied the reserves. | The sources' rows of its patients stay in reserve. |
+| A table of patients, loaded again with no source, removed a source's rows and reported none. | It emptied the reserves. | They count as removed, so the load stops. The first fix [was wrong](deleted-patient-returns-with-replaced-values.md). |
 | A span whose start was moved into a full year left every range that starts earlier. | Its later copies claimed their old places, and any copy of its key passed for a successor. | A changed span that a year drops claims no later place, and a drop in any year stops the load. |
 | The command of 0.4.0 wiped an added column. | It does not say which columns its file lacks, and the nodes took that for none. | They then take the file to lack each column in which it has no value. |
 | A late source was not named if another's file had several new days. | Who owed a day was kept only for a load's last day. | It is kept for each new day. |

@@ -110,6 +110,9 @@ func (t *trial) checkReplaced() error {
 				"or --allow-fewer if the file has all that this source should have on these days", t.quote(int64(tally.removed)), t.Source, t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.isUnread && t.request.Restore == "":
 			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
+		case t.Kind == bucket.ReplaceAll && t.load.IsUndated() && tally.goneOfNamed > 0:
+			return stop(apitypes.CodeFewerRows, "a load with no source replaces every source's rows, those that wait behind another's too, so %d stored rows would go; "+
+				"give --correct or --source to keep the sources' rows, or --allow-fewer if the file has all that this table should hold", gone)
 		case t.Kind == bucket.ReplaceAll && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
 				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))

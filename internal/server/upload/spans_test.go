@@ -112,6 +112,22 @@ func TestACorrectionStopsAtAPatientsRowThatItCannotChange(t *testing.T) {
 	stops("a source's token")
 }
 
+func TestALoadWithNoSourceRemovesWaitingRowsOnlyIfAllowedAndForGood(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, patientsTable, "id,n")
+	send := func(options load.Options, row string) (*load.Report, error) {
+		options.Undated = true
+		return load.File(t.Context(), c.client, "members", c.write([]string{row}), options)
+	}
+	c.loaded(send(load.Options{}, "1,1"))
+	c.loaded(send(load.Options{Source: "south"}, "1,1"))
+	c.wouldRemove(send(load.Options{}, "1,1"))
+	c.loaded(send(load.Options{Correct: true}, "1,2"))
+	c.equal(c.loaded(send(load.Options{AllowFewer: true}, "1,2")).Removed, 1)
+	c.loaded(send(load.Options{Delete: true}, "1,2"))
+	c.equal(c.loaded(send(load.Options{Source: "north"}, "1,3")).Kept, int64(1))
+}
+
 func TestAKeyNamesOneSpanWhateverItsYears(t *testing.T) {
 	t.Parallel()
 	c := newMembers(t, keyedSpans, "id,began,ended,plan")
