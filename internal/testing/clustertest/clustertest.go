@@ -82,6 +82,18 @@ const (
 	blocks        = 140
 )
 
+// portRange returns the ports that tests may take. RATION_TEST_PORTS=FIRST-LAST names others, on a shared machine.
+func portRange(t testing.TB) (first, last int) {
+	setting := os.Getenv("RATION_TEST_PORTS")
+	if setting == "" {
+		return firstBlock, firstBlock + blocks*portsPerBlock - 1
+	}
+	if _, err := fmt.Sscanf(setting, "%d-%d", &first, &last); err != nil {
+		t.Fatalf("RATION_TEST_PORTS must be FIRST-LAST: %v", err)
+	}
+	return first, last
+}
+
 // FreePort returns the first of enough free ports for this many nodes. They are
 // the test's until it ends, even those that it is not using: it listens on the
 // first port of their block, which keeps other tests and processes out.
@@ -94,15 +106,16 @@ func FreePort(t testing.TB, nodes int) (port int) {
 	return port
 }
 
-func claimPorts(t testing.TB, nodes int) (first int, _ error) {
+func claimPorts(t testing.TB, nodes int) (int, error) {
+	first, last := portRange(t)
 	// A process that another test is starting would keep a probed port open until it runs its program.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	if deploy.PortsOf(nodes) >= portsPerBlock { // a benchmark's cluster, which has the machine to itself
-		return deploy.FreePort(nodes, firstBlock)
+		return deploy.FreePort(nodes, first)
 	}
-	for _, block := range rand.Perm(blocks) {
-		start := firstBlock + block*portsPerBlock
+	for _, block := range rand.Perm((last - first + 1) / portsPerBlock) {
+		start := first + block*portsPerBlock
 		claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", start))
 		if err != nil {
 			continue
