@@ -59,6 +59,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Rows and answers in the vault](vault-files.md)
 - [The vault, checked on real processes](vault-check.md)
 - [Checking the vault](checking-the-vault.md)
+- [A new key for the vault when a node is removed](vault-keys.md)
 - [No allowance by default](default-allowance.md)
 
 ## Storing rows

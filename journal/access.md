@@ -111,10 +111,6 @@ Any replica finds that through its index. If a restore has forgotten the item, r
 | With a provider's token | 70 | 121 |
 | With a hidden column, so that the query is parsed and described once more | 100 to 102 | 189 |
 
-## Open: a removed node can still decrypt the vault
+## A removed node
 
-The vault's key comes from the first receipt key, which every node's configuration has. A removed node that can still reach the store reads later files too. No fix has been built.
-
-A later receipt key cannot simply take its place. That key is in the catalog, and a restore from empty disks must read the catalog from the vault. Under the old key the removed node reads it too, and under the new one nobody does.
-So the new key must lie in the vault, sealed to the public key of each remaining node and of the cluster's authority. That needs a second format of encryption, and a rule that nothing is written under a key before its sealed copies are stored.
-Adding a node, renewing its certificate and rebuilding the vault must each seal it again. A miss there makes the vault unreadable when it is needed, which is worse than the leak, since an operator can end that by changing the store's keys.
+It loses the vault's key: see [a new key for the vault](vault-keys.md).

@@ -19,6 +19,7 @@ import (
 	"ration/internal/deploy"
 	"ration/internal/server/node"
 	"ration/internal/server/restore"
+	"ration/internal/vault"
 )
 
 func init() { register(groupOperator, newRestoreCommand) }
@@ -130,11 +131,7 @@ func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool) e
 			return nil
 		}
 	}
-	restorer, err := node.OpenRestorer(local.Nodes[0].ConfigDir())
-	if err != nil {
-		return err
-	}
-	view, _, err := planRestore(command, restorer, restorer.Groups())
+	view, err := planLocalRestore(command, local)
 	if err != nil {
 		return err
 	}
@@ -142,10 +139,25 @@ func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool) e
 	claimant := slices.IndexFunc(local.Nodes, func(process deploy.Process) bool {
 		return slices.ContainsFunc(view.NodesIn(catalog.Active), func(member catalog.Node) bool { return int(member.ID) == int(process.ID) })
 	})
-	if restorer, err = node.OpenRestorer(local.Nodes[max(claimant, 0)].ConfigDir()); err != nil {
+	restorer, err := node.OpenRestorer(local.Nodes[max(claimant, 0)].ConfigDir())
+	if err != nil {
 		return err
 	}
 	return carryOutRestore(command.Context(), restorer, restorer.Groups(), defaultRestoreWait)
+}
+
+// planLocalRestore passes over the folders of removed nodes, which do not open the vault.
+func planLocalRestore(command *cobra.Command, local *deploy.Cluster) (view *catalog.View, err error) {
+	for _, process := range local.Nodes {
+		var restorer restore.Restorer
+		if restorer, err = node.OpenRestorer(process.ConfigDir()); err == nil {
+			view, _, err = planRestore(command, restorer, restorer.Groups())
+		}
+		if !errors.Is(err, vault.ErrNoKey) {
+			break
+		}
+	}
+	return view, err
 }
 
 // everyGroupServes gives a cluster that has just started a while to elect its leaders. A fenced group answers no read.

@@ -17,7 +17,8 @@ import (
 
 func init() {
 	register(groupOperator, func() *cobra.Command {
-		return parent("vault", "Keep the cluster restorable from an S3 bucket or a folder", newAttachCommand(), newAllowanceCommand(), newDrillCommand(), newRebuildCommand())
+		return parent("vault", "Keep the cluster restorable from an S3 bucket or a folder", newAttachCommand(), newAllowanceCommand(), newDrillCommand(), newRebuildCommand(),
+			newVaultAdmitCommand())
 	})
 }
 

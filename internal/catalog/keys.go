@@ -31,9 +31,8 @@ func (c *Catalog) RotateReceiptKey(ctx context.Context, actor, id string) (versi
 	return c.commit(ctx, actor, entry)
 }
 
-// RetireExposedKey rotates the key if a node that has been removed has it. That node must not choose the next.
-func (c *Catalog) RetireExposedKey(ctx context.Context) error {
-	view := c.View()
+// RetireExposedKey rotates the key if a node that a view has removed has it. That node must not choose the next.
+func (c *Catalog) RetireExposedKey(ctx context.Context, view *View) error {
 	self := view.Node(c.config.Self)
 	if !view.RemovedNodeHasKey || self == nil || self.State == Removed {
 		return nil

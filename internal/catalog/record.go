@@ -138,6 +138,8 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry, release Release) apitypes.Ch
 		if change.Backfill.Ended == 0 {
 			r.Kind = "rebuild_vault"
 		}
+	case *catalogpb.Entry_SetVaultKeys:
+		r.Kind = "vault_keys"
 	case *catalogpb.Entry_SetAllowance:
 		r.Kind, r.Allowance = "set_allowance", allowanceRecord(change.SetAllowance, release)
 	case *catalogpb.Entry_RotateKey:

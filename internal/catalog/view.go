@@ -15,6 +15,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/shipping"
+	"ration/internal/vault"
 )
 
 // View is the catalog as of one version. Neither it nor anything that it
@@ -48,6 +49,10 @@ type View struct {
 	Forks        Forks
 	// Vault is nil until one is attached.
 	Vault *Vault
+	// VaultKeys are those that have replaced the vault's first, one after each removal. They are kept even with no vault.
+	VaultKeys vault.Ring
+	// VaultKeysSet is the version at which VaultKeys last changed, and vaultKeyMade the one at which they last gained a key.
+	VaultKeysSet, vaultKeyMade uint64
 	// Provider is nil while single sign-on is off.
 	Provider *Provider
 
@@ -135,6 +140,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.commitCheckpoint(change.Checkpoint)
 	case *catalogpb.Entry_Backfill:
 		next.noteBackfill(change.Backfill)
+	case *catalogpb.Entry_SetVaultKeys:
+		err = next.setVaultKeys(change.SetVaultKeys)
 	case *catalogpb.Entry_SetAllowance:
 		err = next.setAllowance(change.SetAllowance)
 	case *catalogpb.Entry_Restore:

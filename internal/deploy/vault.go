@@ -11,6 +11,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/cluster/pki"
 	"ration/internal/server/node"
 	"ration/internal/server/restore"
 	"ration/internal/vault"
@@ -22,7 +23,7 @@ func (f *Folder) foundVault() error {
 	if shape.Vault.URL == "" {
 		return nil
 	}
-	store, err := vault.Open(shape.Vault, f.secrets.ReceiptKey)
+	store, err := f.openVault(shape.Vault)
 	if err := errors.Join(err, f.checkVaultPlace(shape.Vault)); err != nil {
 		return err
 	}
@@ -39,6 +40,15 @@ func (f *Folder) foundVault() error {
 	founding.GetFound().Vault = catalog.Attachment(shape.Vault.URL, id, shape.Allowance)
 	f.secrets.Founding, err = proto.Marshal(founding)
 	return err
+}
+
+// openVault opens it as the cluster's authority, which holds each of its keys.
+func (f *Folder) openVault(config vault.Config) (*vault.Vault, error) {
+	authority, err := pki.PrivateKey(f.secrets.Authority.KeyPEM)
+	if err != nil {
+		return nil, err
+	}
+	return vault.Open(config, vault.NewKeyring(f.secrets.ReceiptKey, authority))
 }
 
 func (f *Folder) checkVaultPlace(config vault.Config) error {
@@ -62,7 +72,7 @@ func (f *Folder) confirmVault(given vault.Config) error {
 
 // hasShippedTo reports whether a store has a record that this cluster's key opens.
 func (f *Folder) hasShippedTo(config vault.Config) bool {
-	store, err := vault.Open(config, f.secrets.ReceiptKey)
+	store, err := f.openVault(config)
 	if err != nil {
 		return false // attaching says why
 	}

@@ -41,7 +41,7 @@ func TestEveryStoreKeepsTheContract(t *testing.T) {
 		},
 		"encrypted": func(*testing.T) func() Store {
 			memory := NewMemory()
-			return func() Store { return Encrypt(memory, []byte("secret")) }
+			return func() Store { return encrypted{memory, firstKey("secret")} }
 		},
 		"folder": func(t *testing.T) func() Store {
 			path := t.TempDir()

@@ -3,7 +3,6 @@ package vault
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"sync/atomic"
@@ -32,20 +31,25 @@ var (
 // label, so a wrong or emptied store is an outage, and never looks like a vault with no files.
 type Vault struct {
 	Store
-	plain, files Store  // without the check of the label; plain is also without encryption
-	id           string // from Config
-	labelled     atomic.Bool
-	unfilled     atomic.Bool
+	plain Store // without encryption, or the check of the label
+	// These too are without that check. The files that tell nothing are common: they stay under the first key.
+	common, files encrypted
+	keyring       *Keyring
+	id            string // from Config
+	labelled      atomic.Bool
+	unfilled      atomic.Bool
+	// storedGeneration is that of the ring which the vault was last seen to have.
+	storedGeneration atomic.Int64
 }
 
-// Open returns the vault of the cluster whose first receipt key is given. It reads and writes nothing.
-func Open(config Config, firstReceiptKey ed25519.PrivateKey) (*Vault, error) {
+// Open returns the vault of the cluster whose keys are given. It reads and writes nothing.
+func Open(config Config, keyring *Keyring) (*Vault, error) {
 	store, err := openStore(config)
 	if err != nil {
 		return nil, err
 	}
-	v := &Vault{id: config.ID, plain: store, files: Encrypt(store, firstReceiptKey.Seed())}
-	v.Store = Finder(v.checked)
+	v := &Vault{id: config.ID, plain: store, common: encrypted{store, firstKey(keyring.first)}, keyring: keyring}
+	v.Store, v.files = Finder(v.checked), encrypted{store, v}
 	return v, nil
 }
 
@@ -57,7 +61,7 @@ func (v *Vault) Claim(ctx context.Context) (id string, err error) {
 			return "", err
 		}
 	}
-	if err := Probe(ctx, v.files); err != nil {
+	if err := Probe(ctx, v.common); err != nil {
 		return "", err
 	}
 	if bucket, ok := v.plain.(*s3Store); ok && bucket.keepsVersions.Load() {
@@ -66,21 +70,24 @@ func (v *Vault) Claim(ctx context.Context) (id string, err error) {
 	if v.id != "" {
 		_, err := v.Check(ctx)
 		if err == ErrNoLabel {
-			err = v.files.Put(ctx, unfilledName, nil)
+			err = v.common.Put(ctx, unfilledName, nil)
 		}
 		if err != nil {
 			return "", err
 		}
 	}
-	if _, err := swapSurely(ctx, v.files, labelName, Absent, cmp.Or(v.id, rand.Text())); err != nil && !errors.Is(err, ErrDamaged) {
+	if _, err := swapSurely(ctx, v.common, labelName, Absent, cmp.Or(v.id, rand.Text())); err != nil && !errors.Is(err, ErrDamaged) {
 		return "", err
 	}
-	return v.Check(ctx)
+	if id, err = v.Check(ctx); err == nil && v.keyring.generation() > 0 {
+		_, err = v.SyncKeys(ctx)
+	}
+	return id, err
 }
 
 // Check reads the label, and returns the vault's ID.
 func (v *Vault) Check(ctx context.Context) (id string, err error) {
-	label, _, err := v.files.Get(ctx, labelName)
+	label, _, err := v.common.Get(ctx, labelName)
 	switch {
 	case errors.Is(err, ErrNotFound):
 		err = ErrNoLabel
@@ -92,13 +99,15 @@ func (v *Vault) Check(ctx context.Context) (id string, err error) {
 		return "", err // which says nothing of the label
 	}
 	if err == nil && (!v.labelled.Load() || v.unfilled.Load()) {
-		unfilled, err := IsUnfilled(ctx, v.files)
+		unfilled, err := IsUnfilled(ctx, v.common)
 		if err != nil {
 			return "", err
 		}
 		v.unfilled.Store(unfilled)
 	}
-	v.labelled.Store(err == nil)
+	if v.labelled.Store(err == nil); err != nil {
+		v.storedGeneration.Store(0)
+	}
 	return string(label), err
 }
 

@@ -21,9 +21,11 @@ import (
 	"ration/internal/vault/vaulttest"
 )
 
-func keyOf(cluster byte) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{cluster}, ed25519.SeedSize))
+func privateKey(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
 }
+
+func keyOf(cluster byte) *Keyring { return NewKeyring(privateKey(cluster), privateKey(0)) }
 
 func expectOutage(t *testing.T, store Store) {
 	t.Helper()
@@ -101,7 +103,7 @@ func TestABucketUnderFaults(t *testing.T) {
 
 func TestAFileOpensOnlyWholeAndUnderItsOwnName(t *testing.T) {
 	ctx, memory := t.Context(), NewMemory()
-	store := Encrypt(memory, []byte("secret"))
+	store := encrypted{memory, firstKey("secret")}
 	expect(t, "writing", store.Put(ctx, "file", []byte("a patient")), nil)
 	file, _, _ := memory.Get(ctx, "file")
 	if bytes.Contains(file, []byte("patient")) {
@@ -117,7 +119,7 @@ func TestAFileOpensOnlyWholeAndUnderItsOwnName(t *testing.T) {
 		changed, want := slices.Clone(file), ErrDamaged
 		changed[i]++
 		if i == len(magic) {
-			want = format.ErrNewer
+			changed[i], want = encryptionFormat+1, format.ErrNewer
 		}
 		expect(t, "a changed file", read("file", changed), want)
 		expect(t, "a short file", read("file", file[:i]), ErrDamaged)

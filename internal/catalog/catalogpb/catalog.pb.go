@@ -118,6 +118,7 @@ type Entry struct {
 	//	*Entry_AttachVault
 	//	*Entry_SetAllowance
 	//	*Entry_Backfill
+	//	*Entry_SetVaultKeys
 	//	*Entry_UpdateDataset
 	//	*Entry_Migrate
 	//	*Entry_Checkpoint
@@ -445,6 +446,15 @@ func (x *Entry) GetBackfill() *Backfill {
 	return nil
 }
 
+func (x *Entry) GetSetVaultKeys() *SetVaultKeys {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SetVaultKeys); ok {
+			return x.SetVaultKeys
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetUpdateDataset() *UpdateDataset {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_UpdateDataset); ok {
@@ -599,6 +609,10 @@ type Entry_Backfill struct {
 	Backfill *Backfill `protobuf:"bytes,62,opt,name=backfill,proto3,oneof"`
 }
 
+type Entry_SetVaultKeys struct {
+	SetVaultKeys *SetVaultKeys `protobuf:"bytes,63,opt,name=set_vault_keys,json=setVaultKeys,proto3,oneof"`
+}
+
 type Entry_UpdateDataset struct {
 	UpdateDataset *UpdateDataset `protobuf:"bytes,100,opt,name=update_dataset,json=updateDataset,proto3,oneof"`
 }
@@ -670,6 +684,8 @@ func (*Entry_AttachVault) isEntry_Change() {}
 func (*Entry_SetAllowance) isEntry_Change() {}
 
 func (*Entry_Backfill) isEntry_Change() {}
+
+func (*Entry_SetVaultKeys) isEntry_Change() {}
 
 func (*Entry_UpdateDataset) isEntry_Change() {}
 
@@ -3391,6 +3407,61 @@ func (x *RotateKey) GetSeed() []byte {
 	return nil
 }
 
+// SetVaultKeys replaces the key that encrypts the vault, or gives the present one to more nodes.
+type SetVaultKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A vault.Ring. It is not secret.
+	Ring []byte `protobuf:"bytes,1,opt,name=ring,proto3" json:"ring,omitempty"`
+	// The version that it was made from. It is refused if a node was removed, or the ring was set, since.
+	BaseVersion   uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetVaultKeys) Reset() {
+	*x = SetVaultKeys{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVaultKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVaultKeys) ProtoMessage() {}
+
+func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
+func (*SetVaultKeys) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *SetVaultKeys) GetRing() []byte {
+	if x != nil {
+		return x.Ring
+	}
+	return nil
+}
+
+func (x *SetVaultKeys) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
 // RenewCertificate gives a node a new certificate for its clients.
 type RenewCertificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3404,7 +3475,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3487,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3500,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -3466,7 +3537,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3549,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3562,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Node) GetId() uint32 {
@@ -3539,7 +3610,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3622,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3635,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -3584,7 +3655,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3667,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3680,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -3633,7 +3704,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3716,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3729,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -3712,7 +3783,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3795,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3808,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -3793,7 +3864,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x80\x11\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xc6\x11\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -3833,7 +3904,8 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x11set_provider_keys\x18_ \x01(\v2\x1f.ration.catalog.SetProviderKeysH\x00R\x0fsetProviderKeys\x12@\n" +
 	"\fattach_vault\x18< \x01(\v2\x1b.ration.catalog.AttachVaultH\x00R\vattachVault\x12@\n" +
 	"\rset_allowance\x18= \x01(\v2\x19.ration.catalog.AllowanceH\x00R\fsetAllowance\x126\n" +
-	"\bbackfill\x18> \x01(\v2\x18.ration.catalog.BackfillH\x00R\bbackfill\x12F\n" +
+	"\bbackfill\x18> \x01(\v2\x18.ration.catalog.BackfillH\x00R\bbackfill\x12D\n" +
+	"\x0eset_vault_keys\x18? \x01(\v2\x1c.ration.catalog.SetVaultKeysH\x00R\fsetVaultKeys\x12F\n" +
 	"\x0eupdate_dataset\x18d \x01(\v2\x1d.ration.catalog.UpdateDatasetH\x00R\rupdateDataset\x123\n" +
 	"\amigrate\x18N \x01(\v2\x17.ration.catalog.MigrateH\x00R\amigrate\x12<\n" +
 	"\n" +
@@ -4075,7 +4147,10 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1a\n" +
 	"\bforfeits\x18\x03 \x01(\bR\bforfeits\"\x1f\n" +
 	"\tRotateKey\x12\x12\n" +
-	"\x04seed\x18\x01 \x01(\fR\x04seed\"f\n" +
+	"\x04seed\x18\x01 \x01(\fR\x04seed\"E\n" +
+	"\fSetVaultKeys\x12\x12\n" +
+	"\x04ring\x18\x01 \x01(\fR\x04ring\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"f\n" +
 	"\x10RenewCertificate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1c\n" +
@@ -4119,7 +4194,7 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(*Entry)(nil),             // 1: ration.catalog.Entry
@@ -4160,13 +4235,14 @@ var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(*Barrier)(nil),           // 36: ration.catalog.Barrier
 	(*Restore)(nil),           // 37: ration.catalog.Restore
 	(*RotateKey)(nil),         // 38: ration.catalog.RotateKey
-	(*RenewCertificate)(nil),  // 39: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 40: ration.catalog.Node
-	(*Members)(nil),           // 41: ration.catalog.Members
-	(*Batch)(nil),             // 42: ration.catalog.Batch
-	(*Outcome)(nil),           // 43: ration.catalog.Outcome
-	(*Exchange)(nil),          // 44: ration.catalog.Exchange
-	nil,                       // 45: ration.catalog.Settle.DisksEntry
+	(*SetVaultKeys)(nil),      // 39: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 40: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 41: ration.catalog.Node
+	(*Members)(nil),           // 42: ration.catalog.Members
+	(*Batch)(nil),             // 43: ration.catalog.Batch
+	(*Outcome)(nil),           // 44: ration.catalog.Outcome
+	(*Exchange)(nil),          // 45: ration.catalog.Exchange
+	nil,                       // 46: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
@@ -4181,7 +4257,7 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	35, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
 	36, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
 	38, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	39, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	40, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
 	31, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
 	32, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
 	34, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
@@ -4193,38 +4269,39 @@ var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
 	5,  // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
 	7,  // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
 	6,  // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	2,  // 24: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	21, // 25: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	22, // 26: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	26, // 27: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	17, // 28: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	3,  // 29: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
-	0,  // 30: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	30, // 31: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	9,  // 32: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	5,  // 33: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	7,  // 34: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	8,  // 35: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	10, // 36: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	11, // 37: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	11, // 38: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	15, // 39: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	8,  // 40: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	25, // 41: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	43, // 42: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	28, // 43: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	25, // 44: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	27, // 45: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	40, // 46: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	41, // 47: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	45, // 48: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	33, // 49: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	1,  // 50: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	39, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	2,  // 25: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
+	21, // 26: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	22, // 27: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	26, // 28: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	17, // 29: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	3,  // 30: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	0,  // 31: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	30, // 32: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	9,  // 33: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	5,  // 34: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	7,  // 35: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	8,  // 36: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	10, // 37: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	11, // 38: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	11, // 39: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	15, // 40: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	8,  // 41: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	25, // 42: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	44, // 43: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	28, // 44: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	25, // 45: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	27, // 46: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	41, // 47: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	42, // 48: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	46, // 49: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	33, // 50: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	1,  // 51: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -4257,6 +4334,7 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_AttachVault)(nil),
 		(*Entry_SetAllowance)(nil),
 		(*Entry_Backfill)(nil),
+		(*Entry_SetVaultKeys)(nil),
 		(*Entry_UpdateDataset)(nil),
 		(*Entry_Migrate)(nil),
 		(*Entry_Checkpoint)(nil),
@@ -4265,14 +4343,14 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_DeleteDataset)(nil),
 	}
 	file_internal_catalog_catalogpb_catalog_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -124,3 +124,26 @@ func NodeOf(certificate *x509.Certificate) (node uint32, err error) {
 	}
 	return node, nil
 }
+
+// PrivateKey reads the KeyPEM of an Authority or of Credentials.
+func PrivateKey(keyPEM []byte) (ed25519.PrivateKey, error) {
+	if block, _ := pem.Decode(keyPEM); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // which is then no key
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, errors.New("a private key of the cluster is damaged")
+}
+
+// PublicKey reads the key in the certificate of an Authority or of Credentials.
+func PublicKey(certificatePEM []byte) (ed25519.PublicKey, error) {
+	if block, _ := pem.Decode(certificatePEM); block != nil {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			if key, ok := certificate.PublicKey.(ed25519.PublicKey); ok {
+				return key, nil
+			}
+		}
+	}
+	return nil, errors.New("a certificate of the cluster is damaged")
+}

@@ -6,7 +6,7 @@ import (
 )
 
 // kindNames has a name for each Kind, and for 0, which is that of pings, pongs and cancellations.
-var kindNames = [...]string{"control", "raft", "route", "snapshot", "catalog", "job_reply", "scan", "block", "status", "answer", "job", "vault", "bucket_scan", "bucket_file", "load_queue", "waiters"}
+var kindNames = [...]string{"control", "raft", "route", "snapshot", "catalog", "job_reply", "scan", "block", "status", "answer", "job", "vault", "bucket_scan", "bucket_file", "load_queue", "waiters", "vault_key"}
 
 type counts struct {
 	frames [256]atomic.Uint64 // by Kind

@@ -43,7 +43,8 @@ const (
 	BucketScan
 	BucketFile // whose number and size follow from rows, as those of Block do
 	LoadQueue
-	Waiters // whether a PostgreSQL connection waits for a job
+	Waiters  // whether a PostgreSQL connection waits for a job
+	VaultKey // for a node that lacks the newest
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

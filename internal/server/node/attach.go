@@ -81,7 +81,7 @@ func (n *node) openOffered(offer vaultOffer) (*vault.Vault, error) {
 	if err := errors.Join(err, CheckVaultPlace(config, n.config.DataDir, n.vault.dir)); err != nil {
 		return nil, err
 	}
-	return vault.Open(config, n.vault.key)
+	return vault.Open(config, n.vault.keyring)
 }
 
 func (n *node) claimVault(ctx context.Context, url string) (id string, err error) {

@@ -103,23 +103,7 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 	if err != nil {
 		return err
 	}
-	return n.catalog.RetireExposedKey(ctx)
-}
-
-const retireKeyInterval = 250 * time.Millisecond
-
-// retireExposedKeys finishes any removal that has left the removed node with the receipt key.
-func (n *node) retireExposedKeys(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(retireKeyInterval):
-		}
-		if n.host.Leader(catalog.Group) == n.transport.Self() {
-			_ = n.catalog.RetireExposedKey(ctx) // the next turn tries again
-		}
-	}
+	return n.retireExposedKeys(ctx)
 }
 
 func unknownNode(id uint32) error {

@@ -117,7 +117,9 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", self)
 	slog.SetDefault(n.logger) // for libraries that use package log
 	n.metrics = newMetrics(n)
-	n.vault = newVaultLink(dir, identity)
+	if n.vault, err = newVaultLink(dir, identity); err != nil {
+		return err
+	}
 	if n.restores, err = newRestorer(dir, n.vault, identity); err != nil {
 		return err
 	}
@@ -237,6 +239,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	defer n.host.Close()
 	n.transport.Serve(transport.Status, n.serveReport)
 	n.transport.Serve(transport.Vault, n.serveVaultOffer)
+	n.transport.Serve(transport.VaultKey, n.serveVaultKey)
 	n.transport.OnChange(n.forgetURL)
 
 	var loops sync.WaitGroup
@@ -245,7 +248,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.followArrangement(stop)
 	loops.Go(func() { n.replaceSilentNodes(ctx) })
 	loops.Go(func() { n.watchForFrozenGroups(ctx) })
-	loops.Go(func() { n.retireExposedKeys(ctx) })
+	loops.Go(func() { n.tendKeys(ctx) })
 	loops.Go(func() { n.tendVault(ctx) })
 	loops.Go(func() { n.migrateDatasets(ctx) })
 	leadsCatalog := func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() }

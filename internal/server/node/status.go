@@ -213,7 +213,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
-	status.Vault = summarizeVault(view, reports, &found)
+	status.Vault, status.Warnings = summarizeVault(view, reports, &found), append(status.Warnings, vaultKeyWarnings(view)...)
 	return status, found
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +21,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/cluster/pki"
 	"ration/internal/durable"
 	"ration/internal/shipping"
 	"ration/internal/vault"
@@ -72,7 +72,11 @@ func OpenVault(dir string) (*vault.Vault, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := newVaultLink(dir, identity).current()
+	link, err := newVaultLink(dir, identity)
+	if err != nil {
+		return nil, err
+	}
+	opened := link.current()
 	if opened.err == vault.ErrNone {
 		return nil, fmt.Errorf(`%w, or %s does not name it. If one was attached after "ration init", copy that file here from this node's folder under config/ in the cluster's folder, `+
 			`or put the vault's URL in it as "url: URL"`, opened.err, filepath.Join(dir, VaultFile))
@@ -85,8 +89,12 @@ func OpenVault(dir string) (*vault.Vault, error) {
 type vaultLink struct {
 	vault.Store
 	dir     string
-	key     ed25519.PrivateKey
 	catalog atomic.Pointer[catalog.Catalog] // nil until it is open
+
+	keyring   *vault.Keyring
+	authority vault.Holder
+	// These are the View.VaultKeysSet that the keyring has, and the one that the vault was last seen to have.
+	followed, keysStored atomic.Uint64
 
 	reopening sync.Mutex
 	opened    atomic.Pointer[openedVault]
@@ -110,14 +118,20 @@ type vaultOutage struct {
 }
 
 // newVaultLink reads the VaultFile, and nothing of the vault.
-func newVaultLink(dir string, identity Identity) *vaultLink {
-	l := &vaultLink{dir: dir, key: identity.ReceiptKey}
+func newVaultLink(dir string, identity Identity) (*vaultLink, error) {
+	own, ownErr := pki.PrivateKey(identity.Credentials.KeyPEM)
+	authority, err := pki.PublicKey(identity.Credentials.AuthorityPEM)
+	if err := errors.Join(ownErr, err); err != nil {
+		return nil, fmt.Errorf("%s: %w", IdentityFile, err)
+	}
+	l := &vaultLink{dir: dir, keyring: vault.NewKeyring(identity.ReceiptKey, own), authority: vault.Holder{Key: authority}}
 	l.Store = vault.Finder(func(context.Context) (vault.Store, error) {
+		l.followKeys()
 		opened := l.current()
 		return opened.vault, opened.err
 	})
 	l.reached.Store(l.reopen().err == vault.ErrNone)
-	return l
+	return l, nil
 }
 
 // Named reports whether the configuration or the catalog names a vault.
@@ -154,6 +168,7 @@ func (l *vaultLink) current() *openedVault {
 func (l *vaultLink) reopen() *openedVault {
 	l.reopening.Lock()
 	defer l.reopening.Unlock()
+	l.followKeys()
 	opened := new(openedVault)
 	opened.config, opened.err = ReadVaultConfig(l.dir)
 	if attached := l.attached(); attached != nil {
@@ -166,7 +181,7 @@ func (l *vaultLink) reopen() *openedVault {
 	case old != nil && old.err == nil && old.config == opened.config:
 		return old
 	default:
-		opened.vault, opened.err = vault.Open(opened.config, l.key)
+		opened.vault, opened.err = vault.Open(opened.config, l.keyring)
 	}
 	l.opened.Store(opened)
 	return opened

@@ -33,6 +33,7 @@ func (n *node) tendVault(ctx context.Context) {
 		"replace the old default allowance":        n.ifCatalogLeader(func(view *catalog.View) error { return n.catalog.DropOldDefault(ctx, view) }),
 		"fetch answers from the vault":             n.refiller(ctx),
 		"tidy the vault's segments":                n.ifCatalogLeader(n.segmentTidier(ctx)),
+		"store the vault's keys":                   n.keySyncer(ctx),
 		"finish the vault's rebuild":               n.rebuildFinisher(ctx),
 		"list the vault's segments":                n.ifCatalogLeader(n.rowLister(ctx)),
 		"read the vault's segments":                n.ifCatalogLeader(n.rowScrubber(ctx)),

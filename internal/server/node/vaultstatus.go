@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type vaultReport struct {
 	Unknown bool
 	// Lacks names what the node has found missing or damaged there, and is being copied again.
 	Lacks []string
+	// HolderKey is the public key to which the vault's key is sealed for the node.
+	HolderKey ed25519.PublicKey
 
 	// Of the groups that the node leads:
 	LagEntries    uint64
@@ -43,13 +46,15 @@ func (n *node) reportVault() (r vaultReport) {
 	leads := n.host.Leader(catalog.Group) == n.transport.Self()
 	for what, isLacking := range map[string]bool{
 		"the rows and answers from before it was rebuilt": n.vault.isUnfilled(),
-		"some rows":    leads && n.vault.lacksRows.Load(),
-		"some answers": leads && n.vault.lacksAnswers.Load(),
+		"its newest keys": r.Fault == "" && n.vault.attached() != nil && n.catalog.View().VaultKeysSet > n.vault.keysStored.Load(),
+		"some rows":       leads && n.vault.lacksRows.Load(),
+		"some answers":    leads && n.vault.lacksAnswers.Load(),
 	} {
 		if isLacking {
 			r.Lacks = append(r.Lacks, what)
 		}
 	}
+	r.HolderKey = n.vault.keyring.Public()
 	r.Unknown, r.AnswersBehind = n.CheckVaultKnown() != nil, n.ledger.Backlog().Unvaulted
 	return r
 }
@@ -93,6 +98,7 @@ func summarizeVault(view *catalog.View, reports []report, found *problems) *apit
 	for _, what := range slices.Compact(slices.Sorted(slices.Values(lacks))) {
 		found.add(nothing, "the vault lacks %s, which the nodes have yet to copy again", what)
 	}
+	*found = append(*found, checkVaultKeys(view, reports)...)
 	if status.AnswersBehind > 0 {
 		found.add(nothing, "the vault has yet to get %d answers", status.AnswersBehind)
 	}

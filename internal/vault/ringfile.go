@@ -1,0 +1,93 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// ringName is the file that has the Ring. Like the label, it is encrypted under the first key.
+const ringName = "keys"
+
+var errRingLost = fmt.Errorf("the vault's file %q is missing, damaged or old, so its other files cannot be read: a running node puts it back by itself", ringName)
+
+// SyncKeys takes up the ring that the vault has, and stores what that lacks of the Keyring's. It returns the result.
+func (v *Vault) SyncKeys(ctx context.Context) (Ring, error) {
+	if _, err := v.checked(ctx); err != nil {
+		return Ring{}, err
+	}
+	for {
+		ring, err := v.syncKeysOnce(ctx)
+		if err == nil {
+			v.storedGeneration.Store(int64(ring.Generation()))
+		}
+		if !errors.Is(err, ErrChanged) {
+			return ring, err
+		}
+	}
+}
+
+func (v *Vault) syncKeysOnce(ctx context.Context) (Ring, error) {
+	var stored Ring
+	file, tag, err := v.plain.Get(ctx, ringName) // so that a damaged file has a tag too
+	if err == nil {
+		file, err = v.common.open(ctx, ringName, file)
+	}
+	if err == nil {
+		stored, err = ParseRing(file)
+	}
+	if err != nil && !IsLost(err) {
+		return Ring{}, err
+	}
+	ring, err := v.keyring.learn(stored)
+	if err != nil || ring.Generation() == stored.Generation() && len(ring.Copies) == len(stored.Copies) {
+		return ring, err
+	}
+	_, err = v.common.Swap(ctx, ringName, tag, ring.Encode())
+	return ring, err
+}
+
+// Admit seals the vault's present key to more holders.
+func (v *Vault) Admit(ctx context.Context, ring Ring, holders []Holder) error {
+	shared, err := v.keyring.Share(ring, holders...)
+	if err != nil {
+		return err
+	}
+	v.keyring.Follow(shared)
+	stored, err := v.SyncKeys(ctx)
+	if err == nil && stored.Generation() != ring.Generation() {
+		err = errors.New("the vault's key has just been replaced: repeat this command")
+	}
+	return err
+}
+
+// writingKey implements keySource. No file is written under a key before the vault has that key's ring.
+func (v *Vault) writingKey(ctx context.Context) (generation int, key []byte, _ error) {
+	generation = v.keyring.generation()
+	if int64(generation) > v.storedGeneration.Load() {
+		ring, err := v.SyncKeys(ctx)
+		if err != nil {
+			return 0, nil, err
+		}
+		generation = ring.Generation()
+	}
+	key, err := v.readingKey(ctx, generation)
+	return generation, key, err
+}
+
+// readingKey implements keySource.
+func (v *Vault) readingKey(ctx context.Context, generation int) ([]byte, error) {
+	if key := v.keyring.key(generation); key != nil {
+		return key, nil
+	}
+	ring, err := v.SyncKeys(ctx)
+	switch key := v.keyring.key(generation); {
+	case key != nil:
+		return key, nil
+	case err != nil:
+		return nil, err
+	case ring.Generation() < generation:
+		return nil, errRingLost
+	}
+	return nil, ErrNoKey
+}
