@@ -27,7 +27,7 @@ var (
 
 // A script says in lines of its own how it is to be run.
 const (
-	// racy is for a bug that rests on a race. Its script is run and reported, and never fails the test.
+	// racy is for a bug that rests on a race. Its script may miss the bug, but must reach a verdict in one of racyTries.
 	racy = "# known: racy\n"
 	// slow is for a script that takes over half a minute, much memory, or root.
 	slow = "# known: slow\n"
@@ -42,6 +42,7 @@ const (
 	// nodesPerCase gives a script 100 ports.
 	nodesPerCase = 50
 	longestCase  = 15 * time.Minute
+	racyTries    = 3
 )
 
 var verdict = regexp.MustCompile(`(?m)^(BUG|right): .*`)
@@ -80,15 +81,19 @@ func TestKnownBugsStillShow(t *testing.T) {
 				}
 			}
 			output := run(t, path, settings)
+			for try := 1; try < racyTries && strings.Contains(script, racy) && !verdict.MatchString(output); try++ {
+				t.Logf("try %d reached no verdict:\n%s", try, output)
+				output = run(t, path, settings)
+			}
 			switch said := verdict.FindString(output); {
+			case said == "":
+				t.Errorf("the script could not run:\n%s", output)
 			case strings.HasPrefix(said, "BUG"):
 				t.Skip("KNOWN ", said)
 			case strings.Contains(script, racy):
 				t.Skip("it rests on a race, and did not show this time:\n", output)
-			case said != "":
-				t.Errorf("the bug has gone, so make its script a test and take it out of the README's known issues: %s", said)
 			default:
-				t.Errorf("the script could not run:\n%s", output)
+				t.Errorf("the bug has gone, so make its script a test and take it out of the README's known issues: %s", said)
 			}
 		})
 	}
