@@ -132,6 +132,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Removing a node without taking the last copy](last-copies.md)
 - [Full disks, and data from a later release](full-disks.md)
 - [A rollback or a reboot](rollback-or-reboot.md)
+- [Lost time](lost-time.md)
 - [A rollback that is proven afterwards](proven-rollback.md)
 - [A rollback that names deleted files](regaining-loads.md)
 - [Restoring lost days of several tables](restoring-several-tables.md)

@@ -103,7 +103,7 @@ That choice is forced after all, if a group is to fail over in less time than a 
 
 From t₁ on, B has the state b in both runs, and C has heard nothing since t₀ in both. So they answer job 2 in the second run too. ∎
 
-To be safe they would have to wait for A after every pause of B that is long enough for a restore. So this proves only that safety here and quick failover after a pause exclude each other. Ration takes the failover.
+To be safe they would have to wait for A after every pause of B that is long enough for a restore. So this proves only that safety here and quick failover after a pause exclude each other. Ration takes the failover after a pause of the process, and since 0.5.0 [waits after one of the machine](lost-time.md).
 
 **A rule that was weighed and not built:** wait for an operator whenever a group has had no majority in touch for as long as a restore takes. A hypervisor resumes a snapshot in about a second, which is
 no longer than a process takes to restart. So with one node of three dead, every restart of another would stop the group until somebody came. Two plain kills would then break promise 5, on machines that are never rolled back.

@@ -14,4 +14,4 @@ Until 0.4.0 it also voted after four minutes, so a longer absence still sold the
 restore the memory too, or shorten the wait, since they need a rollback that goes unnoticed.
 
 **Still open.** A snapshot [with the machine's memory](../rollback-or-reboot.md#with-the-machines-memory).
-`test/known/cases/rollback-with-memory-spends-cap-twice.py` shows it, and is expected to fail.
+`test/known/cases/rollback-that-hides-lost-time-spends-cap-twice.py` shows it, and is expected to fail.

@@ -153,6 +153,9 @@ func (h *Host) Start() error {
 	network.OnChange(h.nodeChanged)
 	network.OnSilent(h.router.NodeSilent)
 	network.OnQuiet(h.nodeQuiet)
+	if h.config.Memory == raftlog.Memory(h.memory) && h.config.ConfirmWait == 0 {
+		network.OnClock(h.compareClock)
+	}
 	err = h.begin(nil)
 	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
@@ -298,6 +301,7 @@ func (h *Host) begin(cause error) error {
 	h.stopped = nil
 	h.session.Store(s)
 	h.mutex.Unlock()
+	h.stopIfTimeWasLost()
 	s.node.Tick(time.Now())
 	return nil
 }
@@ -335,7 +339,7 @@ func (h *Host) restart(cause error) bool {
 	}
 	failedAt := time.Now()
 	for err, first := cause, true; h.ctx.Err() == nil; first = false {
-		if !first || !errors.Is(cause, raftlog.ErrUntrusted) {
+		if !first || !errors.Is(cause, raftlog.ErrUntrusted) && !errors.Is(cause, errLostTime) {
 			h.config.Logger.Error("the replicas are stopped until the disk works again", "error", err)
 			select {
 			case <-time.After(min(max(time.Since(failedAt)/10, leastReopenPause), mostReopenPause)):
@@ -385,7 +389,7 @@ func (h *Host) tick() {
 }
 
 func (h *Host) receive(from NodeID, payload []byte) {
-	if s := h.session.Load(); s != nil {
+	if s := h.session.Load(); s != nil && !s.isFromBeforeLostTime() {
 		s.node.Receive(from, payload)
 	}
 }
@@ -399,7 +403,7 @@ func (h *Host) receiveChunk(_ context.Context, from NodeID, payload []byte) ([]b
 		return nil, m.receiveChunk(chunk)
 	}
 	s := h.session.Load()
-	if s == nil || !s.enter() {
+	if s == nil || s.isFromBeforeLostTime() || !s.enter() {
 		return nil, errStopped
 	}
 	defer s.tasks.Done()

@@ -1,19 +1,27 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ration/internal/cluster/replica/raftlog"
 )
 
 // A machine's memory is a folder for each user in Linux's shared memory, with a file for each disk
-// of each mark file. A file has the mark and then the mark file's path, and is locked while it is in use.
+// of each mark file. A file has the mark, the mark file's path, a zero byte and a tail, which is the
+// time of the write. It is locked while it is in use.
 const (
 	sharedMemory = "/dev/shm"
 	tmpfsMagic   = 0x01021994
@@ -46,39 +54,82 @@ type machineMemory struct {
 	markFile string
 	logger   *slog.Logger
 
-	disk uint64
-	file *os.File // that disk's, or nil
+	losses atomic.Uint64 // of time, since the process started
+
+	mutex sync.Mutex
+	disk  uint64
+	file  *os.File // that disk's, or nil
+	leads []peerLead
 }
 
+// A file's own record of when it was written is at most stampSlack before the kernel's.
+const stampSlack = 100 * time.Millisecond
+
 func (m *machineMemory) Recall(disk uint64) raftlog.Mark {
-	var data [raftlog.MarkBytes]byte
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.file == nil {
+		m.disk = 0
+	}
 	if !m.use(disk) {
 		return raftlog.Mark{}
 	}
-	if _, err := m.file.ReadAt(data[:], 0); err != nil {
+	data, err := os.ReadFile(m.file.Name())
+	markFile, stamp := splitMemoryFile(data)
+	if err != nil || markFile == "" {
 		return raftlog.Mark{}
 	}
-	return raftlog.DecodeMark(data[:])
+	if m.wasPutBack(stamp) {
+		m.logger.Warn("the mark in the machine's memory is a copy, so this start counts as a boot")
+		return raftlog.Mark{}
+	}
+	return raftlog.DecodeMark(data)
+}
+
+// wasPutBack reports whether something other than a node wrote the file last, as the restore of a
+// container or of all files would. No program can set a file's change time. Release 0.4.0 left no stamp.
+func (m *machineMemory) wasPutBack(stamp []byte) bool {
+	var written int64
+	if _, err := binary.Decode(stamp, binary.LittleEndian, &written); err != nil {
+		return false
+	}
+	var info unix.Stat_t
+	return unix.Fstat(int(m.file.Fd()), &info) != nil || time.Duration(info.Ctim.Nano()-written) > stampSlack
 }
 
 func (m *machineMemory) Keep(mark raftlog.Mark) {
-	if !m.use(mark.Disk) {
-		return
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for m.use(mark.Disk) {
+		stamp := time.Now().UnixNano()
+		if _, err := m.file.WriteAt(binary.LittleEndian.AppendUint64(m.head(mark), uint64(stamp)), 0); err != nil {
+			m.warn(errors.Join(err, os.Remove(m.file.Name()))) // an old mark would vouch for an old copy
+			m.closeFile()
+		}
+		if time.Duration(time.Now().UnixNano()-stamp) <= stampSlack { // or else a pause has made it look like a copy
+			return
+		}
 	}
-	if _, err := m.file.WriteAt(mark.Append(nil), 0); err != nil {
-		m.warn(errors.Join(err, os.Remove(m.file.Name()))) // an old mark would vouch for an old copy
-		m.close()
-	}
+}
+
+// head returns all of a file but its tail.
+func (m *machineMemory) head(mark raftlog.Mark) []byte {
+	return append(append(mark.Append(nil), m.markFile...), 0)
+}
+
+func splitMemoryFile(data []byte) (markFile string, tail []byte) {
+	path, tail, _ := bytes.Cut(data[min(len(data), raftlog.MarkBytes):], []byte{0})
+	return string(path), tail
 }
 
 // use reports whether the disk's file is open.
 func (m *machineMemory) use(disk uint64) bool {
 	if m.disk != disk {
-		m.close()
+		m.closeFile()
 		m.disk = disk
 		if err := m.open(); err != nil {
 			m.warn(err)
-			m.close()
+			m.closeFile()
 		}
 	}
 	return m.file != nil
@@ -96,7 +147,10 @@ func (m *machineMemory) open() (err error) {
 		return err
 	}
 	forgetDeletedNodes(memoryFolder(), spareMemoryFiles)
-	if _, err = m.file.WriteAt([]byte(m.markFile), raftlog.MarkBytes); err != nil {
+	if info, err := m.file.Stat(); err != nil || info.Size() > 0 {
+		return err
+	}
+	if _, err = m.file.WriteAt(m.head(raftlog.Mark{}), 0); err != nil {
 		return errors.Join(err, os.Remove(m.file.Name()))
 	}
 	return nil
@@ -107,6 +161,12 @@ func (m *machineMemory) warn(err error) {
 }
 
 func (m *machineMemory) close() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.closeFile()
+}
+
+func (m *machineMemory) closeFile() {
 	if m.file != nil {
 		_ = m.file.Close() // it has nothing to flush
 		m.file = nil
@@ -141,10 +201,11 @@ func forgetDeletedNodes(folder string, spare int) {
 	}
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
-		if err != nil || len(data) <= raftlog.MarkBytes {
+		markFile, _ := splitMemoryFile(data)
+		if err != nil || markFile == "" {
 			continue
 		}
-		if _, err := os.Stat(string(data[raftlog.MarkBytes:])); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(markFile); errors.Is(err, os.ErrNotExist) {
 			removeUnlessLocked(path)
 		}
 	}

@@ -36,6 +36,7 @@ type session struct {
 	node *core.Node
 
 	scrubbed atomic.Bool
+	losses   uint64 // of time, by the machine, before the session began
 
 	ctx    context.Context // its cause is why the session ended
 	cancel context.CancelCauseFunc
@@ -58,6 +59,7 @@ func random() uint64 { return max(1, rand.Uint64()) }
 func (h *Host) openSession() (*session, error) {
 	s := &session{
 		host:           h,
+		losses:         h.memory.losses.Load(),
 		wakes:          map[GroupID]chan struct{}{},
 		syncDue:        make(chan struct{}, 1),
 		trimDue:        make(chan struct{}, 1),

@@ -23,10 +23,12 @@ const (
 	verbLateness // its call number is the sender's lateness, in nanoseconds
 	verbInquire  // asks whether the receiver is working on a call
 	verbDisown   // says that the sender is not
+	verbAskClock // its call number is the sender's uptime
+	verbClock    // answers with that call number, and a reading of the sender's clock
 )
 
 // A frame is encoded as its verb, kind, call number (8 bytes), payload length
-// (4 bytes) and payload. After the byte that names its lane, a connection carries nothing else.
+// (4 bytes) and payload. After the byte that names its lane and the clocks, a connection carries nothing else.
 type frame struct {
 	verb    verb
 	kind    Kind

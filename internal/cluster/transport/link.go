@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ration/internal/cluster/pki"
+	"ration/internal/cluster/uptime"
 )
 
 const (
@@ -57,16 +58,19 @@ func (t *Transport) acceptAll() {
 // accept learns whose connection this is, and for which lane.
 func (t *Transport) accept(k *link) error {
 	var lane [1]byte
-	err := t.greet(k, greetTimeout, func() error {
-		_, err := io.ReadFull(k, lane[:])
-		return err
+	var node uint32
+	err := t.greet(k, greetTimeout, func() (err error) {
+		asked := uptime.Now().Uptime
+		if _, err = io.ReadFull(k, lane[:]); err != nil {
+			return err
+		}
+		if node, err = pki.NodeOf(k.ConnectionState().PeerCertificates[0]); err != nil || lane[0] >= laneCount {
+			return errors.Join(err, errOtherProtocol)
+		}
+		return t.exchangeClocks(k, NodeID(node), asked)
 	})
 	if err != nil {
 		return err
-	}
-	node, err := pki.NodeOf(k.ConnectionState().PeerCertificates[0])
-	if err != nil || lane[0] >= laneCount {
-		return errors.Join(err, errOtherProtocol)
 	}
 	t.peer(NodeID(node)).lanes[lane[0]].attach(k)
 	return nil
@@ -93,8 +97,11 @@ func (l *lane) dial() (*link, error) {
 	dialled := &link{tls.Client(socket, config)}
 	began, patience := time.Now(), max(l.patience, timeout)
 	err = t.greet(dialled, patience, func() error {
-		_, err := dialled.Write([]byte{byte(l.index)})
-		return err
+		asked := uptime.Now().Uptime
+		if _, err := dialled.Write([]byte{byte(l.index)}); err != nil {
+			return err
+		}
+		return t.exchangeClocks(dialled, l.peer.node, asked)
 	})
 	l.patience = min(2*time.Since(began), greetTimeout)
 	if err != nil {
@@ -105,7 +112,7 @@ func (l *lane) dial() (*link, error) {
 	return dialled, nil
 }
 
-// greet runs a link's first read or write, which includes the handshake, within a time limit.
+// greet runs a link's first reads and writes, which include the handshake, within a time limit.
 func (t *Transport) greet(k *link, limit time.Duration, first func() error) error {
 	if socket, isTCP := k.NetConn().(*net.TCPConn); isTCP {
 		_ = socket.SetKeepAliveConfig(keepAlive) // without it, only traffic is higher

@@ -101,7 +101,7 @@ func (l *lane) noteQueued(f frame) {
 	l.unanswered.Store(0)
 	// An exchange ends with a reply, and a ping after each would double its messages. Without
 	// a recent word the request may have come by a detour, and the link must be tried.
-	isReply := f.verb == verbReply || f.verb == verbFailure || f.kind == JobReply && p.recent.Load()
+	isReply := f.verb == verbReply || f.verb == verbFailure || f.verb == verbClock || f.kind == JobReply && p.recent.Load()
 	if !isReply && f.verb != verbPing && f.verb != verbPong && f.verb != verbWarn {
 		p.owed.Store(true)
 		l.owed.Store(true)
@@ -191,6 +191,7 @@ func (l *lane) beat(awaiting bool) {
 
 func (p *peer) beat() {
 	p.inquire()
+	p.askClock()
 	awaiting := p.awaiting()
 	for _, lane := range p.lanes {
 		lane.beat(awaiting)

@@ -62,6 +62,10 @@ func (l *lane) receive(f frame) {
 		p.answerInquiry(f.call)
 	case verbDisown:
 		p.noteDisowned(f.call)
+	case verbAskClock:
+		l.tellClock(f)
+	case verbClock:
+		p.hearClock(f)
 	case verbWarn:
 		p.transport.heedWarning(NodeID(f.call))
 	case verbLateness:

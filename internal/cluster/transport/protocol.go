@@ -5,15 +5,15 @@ import (
 	"errors"
 )
 
-// protocol is agreed in the TLS handshake, before any message. Releases that share it
+// A protocol is agreed in the TLS handshake, before any message. Releases that share one
 // can run together, by the catalog's release gate.
-const protocol = "ration/3"
+const protocol, protocolWithoutClocks = "ration/4", "ration/3"
 
 var errOtherProtocol = errors.New("the node runs a release that cannot work with this one")
 
 // verifyProtocol refuses a peer that offers no protocol at all, which TLS lets pass.
 func verifyProtocol(state tls.ConnectionState) error {
-	if state.NegotiatedProtocol != protocol {
+	if state.NegotiatedProtocol != protocol && state.NegotiatedProtocol != protocolWithoutClocks {
 		return errOtherProtocol
 	}
 	return nil

@@ -80,6 +80,7 @@ type Transport struct {
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 	counts   counts
+	clocks   clocks
 	handlers [256]atomic.Pointer[func(NodeID, []byte)]
 	onQuiet  atomic.Pointer[func(NodeID)]
 	excluded atomic.Pointer[[]NodeID]
@@ -120,7 +121,7 @@ func New(config Config) (*Transport, error) {
 		changed:  make(chan struct{}, 1),
 		warnedAt: -warningBeats,
 	}
-	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol}, verifyProtocol
+	t.tls.NextProtos, t.tls.VerifyConnection = []string{protocol, protocolWithoutClocks}, verifyProtocol
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.tasks.Go(t.acceptAll)
 	t.tasks.Go(t.monitor)

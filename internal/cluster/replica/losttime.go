@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"slices"
+
+	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/cluster/uptime"
+)
+
+// A machine that has lost time may have been resumed from a snapshot, and then its memory proves
+// nothing. So it forgets, as in a boot, and the replicas start again, unconfirmed (journal/lost-time.md).
+
+var errLostTime = errors.New("this machine was paused, or resumed from a snapshot")
+
+// leadsName ends the name of the file in the machine's memory whose tail is a list of peerLead.
+const leadsName = "leads"
+
+type peerLead struct {
+	Node NodeID
+	uptime.Lead
+}
+
+// compareClock returns only once the replicas can no longer hear the peer, if the machine has lost time.
+func (h *Host) compareClock(peer NodeID, sample uptime.Sample) {
+	if h.ctx.Err() == nil {
+		h.memory.compareClock(peer, sample)
+		h.stopIfTimeWasLost()
+	}
+}
+
+func (h *Host) stopIfTimeWasLost() {
+	if s := h.session.Load(); s != nil && s.isFromBeforeLostTime() {
+		s.cancel(errLostTime)
+	}
+}
+
+func (s *session) isFromBeforeLostTime() bool { return s.losses != s.host.memory.losses.Load() }
+
+func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.leads == nil {
+		m.loadLeads()
+	}
+	at := slices.IndexFunc(m.leads, func(lead peerLead) bool { return lead.Node == peer })
+	if at < 0 {
+		at, m.leads = len(m.leads), append(m.leads, peerLead{Node: peer})
+	}
+	lead, lost := m.leads[at].Compare(sample)
+	if lost > 0 {
+		m.logger.Warn("this machine was paused or resumed from a snapshot, which counts as a boot", "lost", lost, "peer", peer)
+		m.losses.Add(1)
+		m.closeFile() // so Keep does nothing until the next Recall
+		gain := lead.Most - m.leads[at].Most
+		for i := range m.leads { // or each other peer would show the same loss again
+			m.leads[i].Most += gain
+		}
+		if err := ClearMemory(m.markFile); err != nil {
+			m.logger.Warn("cannot clear the machine's memory", "error", err)
+			return // the old leads will show the next process the same
+		}
+	}
+	m.leads[at].Lead = lead
+	m.saveLeads()
+}
+
+func (m *machineMemory) loadLeads() {
+	data, _ := os.ReadFile(memoryPrefix(m.markFile) + leadsName) // there is none after a boot
+	_, tail := splitMemoryFile(data)
+	m.leads = make([]peerLead, len(tail)/binary.Size(peerLead{}))
+	_, _ = binary.Decode(tail, binary.LittleEndian, m.leads) // the tail is long enough
+}
+
+// saveLeads gives up the mark if it fails, since the next process could not tell whether to trust that.
+func (m *machineMemory) saveLeads() {
+	data, _ := binary.Append(m.head(raftlog.Mark{}), binary.LittleEndian, m.leads) // their size is fixed
+	path := memoryPrefix(m.markFile) + leadsName
+	if makeMemoryFolder() != nil {
+		return // there is no mark either
+	}
+	if os.WriteFile(path+".new", data, 0o600) != nil || os.Rename(path+".new", path) != nil {
+		m.closeFile()
+		_ = ClearMemory(m.markFile) // nothing else is left to try
+	}
+}

@@ -1,0 +1,54 @@
+# Lost time
+
+## The problem
+
+With no vault, a machine that was put back *with its memory* [sold a cap again](rollback-or-reboot.md#with-the-machines-memory). The mark in
+`/dev/shm` came back too, so the node saw only a restart or a pause. The proof says that such a restore looks like a pause of the **machine**. We had
+read it as covering a pause or a restart of the **process**, which are common, and so had given up. It does not cover those.
+
+## The rule
+
+A copy of the memory either includes the kernel or does not, and each leaves a trace.
+
+| The copy | Its trace | The check |
+|---|---|---|
+| Has only files: a container's checkpoint, or a backup that takes `/dev/shm` | The kernel sets a file's change time when it is put back, and no program can choose that. | The file records when the node wrote it. If the change time is over 0.1 s later, the mark is ignored. |
+| Has the kernel: a hypervisor's snapshot, or an image for hibernation | The clock that counts from the boot goes back, and the peers' clocks do not. | Each connection begins with both clocks. The machine's memory keeps a bound on each peer's lead. If a lead has grown by over a second, the node clears its memory and restarts its replicas. |
+
+Either way the node counts as booted, so its replicas are [unconfirmed](rollback-or-reboot.md) until peers, the vault or an operator vouch for them.
+
+**Why that is enough.** Let B be put back from t₁ to t₀, and then meet C, whose vote it needs.
+
+1. If B had compared clocks with this boot of C by t₀, the snapshot has that bound. B's old connections are dead: C either hung them up, or used them
+   with the lost B, which TLS notices. So B hears C only after a new greeting, in which C's lead has grown by t₁ − t₀. The replicas are shut off before the greeting returns.
+2. If not, C has booted since B last met it. So C is unconfirmed and waits itself. Or it was confirmed by the lost B, whose later mark it remembers, or by
+   enough other voters.
+
+**Why a sound machine never waits.** A peer reads its clock between two readings of ours, so a sample gives an interval for the lead. A loss counts only if the new
+interval lies wholly above the old bound. Delay, overload and `SIGSTOP` only widen intervals. Setting the date moves neither clock. Drift gets 500 parts in a
+million, and members of a group compare clocks each minute, so that this allowance stays small.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Wait whenever a group has had no majority in touch for a second | It is safe against every restore. But with one node of three dead, each restart or stall of another stops the group until an operator comes, and so does a partition that heals for two of three. |
+| Count a gap in the process's own ticks as a boot | An overloaded node has such gaps, and a stopped node has no ticks. |
+| Compare dates | A wrong date is common, and a resumed machine soon has the right one. |
+| The hypervisor's generation counter | Linux has no common way to give it to a program. |
+
+## What it costs
+
+A new connection takes one more round trip. Fellow members exchange four small frames a minute. A machine that was really paused for over a second, as in a slow live
+migration, restarts its replicas once. If a peer is dead just then, its groups wait as after a boot. `never_rolled_back` turns the comparison of clocks off.
+
+## What is left
+
+These still look like a pause of the process, and the proof applies to them:
+
+- A hypervisor that sets the guest's clock of uptime forward by the time that was lost.
+- A snapshot that is under a second old, plus 1.8 s for each hour that the peer was away. Or one of a running node that is so recent, about four seconds, that a peer which was cut off all that time has not hung up.
+- Most of a group, put back together by the same time.
+- A snapshot or a peer of release 0.4.0.
+
+The tests move the clock with a time namespace. No real hypervisor was tried.

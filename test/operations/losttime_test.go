@@ -1,0 +1,77 @@
+package operations
+
+import (
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/testing/clustertest"
+)
+
+// Nodes 1 and 2 charge a job. Node 2 is put back to before that, with its memory, and meets node 3, which was away.
+func TestAMachineThatIsRestoredWithItsMemoryWaitsForThePeerThatKnows(t *testing.T) {
+	for name, whole := range map[string]bool{"by a hypervisor": true, "by copying files": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			copyMemory := clustertest.CopyMemoryFiles
+			if whole {
+				clustertest.NeedTimeNamespaces(t)
+				copyMemory = clustertest.CopyMemory
+			}
+			cluster := clustertest.Start(t, clustertest.Options{})
+			days := loadVisits(t, cluster)
+			cluster.AwaitHealthy()
+			cluster.Kill(3)
+			restoreDisks := copyDisks(t, cluster, 2)
+			restoreMemory, copied := copyMemory(t, cluster.ConfigDir(2)), time.Now()
+			cluster.Restart(2)
+			_, err := count(t.Context(), cluster.Through(1), days)
+			must(t, err)
+			cluster.Kill(1)
+			time.Sleep(2*time.Second - time.Since(copied))
+			restoreDisks()
+			restoreMemory()
+			if whole {
+				cluster.LoseTime(2, time.Since(copied))
+			}
+			cluster.Restart(2)
+			cluster.Restart(3)
+			for range 2 { // a restart does not make it forget
+				awaitProblem(t, cluster.Through(3), "does not vote yet")
+				cluster.Kill(2)
+				cluster.Restart(2)
+			}
+			impatient, err := client.New(client.Config{URLs: []string{cluster.Node(3).URL}, Token: cluster.AdminToken, RetryFor: *absence})
+			must(t, err)
+			defer impatient.Close()
+			job := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
+			if reply, _ := impatient.SubmitRaw(t.Context(), "second", job, time.Second); reply.Status == http.StatusOK {
+				t.Fatalf("a shard without the first charge answered %s", reply.Body)
+			}
+			cluster.Kill(3) // so that the job is not left on its way
+			cluster.Restart(1)
+			cluster.Restart(3)
+			wantSpentOnce(t, cluster, days)
+		})
+	}
+}
+
+func TestAPausedOrRestartedProcessNeedsNoWordThoughAPeerIsDead(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := spendOnce(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Kill(1)
+	cluster.Signal(2, syscall.SIGSTOP)
+	cluster.Kill(3)
+	cluster.Restart(3) // so its greetings wait for node 2
+	time.Sleep(2 * time.Second)
+	cluster.Signal(2, syscall.SIGCONT)
+	_, err := cluster.Through(3).Budget(t.Context(), "visits", days)
+	must(t, err)
+	if strings.Contains(cluster.Log(2)+cluster.Log(3), "counts as a boot") {
+		t.Error("a node took that for a restore")
+	}
+}
