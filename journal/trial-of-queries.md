@@ -32,7 +32,7 @@ different ranges, and the path from a node's planner to a waiting job. No test r
 
 ## What is left
 
-- A misspelt value inside an aggregate is [paid for](../test/known/cases/misspelt-value-pays.py). The manual of 0.3.0 promises an answer with a note there, and no answer costs nothing.
+- A misspelt value inside an aggregate is [paid for](bugs/misspelt-value-in-an-aggregate-pays.md). The manual of 0.3.0 promises an answer with a note there, and no answer costs nothing.
 - A late plain change can undo another plain one. [No node can tell them apart](bugs/late-plain-change.md).
 - A contradiction that takes too many steps to prove pays, as `cost > age AND age > stay AND stay > cost` does. A filter can spell any Boolean formula, so no bounded search finds them all.
 - The text of `NULLIF(date, timestamp)`, which 0.3.0 answered rightly, is refused, with the advice to cast to `date`. Two such filters have since been let through: a timestamp under `LIKE '2026-03%'` or as `varchar(7)`.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 )
@@ -13,6 +14,12 @@ import (
 // It reads only the schema. A query that is too hard to judge is accepted.
 func (p *planner) refuseImpossible() {
 	const instead = "so the answer would be only noise: look for a value outside the schema, or an AND that should be OR or IN"
+	misspelt := p.undeclared.Notes
+	if p.Program == nil {
+		misspelt = p.Notes
+	} else if p.undeclared.FailTest {
+		syntax.Refuse(syntax.NoRows, syntax.Nowhere, "no row can pass one of the conditions, so its count would be only noise: mend it, or leave it out. %s", strings.Join(misspelt, " "))
+	}
 	p.search(maxSteps/4, func() {
 		if p.tree.Where != nil && !p.mayPass(p.where) {
 			message := "no row can pass WHERE, " + instead
@@ -21,11 +28,26 @@ func (p *planner) refuseImpossible() {
 			}
 			syntax.Refuse(syntax.NoRows, p.tree.Where.Offset, "%s", message)
 		}
-		// An aggregate of a value that the schema lacks is answered, with a note that names the value.
-		if len(p.notesOf) == 0 && !slices.ContainsFunc(p.aggregates, p.mayHaveRows) {
+		for _, a := range p.aggregates {
+			if p.mayBeMisspelt(a) && (a.kind == averaged && a.low == 0 && a.high == 0 || !p.mayHaveRows(a)) {
+				syntax.Refuse(syntax.NoRows, a.offset, "no row can pass the conditions of this aggregate, so it would be only noise: mend it, or leave it out. %s", strings.Join(misspelt, " "))
+			}
+		}
+		if !slices.ContainsFunc(p.aggregates, p.mayHaveRows) {
 			syntax.Refuse(syntax.NoRows, p.aggregates[0].offset, "no row can pass the conditions of any aggregate, %s", instead)
 		}
 	})
+}
+
+// mayBeMisspelt reports whether an aggregate reads a category for which the query has a value that the schema lacks.
+func (p *planner) mayBeMisspelt(a aggregate) bool {
+	isNoted := func(n *expr.Node) bool {
+		return n.Op == expr.Variable && n.Reads < p.firstSlot() && p.isCategory(n.Reads) && p.notesOf[&p.table.Columns[n.Reads-1]] > 0
+	}
+	if p.Program != nil {
+		return p.undeclared.Notes != nil
+	}
+	return a.filter != nil && a.filter.Find(isNoted) != nil || a.argument != nil && a.argument.Find(isNoted) != nil
 }
 
 // mayHaveRows reports whether some row could add to an aggregate, given that some row can pass WHERE.

@@ -1,13 +1,18 @@
 package query
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"testing"
+	"unicode/utf8"
 
+	"ration/internal/privacy"
 	"ration/internal/schema"
 )
 
 func TestAQueryThatNoRowCanAddToIsRefused(t *testing.T) {
-	const where = "COUNT(*) FROM visits WHERE "
+	const where, ofPatients = "COUNT(*) FROM visits WHERE ", " FROM (SELECT DISTINCT ON (patient_id, age) * FROM visits ORDER BY patient_id, age, stay) t"
 	for tail, impossible := range map[string]bool{
 		where + "sex = 'F' AND sex = 'M'":   true,
 		where + "sex = 'female'":            true,
@@ -28,6 +33,16 @@ func TestAQueryThatNoRowCanAddToIsRefused(t *testing.T) {
 		"COUNT(CASE WHEN sex = 'F' AND sex = 'M' THEN 1 END) FROM visits":         true,
 		"COUNT(*) FILTER (WHERE sex = 'F'), COUNT(*) FROM visits WHERE sex = 'M'": false,
 
+		"COUNT(*) FILTER (WHERE sex = 'female') FROM visits":                                                            true,
+		"1.0 * COUNT(*) FILTER (WHERE sex = 'female') / COUNT(*) FROM visits":                                           true,
+		"SUM(CASE WHEN sex LIKE 'fem%' THEN 1 ELSE 0 END), COUNT(*) FROM visits":                                        true,
+		"AVG((sex = 'female')::int) FROM visits":                                                                        true,
+		"COUNT(*) FILTER (WHERE sex IN ('F', 'female')), COUNT(*) FROM visits":                                          false,
+		"COUNT(*) FILTER (WHERE sex = 'female'), COUNT(*)" + ofPatients:                                                 true,
+		"COUNT(DISTINCT patient_id) FILTER (WHERE sex = 'female'), COUNT(*)" + ofPatients:                               true,
+		"COUNT(*) FILTER (WHERE sex <> 'female'), COUNT(*)" + ofPatients:                                                false,
+		"COUNT(*) FILTER (WHERE f), COUNT(*) FROM (SELECT BOOL_OR(sex = 'female') f FROM visits GROUP BY patient_id) t": true,
+
 		"SUM(CASE WHEN sex = 'F' AND sex = 'M' THEN 1 ELSE 0 END) FROM visits": true,
 		"SUM((age < 5)::int) FROM visits WHERE age > 65":                       true,
 		"SUM((age < 5)::int) FROM visits WHERE age > 3":                        false,
@@ -46,14 +61,27 @@ func TestARefusedQueryWouldHaveCountedNothing(t *testing.T) {
 	data, refused := clinicData(2, 8), 0
 	for seed := range uint64(600) {
 		sql := randomQuery(seed)
-		if _, err := Prepare(must(Parse(sql)), schema.Of(clinic), clinicDays, hugeRho); !isImpossible(err) {
+		_, err := Prepare(must(Parse(sql)), schema.Of(clinic), clinicDays, hugeRho)
+		if !isImpossible(err) {
 			continue
 		}
 		refused++
 		plan := data.plan(t, sql, hugeRho)
+		refusal, _ := errors.AsType[*Error](err)
+		isRefused := func(measure int) bool {
+			if !strings.Contains(refusal.Message, "of this aggregate") {
+				return true
+			}
+			named := plan.aggregates[slices.IndexFunc(plan.aggregates, func(a aggregate) bool { return utf8.RuneCountInString(sql[:a.offset])+1 == refusal.Position })]
+			if named.kind == ranked {
+				bins := plan.Scan.Measures[measure].Bins
+				return bins != nil && bins.Groups > 1 // a value that is always NULL has one bin, which no answer shows
+			}
+			return slices.ContainsFunc(plan.statistics[named.sum].terms, func(part term) bool { return part.measure == measure && part.weight != privacy.Int128{} })
+		}
 		for exact, i := data.scan(plan), 0; i < len(plan.Scan.Measures); i++ {
 			for _, cell := range exact.Cells(i) {
-				if cell.Low != 0 {
+				if cell.Low != 0 && isRefused(i) {
 					t.Fatalf("some row adds to %s", sql)
 				}
 			}

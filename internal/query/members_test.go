@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"ration/internal/cohort"
@@ -287,6 +288,37 @@ func TestAPatientsRowWithANewerCodeIsLeftOut(t *testing.T) {
 		plan := planMembers("SELECT COUNT(*) FROM drugs JOIN patients p USING (patient_id) WHERE " + where)
 		if got := must(cohort.Run(members.Tables, plan.Program, stored)).Cells(0)[0].Low; got != want {
 			t.Errorf("%d rows have %s, want %d", got, where, want)
+		}
+	}
+}
+
+func TestASumThatAnOpenEndWouldDecideIsRefused(t *testing.T) {
+	const length, totals = "end_day - start_day + 1", " FROM (SELECT SUM(end_day - start_day) n FROM enrolment GROUP BY patient_id) t"
+	for tail, refused := range map[string]bool{
+		"SUM(" + length + ") FROM enrolment":                                            true,
+		"AVG(COALESCE(end_day, '2026-12-31') - start_day) FROM enrolment":               true,
+		"SUM(CASE WHEN code = 'a' THEN GREATEST(" + length + ", 0) END) FROM enrolment": true,
+		"SUM(" + length + ") FROM enrolment WHERE end_day > '2026-01-01'":               true,
+		"SUM(" + length + ") FROM enrolment WHERE end_day < '2026-01-01' OR code = 'a'": true,
+		"AVG(n)" + totals: true,
+		"SUM(n) FROM (SELECT " + length + " n FROM enrolment UNION ALL SELECT amount FROM enrolment) t": true,
+
+		"SUM(LEAST(end_day, '2026-12-31') - GREATEST(start_day, '2026-01-01')) FROM enrolment":                 false,
+		"SUM(LEAST(COALESCE(end_day, '2026-12-31'), '2026-12-31', start_day + 90) - start_day) FROM enrolment": false,
+		"SUM(LEAST(end_day, day) - start_day) FROM enrolment JOIN labs USING (patient_id)":                     false,
+		"SUM(CASE WHEN end_day > '2026-12-31' THEN '2026-12-31' ELSE end_day END - start_day) FROM enrolment":  false,
+		"AVG(" + length + ") FROM enrolment WHERE end_day < '2028-06-30'":                                      false,
+		"AVG(" + length + ") FROM enrolment WHERE EXTRACT(YEAR FROM end_day) = 2026":                           false,
+		"AVG(" + length + ") FILTER (WHERE end_day BETWEEN '2026-01-01' AND '2026-12-31') FROM enrolment":      false,
+		"SUM((end_day > '2026-01-01')::int), COUNT(end_day) FROM enrolment":                                    false,
+		"AVG(LEAST(n, 365))" + totals: false,
+	} {
+		statement := must(Parse("SELECT " + tail))
+		if _, err := Prepare(statement, members, memberDays, hugeRho); (err != nil) != refused || refused && !strings.Contains(err.Error(), "would count open spans") {
+			t.Errorf("%s: got %v", tail, err)
+		}
+		if older, err := Prepare(statement.Under(SamplerBeside040), members, memberDays, hugeRho); err != nil || refused && !older.IsOutdated() {
+			t.Errorf("%s: sampler 3 does not mark it as outdated: %v", tail, err)
 		}
 	}
 }

@@ -81,6 +81,8 @@ func TestDigitsThatAFunctionLostDecideNothing(t *testing.T) {
 	for test, refused := range map[string]bool{
 		weight + " * 1e7 * b.amount > 0.5": true, "b.amount / " + weight + " > 1": true, weight + " * b.amount > 0": true, weight + " * b.amount > 0.0000001": true,
 		weight + " * b.amount > 0.01": false, "b.amount / (1 + " + weight + ") > 3": false, "b.amount + " + weight + " > 3": false,
+		"CEIL(" + weight + " * b.amount) = 1000": true, "CEIL(" + weight + " + b.amount) > 200": true, "FLOOR(b.amount - " + weight + ") > 200": true,
+		"CEIL(a.amount * b.amount * 1e-12::float) = 1": true, "FLOOR(" + weight + " * GREATEST(b.amount, 0)) = 1": false,
 	} {
 		statement := must(Parse("SELECT COUNT(*) FROM drugs a JOIN labs b USING (patient_id) WHERE " + test))
 		if _, err := Prepare(statement, ward, wardDays, hugeRho); strings.Contains(fmt.Sprint(err), "nine decimal places") != refused || !refused && err != nil {
@@ -232,4 +234,14 @@ func FuzzCohortQuery(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestKnownATinyTermBreaksNoTie(t *testing.T) {
+	statement := must(Parse("SELECT COUNT(*) FROM drugs a JOIN drugs b USING (patient_id) WHERE b.amount + EXP(-25 - a.amount::float) > 1"))
+	rows := cohort.Memory{1: {{Day: wardDays.First, Codes: []uint32{0, 0, 0}}}, 2: nil} // whose amount is 1
+	plan, err := Prepare(statement, ward, wardDays, hugeRho)
+	if err != nil || fmt.Sprint(runExactly(plan, ward, rows).Rows) != "[[0]]" {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: 1 + EXP(-26) is not over 1")
 }

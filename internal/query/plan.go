@@ -23,6 +23,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/privacy"
 	"ration/internal/query/expr"
+	"ration/internal/query/lower"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
 	"ration/internal/schema"
@@ -110,7 +111,8 @@ type planner struct {
 	source rowOrigin
 	merged int // see mergedDays
 	// rounded names the columns of a derived table that hold their values only to the nearest unit.
-	rounded []string
+	rounded    []string
+	undeclared lower.Undeclared
 
 	bindSteps int // left
 	noteSteps int // left, see maySearch

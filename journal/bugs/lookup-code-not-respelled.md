@@ -8,6 +8,8 @@
 
 **Fix.** A query is refused if it looks a category up in a public column whose values all end in `.0`, when none is declared so and one is declared without it. No row of such a join can match. Respelling the lookup would be a guess, since it doesn't say which category it joins. [Refusing the schema](lookup-of-versions-is-refused-beside-any-numbered-category.md) was tried first.
 
-**Cost.** A lookup that differs from a category only in case still does not join it. A `FULL JOIN`, or a join on an expression of the category, is not checked.
+**Second fix.** The first checked only a stored column in a join that dissolves. `tree/spelling.go` now checks every join, and follows the other side back to its categories through expressions, subqueries and noisy results. Under `ignore_case` it also refuses a lookup that has a declared code only in another case. Without that setting loading changes no case, so finding no match is PostgreSQL's answer.
 
-**Test.** `TestAJoinOfACategoryWithItsCodesAsFloatsIsRefused`.
+**Cost.** Such a join needs `LOWER` on both sides. Planning a join with an `ignore_case` category reads its codes once more, which was not timed. Values that `map` renames are the steward's own recoding, and are not checked.
+
+**Test.** `TestAJoinOfACategoryWithItsCodesAsFloatsIsRefused`, `TestAJoinThatLoadingsChangeOfCaseWouldBreakIsRefused`.

@@ -68,3 +68,15 @@ func TestAQueryIsAnsweredAsItIsMeantNow(t *testing.T) {
 	load("stays", "1,2026-03-01,B\n")
 	want(total, 1)
 }
+
+func TestANoisyIntegerThatPasses32BitsIsAnError(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 0.01")
+	for to, state := range map[string]string{"int": "22003", "bigint": ""} {
+		sql := "SELECT SUM(age * 1000000)::" + to + week
+		if _, err := insist(func() (any, error) { return c.PgConn().Exec(t.Context(), sql).ReadAll() }); stateOf(err) != state {
+			t.Errorf("%s: got %v", to, err)
+		}
+	}
+}

@@ -20,8 +20,8 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.Over:      func(c compiler, args []value) value { return c.quotientOf(args[0], args[1]) },
 	expr.ToFloat:   func(_ compiler, args []value) value { return args[0] },
 	expr.ToNumeric: func(_ compiler, args []value) value { return args[0] },
-	expr.RoundDown: func(_ compiler, args []value) value { return floorAfterAdding(args[0], 0) },
-	expr.RoundUp:   func(_ compiler, args []value) value { return floorAfterAdding(args[0], args[0].scale-1) },
+	expr.RoundDown: func(c compiler, args []value) value { return c.floorOf(args[0]) },
+	expr.RoundUp:   func(c compiler, args []value) value { return c.ceilingOf(args[0]) },
 	expr.ToWhole:   func(_ compiler, args []value) value { return rounded(args[0], 1) },
 	expr.RoundAt:   func(_ compiler, args []value) value { return roundedAt(args[0], args[1].number) },
 }
@@ -116,7 +116,9 @@ func (c compiler) sumOfTerms(n *expr.Node) (sum value, terms []value) {
 	}
 	left, leftTerms := c.sumOfTerms(n.Args[0])
 	right, rightTerms := c.sumOfTerms(n.Args[1])
-	return arithmetic[n.Function](c, []value{left, right}), append(leftTerms, rightTerms...)
+	sum = arithmetic[n.Function](c, []value{left, right})
+	sum.shifted = sum.loss > 0
+	return sum, append(leftTerms, rightTerms...)
 }
 
 // snapped takes a sum of some terms that were each cut by less than a unit. If that can have moved

@@ -139,7 +139,9 @@ func (c compiler) unmeasured(n *expr.Node) value {
 		if !exact && n.Type != expr.Float {
 			refuseDigits(n.Offset)
 		} else if !exact { // it is cut as a quotient would be
-			number = int64(n.Value.Float() * float64(e.scale))
+			if number = int64(n.Value.Float() * float64(e.scale)); max(number, -number) < clearOfLoss {
+				e.loss = 1 / float64(e.scale)
+			}
 		}
 		return value{cohort.Number(number), e}
 	case n.Op == expr.Variable:
@@ -217,12 +219,9 @@ func (c compiler) ofOrdered(kind cohort.Kind, args []*expr.Node) value {
 // choice compiles a CASE. The binder also writes LEAST(a, b) as one: the smaller unless that is NULL, or else a, or else b.
 func (c compiler) choice(n *expr.Node) value {
 	arms := n.Args
-	isFallback := func(i int) bool {
-		return arms[i].Function == expr.Not && arms[i].Args[0].Op == expr.IsNull && expr.Equal(arms[i].Args[0].Args[0], arms[i+1])
-	}
-	if kind, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(0) {
+	if kind, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(arms, 0) {
 		a, b := arms[1].Args[0], arms[1].Args[1]
-		if len(arms) == 3 && a.Op == expr.Constant && expr.Equal(arms[2], a) || len(arms) == 5 && isFallback(2) && expr.Equal(arms[3], a) && expr.Equal(arms[4], b) {
+		if len(arms) == 3 && a.Op == expr.Constant && expr.Equal(arms[2], a) || len(arms) == 5 && isFallback(arms, 2) && expr.Equal(arms[3], a) && expr.Equal(arms[4], b) {
 			return c.ofOrdered(kind, arms[1].Args)
 		}
 	}
@@ -237,6 +236,11 @@ func (c compiler) choice(n *expr.Node) value {
 		number = choose(c.node(arms[2*i]).number, result.number, number)
 	}
 	return value{number, common}
+}
+
+// isFallback reports whether the arm of a CASE at some position is WHEN x IS NOT NULL THEN x.
+func isFallback(arms []*expr.Node, i int) bool {
+	return arms[i].Function == expr.Not && arms[i].Args[0].Op == expr.IsNull && expr.Equal(arms[i].Args[0].Args[0], arms[i+1])
 }
 
 var extremes = map[*expr.Function]cohort.Kind{expr.Smaller: cohort.Least, expr.Larger: cohort.Greatest}

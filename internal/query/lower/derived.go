@@ -154,6 +154,7 @@ func (d *deriver) ofAggregate(call *tree.Expr) *tree.Expr {
 		if clausesOf(call).Within != nil || call.Text == "median" || call.Text == "min" || call.Text == "max" {
 			purpose = asRank
 		} else if call.Text != "count" && len(call.Args) == 1 {
+			d.checkOpenSum(call)
 			d.noteWideBound(call.Args[0])
 		}
 		return call.Map(func(part *tree.Expr) *tree.Expr { return d.ofRow(part, purpose) })

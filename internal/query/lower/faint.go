@@ -26,7 +26,7 @@ func (c compiler) mayBeLost(v value, loss float64) bool {
 func (c compiler) productOf(a, b value) value {
 	result := c.multiplyBeforeCutting(a, b)
 	if a.loss > 0 || b.loss > 0 {
-		result.loss = float64(a.loss*c.size(b)) + float64(b.loss*c.size(a))
+		result.loss, result.shifted = float64(a.loss*c.size(b))+float64(b.loss*c.size(a)), a.shifted || b.shifted
 		c.refuseLossIf(result.loss > mostLoss)
 	}
 	return result
@@ -35,10 +35,26 @@ func (c compiler) productOf(a, b value) value {
 func (c compiler) quotientOf(a, b value) value {
 	result := c.divide(a, c.told(b))
 	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
-		result.loss = max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low)))
+		result.loss, result.shifted = max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low))), a.shifted
 		c.refuseLossIf(result.loss > mostLoss)
 	}
 	return result
+}
+
+// ceilingOf refuses any loss, since the least amount above a whole number counts as 1.
+func (c compiler) ceilingOf(v value) value {
+	c.refuseLossIf(v.loss > 0)
+	return floorAfterAdding(v, v.scale-1)
+}
+
+// floorOf refuses a loss unless it lies just above 0, where it changes nothing.
+func (c compiler) floorOf(v value) value {
+	if v.loss > 0 {
+		low, high := c.domainOf(v).Ends()
+		c.refuseLossIf(v.shifted || low < 0 || high == 0)
+	}
+	v.loss = 0
+	return floorAfterAdding(v, 0)
 }
 
 // checkComparable refuses a comparison of two numbers that can both be lost.

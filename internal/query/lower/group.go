@@ -129,6 +129,9 @@ func (c compiler) argumentOf(call *tree.Expr) (cohort.Function, value) {
 		function, argument = cohort.CountDistinct, c.told(argument)
 	}
 	c.noteUndeclared(call)
-	argument.number = choose(c.test(clauses.Filter), argument.number, null)
+	passes := c.test(clauses.Filter)
+	c.noteIfNeverTrue(passes)
+	c.noteIfNeverTrue(argument.number)
+	argument.number = choose(passes, argument.number, null)
 	return function, argument
 }

@@ -49,8 +49,16 @@ type Derived struct {
 	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
 	CountsByDay bool
 	// Rounded names the columns that hold their values only to the nearest unit.
-	Rounded []string
-	Notes   []string
+	Rounded    []string
+	Notes      []string
+	Undeclared Undeclared
+}
+
+// Undeclared is about the values that a query names and the schema lacks.
+type Undeclared struct {
+	Notes []string
+	// FailTest says that there are some, and that a test which the aggregates read is never true.
+	FailTest bool
 }
 
 // lowering is the state of one translation.
@@ -65,12 +73,15 @@ type lowering struct {
 	outer     outerQuery // around the relation that is being lowered
 	notes     []string
 
+	undeclared Undeclared
+
 	binder       expr.Binder
 	bound        map[*tree.Expr]*expr.Node
 	columns      map[int]*tree.Column // by number, once they have been bound
 	sizes        map[*cohort.Expr]int
 	casts        []expr.TextCast // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
+	drifts       map[*tree.Column][]drift
 	dictionaries []*dictionary // of stored columns
 }
 
@@ -79,6 +90,7 @@ func newLowering(request Request) *lowering {
 	l := &lowering{
 		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
+		drifts: map[*tree.Column][]drift{},
 	}
 	l.spend = func(more int) {
 		if steps += more; steps > mostSteps {
@@ -105,7 +117,7 @@ func Lower(request Request) *Derived {
 	root := l.root(request.Aggregate, wanted)
 	days := daysRead(root.node)
 	derived := l.derive(root, request.Aggregate.Select, counted)
-	derived.Days, derived.Notes = days, l.notes
+	derived.Days, derived.Notes, derived.Undeclared = days, l.notes, l.undeclared
 	return derived
 }
 

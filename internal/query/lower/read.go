@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"fmt"
 	"slices"
 
 	"ration/internal/cohort"
@@ -153,8 +154,21 @@ func (l *lowering) noteUndeclared(condition *tree.Expr) {
 		texts := l.dictionaryOf(&c.Of.Table.Columns[c.Position-tree.FirstDeclared])
 		for _, item := range part.Args[1:] {
 			if _, found := texts.find(item.Text); item.Kind == syntax.String && !found {
-				l.note("%.40q is not a declared value of %s, so no row has it.", item.Text, c.Name)
+				text := fmt.Sprintf("%.40q is not a declared value of %s, so no row has it.", item.Text, c.Name)
+				if l.note("%s", text); len(l.undeclared.Notes) < mostNotes && !slices.Contains(l.undeclared.Notes, text) {
+					l.undeclared.Notes = append(l.undeclared.Notes, text)
+				}
 			}
 		}
 	})
+}
+
+// noteIfNeverTrue is for a test that an aggregate reads.
+func (l *lowering) noteIfNeverTrue(test *cohort.Expr) {
+	l.undeclared.FailTest = l.undeclared.FailTest || l.undeclared.Notes != nil && listsNothing(test)
+}
+
+// listsNothing reports whether a test needs a value to be in an empty list.
+func listsNothing(test *cohort.Expr) bool {
+	return test.Kind == cohort.In && len(test.Spans) == 0 || test.Kind == cohort.And && slices.ContainsFunc(test.Args, listsNothing)
 }

@@ -30,6 +30,8 @@ type encoding struct {
 	cut bool
 	// loss is 0 unless a cut has left fewer than three digits of some result of a function. It is then the error that this can cause. See faint.go.
 	loss float64
+	// shifted is set if such a result has been added to something, so that what it lost no longer lies next to 0.
+	shifted bool
 	// grows is set for a count or a sum of a patient's rows, whose domain is far wider than its usual values.
 	grows bool
 }
@@ -159,7 +161,7 @@ func (l *lowering) unify(values []value, sorted bool, domainOf func(int) boundin
 			refuseIdentifier(offset)
 		}
 		common.scale, common.cut, common.grows = leastMultiple(common.scale, v.scale), common.cut || v.cut, common.grows || v.grows
-		common.loss = max(common.loss, v.loss)
+		common.loss, common.shifted = max(common.loss, v.loss), common.shifted || v.shifted
 		merges = merges || v.texts != common.texts || sorted && v.texts != nil && !v.texts.isSorted
 	}
 	if merges {

@@ -91,6 +91,17 @@ func Catch(sql string, err *error) {
 	}
 }
 
+// RefuseOnlyIf runs a check, and drops its refusal unless that binds.
+func RefuseOnlyIf(binds func() bool, check func()) {
+	defer func() {
+		caught := recover()
+		if _, isRefusal := caught.(refusal); caught != nil && (!isRefusal || binds()) {
+			panic(caught)
+		}
+	}()
+	check()
+}
+
 func (r refusal) locate(sql string) *Error {
 	if r.offset == Nowhere {
 		return &Error{Code: r.code, Message: r.message}

@@ -30,6 +30,7 @@ type binder struct {
 	relations, columns int // made so far
 	terms, steps       int // left
 	longest            int // see allowFor
+	spellingSteps      int // taken, see checkingSpelling
 
 	showsPublic bool // see BindPublic
 	addsNoise   bool // see Program

@@ -2,6 +2,8 @@ package tree
 
 import (
 	"slices"
+	"strings"
+	"sync"
 
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
@@ -12,8 +14,10 @@ type index struct {
 	rows    map[expr.Value][]int32
 	most    int // rows of any one value
 	hasNull bool
-	set     *expr.Computed  // of the values
-	floated map[string]bool // see floatedCodes
+	set     *expr.Computed // of the values
+
+	floated     bool                     // see areFloated
+	byLowerCase func() map[string]string // the texts among the values
 }
 
 func newIndex(values []expr.Value) *index {
@@ -28,7 +32,14 @@ func newIndex(values []expr.Value) *index {
 	for run := range runs(sorted, func(a, b int32) bool { return values[a] == values[b] }) {
 		x.rows[values[run[0]]], x.most, distinct = run, max(x.most, len(run)), append(distinct, values[run[0]])
 	}
-	x.set, x.floated = expr.ComputedSet(distinct), floatedCodes(distinct)
+	x.set, x.floated = expr.ComputedSet(distinct), areFloated(distinct)
+	x.byLowerCase = sync.OnceValue(func() map[string]string {
+		texts := make(map[string]string, len(distinct))
+		for _, value := range distinct {
+			texts[strings.ToLower(value.Text())] = value.Text()
+		}
+		return texts
+	})
 	return x
 }
 
@@ -47,7 +58,7 @@ func (b *binder) inPublic(operand *Expr, rows *Result, wanted interest) *Expr {
 	both := b.unified(operand, rows.Items[0].Expr)
 	rows.Items[0].Expr = both[1]
 	x := b.indexBy(b.compute(rows))
-	b.refuseFloated(x, both[0])
+	b.checkingSpelling(func(b *binder) { b.refuseRespelt(both[0], func() *index { return x }) })
 	switch test := x.set.Of(operand.Offset, both[0]); {
 	case len(rows.Input.Rows) == 0: // not even a NULL is among none
 		return call("coalesce", test, boolean(false, operand.Offset))
@@ -73,7 +84,6 @@ func (b *binder) dissolve(join *Relation, padded bool) (conditions []*Expr, ok b
 	for _, e := range equal {
 		both := b.unified(e.own, e.other)
 		x := b.indexBy(right, both[0])
-		b.refuseFloated(x, both[1])
 		onlyMatches := join.Kind >= Semi && len(equal) == 1 && !slices.ContainsFunc(rest, func(e *Expr) bool { return b.reads(e, right) })
 		// Where an outer join pads the left row with NULLs, a function of it must be NULL too.
 		isFunction := x.most <= 1 && (!padded || needs(e.other, func(c *Column) bool { return join.contains(c.Of) }))

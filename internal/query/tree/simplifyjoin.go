@@ -40,6 +40,15 @@ func (b *binder) pushJoin(join *Relation, above []*Expr, padded bool) *Relation 
 		refuseManyRows(join.Offset)
 	}
 	join.scalar = false
+	checkSpelling := func() {
+		if !join.spelt {
+			join.spelt = true
+			b.checkSpelling(slices.Concat(join.Conditions, above))
+		}
+	}
+	if !isPublic(left) { // whose own conditions are applied first
+		checkSpelling()
+	}
 	if right.Op == Public && join.Kind != Full && !left.has(Noisy) {
 		if conditions, ok := b.dissolve(join, padded); ok {
 			return b.push(left, slices.Concat(ofLeft, conditions, above), padded)
@@ -47,6 +56,7 @@ func (b *binder) pushJoin(join *Relation, above []*Expr, padded bool) *Relation 
 	}
 	left = b.push(left, ofLeft, padded || join.Kind == Full)
 	join.Inputs[0], join.Conditions = left, b.currentConditions(join.Conditions)
+	checkSpelling()
 	right.rewrite(b.current)
 	if left.Columns == nil && left.isOneRow() && join.Conditions == nil && (join.Kind == Inner || join.Kind == Left && right.isOneRow()) {
 		return b.push(right, above, padded)

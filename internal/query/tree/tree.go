@@ -119,6 +119,7 @@ type Relation struct {
 
 	lookup *parsedLookup // of a Public relation whose rows are shared with other queries
 	scalar bool          // of a Left join that has yet to be shown to match at most one row
+	spelt  bool          // of a Join whose conditions have passed checkSpelling
 }
 
 // Role says whether a column identifies a patient.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/query"
+	"ration/internal/query/expr"
 	"ration/internal/server/door"
 	"ration/internal/server/pipeline"
 )
@@ -174,6 +176,9 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q que
 	for i, cells := range answer.Rows {
 		rows[i] = make(row, 0, len(cells))
 		for j, value := range cells {
+			if columns[j].Type == expr.Integer && passesInt32(value) {
+				return nil, refuse(stateOutOfRange, "integer out of range: cast %q to bigint, or read this answer at no cost with: ration jobs get %s", columns[j].Name, outcome.ID)
+			}
 			if rows[i] = append(rows[i], value); q.withIntervals && columns[j].HasInterval {
 				var ends [2]cell
 				if hasIntervals {
@@ -199,6 +204,12 @@ func (s *session) rowsOf(outcome pipeline.Outcome, columns []query.Column, q que
 		s.notice("%d of the rows are of a period that is only partly in the range.", partial)
 	}
 	return rows, nil
+}
+
+// passesInt32 reports whether a whole number does not fit an int4. No bound can tell that of a noisy one in advance.
+func passesInt32(number cell) bool {
+	value, _ := strconv.ParseFloat(string(number), 64) // NULL gives 0
+	return value < math.MinInt32 || value > math.MaxInt32
 }
 
 // cell is a JSON value in PostgreSQL's text format.

@@ -1,0 +1,164 @@
+package lower
+
+import (
+	"slices"
+
+	"ration/internal/day"
+	"ration/internal/query/expr"
+	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
+)
+
+// A span's end stores every later date, such as 9999-12-31, as its column's max. A sum of lengths would then count an open span up to a
+// date that only the schema has. This file follows each end through a query, and refuses such a sum unless the query caps the end or
+// leaves open spans out. Tests of an end are checked in kinds.go.
+
+// drift says that a value moves without limit as the end of a span gets later.
+type drift struct {
+	end   *tree.Column
+	rises bool
+}
+
+// checkOpenSum checks the call of a sum, a mean or a variance across patients.
+func (l *lowering) checkOpenSum(call *tree.Expr) {
+	drifts := l.driftsOfCall(call)
+	if len(drifts) == 0 {
+		return
+	}
+	conditions := termsOf(l.aggregate.Select.Where)
+	for r := range l.aggregate.Input.Walk {
+		if filtersAllInputs(r) || r.Op == tree.Join && r.Kind == tree.Left {
+			conditions = append(conditions, r.Conditions...)
+		}
+	}
+	for _, condition := range conditions {
+		drifts = l.given(drifts, l.bind(condition), true)
+	}
+	if len(drifts) > 0 && l.rules.Mends(expr.Sampler050) {
+		end := l.endIn(drifts[0].end)
+		syntax.Refuse(syntax.Unsupported, call.Offset, "%s stores every later date, such as 9999-12-31, as %v, so this would count open spans until then: "+
+			"count only the days up to some date, as with LEAST(%[1]s, '%[3]v'), or only the spans with %[1]s < '%[2]v'", end.Name, day.Day(end.Max), l.days.Last)
+	}
+}
+
+// driftsOfCall is for a call of an aggregate or a window function.
+func (l *lowering) driftsOfCall(call *tree.Expr) []drift {
+	if call.Text == "count" || len(call.Args) == 0 {
+		return nil
+	}
+	drifts := l.driftsOfExpr(call.Args[0])
+	if filter := clausesOf(call).Filter; filter != nil && len(drifts) > 0 {
+		return l.given(drifts, l.bind(filter), true)
+	}
+	return drifts
+}
+
+func (l *lowering) driftsOfExpr(e *tree.Expr) []drift {
+	if !slices.ContainsFunc(columnsOf(e), func(c *tree.Column) bool { return len(l.driftsOfColumn(c)) > 0 }) {
+		return nil
+	}
+	return l.driftsOf(l.bind(e))
+}
+
+func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
+	drifts, known := l.drifts[c]
+	switch {
+	case known:
+	case c.Of.Op == tree.Table:
+		if _, end, lasts := c.Of.Table.Ends(); lasts && c.Position == tree.FirstDeclared+end {
+			drifts = []drift{{c, true}}
+		}
+	case c.Value == nil:
+		for _, arm := range c.Of.Arms {
+			drifts = together(drifts, l.driftsOfExpr(arm[c.Position]))
+		}
+	case c.Of.Op == tree.Window || tree.IsAggregate(c.Value):
+		drifts = l.driftsOfCall(c.Value)
+	default:
+		drifts = l.driftsOfExpr(c.Value)
+	}
+	l.drifts[c] = drifts
+	return drifts
+}
+
+func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
+	switch l.spend(1); {
+	case isTest(n) || n.Reads == expr.NoVariable:
+		return nil
+	case n.Op == expr.Variable:
+		return l.driftsOfColumn(l.columns[n.Reads])
+	case n.Op == expr.Case:
+		return l.driftsOfChoice(n.Args)
+	case n.Function == expr.Smaller || n.Function == expr.Larger:
+		a, b := l.driftsOf(n.Args[0]), l.driftsOf(n.Args[1])
+		isCapped := func(d drift) bool { return d.rises == (n.Function == expr.Smaller) }
+		if slices.ContainsFunc(a, isCapped) && slices.ContainsFunc(b, isCapped) {
+			return together(a, b)
+		}
+		return slices.DeleteFunc(together(a, b), isCapped)
+	}
+	isNegative := func(arg *expr.Node) bool { return arg.Op == expr.Constant && arg.Value.Float() < 0 }
+	negates := (n.Function == expr.Times || n.Function == expr.Over) && slices.ContainsFunc(n.Args, isNegative)
+	for i, arg := range n.Args {
+		for _, d := range l.driftsOf(arg) {
+			d.rises = d.rises != (negates || n.Function == expr.Minus && i == 1)
+			drifts = together(drifts, []drift{d})
+		}
+	}
+	return drifts
+}
+
+// isTest also knows a test that is cast to an integer.
+func isTest(n *expr.Node) bool {
+	return n.Type == expr.Boolean || n.Op == expr.In || n.Op == expr.IsNull || n.Function == expr.Less || n.Function == expr.AtMost
+}
+
+func (l *lowering) driftsOfChoice(arms []*expr.Node) []drift {
+	if len(arms) == 1 {
+		return l.driftsOf(arms[0])
+	} else if _, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(arms, 0) { // see choice
+		return l.driftsOf(arms[1])
+	}
+	return together(l.given(l.driftsOf(arms[1]), arms[0], true), l.given(l.driftsOfChoice(arms[2:]), arms[0], false))
+}
+
+// given returns those of some drifts whose end can be open on a row where a test has some outcome.
+func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift {
+	var limited []drift
+	switch l.spend(1); {
+	case len(drifts) == 0:
+	case test.Function == expr.Not:
+		return l.given(drifts, test.Args[0], !outcome)
+	case test.Op == expr.And && outcome || test.Op == expr.Or && !outcome:
+		for _, term := range test.Args {
+			drifts = l.given(drifts, term, outcome)
+		}
+	case test.Op == expr.And || test.Op == expr.Or:
+		var possible []drift
+		for _, term := range test.Args {
+			possible = together(possible, l.given(drifts, term, outcome))
+		}
+		return possible
+	case (test.Op == expr.In || test.Op == expr.IsNull) && outcome:
+		limited = l.driftsOf(test.Args[0])
+	case test.Function == expr.Less || test.Function == expr.AtMost:
+		for i, side := range test.Args {
+			isLower := (i == 0) == outcome
+			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), func(d drift) bool { return d.rises != isLower })...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool {
+		return slices.ContainsFunc(limited, func(other drift) bool { return other.end == d.end })
+	})
+}
+
+// together returns a new list with the drifts of both, each once.
+func together(a, b []drift) []drift {
+	both := slices.Clone(a)
+	for _, d := range b {
+		if !slices.Contains(both, d) {
+			both = append(both, d)
+		}
+	}
+	return both
+}
