@@ -28,21 +28,27 @@ func (d *Dataset) WithEmptyStorage() *Dataset {
 	return &target
 }
 
-// CommitMigration gives a dataset's loads their parcels, which are listed by the load's version.
+// CommitMigration gives a dataset's loads their parcels, which are listed by the load's version, in place of any that they had.
 // counted is the catalog's version before their copies were counted.
 func (c *Catalog) CommitMigration(ctx context.Context, dataset *Dataset, parcels map[uint64][]Parcel, counted uint64) error {
-	change := &catalogpb.Migrate{Dataset: dataset.Schema.Name, Counted: counted}
+	_, err := c.commit(ctx, ClusterActor, MigrationEntry(dataset, parcels, counted))
+	return err
+}
+
+// MigrationEntry returns the change that CommitMigration proposes.
+func MigrationEntry(dataset *Dataset, parcels map[uint64][]Parcel, counted uint64) *catalogpb.Entry {
+	change := &catalogpb.Migrate{Dataset: dataset.Schema.Name, Counted: counted, Again: dataset.OnSegments()}
 	for _, load := range dataset.Loads {
 		change.History, change.Loads = load.History, append(change.Loads, encodeDelivery(Delivery{Parcels: parcels[load.Version]}))
 	}
-	_, err := c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_Migrate{Migrate: change}})
-	return err
+	return &catalogpb.Entry{Change: &catalogpb.Entry_Migrate{Migrate: change}}
 }
 
 func (v *View) migrate(change *catalogpb.Migrate) error {
 	v.lastLoad = v.Version // a removal must count the parcels' copies too
 	return v.alterDataset(change.Dataset, func(d *Dataset) error {
-		if d.OnSegments() || len(change.Loads) != len(d.Loads) || change.History != d.History(v.Version) || !v.StillHasCopiesOf(change.Counted) {
+		if d.OnSegments() != change.Again || !d.KeepsBlocks() ||
+			len(change.Loads) != len(d.Loads) || change.History != d.History(v.Version) || !v.StillHasCopiesOf(change.Counted) {
 			return refuse(CodeConflict, "the dataset, the nodes or the vault changed while its rows were copied")
 		}
 		d.Unshare()
@@ -51,7 +57,11 @@ func (v *View) migrate(change *catalogpb.Migrate) error {
 			load.Delivery = Delivery{Kind: bucket.Adopt, Seed: d.seedOf(load), Parcels: decodeDelivery(change.Loads[i]).Parcels}
 			d.lastBlockLoad = load.Version
 		}
-		d.setStorage(newStorage(), v.Version)
+		empty := newStorage()
+		if change.Again {
+			empty.Newest.Remade = v.Version
+		}
+		d.setStorage(empty, v.Version)
 		return nil
 	})
 }

@@ -38,6 +38,11 @@ func releaseOf(entry *catalogpb.Entry) Release {
 			return Release040
 		}
 		return Release020
+	case *catalogpb.Entry_Migrate:
+		if change.Migrate.GetAgain() {
+			return Release050
+		}
+		return Release040
 	case *catalogpb.Entry_Found, *catalogpb.Entry_AddToken, *catalogpb.Entry_RevokeTokens, *catalogpb.Entry_CreateDataset,
 		*catalogpb.Entry_Configure, *catalogpb.Entry_CommitLoad, *catalogpb.Entry_UnlockEarly, *catalogpb.Entry_Arrange,
 		*catalogpb.Entry_RaiseRelease, *catalogpb.Entry_Barrier, *catalogpb.Entry_RotateKey, *catalogpb.Entry_RenewCertificate,
@@ -45,7 +50,7 @@ func releaseOf(entry *catalogpb.Entry) Release {
 		return Release020 // every node that can connect knows these
 	case *catalogpb.Entry_Restore, *catalogpb.Entry_SetAccess, *catalogpb.Entry_SetUser, *catalogpb.Entry_SetProvider,
 		*catalogpb.Entry_SetProviderKeys, *catalogpb.Entry_AttachVault, *catalogpb.Entry_SetAllowance, *catalogpb.Entry_Backfill,
-		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Migrate, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources,
+		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources,
 		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset:
 		return Release040
 	}

@@ -27,6 +27,8 @@ type Checkpoint struct {
 	Number uint64
 	// Version is that of the last load that it includes.
 	Version uint64
+	// Remade is, for Number 0, the version that last replaced the parcels of the loads which follow it.
+	Remade uint64
 	// SizeClass says roughly how many rows there are. It follows from a noisy count, and never falls.
 	SizeClass int
 	// GivesUpFiles says that it marks as lost the days of some files that have no copy left. That changes

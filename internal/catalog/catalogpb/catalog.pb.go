@@ -1953,7 +1953,9 @@ type Migrate struct {
 	// The catalog's version before the parcels' copies were counted.
 	Counted uint64 `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
 	// One for each load, in order, with only its parcels.
-	Loads         []*Delivery `protobuf:"bytes,4,rep,name=loads,proto3" json:"loads,omitempty"`
+	Loads []*Delivery `protobuf:"bytes,4,rep,name=loads,proto3" json:"loads,omitempty"`
+	// These replace the parcels of a migration that has not ended, some of which have lost every copy.
+	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2014,6 +2016,13 @@ func (x *Migrate) GetLoads() []*Delivery {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *Migrate) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
 }
 
 // Checkpoint changes a dataset's catalog.Storage.
@@ -4019,12 +4028,13 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\bhash_key\x18\x02 \x01(\fR\ahashKey\x12\x1a\n" +
 	"\bsettings\x18\x03 \x01(\fR\bsettings\x12\x1f\n" +
 	"\von_segments\x18O \x01(\bR\n" +
-	"onSegments\"\x87\x01\n" +
+	"onSegments\"\x9d\x01\n" +
 	"\aMigrate\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x18\n" +
 	"\acounted\x18\x03 \x01(\x04R\acounted\x12.\n" +
-	"\x05loads\x18\x04 \x03(\v2\x18.ration.catalog.DeliveryR\x05loads\"\xaa\x02\n" +
+	"\x05loads\x18\x04 \x03(\v2\x18.ration.catalog.DeliveryR\x05loads\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"\xaa\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x16\n" +

@@ -16,7 +16,7 @@ type Migrator interface {
 // datasetToLoad returns the dataset that a load names. If lost days hold up its migration, the load may end that wait.
 func (s *Server) datasetToLoad(c *call, request apitypes.LoadRequest) (*catalog.Dataset, error) {
 	dataset, err := s.dataset(c)
-	if err != nil || dataset.OnSegments() || s.Migrator == nil || request.From == nil || request.To == nil {
+	if err != nil || !dataset.KeepsBlocks() || s.Migrator == nil || request.From == nil || request.To == nil {
 		return dataset, err
 	}
 	replaces := request.GivesUpLostDays && c.user.Roles.Has(catalog.Steward) && request.Source == "" && !request.Append && !request.Correct && !request.Delete && !request.DryRun

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -95,6 +96,10 @@ func (n *node) rowsStatus() segmentstore.Status {
 	status.AwaitsMerge = status.AwaitsMerge && blocks.Missing == 0
 	status.Segments, status.Fetched = status.Segments+blocks.Blocks, status.Fetched+blocks.Fetched
 	status.Calls, status.Failures = status.Calls+blocks.Calls, status.Failures+blocks.Hedges
+	status.Lost = slices.DeleteFunc(slices.Clone(status.Lost), func(lost segmentstore.LostDays) bool {
+		dataset := n.catalog.View().Dataset(lost.Dataset)
+		return dataset != nil && dataset.KeepsBlocks() // whose parcels are made again
+	})
 	for _, lost := range blocks.Lost {
 		status.Lost = append(status.Lost, segmentstore.LostDays(lost))
 	}

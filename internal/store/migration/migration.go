@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -35,6 +36,8 @@ type Parcels interface {
 	Put(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, parcel catalog.Parcel, data []byte) (catalog.Parcel, error)
 	// Confirm fails unless all of a load's parcels are as durable as the ledger.
 	Confirm(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) error
+	// Lost reports whether every node, and the vault, lacks a file that one of some days needs.
+	Lost(dataset *catalog.Dataset, days day.Range) bool
 }
 
 // Config is what a Migrator needs.
@@ -75,7 +78,7 @@ func (m *Migrator) MigrateAll(ctx context.Context) (err error) {
 // until it has. So only if a steward replaces a lost day, and says that the lost blocks may go, does BeforeLoad migrate the dataset without them.
 func (m *Migrator) BeforeLoad(ctx context.Context, dataset *catalog.Dataset, days day.Range, replaces bool) error {
 	switch {
-	case dataset.OnSegments() || !m.DayBlocks.Lost(dataset, dataset.LoadedDays()):
+	case !m.needsParcels(dataset) || !m.DayBlocks.Lost(dataset, dataset.LoadedDays()):
 		return nil
 	case replaces && m.DayBlocks.Lost(dataset, days):
 		// It goes on if the client gives up, or else a large dataset would never get through.
@@ -88,6 +91,11 @@ func (m *Migrator) BeforeLoad(ctx context.Context, dataset *catalog.Dataset, day
 		`put their files back, or give up all days that "ration status" lists as lost: load one again with --allow-fewer, and without --append or --dry-run`, dataset.Schema.Name)
 }
 
+// needsParcels is true again if some have lost every copy before their checkpoint. Until that, the blocks have all rows.
+func (m *Migrator) needsParcels(dataset *catalog.Dataset) bool {
+	return !dataset.OnSegments() || dataset.KeepsBlocks() && m.Parcels.Lost(dataset, dataset.LoadedDays())
+}
+
 func (m *Migrator) migrate(ctx context.Context, id uint32, givesUpLostDays bool) error {
 	select {
 	case m.turn <- struct{}{}:
@@ -97,7 +105,7 @@ func (m *Migrator) migrate(ctx context.Context, id uint32, givesUpLostDays bool)
 	}
 	view := m.Catalog.View()
 	dataset := view.DatasetByID(id)
-	if dataset.OnSegments() || !view.Allows(catalog.Release040) {
+	if !m.needsParcels(dataset) || !view.Allows(catalog.Release040) {
 		return nil
 	}
 	if givesUpLostDays {
@@ -132,5 +140,14 @@ func (m *Migrator) commit(ctx context.Context, dataset *catalog.Dataset) error {
 		}
 		parcels[load.Version] = load.Parcels
 	}
-	return m.Catalog.CommitMigration(ctx, dataset, parcels, counted)
+	hasOthers := func(load catalog.Load) bool { return !slices.Equal(load.Parcels, parcels[load.Version]) }
+	if !dataset.OnSegments() || slices.ContainsFunc(dataset.Loads, hasOthers) {
+		if err := m.Catalog.CommitMigration(ctx, dataset, parcels, counted); err != nil {
+			return err
+		}
+	}
+	for _, load := range dataset.Loads {
+		delete(m.copied, load.History)
+	}
+	return nil
 }

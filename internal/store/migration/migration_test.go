@@ -66,7 +66,7 @@ func (w *world) dataset() *catalog.Dataset { return w.view.Dataset(table.Name) }
 func (w *world) View() *catalog.View       { return w.view }
 
 func (w *world) migrator(pin uint64) *Migrator {
-	return New(Config{w, w, w, func(context.Context, *catalog.Dataset, day.Range) (uint64, error) { return pin, nil }})
+	return New(Config{w, w, parcelStore{w}, func(context.Context, *catalog.Dataset, day.Range) (uint64, error) { return pin, nil }})
 }
 
 func (w *world) CommitMigration(_ context.Context, _ *catalog.Dataset, parcels map[uint64][]catalog.Parcel, _ uint64) error {
@@ -91,6 +91,12 @@ func (w *world) Lost(dataset *catalog.Dataset, days day.Range) bool {
 		}
 	}
 	return false
+}
+
+type parcelStore struct{ *world }
+
+func (s parcelStore) Lost(dataset *catalog.Dataset, _ day.Range) bool {
+	return slices.ContainsFunc(dataset.Loads, func(load catalog.Load) bool { return s.Confirm(context.Background(), dataset, load) != nil })
 }
 
 func (w *world) Put(_ context.Context, _ *catalog.Dataset, _ catalog.Load, parcel catalog.Parcel, data []byte) (_ catalog.Parcel, err error) {
@@ -201,5 +207,29 @@ func TestOnlyALoadThatReplacesALostDayGivesItUp(t *testing.T) {
 		t.Fatalf("the dataset migrated without its lost day: %v", errs)
 	}
 	must(0, m.BeforeLoad(t.Context(), w.dataset(), lostDay, true))
+	w.check(t, func(version uint64, of day.Day) bool { return blockKey{version, of} == lost })
+}
+
+// applyCommitted puts the committed parcels in the catalog.
+func (w *world) applyCommitted() {
+	w.view = must(w.view.Apply(catalog.MigrationEntry(w.dataset(), w.committed, w.view.Version)))
+}
+
+func TestParcelsThatAreLostBeforeTheirCheckpointAreMadeAgain(t *testing.T) {
+	w := newWorld(t)
+	m, lost := w.migrator(0), blockKey{w.view.Version, 29}
+	must(0, m.MigrateAll(t.Context()))
+	w.applyCommitted()
+	w.files.Clear()
+	must(0, m.MigrateAll(t.Context()))
+	w.check(t, func(uint64, day.Day) bool { return false })
+
+	w.files.Clear()
+	delete(w.blocks, lost)
+	if m.MigrateAll(t.Context()) == nil {
+		t.Fatal("the dataset migrated without its lost day")
+	}
+	must(0, m.BeforeLoad(t.Context(), w.dataset(), day.Range{First: 29, Last: 29}, true))
+	w.applyCommitted()
 	w.check(t, func(version uint64, of day.Day) bool { return blockKey{version, of} == lost })
 }

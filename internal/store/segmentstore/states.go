@@ -56,7 +56,7 @@ type bucketKey struct {
 
 type lineKey struct {
 	bucketKey
-	checkpoint uint64
+	checkpoint, remade uint64
 }
 
 // A line has the states of one bucket that follow from one checkpoint.
@@ -93,7 +93,7 @@ type recent[Value any] struct {
 func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *line {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	k := lineKey{bucketKey{dataset, b}, base.Number}
+	k := lineKey{bucketKey{dataset, b}, base.Number, base.Remade}
 	if x.lines[k] == nil {
 		x.lines[k] = &line{
 			turn: make(chan struct{}, 1), building: make(chan struct{}, 1), merging: make(chan struct{}, 1), trying: make(chan struct{}, 1),
