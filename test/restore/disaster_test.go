@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/apitypes"
 	"ration/internal/day"
+	"ration/internal/deploy"
 	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 	"ration/internal/vault"
@@ -235,4 +237,30 @@ func TestARestoreThatStoppedAfterTheCatalogCanBeRepeated(t *testing.T) {
 	w.checkOldIDs(cluster.Admin)
 	w.spendAll(cluster)
 	w.checkCaps(cluster, 0.99)
+}
+
+func TestOldMachinesStopBesideTheirReplacements(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Vault: "file://" + t.TempDir()})
+	w.mustAnswer(cluster, loaded, smallCost)
+	each([]int{1, 2}, cluster.Kill)
+	old := filepath.Join(t.TempDir(), "config")
+	config, err := node.ReadConfig(cluster.ConfigDir(1))
+	config.DataDir, config.OrderFile = filepath.Join(t.TempDir(), "data"), ""
+	config.Listen, config.PeerListen, config.PostgresListen = "127.0.0.1:0", "127.0.0.1:0", ""
+	must(t, errors.Join(err, os.CopyFS(old, os.DirFS(cluster.ConfigDir(1))), os.CopyFS(config.DataDir, os.DirFS(cluster.Node(1).Dir)), deploy.WriteConfig(old, config)))
+	each([]int{1, 2}, cluster.Reinstall)
+	each([]int{1, 2}, cluster.Restart)
+	restore(cluster, "--all")
+	cluster.AwaitHealthy()
+
+	machine := cluster.Command("node", "--config", old)
+	must(t, machine.Start())
+	defer time.AfterFunc(clustertest.Patience, func() { _ = machine.Process.Kill() }).Stop()
+	if err := machine.Wait(); machine.ProcessState.ExitCode() != node.ExitRemoved {
+		t.Errorf("the old machine ended with %v", err)
+	}
+	cluster.AwaitHealthy()
+	w.checkOldIDs(cluster.Admin)
+	w.mustAnswer(cluster, loaded, smallCost)
 }

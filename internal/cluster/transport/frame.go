@@ -25,6 +25,8 @@ const (
 	verbDisown   // says that the sender is not
 	verbAskClock // its call number is the sender's uptime
 	verbClock    // answers with that call number, and a reading of the sender's clock
+	verbInstance // opens an accepted link; its call number is the sender's instance
+	verbReplaced // says that the receiver's address leads to another process
 )
 
 // A frame is encoded as its verb, kind, call number (8 bytes), payload length

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ration/internal/cluster/pki"
@@ -31,7 +33,10 @@ var errNoAddress = errors.New("its address is not known")
 
 // A link is an open connection, dialled by either side. Only its lane's writer
 // writes to it.
-type link struct{ *tls.Conn }
+type link struct {
+	*tls.Conn
+	instance atomic.Uint64 // of the peer, or 0 if it has not said
+}
 
 // close skips TLS's farewell, which would wait for a peer that doesn't read.
 func (k *link) close() { _ = k.NetConn().Close() }
@@ -43,7 +48,7 @@ func (t *Transport) acceptAll() {
 			t.sleep(acceptPause)
 			continue
 		}
-		accepted := &link{tls.Server(socket, t.tls)}
+		accepted := t.newAcceptedLink(socket)
 		greet := func() {
 			if t.accept(accepted) != nil {
 				accepted.close()
@@ -64,12 +69,18 @@ func (t *Transport) accept(k *link) error {
 		if _, err = io.ReadFull(k, lane[:]); err != nil {
 			return err
 		}
-		if node, err = pki.NodeOf(k.ConnectionState().PeerCertificates[0]); err != nil || lane[0] >= laneCount {
+		if node, err = pki.NodeOf(k.ConnectionState().PeerCertificates[0]); err != nil || lane[0] > askInstance {
 			return errors.Join(err, errOtherProtocol)
+		}
+		if lane[0] >= laneCount {
+			return nil
 		}
 		return t.exchangeClocks(k, NodeID(node), asked)
 	})
 	if err != nil {
+		return err
+	}
+	if err := t.introduce(k, NodeID(node), lane[0]); err != nil {
 		return err
 	}
 	t.peer(NodeID(node)).lanes[lane[0]].attach(k)
@@ -77,8 +88,16 @@ func (t *Transport) accept(k *link) error {
 }
 
 func (l *lane) dial() (*link, error) {
-	t := l.peer.transport
-	address := t.address(l.peer.node)
+	dialled, err := l.peer.transport.dial(l.peer.node, byte(l.index), &l.patience)
+	if err == nil {
+		l.attach(dialled)
+	}
+	return dialled, err
+}
+
+// dial opens a link for a lane, and sets the patience for the next handshake.
+func (t *Transport) dial(node NodeID, lane byte, patience *time.Duration) (*link, error) {
+	address := t.address(node)
 	if address == "" {
 		return nil, errNoAddress
 	}
@@ -93,22 +112,22 @@ func (l *lane) dial() (*link, error) {
 		return nil, err
 	}
 	config := t.tls.Clone()
-	config.ServerName = pki.NodeName(uint32(l.peer.node))
-	dialled := &link{tls.Client(socket, config)}
-	began, patience := time.Now(), max(l.patience, timeout)
-	err = t.greet(dialled, patience, func() error {
+	config.ServerName = pki.NodeName(uint32(node))
+	config.NextProtos = append(slices.Clip(config.NextProtos), fmt.Sprintf(instanceFormat, t.instance))
+	dialled := &link{Conn: tls.Client(socket, config)}
+	began := time.Now()
+	err = t.greet(dialled, max(*patience, timeout), func() error {
 		asked := uptime.Now().Uptime
-		if _, err := dialled.Write([]byte{byte(l.index)}); err != nil {
+		if _, err := dialled.Write([]byte{lane}); err != nil || lane >= laneCount {
 			return err
 		}
-		return t.exchangeClocks(dialled, l.peer.node, asked)
+		return t.exchangeClocks(dialled, node, asked)
 	})
-	l.patience = min(2*time.Since(began), greetTimeout)
+	*patience = min(2*time.Since(began), greetTimeout)
 	if err != nil {
 		dialled.close()
 		return nil, err
 	}
-	l.attach(dialled)
 	return dialled, nil
 }
 
@@ -152,7 +171,9 @@ func (l *lane) read(k *link) error {
 		if err != nil {
 			return err
 		}
-		l.receive(f)
+		if !l.peer.hearOfInstance(k, f) {
+			l.receive(f)
+		}
 	}
 }
 

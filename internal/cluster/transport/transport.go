@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -67,6 +68,8 @@ type Config struct {
 	// Lossless, if set, reports whether the network is known to lose nothing, as a test's may be.
 	// A peer's silence then shows only that it is slow.
 	Lossless func() bool
+	// Replaced, if set, is called when a peer has found another process at this node's address. It must not block.
+	Replaced func()
 }
 
 // Transport is one node's end of all its connections. It is safe for concurrent
@@ -75,6 +78,7 @@ type Config struct {
 type Transport struct {
 	config   Config
 	self     NodeID
+	instance uint64
 	tls      *tls.Config
 	ctx      context.Context // ends at Close
 	cancel   context.CancelFunc
@@ -116,6 +120,7 @@ func New(config Config) (*Transport, error) {
 	t := &Transport{
 		config:   config,
 		self:     NodeID(self),
+		instance: max(1, rand.Uint64()),
 		tls:      tlsConfig,
 		peers:    map[NodeID]*peer{},
 		changed:  make(chan struct{}, 1),

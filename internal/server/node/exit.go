@@ -22,7 +22,7 @@ const (
 func ExitStatus(err error) int {
 	_, clusterIsNewer := errors.AsType[catalog.OutdatedError](err)
 	switch {
-	case errors.Is(err, ErrRemoved) || errors.Is(err, replica.ErrReplaced):
+	case errors.Is(err, ErrRemoved) || errors.Is(err, errTwin) || errors.Is(err, replica.ErrReplaced):
 		return ExitRemoved
 	case clusterIsNewer || errors.Is(err, format.ErrNewer):
 		return ExitOutdated

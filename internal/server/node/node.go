@@ -42,6 +42,9 @@ import (
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
 var ErrRemoved = errors.New("this node was removed from the cluster: unless that took --lose, the others have all of its data")
 
+// errTwin is why a node stops when a peer finds another process with its identity at its address.
+var errTwin = errors.New("another machine has taken this node's place, and its address leads there: keep this machine off")
+
 // node is the running parts. It implements httpapi.Cluster.
 type node struct {
 	configDir string
@@ -140,10 +143,18 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	if err != nil {
 		return err
 	}
-	if n.transport, err = transport.New(transport.Config{Credentials: identity.Credentials, Listener: peers, Logger: n.logger}); err != nil {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	n.transport, err = transport.New(transport.Config{Credentials: identity.Credentials, Listener: peers, Replaced: func() { stop(errTwin) }, Logger: n.logger})
+	if err != nil {
 		return err
 	}
 	defer n.transport.Close()
+	defer func() {
+		if context.Cause(ctx) == errTwin {
+			err = errTwin
+		}
+	}()
 	if fault == nil {
 		fault = disks.claim()
 	}
@@ -155,8 +166,6 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	n.config.MarkFile = disks.config.MarkFile
 
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	n.catalog, err = catalog.Open(catalog.Config{
 		Dir: catalogFolder, MarkFile: n.config.MarkFile + catalogMarkSuffix,
 		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: n.restores.Founding,
