@@ -109,7 +109,7 @@ func (n *Node) sameLineage(from NodeID, m message) bool {
 		if !n.founding.adopting && m.verb != verbCharter {
 			n.send(from, message{verb: verbAskCharter})
 		}
-	case m.lineage < own:
+	case rankOf(m.lineage) < rankOf(own):
 		n.halt(fmt.Errorf("%w (node %d)", reasonToYield(m.lineage), from))
 		return false
 	default:

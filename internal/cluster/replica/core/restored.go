@@ -37,9 +37,17 @@ func restoredLineage(epoch shipping.Epoch) uint64 {
 	return uint64(shipping.MaxRestores+1-epoch.Restores())<<lineageRandomBits | uint64(epoch)%(1<<lineageRandomBits)
 }
 
+// rankOf orders lineages. A founding from before charters is older than any other, but its restores still come first.
+func rankOf(lineage uint64) uint64 {
+	if lineage == raftlog.UncharteredLineage {
+		return (shipping.MaxRestores + 1) << lineageRandomBits
+	}
+	return lineage
+}
+
 // reasonToYield says why a node stops when it meets a lower lineage.
 func reasonToYield(lineage uint64) error {
-	if lineage>>lineageRandomBits <= shipping.MaxRestores {
+	if rankOf(lineage)>>lineageRandomBits <= shipping.MaxRestores {
 		return ErrReplaced
 	}
 	return ErrSecondFounding

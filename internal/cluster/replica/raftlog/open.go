@@ -32,7 +32,7 @@ func (l *Log) open() error {
 		return ErrBehindMark
 	}
 	if l.identity.Format == formatGroups && len(l.Groups()) > 0 {
-		l.standing.Store(&Standing{Charter: &Charter{Lineage: uncharteredLineage}})
+		l.standing.Store(&Standing{Charter: &Charter{Lineage: UncharteredLineage}})
 	}
 	l.identity.Format = formatStanding
 	if len(l.identity.Boots) > 0 {

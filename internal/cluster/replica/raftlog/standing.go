@@ -2,9 +2,9 @@ package raftlog
 
 import "google.golang.org/protobuf/proto"
 
-// uncharteredLineage is the lineage of a cluster that was founded in formatGroups,
+// UncharteredLineage is the lineage of a cluster that was founded in formatGroups,
 // which had no charters. It is lower, and so older, than any that is drawn.
-const uncharteredLineage = 1
+const UncharteredLineage = 1
 
 // Standing returns what the disk holds apart from its groups. It must not be changed.
 func (l *Log) Standing() *Standing { return l.standing.Load() }
