@@ -23,6 +23,8 @@ type s3Store struct {
 	client *minio.Core
 	name   string
 	prefix string // empty, or ends with a slash
+	// A file of over partBytes is sent in parts of that size.
+	partBytes int
 	// written has the Tag that this store's last Swap gave each file, by name.
 	written sync.Map
 	// keepsVersions says that the last write got a version's ID.
@@ -47,10 +49,13 @@ func newS3Store(place *url.URL, keys Keys) (*s3Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &s3Store{client: client, name: place.Host, prefix: strings.TrimPrefix(strings.Trim(place.Path, "/")+"/", "/")}, nil
+	return &s3Store{client: client, name: place.Host, partBytes: defaultPartBytes, prefix: strings.TrimPrefix(strings.Trim(place.Path, "/")+"/", "/")}, nil
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
+	if len(data) > s.partBytes {
+		return s.putInParts(ctx, name, data)
+	}
 	_, err := s.put(ctx, name, data, minio.PutObjectOptions{})
 	return err
 }
@@ -107,7 +112,11 @@ func (s *s3Store) Get(ctx context.Context, name string) ([]byte, Tag, error) {
 func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for object := range s.client.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}) {
-			if !yield(strings.TrimPrefix(object.Key, s.prefix), translate(object.Err)) || object.Err != nil {
+			name := strings.TrimPrefix(object.Key, s.prefix)
+			if strings.HasPrefix(name, Drafts) && prefix != Drafts {
+				continue
+			}
+			if !yield(name, translate(object.Err)) || object.Err != nil {
 				return
 			}
 		}
@@ -119,6 +128,9 @@ func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[string, err
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {
 	s.written.Delete(name)
+	if err := s.abortUploadOf(ctx, name); err != nil {
+		return err
+	}
 	err := translate(s.client.RemoveObject(ctx, s.name, s.prefix+name, minio.RemoveObjectOptions{}))
 	if errors.Is(err, ErrNotFound) {
 		return nil
