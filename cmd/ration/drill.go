@@ -14,7 +14,8 @@ func newDrillCommand() *cobra.Command {
 		Use:   "drill --config DIR",
 		Short: "Check that the cluster could be restored from the vault, and change nothing",
 		Long: `Replays the catalog and every shard from the vault, and reads every row and answer
-that they name. It needs no running node, and fails if any is missing or damaged.
+that they name. It needs no running node, and fails if any is missing or damaged,
+or if a node that it reaches knows the vault to be an old copy.
 A large ledger is replayed in a folder under TMPDIR, or else /var/tmp.`,
 		Args: cobra.NoArgs,
 	}
@@ -25,6 +26,9 @@ A large ledger is replayed in a folder under TMPDIR, or else /var/tmp.`,
 			return err
 		}
 		drill, err := restorer.Drill(command.Context())
+		if err == nil {
+			err = node.CheckVaultIsCurrent(command.Context(), *dir, restorer, drill.Catalog)
+		}
 		if err != nil {
 			return err
 		}

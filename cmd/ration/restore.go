@@ -71,7 +71,10 @@ What is left of a restored Raft group on the nodes is deleted. Never restore fro
 			chosen := *all || group == catalog.Group && *withCatalog || slices.Contains(*shards, catalog.ShardOf(group))
 			return !chosen
 		})
-		_, plans, err := planRestore(command, restorer, groups)
+		view, plans, err := planRestore(command, restorer, groups)
+		if err == nil {
+			err = node.CheckVaultIsCurrent(command.Context(), *dir, restorer, view)
+		}
 		if err != nil {
 			return err
 		}
@@ -139,7 +142,11 @@ func restoreLocal(command *cobra.Command, local *deploy.Cluster, emptied bool) e
 	claimant := slices.IndexFunc(local.Nodes, func(process deploy.Process) bool {
 		return slices.ContainsFunc(view.NodesIn(catalog.Active), func(member catalog.Node) bool { return int(member.ID) == int(process.ID) })
 	})
-	restorer, err := node.OpenRestorer(local.Nodes[max(claimant, 0)].ConfigDir())
+	dir := local.Nodes[max(claimant, 0)].ConfigDir()
+	restorer, err := node.OpenRestorer(dir)
+	if err == nil {
+		err = node.CheckVaultIsCurrent(command.Context(), dir, restorer, view)
+	}
 	if err != nil {
 		return err
 	}
@@ -187,11 +194,14 @@ func printPlans(w io.Writer, plans []restore.Plan) {
 		fmt.Fprintf(w, "The vault has %s as of %s.", plan.Group, plan.ShippedAt.Format(time.RFC3339))
 		if len(plan.WriteOffs) == 0 {
 			fmt.Fprintln(w, " Restoring it writes off no budget.")
-			continue
+		} else {
+			fmt.Fprint(w, " Restoring it writes off this budget, which it may have spent since:\n\n")
+			printTable(w, []string{"DATASET", "FROM", "TO", "DAYS", "LEAST OF A DAY", "MOST OF A DAY", "CAP", "DAYS WITH NONE LEFT"}, writeOffRows(plan.WriteOffs))
+			fmt.Fprintln(w)
 		}
-		fmt.Fprint(w, " Restoring it writes off this budget, which it may have spent since:\n\n")
-		printTable(w, []string{"DATASET", "FROM", "TO", "DAYS", "LEAST OF A DAY", "MOST OF A DAY", "CAP", "DAYS WITH NONE LEFT"}, writeOffRows(plan.WriteOffs))
-		fmt.Fprintln(w)
+		for _, dataset := range plan.FoldsSlicesOf {
+			fmt.Fprintf(w, "It folds the slices of %s: a day's largest spend on any slice then counts against all of them.\n", dataset)
+		}
 	}
 }
 

@@ -35,6 +35,18 @@ func (b *Book) Restarts(ceilings []byte, holds []Claim) iter.Seq[Restart] {
 	}
 }
 
+// HasCounters reports whether any spend is still counted by slice.
+func (b *Book) HasCounters() bool {
+	for _, column := range b.byKey {
+		for _, largest := range column.Largest().Stretches() {
+			if largest > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // WriteOff makes each day's total its base, with no counters. Every hold must have been refunded.
 // Nobody knows who spent what is written off, so it counts against every analyst's limit. So do the largest
 // counters, since forgotten jobs on other values may have lain under them, and raised no total.

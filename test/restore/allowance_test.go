@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"ration/client"
@@ -76,5 +77,21 @@ func TestARestoreWithNoAllowanceKeepsEachSlicesBudget(t *testing.T) {
 		if output, err := exec.Command(python, "../../verifier/verify.py", export, "--earlier", export).CombinedOutput(); err != nil {
 			t.Errorf("the second verifier says %s", output)
 		}
+	}
+}
+
+func TestAPlanSaysWhetherItFoldsSlices(t *testing.T) {
+	t.Parallel()
+	cluster, _ := start(t, clustertest.Options{Nodes: 1, Vault: "file://" + t.TempDir()})
+	cluster.Run("query", "SELECT COUNT(*) FROM visits WHERE age = 30", "--from", early.First.String(), "--to", early.Last.String(), "--rho", "0.3")
+	for _, allowance := range []string{"none", "0.05"} {
+		cluster.Run("vault", "allowance", allowance)
+		await(t, func() error {
+			plan := refused(t, cluster, "--yes", "restore", "--config", cluster.ConfigDir(1), "--all")
+			if strings.Contains(plan, "folds the slices of visits") == (allowance == "none") {
+				return fmt.Errorf("with the allowance %s, the plan is:\n%s", allowance, plan)
+			}
+			return nil
+		})
 	}
 }

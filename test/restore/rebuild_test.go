@@ -170,7 +170,23 @@ func TestAClusterThatHasRefusedAnOldVaultIsFreedByARebuild(t *testing.T) {
 	each(nodes, cluster.Kill)
 	oldVault()
 	each(nodes, cluster.Restart)
-	refused(t, cluster, "rebuild --lost --config", "restore", "--config", cluster.ConfigDir(1), "--all", "--yes")
+	awaitProblem(t, cluster.Admin, "gone back")
+	refused(t, cluster, "has seen a later record", "vault", "drill", "--config", cluster.ConfigDir(1))
+	said := refused(t, cluster, "rebuild --lost --config", "restore", "--config", cluster.ConfigDir(1), "--all", "--yes")
+	restorer, err := node.OpenRestorer(cluster.ConfigDir(1))
+	must(t, err)
+	for _, group := range restorer.Groups() {
+		if record, err := restorer.Read(t.Context(), group); err != nil || record.Epoch != 0 {
+			t.Fatalf("a restore was ordered, though the nodes were there to refuse it: %v\n%s", err, said)
+		}
+	}
+	w.checkOldIDs(cluster.Admin)
+
+	// The command would go on like this if the nodes had been silent just then.
+	must(t, restorer.Order(t.Context(), restorer.Groups()))
+	if err := restorer.Await(t.Context(), restorer.Groups()); err == nil || !strings.Contains(err.Error(), "rebuild --lost --config") {
+		t.Fatalf("the order ended with %v", err)
+	}
 	await(t, func() error { return logged(cluster, "has fenced a group") })
 
 	each(nodes, cluster.Kill)

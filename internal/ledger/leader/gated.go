@@ -43,5 +43,8 @@ func (m *Machine) Outage(mayUseAllowance bool) {
 // WriteOffs lists what Restore would write off, and changes nothing.
 func (m *Machine) WriteOffs(ceilings []byte) []ledger.WriteOff { return m.shard.WriteOffs(ceilings) }
 
+// FoldedByRestore lists the datasets whose counters of slices Restore would fold.
+func (m *Machine) FoldedByRestore(ceilings []byte) []uint32 { return m.shard.FoldedByRestore(ceilings) }
+
 // Restore turns a replayed log into the first state of a new epoch. With no ceilings, every loaded day is spent to its cap.
 func (m *Machine) Restore(epoch shipping.Epoch, ceilings []byte) { m.shard.Restore(epoch, ceilings) }

@@ -46,11 +46,23 @@ func (s *Shard) WriteOffs(ceilings []byte) (days []ledger.WriteOff) {
 	return days
 }
 
+// restoresExactly reports whether the vault has every charge that was released.
+func (s *Shard) restoresExactly(ceilings []byte) bool {
+	allowance, _ := s.Allowance()
+	return s.allowance.GetExact() && allowance.None() && len(ceilings) > 0
+}
+
+// FoldedByRestore lists the datasets whose counters of slices Restore would fold.
+func (s *Shard) FoldedByRestore(ceilings []byte) []uint32 {
+	return slices.DeleteFunc(slices.Clone(s.DatasetIDs()), func(id uint32) bool {
+		return s.restoresExactly(ceilings) || !s.datasets[id].book.HasCounters()
+	})
+}
+
 // Restore makes the state the first of a new epoch. A dropped hold gets no outcome, since the old group may still give it either.
 func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 	s.epoch, s.format, s.readableFormat = epoch, max(s.format, FormatV4), max(s.readableFormat, FormatV4)
-	allowance, _ := s.Allowance()
-	isExact := s.allowance.GetExact() && allowance.None() && len(ceilings) > 0 // the vault has every charge that was released
+	isExact := s.restoresExactly(ceilings)
 	for _, id := range s.DatasetIDs() {
 		d, restarts := s.datasets[id], s.restartsOf(id, ceilings)
 		for _, claim := range s.heldClaims(id) {

@@ -179,8 +179,7 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 	switch files := restore.Files(ctx, r.vault); {
 	case err != nil:
 	case refusal != "":
-		err = shipping.Refuse(files, record, refusal+", so this vault is a copy or was rolled back, and restoring from it would give spent budget back. "+
-			`Put the true vault back. If that is gone and the nodes' disks are sound, empty this one, and run "ration vault rebuild --lost --config DIR"`, rand.Uint64())
+		err = shipping.Refuse(files, record, refusal+oldVaultAdvice, rand.Uint64())
 	default:
 		if record, err = shipping.Claim(files, record, r.nonce); err == nil {
 			r.claimed, r.nonce = &record, 0
@@ -236,22 +235,12 @@ func (r *restorer) findRefusal(ctx context.Context, view *catalog.View, reports 
 	if known := view.EpochOf(r.group); known != shipping.Epoch(r.ordered) && known.Restores() >= shipping.Epoch(r.ordered).Restores() {
 		return "the catalog knows of a later restore of " + catalog.GroupName(r.group), nil
 	}
-	serials := map[shipping.Group]uint64{} // as read after the reports were made
 	for i, said := range reports {
 		if r.group == catalog.Group && said.Node.CatalogVersion > max(r.catalogVersion, r.laterRestores[said.CatalogEpoch]) {
 			return fmt.Sprintf("node %d has a later catalog", i+1), nil
 		}
-		for _, seen := range said.Shipping {
-			if seen.Serial <= serials[seen.Group] {
-				continue
-			}
-			record, err := r.restores.Read(ctx, replica.GroupID(seen.Group))
-			if serials[seen.Group] = record.GetSerial(); err != nil || seen.Serial > record.GetSerial() {
-				return fmt.Sprintf("node %d has seen a later record of %s", i+1, catalog.GroupName(replica.GroupID(seen.Group))), err
-			}
-		}
 	}
-	return "", nil
+	return findLaterRecord(ctx, r.restores, reports)
 }
 
 // found replays the claimed record on this node's disk. Only a failure to read the vault is tried again: after any

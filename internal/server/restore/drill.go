@@ -20,6 +20,8 @@ type Drill struct {
 	Groups  []Plan `json:"groups"`
 	Blocks  int    `json:"blocks"`
 	Answers int    `json:"answers"`
+	// Catalog is as the vault has it.
+	Catalog *catalog.View `json:"-"`
 }
 
 // ErrBackfilling means that a restore would bring the ledger back, but maybe not all rows and answers.
@@ -47,6 +49,7 @@ func (r Restorer) Drill(ctx context.Context) (drill Drill, err error) {
 	if err != nil {
 		return drill, err
 	}
+	drill.Catalog = view
 	var faults []error
 	if drill.Answers -= missing.Count; missing.Count > 0 && missing.Loss() != view.AcceptedLoss {
 		faults = append(faults, fmt.Errorf("the vault lacks %d of the answers that its ledger lists", missing.Count))

@@ -9,7 +9,6 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/day"
 	"ration/internal/kv"
-	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/shipping"
@@ -21,6 +20,8 @@ type Plan struct {
 	Group     string     `json:"group"`
 	ShippedAt time.Time  `json:"shipped_at"`
 	WriteOffs []WriteOff `json:"write_offs"`
+	// FoldsSlicesOf names the datasets in which a day's largest spend on any slice would then count against all of them.
+	FoldsSlicesOf []string `json:"folds_slices_of,omitempty"`
 }
 
 // A WriteOff is budget of one day that the old group may have spent without telling the vault.
@@ -40,17 +41,17 @@ func (r Restorer) Plan(ctx context.Context, groups []replica.GroupID) (view *cat
 
 // planAll is Plan, and shows each replayed shard to inspect.
 func (r Restorer) planAll(ctx context.Context, groups []replica.GroupID, inspect func(client.Replayer)) (view *catalog.View, plans []Plan, err error) {
-	catalogPlan, err := r.plan(ctx, catalog.Group, func(record shipping.Reading) ([]WriteOff, error) {
+	catalogPlan, err := r.plan(ctx, catalog.Group, func(record shipping.Reading, _ *Plan) error {
 		replayed, err := r.Catalog(ctx, record)
 		if err == nil {
 			view = replayed.View()
 		}
-		return nil, err
+		return err
 	})
 	for i := 0; i < len(groups) && err == nil; i++ {
 		plan := catalogPlan
 		if groups[i] != catalog.Group {
-			plan, err = r.plan(ctx, groups[i], func(record shipping.Reading) ([]WriteOff, error) { return r.writeOffs(ctx, view, record, inspect) })
+			plan, err = r.plan(ctx, groups[i], func(record shipping.Reading, plan *Plan) error { return r.addCosts(ctx, plan, view, record, inspect) })
 		}
 		plans = append(plans, plan)
 	}
@@ -58,13 +59,13 @@ func (r Restorer) planAll(ctx context.Context, groups []replica.GroupID, inspect
 }
 
 // plan starts again if a living leader has replaced the snapshot, and deleted files, during the replay.
-func (r Restorer) plan(ctx context.Context, group replica.GroupID, replay func(shipping.Reading) ([]WriteOff, error)) (Plan, error) {
+func (r Restorer) plan(ctx context.Context, group replica.GroupID, replay func(shipping.Reading, *Plan) error) (Plan, error) {
 	r.Store = vault.Patient(r.Store)
 	record, err := r.Read(ctx, group)
 	for err == nil {
-		var writeOffs []WriteOff
-		if writeOffs, err = replay(record); err == nil {
-			return Plan{catalog.GroupName(group), time.UnixMilli(record.UnixMillis).UTC(), append([]WriteOff{}, writeOffs...)}, nil
+		plan := Plan{Group: catalog.GroupName(group), ShippedAt: time.UnixMilli(record.GetUnixMillis()).UTC(), WriteOffs: []WriteOff{}}
+		if err = replay(record, &plan); err == nil {
+			return plan, nil
 		}
 		if newer, _ := r.Read(ctx, group); newer.GetSnapshot() != nil && newer.Snapshot.Id != record.GetSnapshot().GetId() {
 			record, err = newer, nil
@@ -78,25 +79,29 @@ func sizeOf(record shipping.Reading) uint64 {
 	return record.GetSnapshot().GetBytes() + record.GetChunkBytes()
 }
 
-func (r Restorer) writeOffs(ctx context.Context, view *catalog.View, record shipping.Reading, inspect func(client.Replayer)) (writeOffs []WriteOff, err error) {
+func (r Restorer) addCosts(ctx context.Context, plan *Plan, view *catalog.View, record shipping.Reading, inspect func(client.Replayer)) error {
 	open := func(store kv.Store) client.Replayer {
 		return client.NewReplayer(catalog.ShardOf(replica.GroupID(record.Group)), view.Shards, store)
 	}
-	var days []ledger.WriteOff
-	err = replica.Rehearse(ctx, sizeOf(record), func(store kv.Store, flush func()) error {
+	return replica.Rehearse(ctx, sizeOf(record), func(store kv.Store, flush func()) error {
 		shard, err := shipping.Replay(Files(ctx, vault.Patient(r.Store)), record, store, open, flush)
-		if err == nil {
-			days = shard.WriteOffs(record.Ceilings)
-			inspect(shard)
+		if err != nil {
+			return err
 		}
-		return err
+		for _, lost := range shard.WriteOffs(record.Ceilings) {
+			plan.WriteOffs = append(plan.WriteOffs, WriteOff{nameOf(view, lost.Dataset), lost.Day, lost.Cap, lost.Spent, lost.Lost})
+		}
+		for _, dataset := range shard.FoldedByRestore(record.Ceilings) {
+			plan.FoldsSlicesOf = append(plan.FoldsSlicesOf, nameOf(view, dataset))
+		}
+		inspect(shard)
+		return nil
 	})
-	for _, lost := range days {
-		name := fmt.Sprint("number ", lost.Dataset) // a living cluster may have created it since the catalog was read
-		if dataset := view.DatasetByID(lost.Dataset); dataset != nil {
-			name = dataset.Schema.Name
-		}
-		writeOffs = append(writeOffs, WriteOff{name, lost.Day, lost.Cap, lost.Spent, lost.Lost})
+}
+
+func nameOf(view *catalog.View, id uint32) string {
+	if dataset := view.DatasetByID(id); dataset != nil {
+		return dataset.Schema.Name
 	}
-	return writeOffs, err
+	return fmt.Sprint("number ", id) // a living cluster may have created it since the catalog was read
 }
