@@ -53,10 +53,10 @@ A note, or a stop that names the other source, would tell a token whom others ha
 ## What a source's token is compared with
 
 A token's rows were compared with all rows that have no source, and a stop told it whether one was equal. Five loads named a diagnosis. Hiding that one stop is not enough: a repeat is not stored, and the token's next load
-shows whether it was, by lacking it. So a token's load is never compared with such rows, by value or by key. To keep a renamed feed from counting twice, it stops on any day that a load without a source has covered. That follows from the list of loads alone.
+shows whether it was, by lacking it. So a token's load is never compared with the values of such rows. To keep a renamed feed from counting twice, it stops on any day that a load without a source has covered. That follows from the list of loads alone.
 `--beside-unnamed` says that those rows are another sender's. `--repeats keep` said so at first, but an append then doubled the token's own rows. `--repeats skip` can't say it, since a renamed feed gives that for its overlap with its old rows, which would then count twice.
 
-What is given up: a token that sends, under a new day and without `--correct`, a keyed visit that was loaded with no source is no longer stopped.
+At first its keys were not compared either. A visit that it sent again under a new day then counted twice, so [that stop is back](bugs/token-doubles-an-unnamed-visit.md).
 
 A token can still learn whether its own row found room, and so [whether a patient was seen elsewhere](loads-that-do-not-collide.md#what-a-sources-token-learns). The stop on removed rows is one more way to ask that. It is kept, since rows that are lost can't be had back.
 

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
 	}
 	if err == nil {
-		err = l.checkEmptyDays(ticket)
+		err = cmp.Or(l.checkEmptyDays(ticket), l.checkLackedColumns(ticket))
 	}
 	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 {
 		err = l.rows.CheckReplacing()
@@ -107,6 +108,15 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 		err = l.rows.TryLimits(ctx)
 	}
 	return request, err
+}
+
+// checkLackedColumns stands in for the nodes' guard during an upgrade, when some can't tell whether a load removes stored values.
+func (l *loader) checkLackedColumns(ticket apitypes.LoadTicket) error {
+	if o := l.options; ticket.IsUpgraded || ticket.LoadedDays == 0 || o.Append || o.Delete || o.AllowFewer || len(l.rows.LackedColumns()) == 0 {
+		return nil
+	}
+	return apitypes.Errorf(apitypes.LoadRefusals[apitypes.CodeFewerRows], apitypes.CodeFewerRows, "the file lacks a column that an update added, and until every node "+
+		"is upgraded nothing shows whether it would remove stored values; export that column too, load the file after the upgrade, or give --allow-fewer")
 }
 
 // try returns the report that a commit would give, and with it the reason why the commit would stop, if any.

@@ -318,7 +318,7 @@ func TestATrialFindsTheOldDayOfAMovedRowInMemoryAndInFiles(t *testing.T) {
 				patient, key uint64
 				want         *Unreached
 			}{{1, 7, &Unreached{3, of, 7, true, false}}, {2, 8, &Unreached{4, of, 8, true, false}}, {2, 7, &Unreached{3, of, 7, true, true}}, {9, 8, &Unreached{4, of, 8, true, true}}, {1, 9, nil}} {
-				if found := must(s.FindUnreached(visit(of, c.patient, c.key), files)); !reflect.DeepEqual(found, c.want) {
+				if found := must(s.FindUnreached(visit(of, c.patient, c.key), nil, files)); !reflect.DeepEqual(found, c.want) {
 					t.Errorf("key %d of patient %d was found as %+v", c.key, c.patient, found)
 				}
 			}
@@ -343,12 +343,12 @@ func TestATrialFindsEachKeyOfALargeFile(t *testing.T) {
 	}
 	s := restarted(must(Empty(allHashes).Apply(visits(3, stored...), files)), files)
 	for i, moved := range stored {
-		if found := must(s.FindUnreached(visits(900, append(others[:i:i], moved)...), files)); found == nil {
+		if found := must(s.FindUnreached(visits(900, append(others[:i:i], moved)...), nil, files)); found == nil {
 			t.Fatalf("among %d new keys, a stored one was missed", i)
 		}
 	}
 	for _, sound := range []Load{visits(900, others...), visits(3, stored...)} {
-		if found := must(s.FindUnreached(sound, files)); found != nil {
+		if found := must(s.FindUnreached(sound, nil, files)); found != nil {
 			t.Errorf("found %+v", found)
 		}
 	}

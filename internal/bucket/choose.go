@@ -27,6 +27,7 @@ type chooser struct {
 	lostSpans   map[uint64]int    // how many of the load's spans with a spanHash the last year had no room for
 	reread      map[day.Day][]int // what Load.Reread has returned
 	departed    *departures       // nil unless this is a trial
+	lastRepeat  uint64            // see weighRepeat
 
 	// Room that each day uses again:
 	sorter numberSorter
@@ -240,6 +241,9 @@ func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 	for _, r := range c.rivals {
 		if r.paired && r.key() == 0 && free > 0 {
 			tally.Repeats, free = tally.Repeats+1, free-1
+		}
+		if r.paired && c.departed != nil {
+			c.weighRepeat(r, tally)
 		}
 	}
 	c.staying, c.rivals = slices.DeleteFunc(c.staying, row.isPaired), slices.DeleteFunc(c.rivals, row.isPaired)

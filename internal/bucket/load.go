@@ -136,8 +136,12 @@ type Tally struct {
 	Unplaced int `json:"unplaced,omitempty"`
 	// Blanked has the positions of the columns that a file may lack, in which some patient's rows have fewer values than before.
 	Blanked RowSet `json:"blanked,omitempty"`
-	// Filled has those of such columns in which a row of the load has a value.
-	Filled RowSet `json:"filled,omitempty"`
+	// Replaced counts all stored rows that the load takes away, also if it brings them again. ReplacedOfNamed counts those of named sources.
+	Replaced        int `json:"replaced,omitempty"`
+	ReplacedOfNamed int `json:"replaced_of_named,omitempty"`
+	// Unlike and Telling show whether the load's patients are the stored ones, or other people with their IDs: see strangers.go.
+	Unlike  int `json:"unlike,omitempty"`
+	Telling int `json:"telling,omitempty"`
 	// CrowdedOut is set on a load's first day: see crowding.go.
 	CrowdedOut int `json:"crowded_out,omitempty"`
 	// GoneBySource divides Changed plus Removed among the sources whose rows they were.

@@ -208,7 +208,10 @@ func (a *applier) settleLostDays() error {
 			"has every row that the lost days were ever given, or else --restore some, which counts those days against every patient "+
 			"for good, and so can drop all rows on them and near them (see --dry-run)", ErrLostDays, all)
 	}
-	err := a.eachRun(a.doubt)
+	var err error
+	if !load.follows(RepeatsChoice) {
+		err = a.eachRun(a.doubt)
+	}
 	clear(a.state.unrecorded)
 	a.state.prepared = nil
 	return err

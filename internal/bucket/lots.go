@@ -105,11 +105,6 @@ func (c *chooser) describe(sent DayRows, tally *Tally) {
 	if c.load.Kind != AppendRepeats {
 		tally.RowsHash = c.sumRanks(sent)
 	}
-	for _, column := range c.allColumns {
-		if c.load.Table.Columns[column].Optional && slices.ContainsFunc(at(sent.Codes, column), func(code uint32) bool { return code != 0 }) {
-			tally.Filled.Add(column)
-		}
-	}
 	for _, position := range c.load.Table.NumericColumns() {
 		least, sum := c.load.Table.Columns[position].Min, 0.0
 		for _, number := range at(sent.Codes, position) {

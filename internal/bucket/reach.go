@@ -42,6 +42,7 @@ type sentKey struct {
 	key, patient uint64
 	day          day.Day
 	values       uint32 // see valuesHash
+	isDropped    bool   // by the limits. That is known only of this bucket's patients.
 }
 
 // A keySearch looks for a load's keys in one bucket.
@@ -53,14 +54,18 @@ type keySearch struct {
 	sought []sentKey // in order of key, during a pass
 	filter bloom.Filter
 	found  *Unreached
+
+	tallies []Tally
+	ownRows map[day.Day]int // how many of the load's rows so far were this bucket's
 }
 
 // FindUnreached searches the State before a load, and returns nil if it finds no such row. The load must list the parcels of all buckets.
-func (s *State) FindUnreached(load Load, files Files) (_ *Unreached, err error) {
+// tallies are what Try returned. With none, the limits are taken to drop no row.
+func (s *State) FindUnreached(load Load, tallies []Tally, files Files) (_ *Unreached, err error) {
 	if load.Kind.Withdraws() || load.Table.Key == "" && !load.Kind.GoesByKey() { // in a table of patients, no other row can count twice
 		return nil, nil
 	}
-	k := &keySearch{chooser: newChooser(load, nil), files: files}
+	k := &keySearch{chooser: newChooser(load, nil), files: files, tallies: tallies, ownRows: map[day.Day]int{}}
 	for key, part := range s.parts {
 		if key.table == load.Table.Position && k.daysToSearch(part) != 0 {
 			k.parts = append(k.parts, part)
@@ -97,8 +102,13 @@ func (k *keySearch) daysToSearch(part *Part) dayMask {
 func (k *keySearch) seek(sent DayRows) error {
 	rows := &segment.Rows{Values: sent.Codes}
 	for position, key := range sent.Keys {
+		isDropped := false
+		if k.tallies != nil && k.state.hashes.Contains(sent.Patients[position]) {
+			isDropped = k.tallies[sent.Day-k.load.Days.First].drops(k.ownRows[sent.Day])
+			k.ownRows[sent.Day]++
+		}
 		if key != 0 {
-			k.sought = append(k.sought, sentKey{key, sent.Patients[position], sent.Day, k.valuesHash(row{rows: rows, position: int32(position)})})
+			k.sought = append(k.sought, sentKey{key, sent.Patients[position], sent.Day, k.valuesHash(row{rows: rows, position: int32(position)}), isDropped})
 		}
 	}
 	if len(k.sought) < mostSoughtRows {
@@ -169,7 +179,7 @@ func (k *keySearch) searchPart(part *Part, usesPrints bool) error {
 
 // mayStay is false for a source's rows of a day if the load removes them all, or if they can't have come from its sender.
 func (k *keySearch) mayStay(source uint32, of day.Day) bool {
-	return k.mayHaveSent(source) && (k.load.Kind != Replace || source != k.load.Source || !k.load.Days.Contains(of))
+	return (source == 0 || k.mayHaveSent(source)) && (k.load.Kind != Replace || source != k.load.Source || !k.load.Days.Contains(of))
 }
 
 // judge compares a stored row with each of the load's rows that has its key.
@@ -184,6 +194,10 @@ func (k *keySearch) judge(stored row, of day.Day) {
 		isCopy := of == sent.day || k.load.Table.HasSpans() // a span is in each of its years
 		switch kind := k.load.Kind; {
 		case isAnothers && !isOwn: // two senders may each number their visits from 1
+		case !k.mayHaveSent(stored.source()): // the load's token must learn no value, and may guess a key only with a row that would count
+			if !sent.isDropped {
+				k.found = k.found.Or(&Unreached{Day: of, SentDay: sent.day, Key: sent.key})
+			}
 		case !isAnothers && isOwn && kind.GoesByKey() && k.load.Days.Contains(of): // it is removed
 		case !isAnothers && isCopy && kind != AppendRepeats && kind != Delete && k.valuesHash(stored) == sent.values: // it is repeated
 		default:

@@ -62,7 +62,7 @@ func TestALoadIsStoppedJustIfAKeyWouldHaveTwoRowsOrOutliveItsDeletion(t *testing
 			var found *Unreached
 			var after []*State
 			for _, s := range buckets {
-				found, after = found.Or(must(s.FindUnreached(load, files))), append(after, must(s.Apply(load, files)))
+				found, after = found.Or(must(s.FindUnreached(load, nil, files))), append(after, must(s.Apply(load, files)))
 			}
 			counts, isWrong := countKeys(table, files, after), false
 			for _, key := range keys {

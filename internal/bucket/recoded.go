@@ -28,7 +28,7 @@ func (c *chooser) countRecoded(of day.Day) (count int) {
 func (c *chooser) mayBeRecoded(a, b row, reread []int) bool {
 	for _, column := range c.visitColumns {
 		older, newer := min(a.value(column), b.value(column)), max(a.value(column), b.value(column))
-		wasAdded := newer > at(c.firstNulls, column)
+		wasAdded := newer > at(c.firstNulls, column) || older == 0 && c.load.Table.Columns[column].Optional
 		if older != newer && !slices.Contains(reread, column) && (!wasAdded || older != 0 && !c.isOther(column, older)) {
 			return false
 		}

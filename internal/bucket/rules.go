@@ -14,6 +14,8 @@ const (
 	KeepsSpansWhole
 	// KeepsReserves keeps a source's row in a table of patients that shows another source's.
 	KeepsReserves
+	// RepeatsChoice takes a load that restores lost days for the very rows that they were given, so that the limits keep the same days again.
+	RepeatsChoice
 
 	knownRules = 1<<iota - 1
 )

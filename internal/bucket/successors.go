@@ -77,6 +77,9 @@ const mostDepartedKeys = 1 << 20
 
 // countGone counts the leaving rows that no winner equals.
 func (c *chooser) countGone(winners []row, tally *Tally) {
+	for _, r := range c.leaving {
+		tally.Replaced, tally.ReplacedOfNamed = tally.Replaced+1, tally.ReplacedOfNamed+int(min(1, r.source()))
+	}
 	unpair(c.leaving)
 	unpair(winners)
 	pairOff(c.leaving, winners, c.visitColumns)
@@ -91,6 +94,9 @@ func (c *chooser) countGone(winners []row, tally *Tally) {
 	for _, r := range c.leaving {
 		tally.noteGone(r.source())
 		if r.paired {
+			if c.isUnlike(r, winners) {
+				tally.Unlike++
+			}
 			if tally.Changed++; lasts && r.key() == 0 {
 				c.departed.revisedSpans[c.spanHash(uint64(r.number()), r)] = true
 			}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"slices"
 	"strconv"
 
 	"ration/internal/apitypes"
@@ -47,10 +48,15 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 	return cmp.Or(formErr, c.checkUnnamed(dataset))
 }
 
-// checkUnnamed stands for all checks against the rows without a source, in a load by a source's own token. Those would tell it the rows' values.
+// mayOwnUnnamed reports whether the load is by a source's own token, which has not said that the rows without a source are another sender's.
+func (c *candidate) mayOwnUnnamed() bool {
+	return !seesCounts(c.user) && (!c.request.BesideUnnamed || c.load.Rules&bucket.KeepsApart == 0)
+}
+
+// checkUnnamed stands for the checks of values against the rows without a source, in a load by a source's own token. Those would tell it the rows' values.
 func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
-	switch areOthers := c.Kind == bucket.AppendRepeats || c.request.BesideUnnamed && c.load.Rules&bucket.KeepsApart != 0; {
-	case seesCounts(c.user) || areOthers:
+	switch {
+	case !c.mayOwnUnnamed() || c.Kind == bucket.AppendRepeats:
 	case dataset.HasFed(c.load.Table, 0, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
 			"such loads; load only days that they don't cover, or have a steward load the file. If their rows are another sender's, give --beside-unnamed, which works once every node is upgraded")
@@ -63,7 +69,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkReach(), t.checkLosses(), t.checkOwnLosses())
+	return cmp.Or(t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
 }
 
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only
@@ -93,7 +99,7 @@ func (t *trial) checkReplaced() error {
 	if t.request.AllowFewer {
 		return nil
 	}
-	stored := maps.Collect(t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days))
+	stored, restores := maps.Collect(t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days)), t.replacesLostDays()
 	for i, tally := range t.days {
 		of := t.Days.First + day.Day(i)
 		// A steward may change the values in rows that are known to be their own, because their own file brought them all.
@@ -116,12 +122,20 @@ func (t *trial) checkReplaced() error {
 		case t.Kind == bucket.ReplaceAll && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
 				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
+		case t.Kind == bucket.ReplaceAll && tally.replacedOfNamed > 0 && !restores:
+			return stop(apitypes.CodeFewerRows, "a load with no source would take %d of the rows on %s from their sources, which could then no longer correct them; "+
+				"give --append or --source to leave them theirs, or --allow-fewer if they are to have no source", tally.replacedOfNamed, t.quoteDay(of))
 		case tally.losesLacked && t.Kind != bucket.Delete:
-			return stop(apitypes.CodeFewerRows, "the file lacks a column that an update added, and would remove its stored values on %s; "+
+			return stop(apitypes.CodeFewerRows, "the file lacks a column that an update added, or values in it, and would remove the stored ones on %s; "+
 				"export that column too, or give --allow-fewer", t.quoteDay(of))
 		}
 	}
 	return nil
+}
+
+// replacesLostDays is true of a load that can't name a source.
+func (t *trial) replacesLostDays() bool {
+	return t.request.Restore != "" || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.wasLost })
 }
 
 // checkLostDays refuses to give up lost rows that the file doesn't bring again, since they may only be on a disk that is late.
@@ -171,6 +185,16 @@ func (t *trial) checkReach() error {
 			"names a source; give --source only if the earlier load did, or --repeats skip if these are two rows", t.quoteDay(t.unreached.Day))
 	}
 	return nil
+}
+
+// checkUnnamedKeys refuses a token's row that would count beside the row without a source that has its patient and key.
+// That tells the token of such a row. So it is the last guard, and a wrong guess is always stored, under the source's name.
+func (t *trial) checkUnnamedKeys() error {
+	if t.unreached == nil || !t.mayOwnUnnamed() || t.Kind == bucket.Delete {
+		return nil
+	}
+	return stop(apitypes.CodeUnsureRepeats, "a row of the file has the patient and the key of one that was loaded without --source, so it would count twice; "+
+		"have a steward correct that row, or give --beside-unnamed if the rows without a source are another sender's")
 }
 
 // checkRepeats refuses an append if nothing can tell whether some of its rows are stored already.

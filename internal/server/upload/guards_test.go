@@ -299,7 +299,7 @@ func TestAFileThatLacksAnAddedColumnWipesNoValue(t *testing.T) {
 	// The command of release 0.4.0 doesn't say which columns its file lacks.
 	c.editCommits(func(fields map[string]any) { delete(fields, "lacked_columns") })
 	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,false,true", "2,2020-12-01,false,true"))
-	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,false,true", "2,2020-12-01,false,"))
+	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,false,true", "2,2020-12-01,false,")) // as from two files of a folder
 	c.header = "id,date,n"
 	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,false", "2,2020-12-01,false"))
 }

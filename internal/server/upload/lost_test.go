@@ -120,6 +120,32 @@ func TestRestoredDaysCountAgainstAllWhoMayHaveBeenKeptOnThem(t *testing.T) {
 	leaves(5, false, []string{"a,2020-12-05,1", "c,2020-12-05,3"}, "[[] [] [] [] [3]]")
 }
 
+func TestARestoreFromTheSameRowsKeepsTheSameDays(t *testing.T) {
+	t.Parallel()
+	rows := []string{"a,2020-12-01,1", "a,2020-12-02,2", "a,2020-12-03,3"}
+	for name, history := range map[string]struct {
+		rows     []string
+		nights   []day.Day
+		restored string
+	}{
+		"the same":      {rows, []day.Day{0, 1, 2}, "[[1 9] [2 9] [9]]"},
+		"a late row":    {rows[1:], []day.Day{0, 1, 2}, "[[9] [9] [9]]"},
+		"another order": {rows, []day.Day{0, 2, 1}, "[[9] [9] [9]]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterWith(t, "days_per_year: 2, burst: 2")
+			for _, night := range history.nights {
+				c.loaded(c.loadDay(first+night, false, history.rows, []string{fmt.Sprintf("b%d,%s,9", night, first+night)}))
+			}
+			c.loseEveryDisk()
+			c.options.Restore = load.RestoreAll
+			c.loaded(c.load(t.Context(), 3, false, append([]string{"b0,2020-12-01,9", "b1,2020-12-02,9", "b2,2020-12-03,9"}, rows...)...))
+			c.expect(history.restored)
+		})
+	}
+}
+
 func TestADayThatIsLostDuringItsReloadNeedsARestore(t *testing.T) {
 	t.Parallel()
 	c := newClusterWith(t, "days_per_year: 24")

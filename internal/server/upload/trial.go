@@ -43,8 +43,7 @@ type trial struct {
 	unreached    *bucket.Unreached
 	hasKeyTwice  bool
 	crowdedOut   int64
-	// lacked has the positions of the columns that the file doesn't have.
-	lacked []int
+	telling      int
 	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
 	addsRows bool
 }
@@ -52,6 +51,7 @@ type trial struct {
 // A dayTally adds up what the buckets say of one day, beyond its trim.Tally.
 type dayTally struct {
 	unsure, changed, removed, unplaced, erased int
+	replaced, replacedOfNamed, unlike          int
 	// goneOfNamed counts the changed and removed rows that were a named source's.
 	goneOfNamed int
 	isUnread    bool
@@ -71,6 +71,18 @@ func (c *candidate) follow(view *catalog.View) {
 }
 
 func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidate) (*trial, error) {
+	if usual := c.load.Rules; c.mayRepeatChoice(dataset) {
+		c.load.Rules |= bucket.RepeatsChoice
+		if t, err := s.tryReadable(ctx, dataset, c); err != nil || t.repeatsCounts() {
+			return t, err
+		}
+		c.load.Rules = usual
+	}
+	return s.tryReadable(ctx, dataset, c)
+}
+
+// tryReadable drops the rule that needs the replaced rows, if those can't be read.
+func (s *Service) tryReadable(ctx context.Context, dataset *catalog.Dataset, c *candidate) (*trial, error) {
 	t, err := s.tryOnce(ctx, dataset, c)
 	if err == nil && c.load.Rules&bucket.KeepsPlaces != 0 && slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.isUnread }) {
 		c.load.Rules &^= bucket.KeepsPlaces // or else nobody could apply the load
@@ -85,7 +97,6 @@ func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *cand
 	if t.byBucket, err = s.store.Try(ctx, dataset, c.load); err != nil {
 		return nil, err
 	}
-	t.lacked = t.lackedColumns()
 	for i, clamps := range c.request.Clamps {
 		if c.Kind != bucket.Delete {
 			t.tallies[i] = trim.Tally{Clamped: clamps.Rows, Cuts: clamps.Cuts}
@@ -101,19 +112,12 @@ func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *cand
 	return t, nil
 }
 
-// lackedColumns goes by the loader's word. If that says nothing, the file may lack any column in which it has no value.
-func (t *trial) lackedColumns() (lacked []int) {
-	if t.request.LackedColumns != nil || t.load.Rules == 0 { // older nodes don't say which are filled
-		return t.request.LackedColumns
+// mayLack goes by the loader's word. If that says nothing, some of its files may lack any column that an update added.
+func (c *candidate) mayLack(columns bucket.RowSet) bool {
+	if c.request.LackedColumns == nil {
+		return columns.Len() > 0
 	}
-	for column := range t.table(t.dataset).Columns {
-		if !slices.ContainsFunc(t.byBucket, func(found segmentstore.Trial) bool {
-			return slices.ContainsFunc(found.Tallies, func(tally bucket.Tally) bool { return tally.Filled.Has(column) })
-		}) {
-			lacked = append(lacked, column)
-		}
-	}
-	return lacked
+	return slices.ContainsFunc(c.request.LackedColumns, func(column int) bool { return column >= 0 && columns.Has(column) })
 }
 
 // add includes one bucket's tally of the day at an index.
@@ -130,11 +134,12 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.erased, sum.unplaced = sum.erased+tally.Erased, sum.unplaced+tally.Unplaced
 	t.addsRows = t.addsRows || tally.Stored > 0 || guarded.Stored > 0 && !seesCounts(t.user)
-	sum.losesLacked = sum.losesLacked || slices.ContainsFunc(t.lacked, func(column int) bool { return column >= 0 && tally.Blanked.Has(column) })
+	sum.losesLacked = sum.losesLacked || t.mayLack(tally.Blanked)
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
-	t.crowdedOut += int64(tally.CrowdedOut)
+	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
+	t.crowdedOut, t.telling = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling
 
 	counts := &t.load.Counts
 	counts.Stored += tally.Stored

@@ -245,7 +245,7 @@ func (s *Store) tryHere(ctx context.Context, request *fileRequest, lost []key) (
 		judged.Reread = func(of day.Day) []int { return dataset.RereadColumns(load.Table, of) }
 		judged.Emptied, judged.Revisions = dataset.EmptiedDays, dataset.RevisionsUpTo(dataset.Revision)
 		if after, trial.Tallies, err = before.Try(judged, files); err == nil {
-			trial.Unreached, err = before.FindUnreached(withAllParcels(applied, load), anyParcels{files, &load})
+			trial.Unreached, err = before.FindUnreached(withAllParcels(applied, load), trial.Tallies, anyParcels{files, &load})
 		}
 		if err == nil {
 			trial.KeyTwice, err = before.FindKeyTwice(withAllParcels(applied, load), anyParcels{files, &load})

@@ -1,6 +1,5 @@
 # known: slow
-"""Lost days that are restored from the very file that first loaded them come back without their frequent
-patients.
+"""Lost days that had several loads are restored without their frequent patients.
 
 Promise: loading a day again rebuilds its rows (docs/recovery.md; V35, D35).
 
@@ -25,6 +24,7 @@ rows = [(n + 101, day(n % 20), "checkup") for n in range(1000)] + [
 ]
 file, month = csv("patient_id,visit_date,kind", rows), (day(0), day(19))
 load(c, "visits", file, *days(*month))
+load(c, "visits", file, *days(*month), "--append")
 STAYS = "SELECT COUNT(*) FROM visits WHERE kind = 'stay'"
 before = count(c, STAYS, *month)
 healthy(c)

@@ -1,0 +1,51 @@
+package upload_test
+
+import (
+	"fmt"
+	"testing"
+
+	"ration/client/load"
+	"ration/internal/budget"
+	"ration/internal/catalog"
+	"ration/internal/catalog/catalogtest"
+	"ration/internal/schema"
+)
+
+// declareLater creates the dataset visits, and adds the column later before anything is loaded.
+func (c *cluster) declareLater() {
+	declared := func(more string) *schema.Dataset {
+		parsed, err := schema.ParseDataset(fmt.Appendf(nil,
+			`{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date}, columns: {n: {type: boolean}%s}}`, more))
+		c.check(err)
+		return parsed
+	}
+	c.dirs = []string{c.TempDir(), c.TempDir(), c.TempDir()}
+	c.start()
+	_, err := c.catalogs.Catalog(1).CreateDataset(c.Context(), "admin", declared(""), budget.DefaultSettings())
+	c.check(err)
+	_, _, err = c.catalogs.Catalog(1).UpdateDataset(c.Context(), "admin", declared(", later: {type: boolean, nullable: true}"))
+	c.check(err)
+}
+
+func TestAColumnThatWasAddedBeforeTheFirstLoadDoublesNoRow(t *testing.T) {
+	t.Parallel()
+	c := &cluster{T: t, header: "id,date,n", catalogs: catalogtest.New(t, 3, 1, 3), options: load.Options{Repeats: load.SkipRepeats}}
+	c.declareLater()
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,true"))
+	c.header += ",later"
+	_, err := c.load(t.Context(), 1, true, "1,2020-12-01,true,true")
+	c.stopsAsUnsure("may be the same visits", err)
+}
+
+func TestALoadDuringAnUpgradeWipesNoAddedColumn(t *testing.T) {
+	t.Parallel()
+	c := &cluster{T: t, header: "id,date,n,later", catalogs: catalogtest.FoundedBy(t, catalog.Release040, 3, 1, 3)}
+	c.declareLater()
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,true,true"))
+	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,true,"))
+
+	c.header = "id,date,n"
+	c.editCommits(func(fields map[string]any) { fields["allow_fewer"] = true }) // a node of release 0.4.0 has no such guard
+	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,true"))
+	c.loaded(c.loadDay(first+1, false, []string{"1,2020-12-02,true"}))
+}

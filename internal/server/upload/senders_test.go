@@ -1,0 +1,74 @@
+package upload_test
+
+import (
+	"fmt"
+	"testing"
+
+	"ration/client/load"
+)
+
+// varied gives each of so many patients one row on the first day. Their values differ, and move with a shift.
+func varied(patients, shift int) (rows []string) {
+	for patient := range patients {
+		rows = append(rows, fmt.Sprintf("%d,%s,%d", patient, first, (patient+shift)%100))
+	}
+	return rows
+}
+
+func TestASecondSendersFileIsNoCorrection(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.loaded(c.loadDay(first, false, varied(30, 0)))
+	c.wouldRemove(c.loadDay(first, false, varied(40, 7)))
+	c.loaded(c.loadDay(first, false, varied(40, 0)[10:], varied(10, 7))) // late rows, and some corrections
+	c.loaded(c.loadDay(first, false, varied(40, 9)))                     // a correction of every row
+	c.options.AllowFewer = true
+	c.loaded(c.loadDay(first, false, varied(50, 0)))
+}
+
+func TestRowsThatAreAllAlikeAreNotTakenForRepeats(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 1, protect: day, id_form: <any>}, day: {column: date}, columns: {n: {type: integer, min: 0, max: 99}}}`)
+	c.loaded(c.loadDay(first, true, varied(300, 0)))
+	c.loaded(c.loadDay(first, true, varied(400, 0)))
+	for range 2 {
+		c.loaded(c.loadDay(first+1, true, visits(first+1, 1, 300, 4)))
+	}
+	_, err := c.loadDay(first+1, true, visits(first+1, 1, 400, 4))
+	c.stopsAsUnsure("all alike", err)
+	c.options.Repeats = load.SkipRepeats
+	c.loaded(c.loadDay(first+1, true, visits(first+1, 1, 400, 4)))
+}
+
+func TestALoadWithNoSourceTakesOverNoSourcesRows(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.options.Source = "north"
+	c.loaded(c.loadDay(first, false, varied(3, 0)))
+	c.options.Source = ""
+	c.wouldRemove(c.loadDay(first, false, varied(4, 0)))
+	c.options.AllowFewer = true
+	c.loaded(c.loadDay(first, false, varied(4, 0)))
+}
+
+func TestATokenSendsNoKeyedVisitThatIsStoredWithNoSource(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,A"))
+	c.useSourcesToken()
+	send := func(appends bool, rows ...string) error {
+		_, err := c.loadDay(first+1, appends, rows)
+		return err
+	}
+	for _, c.options = range []load.Options{{}, {Repeats: load.SkipRepeats}, {Repeats: load.KeepRepeats}, {Repeats: load.SkipRepeats, Correct: true}} {
+		appends := c.options.Repeats != "" && !c.options.Correct
+		c.stopsAsUnsure("would count twice", send(appends, "1,2020-12-02,1,A"))
+		c.stopsAsUnsure("would count twice", send(appends, "1,2020-12-02,2,A"))
+	}
+	c.options = load.Options{}
+	c.check(send(false, "1,2020-12-02,2,B", "1,2020-12-02,2,C", "1,2020-12-02,2,D"))
+	c.check(send(true, "1,2020-12-02,3,A")) // a row that has no room is no guess
+	c.options = load.Options{BesideUnnamed: true, AllowFewer: true}
+	c.check(send(false, "1,2020-12-02,3,A"))
+	c.expect("[[1] [3]]")
+}
