@@ -70,8 +70,22 @@ They found no leak, and five ways to a wrong answer.
 A session already ran the whole query for one that ends in `LIMIT`, unless noisy values picked the rows and either intervals or `ration.error` were set. It now always does, and works the top rows out itself.
 Under `ration.error` the whole query is asked at the smaller error that the top rows need. Either query first looks whether the analyst has paid for the other, so both orders pay once, also with reuse off.
 
+## Large excerpts
+
+A record of the ledger takes 256 kB. For a larger excerpt it has a *recipe*: what a charge would pin of the job's plan, the notes, and the excerpt's hash. Each read plans both jobs as they were logged, and works the excerpt out again.
+
+- **Privacy** is as above, since that reads the same two things as the first time.
+- **A retry has the same bytes.** The whole answer is stored for good, both schemas are named by revision, and the notes, which depend on loads, are in the recipe. No rows are needed. A result with another hash is an error, and is never sent. So from now on a change to `query.Plan.Excerpt` takes a new sampler.
+- **Nodes of 0.4.0** would send a recipe as the answer, so none is written until every node is upgraded. Until then the job pays, as its quote says.
+
+A higher limit would put megabytes on a shard's loop for a free job. The answer store computes a lost answer again from its seed, which an excerpt lacks.
+
+## A waiting job after an update
+
+An update that adds a value renames every answer that reads the column. So before its home tries a waiting job, the node plans that under the newest schema too. If both plans are plain scans with the same words, lookups and groups, and both rule out each added value, they have the same answer on any rows. The job then also searches under the later names. It is still charged and filed as it was first planned.
+
 ## What is left
 
-- A job that already waits is not answered by a whole answer that is paid for later.
+- A waiting job finds an answer under those later names only once it fits the budget. It may expire first, uncharged.
 - The job must have all of the source's aggregates, and no others.
 - Cohorts have no excerpts outside psql, since a derived table's columns mean nothing outside its plan.

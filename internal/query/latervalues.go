@@ -40,6 +40,21 @@ func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset,
 	})
 }
 
+// SameUnder returns the plan of p's statement under a later revision, if that has the same answer as p on any rows. Otherwise it returns nil.
+// Only a plain scan can: its WHERE must rule out each value that was added to a column which it reads, and it must list no more groups.
+func (p *Plan) SameUnder(statement *Statement, planned, later *schema.Dataset, ask privacy.Ask) *Plan {
+	statement = statement.Under(p.rules.Sampler)
+	knowing, err := Prepare(statement, later, p.Days, ask)
+	if err != nil || p.Scan == nil || p.Program != nil || knowing.Scan == nil || knowing.Program != nil {
+		return nil
+	}
+	sameWords := knowing.digest == p.digest && knowing.Fingerprint == p.Fingerprint // which cover the lookups and the days
+	if !sameWords || knowing.Scan.Groups() != p.Scan.Groups() || knowing.Cells != p.Cells || p.MayMissRows(statement, planned, later, p.Days, ask) {
+		return nil
+	}
+	return knowing
+}
+
 func (at place) in(dataset *schema.Dataset) *schema.Column {
 	return &dataset.Tables[at.table].Columns[at.column]
 }

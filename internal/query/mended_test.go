@@ -245,3 +245,25 @@ func TestKnownATinyTermBreaksNoTie(t *testing.T) {
 	}
 	t.Skip("KNOWN BUG: 1 + EXP(-26) is not over 1")
 }
+
+func TestASubqueryMayBeTiedToThePatientOfAFullJoin(t *testing.T) {
+	t.Parallel()
+	const sql = "SELECT COUNT(*) FROM (SELECT patient_id, day FROM drugs FULL JOIN visits USING (patient_id, day)) a " +
+		"JOIN LATERAL (SELECT amount FROM labs WHERE patient_id = a.patient_id ORDER BY amount LIMIT 1) l ON TRUE WHERE a.day > '2026-12-01'"
+	if refusal := compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 50, 1), []string{sql})[0]; refusal != nil {
+		t.Error(refusal)
+	}
+}
+
+func TestAMeanOfSmallValuesKeepsItsDigitsOrIsRefused(t *testing.T) {
+	t.Parallel()
+	var queries []string
+	for _, mean := range []string{"EXP(-7 - a.amount::float / 100) * SIGN(b.amount)", "EXP(-15 - a.amount::float / 100) * SIGN(b.amount)"} {
+		queries = append(queries, "SELECT AVG("+mean+") * 1e7 FROM drugs a JOIN drugs b USING (patient_id)")
+	}
+	for i, refusal := range compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 50, 1), queries) {
+		if wantOutdated(t, must(Parse(queries[i])), ward); (refusal != nil) != (i == len(queries)-1) {
+			t.Errorf("%v: %s", refusal, queries[i])
+		}
+	}
+}

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"ration/client"
 	"ration/internal/lab/synth"
+	"ration/internal/privacy"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -121,6 +123,30 @@ func TestWhatAPaidAnswerHoldsIsFree(t *testing.T) {
 }
 
 func TestAWaitingJobIsGivenAnExcerptUnasked(t *testing.T) {
+	checkWaitingJobIsFree(t, "SELECT region, COUNT(*) FROM visits GROUP BY region", nil, nil)
+}
+
+func addRegion(t *testing.T, cluster *clustertest.Cluster) {
+	visits := synth.Schema()
+	visits.Cap, visits.Unlock = privacy.Cap{Rho: privacy.One}, schema.Paced
+	region := &visits.Columns[visits.Index("region")]
+	region.Values = append(slices.Clip(region.Values), "R99")
+	_, err := cluster.Admin.UpdateDataset(t.Context(), schema.Of(visits))
+	clustertest.Must(t, err)
+}
+
+func TestAWaitingJobStaysFreeWhenItsColumnGainsAValue(t *testing.T) {
+	t.Parallel()
+	const whole = "SELECT region, COUNT(*) FROM visits GROUP BY region"
+	t.Run("a later whole answer", func(t *testing.T) { checkWaitingJobIsFree(t, whole, addRegion, nil) })
+	t.Run("an earlier whole answer", func(t *testing.T) { checkWaitingJobIsFree(t, whole, nil, addRegion) })
+	t.Run("the same question", func(t *testing.T) {
+		checkWaitingJobIsFree(t, "SELECT COUNT(*) FROM visits WHERE region = 'R02'", addRegion, nil)
+	})
+}
+
+// checkWaitingJobIsFree has a count of one region wait while somebody else pays for a query. Either step around that may be nil.
+func checkWaitingJobIsFree(t *testing.T, paidSQL string, before, after func(*testing.T, *clustertest.Cluster)) {
 	t.Parallel()
 	cluster, days := start(t, 1, 7, schema.Paced)
 	grace, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "grace", Roles: []string{"analyst"}})
@@ -134,8 +160,12 @@ func TestAWaitingJobIsGivenAnExcerptUnasked(t *testing.T) {
 	request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE region = 'R02'", From: days.First, To: days.Last, Rho: "0.2"}
 	submit(t, other, "row", request, http.StatusAccepted)
 	whole := request
-	whole.SQL = "SELECT region, COUNT(*) FROM visits GROUP BY region"
-	submit(t, cluster.Admin, "whole", whole, http.StatusOK)
+	if whole.SQL = paidSQL; before != nil {
+		before(t, cluster)
+	}
+	if submit(t, cluster.Admin, "whole", whole, http.StatusOK); after != nil {
+		after(t, cluster)
+	}
 	cluster.Run("dataset", "unlock", "visits", "--from", days.First.String(), "--to", days.Last.String(), "--fraction", "1")
 	if got, err := other.Run(t.Context(), "row", request, nil); err != nil || got.Charged != 0 {
 		t.Errorf("got %+v, %v", got, err)
@@ -159,5 +189,29 @@ func TestAnExcerptIsAsAccurateAsItsQuoteAndPaidAsMuchAsItsJobOffers(t *testing.T
 	}
 	if got, err := cluster.Admin.Run(t.Context(), "finer", request, nil); err != nil || got.Charged == 0 {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestALargeExcerptIsFreeAndKeepsItsBytes(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 140, schema.Paced)
+	const byDay = " FROM visits GROUP BY 1, 2, 3"
+	request := client.JobRequest{SQL: "SELECT visit_date, facility, age / 40, COUNT(*)" + byDay, From: days.First, To: days.Last, Rho: "0.000001"}
+	paid, err := cluster.Admin.Run(t.Context(), "whole", request, nil)
+	clustertest.Must(t, err)
+	request.SQL = "SELECT visit_date, facility, age / 40, COUNT(*) AS visits" + byDay
+	if got, err := cluster.Admin.Run(t.Context(), "renamed", request, nil); err != nil || got.Charged != 0 || !reflect.DeepEqual(got.Rows, paid.Rows) {
+		t.Fatalf("the excerpt has paid, or has other rows: %v", err)
+	}
+	first := submit(t, cluster.Admin, "renamed", request, http.StatusOK)
+	for _, failure := range verifiers(t, cluster, "visits", nil, append(slices.Clip(first.Body), '\n')) {
+		if failure != "" {
+			t.Error(failure)
+		}
+	}
+	addRegion(t, cluster)
+	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 100, Seed: 2})
+	if retry := submit(t, cluster.Through(2), "renamed", request, http.StatusOK); !bytes.Equal(retry.Body, first.Body) {
+		t.Error("a retry has other bytes")
 	}
 }

@@ -312,3 +312,19 @@ func TestADeclarationBeforeTheFirstLoadSparesItsHistory(t *testing.T) {
 	awaitFree(t, cluster.Admin, client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: days.Last - 2, To: days.Last, Error: "1000"})
 	wantSpent(t, cluster, day.Range{First: days.First, Last: days.Last - 3}, "0")
 }
+
+func TestADeclarationBeforeTheFirstLoadCoversEveryDayAfterTheHistory(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Shards: 1})
+	_, err := cluster.Admin.CreateDataset(t.Context(), schema.Of(synth.Schema()))
+	clustertest.Must(t, err)
+	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by sex", "--rho", "0.1", "--days", "1")
+	first := day.Date(2024, 1, 1)
+	next := first
+	for _, load := range []struct{ days, buying int }{{30, 1}, {30, 1}, {7, 7}, {30, 30}} {
+		days := cluster.LoadMore("visits", synth.Spec{From: next, Days: load.days, Rows: 1000, Seed: 1})
+		awaitFree(t, cluster.Admin, client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: last(load.buying, days).First, To: days.Last, Error: "10000"})
+		next = days.Last + 1
+	}
+	wantSpent(t, cluster, day.Range{First: first + 30, Last: first + 58}, "0")
+}

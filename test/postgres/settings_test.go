@@ -135,3 +135,15 @@ func TestWithNoCostTheCheapestAnswerIsFoundAgain(t *testing.T) {
 		t.Errorf("at rho %v the answer was %d, and with no cost it is %d", least, paid, again)
 	}
 }
+
+func TestARollbackUndoesACostThatWasSet(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.Run("dataset", "policy", "visits", "--reuse", "off")
+	c := f.connect(1, "SET ration.rho = 0.001")
+	f.expect(c, "BEGIN; SET ration.rho = 5; ROLLBACK;"+count, "")
+	f.expectSpent("0.001")
+	f.expect(c, "BEGIN; SET ration.rho = 0.01; SAVEPOINT A; SET ration.rho = 5; SAVEPOINT b; ROLLBACK TO SAVEPOINT a; RELEASE a; COMMIT; ROLLBACK;"+count, "")
+	f.expectSpent("0.011")
+	f.expect(c, "BEGIN; ROLLBACK TO b", "3B001")
+}

@@ -57,6 +57,21 @@ func (c compiler) floorOf(v value) value {
 	return floorAfterAdding(v, 0)
 }
 
+// usualColumnScale has the six places that a derived column keeps of a cut value.
+const usualColumnScale = 1_000_000
+
+// scaleOfAmount returns the scale for a cut value that is to be added up across patients. The noise is in proportion to its bound, so
+// one with a small bound needs more places, or its rounding would outweigh its interval. It refuses one that nine places leave few digits.
+func (c compiler) scaleOfAmount(v value) int64 {
+	const wantedUnits, fewestUnits = 100_000, 10_000
+	scale, size := int64(usualColumnScale), c.size(v)
+	for size*float64(scale) < wantedUnits && scale < finestScale && c.rules.Mends(expr.Sampler050) {
+		scale *= 10
+	}
+	c.refuseLossIf(size*float64(scale) < fewestUnits)
+	return scale
+}
+
 // checkComparable refuses a comparison of two numbers that can both be lost.
 func (c compiler) checkComparable(a, b value) {
 	loss := max(a.loss, b.loss)
@@ -71,7 +86,7 @@ func (c compiler) told(v value) value {
 
 func (c compiler) refuseLossIf(decides bool) {
 	if decides && c.rules.Mends(expr.Sampler050) {
-		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery a function's result keeps nine decimal places, and this needs more: "+
+		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery a quotient or a function's result keeps nine decimal places, and this needs more: "+
 			"scale it inside the function, as in EXP(20 - weeks / 4.0), or leave out with WHERE the rows on which it is tiny")
 	}
 }

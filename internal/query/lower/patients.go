@@ -59,6 +59,9 @@ func filtersAllInputs(r *tree.Relation) bool {
 func (l *lowering) checkInnerJoins(relation *tree.Relation, conditions []*tree.Expr) link {
 	var private []*tree.Relation
 	var links []link
+	if l.rules.Has(expr.Sampler050) {
+		l.checkFromTheLeft(relation)
+	}
 	for queue := []*tree.Relation{relation}; len(queue) > 0; queue = queue[1:] {
 		if r := queue[0]; filtersAllInputs(r) {
 			queue, conditions = append(queue, r.Inputs...), slices.Concat(conditions, r.Conditions)
@@ -93,6 +96,17 @@ func (l *lowering) checkInnerJoins(relation *tree.Relation, conditions []*tree.E
 		}
 	}
 	return whole
+}
+
+// checkFromTheLeft checks the inputs of some inner joins in their order, since a correlated one asks whether the columns to its left areLinked.
+func (l *lowering) checkFromTheLeft(relation *tree.Relation) {
+	if !filtersAllInputs(relation) {
+		l.checkPatients(relation)
+		return
+	}
+	for _, input := range relation.Inputs {
+		l.checkFromTheLeft(input)
+	}
 }
 
 func identifiersOf(e *tree.Expr) link {

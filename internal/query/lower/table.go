@@ -37,8 +37,11 @@ func (d *deriver) newColumn(v value, n *expr.Node, purpose use) *tree.Expr {
 		return d.sparseColumn(v, domain, n)
 	}
 	// A quotient is not exact anyway, and a percentile's bins are far wider than a cent.
-	exact := v
-	for scale := int64(1_000_000); scale >= 1 && (exact.cut || purpose == asRank); scale /= 10 {
+	exact, finest := v, int64(usualColumnScale)
+	if purpose == asAmount && v.cut {
+		finest = c.scaleOfAmount(v)
+	}
+	for scale := finest; scale >= 1 && (exact.cut || purpose == asRank); scale /= 10 {
 		if v.scale > scale && (v.cut || !fitsColumn(domain)) {
 			v = rounded(exact, scale)
 			domain = c.domainOf(v)

@@ -27,13 +27,15 @@ func (s *session) commandOf(sql tokens) (command, error) {
 	verb, rest := sql[0].String(), sql[1:]
 	switch verb {
 	case "begin", "start":
-		return action("BEGIN", func() { s.inTransaction = true }), nil
+		return action("BEGIN", s.begin), nil
 	case "commit", "end":
 		return s.endTransaction("COMMIT", rest), nil
 	case "rollback", "abort":
 		return s.endTransaction("ROLLBACK", rest), nil
-	case "savepoint", "release":
-		return action(strings.ToUpper(verb), func() {}), nil
+	case "savepoint":
+		return s.savepointCommand(rest), nil
+	case "release":
+		return s.toSavepoint("RELEASE", rest, func(at int) { s.savepoints = s.savepoints[:at] }), nil
 	case "set":
 		return s.setCommand(rest)
 	case "explain":
@@ -76,17 +78,6 @@ func (s *session) commandOf(sql tokens) (command, error) {
 		return command{}, err
 	}
 	return s.jobCommand(q)
-}
-
-// endTransaction undoes nothing, since a charge is final. It ends the local settings, and drivers need to be told whether they are in a transaction.
-func (s *session) endTransaction(tag string, rest tokens) command {
-	rest, _ = rest.cut("work")
-	rest, _ = rest.cut("transaction")
-	if rest.at(0).Is("to") {
-		return action(tag, func() {})
-	}
-	_, chained := rest.cut("and", "chain")
-	return action(tag, func() { s.inTransaction, s.settings.local = s.inTransaction && chained, nil })
 }
 
 // columnsProbe matches a query for no rows, by which tools such as dbplyr learn a table's columns.

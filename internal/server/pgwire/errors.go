@@ -18,6 +18,7 @@ import (
 const (
 	stateProtocol      = "08P01"
 	stateUnsupported   = "0A000"
+	stateNoSavepoint   = "3B001"
 	stateOutOfRange    = "22003"
 	stateBadValue      = "22023"
 	stateNoStatement   = "26000"

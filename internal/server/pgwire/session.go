@@ -37,11 +37,11 @@ type session struct {
 	interrupt atomic.Pointer[context.CancelFunc]
 	wanted    context.Context // ended by interrupt; nil from ReadyForQuery until the next message
 
-	settings      settings
-	statements    map[string]*statement
-	portals       map[string]*portal
-	inTransaction bool
-	skipping      bool // an extended query has failed, so messages are dropped until the next Sync
+	settings   settings
+	statements map[string]*statement
+	portals    map[string]*portal
+	transaction
+	skipping bool // an extended query has failed, so messages are dropped until the next Sync
 }
 
 // serveMessage reads and answers one message. Its error ends the session.

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -53,7 +54,7 @@ func (s *Service) answerOf(ctx context.Context, stored job, until time.Time) (cl
 	case draw.Stored != nil:
 		return s.readAnswer(ctx, *draw.Stored, until)
 	case computation == nil:
-		return s.inlineAnswer(ctx, draw)
+		return s.inlineAnswer(ctx, stored.Job, until)
 	}
 	answer, err := computation.Wait(ctx, answerLimit(until))
 	if err == nil && computation.Stored != nil {
@@ -82,11 +83,14 @@ func (s *Service) readAnswer(ctx context.Context, stored client.StoredAnswer, un
 	return client.Answer{JSON: json, SHA256: stored.SHA256}, nil
 }
 
-func (s *Service) inlineAnswer(ctx context.Context, draw *client.Draw) (client.Answer, error) {
-	json := draw.Inline
+func (s *Service) inlineAnswer(ctx context.Context, stored *client.Job, until time.Time) (client.Answer, error) {
+	json := stored.Draw.Inline
 	err := s.Admission.Reserve(ctx, inlineGrowth*int64(len(json)))
-	if err == nil && draw.Compressed {
+	if err == nil && stored.Draw.Compressed {
 		json, err = inlineAnswers.DecodeAll(json, nil)
+	}
+	if recipe, isRecipe := bytes.CutPrefix(json, []byte(recipeMark)); isRecipe && err == nil {
+		return s.followRecipe(ctx, stored, recipe, until)
 	}
 	return client.Answer{JSON: json, SHA256: sha256.Sum256(json)}, err
 }

@@ -58,11 +58,12 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 		return nil, nil
 	}
 	var paid client.Answer
+	notes := append(dataNotes(p.dataset, p.Plan), excerptNote)
 	if err == nil {
 		paid, err = s.readAnswer(ctx, *whole.Stored, time.Time{})
 	}
 	if err == nil {
-		paid.JSON, err = s.Excerpt(ctx, p.Plan, plan, paid.JSON, append(dataNotes(p.dataset, p.Plan), excerptNote)...)
+		paid.JSON, err = s.Excerpt(ctx, p.Plan, plan, paid.JSON, notes...)
 	}
 	if errors.Is(err, query.ErrNoExcerpt) || errors.Is(err, errNoAnswer) || errors.Is(err, client.ErrHopeless) || bug.In(err) {
 		return nil, nil
@@ -71,7 +72,11 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	}
 	derived = &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	whole.NameAsOriginal(derived)
-	return holding(derived, paid.JSON), nil
+	if kept := holding(derived, paid.JSON); kept != nil || !s.Catalog.View().Allows(catalog.Release050) {
+		return kept, nil
+	}
+	derived.Compressed = false
+	return holding(derived, recipeFor(p, notes, paid.JSON)), nil
 }
 
 // quoteExcerpt says in a quote whether its job would get an excerpt of a whole answer, and how accurate that is.
@@ -109,10 +114,25 @@ func (w worker) ExcerptWaiting(job *client.Request, whole *client.Draw) (derived
 	if _, isBusy := errors.AsType[*admission.Error](err); isBusy || ctx.Err() != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
-	if err != nil || p.Days != job.Claim.Days || p.dataset.Revision != job.Revision() && !bytes.Equal(p.fingerprint(), job.Fingerprint) {
+	if err != nil || p.Days != job.Claim.Days {
 		return nil, nil //nolint:nilerr // An update has changed the question.
+	} else if p.dataset.Revision == job.Revision() || bytes.Equal(p.fingerprint(), job.Fingerprint) {
+		return w.excerpt(ctx, p, whole)
 	}
-	return w.excerpt(ctx, p, whole)
+	first := p
+	if first.dataset = p.dataset.Under(job.Revision()); first.dataset == nil {
+		return nil, client.ErrBehind
+	}
+	if first.Plan, err = w.planOn(ctx, first.dataset, request); err != nil {
+		return nil, err
+	}
+	if first.asksTheSameOf(p.dataset) != nil {
+		derived, err = w.excerpt(ctx, p, whole)
+	}
+	if derived == nil && err == nil && whole.Request.Revision() <= job.Revision() { // it was paid for before the update
+		return w.excerpt(ctx, first, whole)
+	}
+	return derived, err
 }
 
 // Excerpt is query.Plan.Excerpt, in the caller's turn.

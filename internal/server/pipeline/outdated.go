@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"reflect"
 
 	"ration/internal/apitypes"
 	"ration/internal/bug"
@@ -40,15 +41,16 @@ var _ client.Replanner = worker{}
 
 func (worker) IsOutdated(sampler uint32) bool { return sampler < query.Sampler }
 
-// PredatesValues is true while this node's catalog is too old to tell.
+// PredatesValues also counts values that no load has brought yet, since answers are then filed under other names.
+// It is true while this node's catalog is too old to tell.
 func (w worker) PredatesValues(id uint32, revision, dataVersion uint64) bool {
 	view := w.Catalog.View()
 	dataset := view.DatasetByID(id)
 	if view.Version < dataVersion || dataset == nil {
 		return true
 	}
-	planned, loaded := dataset.SchemaAt(revision), dataset.RevisionAsOf(dataVersion)
-	return loaded > revision && planned != nil && query.HasMoreValues(planned, dataset.SchemaAt(loaded))
+	planned := dataset.SchemaAt(revision)
+	return dataset.Revision > revision && planned != nil && query.HasMoreValues(planned, dataset.Schema)
 }
 
 var errMissesRows = errors.New("the job's days may have values that its schema lacks")
@@ -94,6 +96,26 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprint(), today.searches()
 	if priced.Sampler < query.SamplerBeside040 { // it has no scales, and is filed as its release would file it
 		job.Fingerprint = plan.Fingerprint[:]
+	} else if later := today.asksTheSameOf(view.DatasetByID(job.Dataset)); later != nil && job.Reuse {
+		first, _ := today.Wholes(dataset.FirstDeclared)
+		wholes, _ := later.Wholes(dataset.FirstDeclared)
+		if reflect.DeepEqual(first.Limits, wholes.Limits) {
+			wholes.Fingerprints = append(wholes.Fingerprints, first.Fingerprints...)
+		}
+		job.Searches, job.Wholes = append(job.Searches, later.searches()...), client.Search(wholes)
 	}
 	return nil
+}
+
+// asksTheSameOf returns the request as a later revision resolves it, if the values that were added can change nothing of its answer. Otherwise it returns nil.
+func (r resolved) asksTheSameOf(later *catalog.Dataset) *resolved {
+	statement, err := query.Parse(r.asked.SQL)
+	if err != nil || later.Revision == r.dataset.Revision {
+		return nil
+	}
+	plan := r.SameUnder(statement.Within(limitsOf(r.asked)), r.dataset.Schema, later.Schema, askOf(r.asked))
+	if plan == nil {
+		return nil
+	}
+	return &resolved{plan, r.asked, later}
 }

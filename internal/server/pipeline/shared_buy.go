@@ -42,6 +42,8 @@ type round struct {
 	// again is when another round is due though nothing has changed, or zero.
 	again time.Time
 	pause time.Duration // if it failed
+	// compared is the last version that startOrders has dealt with.
+	compared *catalog.Dataset
 }
 
 // BuySharedTables buys every dataset's shared tables whenever this node leads, until ctx ends.
@@ -55,8 +57,12 @@ func (s *Service) BuySharedTables(ctx context.Context, leads func() bool) {
 			if !isDue || len(dataset.Settings.Orders()) == 0 || !leads() {
 				continue
 			}
-			r := round{Service: s, dataset: dataset}
-			if err := errors.Join(r.buyAll(ctx), s.answerWaiting(ctx, dataset)); err != nil {
+			r := round{Service: s, dataset: dataset, compared: dataset}
+			unstarted := r.startOrders(ctx, last.compared)
+			if unstarted != nil {
+				r.compared = last.compared
+			}
+			if err := errors.Join(unstarted, r.buyAll(ctx), s.answerWaiting(ctx, dataset)); err != nil {
 				s.Logger.Debug("shared tables are put off", "dataset", dataset.Schema.Name, "error", err)
 				r.pause = min(max(2*last.pause, shortestBuyerPause), longestBuyerPause)
 				r.repeatBy(time.Now().Add(r.pause))
