@@ -71,6 +71,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Erasing patients, days and datasets](erasure.md)
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
 - [What a load makes cold](what-a-load-makes-cold.md)
+- [Waiting for a tick](waiting-for-a-tick.md)
 - [Reading only the days that a job pays for](reading-only-paid-days.md)
 
 ## Queries and scans

@@ -67,7 +67,7 @@ No code of a scan changed. The four scans of the standard mix took 7.7, 7.1 and 
 
 ## The first job
 
-Until a load is merged, a job on its days can wait while a keeper applies the load and builds its segments in memory. That is not mended. These are medians of 300, in three runs of `BenchmarkFirstScanAfterALoad`, for one day of a bucket with 11,000 rows a day.
+Until a load is merged, a job on its days can wait while a keeper applies the load and builds its segments in memory. That was [mended later](waiting-for-a-tick.md), in none of the ways below. These are medians of 300, in three runs of `BenchmarkFirstScanAfterALoad`, for one day of a bucket with 11,000 rows a day.
 
 | Milliseconds | An empty load | A load of one new patient |
 |---|---|---|

@@ -113,12 +113,10 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint
 	next.erased = next.erased.with(patients, s.hashes)
 	for _, key := range s.partKeys() {
 		e := next.editInPlace(revisions, key, files)
-		days, err := e.daysOf(erased)
-		for ; days != 0 && err == nil; days &= days - 1 {
-			err = e.removePatients(days.first(key.run), erased)
-		}
-		if err != nil {
-			return nil, err
+		for days := e.part.withRows; days != 0; days &= days - 1 {
+			if err := e.removePatients(days.first(key.run), erased); err != nil {
+				return nil, err
+			}
 		}
 		e.finishLoad(stamp)
 		if err := next.mergeParts([]partKey{key}, files); err != nil {
@@ -128,7 +126,7 @@ func (s *State) Erase(revisions []*schema.Dataset, patients []uint64, stamp uint
 	return next.Merge(files)
 }
 
-// editInPlace is edit in the layout that the segment already has. Its other days can then be copied without being decoded.
+// editInPlace is edit in the layout that the segment already has.
 func (s *State) editInPlace(revisions []*schema.Dataset, key partKey, files Files) *editor {
 	for _, revision := range revisions {
 		for _, area := range s.numbers.areas {
@@ -138,27 +136,6 @@ func (s *State) editInPlace(revisions []*schema.Dataset, key partKey, files File
 		}
 	}
 	return s.edit(revisions[0].Tables[key.table], key.run, files)
-}
-
-// daysOf returns the days that may hold a row of some patients. It reads no rows.
-func (e *editor) daysOf(numbers RowSet) (days dayMask, _ error) {
-	if len(numbers) == 0 {
-		return 0, nil
-	}
-	record := e.state.kept[e.part.run]
-	if record == nil || !e.part.schema.Unit.ProtectsPatient() {
-		return e.part.withRows, nil
-	}
-	recorded, err := record.read(e.files)
-	if err != nil {
-		return 0, err
-	}
-	for _, one := range slices.Concat(recorded.kept.list(), recorded.doubted.list()) {
-		if numbers.Has(int(one.number)) {
-			days |= one.mask
-		}
-	}
-	return (days | recorded.everybody) & e.part.withRows, nil
 }
 
 // tallyUnerased adds to a trial's tallies what they would be if no patient were kept out.
@@ -178,6 +155,7 @@ func (s *State) tallyUnerased(load Load, files Files, tallies []Tally) error {
 	return a.apply(unerased)
 }
 
+// removePatients has the day sorted again even if it loses no row. Otherwise an erasure's time would show on how many days its patients had rows.
 func (e *editor) removePatients(of day.Day, numbers RowSet) error {
 	before, err := e.day(of)
 	if err != nil {
@@ -190,7 +168,7 @@ func (e *editor) removePatients(of day.Day, numbers RowSet) error {
 			others = append(others, int32(position))
 		}
 	}
-	if len(others) < len(rows.Patients) {
+	if len(rows.Patients) > 0 {
 		e.set(of, before, openDay{}.with(appendRows(segment.Rows{}, &rows, others)))
 	}
 	return nil

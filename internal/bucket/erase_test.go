@@ -52,3 +52,17 @@ func TestABucketThatLosesItsErasedPatientsTakesNoAppend(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasureDecodesTheSameDaysWhoeverItNames(t *testing.T) {
+	for _, daysPerYear := range []int{0, 24} {
+		files, dataset := newFiles(), newDataset(daysPerYear, min(daysPerYear, 8))
+		visits := loadOf(dataset.Tables[0], Append, files, visitsOf(1, 7, 8), visitsOf(2, 7, 8), visitsOf(40, 7, 8), visitsOf(41, 7, 8), visitsOf(80, 8, 9))
+		before := restarted(must(Empty(allHashes).Apply(visits, files)), files)
+		allocations := func(patient uint64) float64 {
+			return testing.AllocsPerRun(20, func() { must(before.Erase([]*schema.Dataset{dataset}, []uint64{patient}, 1, files)) })
+		}
+		if frequent, rare, unknown := allocations(7), allocations(9), allocations(10); min(rare, unknown) < 0.9*frequent {
+			t.Errorf("patients with four days, one and none take %v, %v and %v allocations", frequent, rare, unknown)
+		}
+	}
+}

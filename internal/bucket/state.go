@@ -110,6 +110,12 @@ func (s *State) Segments(table int, days day.Range) (parts []*Part, err error) {
 	return parts, nil
 }
 
+// HasFileOf reports whether a segment of another State is written, and is one of this State's too.
+func (s *State) HasFileOf(part *Part) bool {
+	own := s.parts[part.partKey]
+	return own != nil && own.changed == nil && part.changed == nil && own.file.name == part.file.name
+}
+
 // Files lists the files that the State reads, in a fixed order. It needs no parcel.
 func (s *State) Files() (files []File) {
 	add := func(file stored, kind FileKind, table int, days day.Range) {

@@ -72,6 +72,7 @@ type simulatedNode struct {
 	isCutOff, diskHangs, standsBy            atomic.Bool
 	writesHang, diskIsFull, diskIsNearlyFull atomic.Bool
 	readBytes                                atomic.Int64
+	readNanoseconds                          atomic.Int64 // that each read takes
 	prefetchedBytes                          atomic.Int64
 	watcher                                  func(*catalog.View)
 	onChange                                 atomic.Pointer[func(transport.NodeID, bool)]
@@ -436,6 +437,7 @@ type simulatedFile struct {
 func (f simulatedFile) ReadAt(data []byte, offset int64) (int, error) {
 	for f.node.diskHangs.Load() && sleep(f.node.ctx, time.Second) == nil {
 	}
+	time.Sleep(time.Duration(f.node.readNanoseconds.Load()))
 	f.node.readBytes.Add(int64(len(data)))
 	return f.File.ReadAt(data, offset)
 }

@@ -72,10 +72,13 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	p, left := s.placementOf(view, dataset), batch{node: s.self}
 	local := g.newLocalScan(at.base)
 	local.bucketRows = int64(s.limits.classRows(dataset.Schema, at.base.SizeClass)) / int64(len(at.base.Manifests))
+	scannables := s.scannables(ctx, dataset, at, those(own.buckets, func(b bucketID) bool {
+		// For a job of its own, the node has just found the bucket ready.
+		return b.isOf(dataset) && (g.isLastResort || !g.isServed || g.isReady(dataset, p, at, b))
+	}), g.reads)
 	var ready []bucketID
 	for _, b := range own.buckets {
-		// For a job of its own, the node has just found the bucket ready.
-		if b.isOf(dataset) && (g.isLastResort || !g.isServed || g.isReady(dataset, p, at, b)) {
+		if scannables[b] != nil {
 			ready = append(ready, b)
 		} else {
 			left.buckets = append(left.buckets, b)
@@ -84,7 +87,7 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	local.division = s.totals.divide(g, dataset, ready, realRowsFactor*local.dayRows*int64(len(ready)))
 	defer s.totals.end(&local.division, nil)
 	for _, b := range ready {
-		if local.addBucket(ctx, dataset, at, b) != nil {
+		if local.addBucket(ctx, dataset, at, b, scannables[b]) != nil {
 			if local.kept != nil || local.building != nil { // a total has all of the ready buckets
 				return []batch{own}, nil
 			}
@@ -154,17 +157,13 @@ type piece struct {
 func (q *question) followsPatients() bool { return q.program != nil || q.cost.Distinct }
 
 // addBucket opens a bucket's segments. It adds no piece unless it succeeds.
-func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at point, b bucketID) error {
+func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at point, b bucketID, rows *scannable) error {
 	s := l.store
 	base, err := s.manifestOf(ctx, dataset, at.base, b)
 	if err != nil {
 		return err
 	}
-	files, pieces := s.filesOf(ctx, dataset, b, base), l.pieces
-	state, err := s.stateToScan(files, at, l.reads)
-	if err != nil {
-		return err
-	}
+	files, state, pieces := s.filesOf(ctx, dataset, b, base), rows.state, l.pieces
 	for table, days := range l.reads {
 		parts, err := state.Segments(table, days)
 		if err != nil {
@@ -182,14 +181,15 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 				*list = append(*list, l.newPiece())
 			}
 			last := (*list)[len(*list)-1]
-			var opened *segment.Segment
-			if file, isWritten := part.File(); isWritten {
-				opened, err = last.reading.openFile(files, file, &stops)
-			} else {
-				opened, err = s.build(files, at.base, part)
-			}
-			if err != nil {
-				return err
+			opened := rows.built[segmentID{table, first}]
+			if opened == nil {
+				file, isWritten := part.File()
+				if !isWritten {
+					panic("segmentstore: a changed segment was not built")
+				}
+				if opened, err = last.reading.openFile(files, file, &stops); err != nil {
+					return err
+				}
 			}
 			last.tables[table] = append(last.tables[table], opened)
 		}

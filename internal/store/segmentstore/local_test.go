@@ -16,7 +16,7 @@ func (c *cluster) bytesRead(q *question) (early, late int64) {
 	n, dataset := c.node(1), c.dataset()
 	at, always := headOf(dataset), func() bool { return true }
 	l, w := (&gather{store: n.store, question: q}).newLocalScan(at.base), &worker{partial: q.result.NewPartial()}
-	c.must(l.addBucket(n.ctx, dataset, at, firstBucket))
+	c.must(l.addBucket(n.ctx, dataset, at, firstBucket, n.store.scannables(n.ctx, dataset, at, []bucketID{firstBucket}, q.reads)[firstBucket]))
 
 	opened, widenings := n.readBytes.Load(), int64(0)
 	for range 2 {

@@ -15,7 +15,6 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
-	"ration/internal/day"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
@@ -25,8 +24,6 @@ const (
 	mostUnmergedRows = 1 << 20
 	// After a large load, a node's buckets together keep one such row for this many bytes of its memory for columns.
 	bytesPerUnmergedRow = 1024
-	// A scan builds at most so many segments of a bucket's table in memory, which is as many as a routine load can change.
-	mostBuiltSegments = routineDays/day.RunDays + 2
 	// A derived state or a built segment is forgotten when nothing has used it for this long.
 	derivedLife = 10 * time.Second
 	// So many states stay from before a large load, for the jobs and the checkpoint that began just before it.
@@ -67,8 +64,9 @@ type line struct {
 	trying                  chan struct{} // is held by the trial of a large load
 	states                  map[uint64]*recent[*bucket.State]
 	built                   map[*bucket.Part]*recent[*segment.Segment]
-	tried                   *attempt // the last trial, which is most likely the next load
-	discarded               uint64   // the ID of the last load that was discarded, whose trial may still be waiting
+	shown                   map[uint64]*recent[*scannable] // by version: see unmerged.go
+	tried                   *attempt                       // the last trial, which is most likely the next load
+	discarded               uint64                         // the ID of the last load that was discarded, whose trial may still be waiting
 }
 
 // An attempt is a trial whose state can stand in for applying its load.
@@ -100,6 +98,7 @@ func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *lin
 			lineKey: k,
 			states:  map[uint64]*recent[*bucket.State]{},
 			built:   map[*bucket.Part]*recent[*segment.Segment]{},
+			shown:   map[uint64]*recent[*scannable]{},
 		}
 	}
 	return x.lines[k]
@@ -236,6 +235,7 @@ func (x *states) dropEarlier(l *line, version uint64) {
 			if earlier < end {
 				if room--; room < 0 {
 					delete(l.states, earlier)
+					delete(l.shown, earlier)
 				}
 			}
 		}
@@ -277,21 +277,6 @@ func (s *Store) mergedStateAt(files *bucketFiles, at point) (*bucket.State, erro
 	return state, nil
 }
 
-// stateToScan returns a bucket's state at a point. A scan builds changed segments in memory, so if it reads many they are written first.
-func (s *Store) stateToScan(files *bucketFiles, at point, reads []day.Range) (*bucket.State, error) {
-	state, err := s.stateAt(files.ctx, files.dataset, files.bucket, at)
-	if err != nil || !at.isDerived() {
-		return state, err
-	}
-	for table, days := range reads {
-		parts, _ := state.Segments(table, days) // the scan meets the same error
-		if len(those(parts, func(part *bucket.Part) bool { _, isWritten := part.File(); return !isWritten })) > mostBuiltSegments {
-			return s.mergedStateAt(files, at)
-		}
-	}
-	return state, nil
-}
-
 // bucketLoad returns what a bucket must know of a load, under the schema as of a version.
 func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catalog.Load) bucket.Load {
 	revision := dataset.SchemaAsOf(version)
@@ -307,7 +292,7 @@ func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catal
 	return applied
 }
 
-// build returns a segment that loads have changed since it was last written. Scans share the work and the result.
+// build returns, in memory, a segment that loads have changed since the checkpoint. Scans share the work and the result.
 func (s *Store) build(files *bucketFiles, base *catalog.Checkpoint, part *bucket.Part) (*segment.Segment, error) {
 	l := s.states.line(files.dataset.ID, files.bucket, base)
 	release, err := hold(files.ctx, l.building)
@@ -376,6 +361,13 @@ func (s *Store) pruneStates(view *catalog.View) (used []key) {
 				delete(l.states, version)
 			} else {
 				remaining[state.value] = k.dataset
+			}
+		}
+		for version, shown := range l.shown {
+			if time.Since(shown.usedAt) > derivedLife {
+				delete(l.shown, version)
+			} else {
+				remaining[shown.value.state] = k.dataset
 			}
 		}
 		if l.tried != nil && l.tried.after.value != nil {

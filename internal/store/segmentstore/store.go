@@ -8,6 +8,7 @@
 //
 //   - put.go makes a load's parcels durable before the load is committed.
 //   - states.go applies the loads after a checkpoint, in memory, and again after a restart.
+//   - unmerged.go gives scans those loads, at moments that tell nothing of their rows.
 //   - checkpoint.go turns those loads into a new checkpoint, and cuts buckets that have grown.
 //   - maintain.go fetches the live files that belong on this node, and deletes all others.
 //   - gather.go sends a scan to one holder of each bucket, and local.go runs it there.
@@ -114,6 +115,7 @@ type Store struct {
 	config Config
 	self   transport.NodeID
 	limits limits
+	opened time.Time // from which ticks are counted
 
 	shelf      *shelf
 	manifests  sync.Map // from a key to a *manifest
@@ -151,7 +153,7 @@ func Open(config Config) (*Store, error) { return open(config, standardLimits) }
 func open(config Config, limits limits) (*Store, error) {
 	cores := config.Admission.Cores.Count()
 	s := &Store{
-		config: config, self: config.Network.Self(), limits: limits, cannotStore: rate.Sometimes{Interval: time.Minute},
+		config: config, self: config.Network.Self(), limits: limits, opened: time.Now(), cannotStore: rate.Sometimes{Interval: time.Minute},
 		states:      states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
 		totals:      totalsCache{limitBytes: config.Memory.Limit() / totalsParts, mostBuilders: max(1, cores/builderParts), isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},
 		doubts:      doubts{buckets: map[bucketKey]doubt{}},

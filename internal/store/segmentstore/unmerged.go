@@ -1,0 +1,149 @@
+package segmentstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"ration/internal/bucket"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/segment"
+)
+
+// A scan of loads that are in no checkpoint needs them applied, and their segments built. That work follows rows
+// for which nobody has paid, so its end must not show. What it makes is therefore given to scans only at a tick of the
+// node's clock, and at least a whole tick after they asked. journal/waiting-for-a-tick.md has the argument.
+const (
+	shortTick = 250 * time.Millisecond
+	longTick  = time.Second // if one of the loads is large
+
+	// A scan has at most so many segments of a bucket's table built in memory, which is as many as a routine load can change.
+	mostBuiltSegments = routineDays/day.RunDays + 2
+)
+
+// awaitTick hides how long some work has taken since it began.
+func (s *Store) awaitTick(ctx context.Context, began time.Time, tick time.Duration) error {
+	earliest := max(began.Add(tick).Sub(s.opened), time.Since(s.opened))
+	return sleep(ctx, time.Until(s.opened.Add(earliest.Truncate(tick)+tick)))
+}
+
+// A scannable is a bucket at a point, as scans read it. It never changes.
+type scannable struct {
+	state *bucket.State
+	// isWritten says that all segments are read from their files. Otherwise those that have changed since the checkpoint come from built.
+	isWritten bool
+	built     map[segmentID]*segment.Segment
+}
+
+type segmentID struct {
+	table int
+	first day.Day
+}
+
+// scannables returns those of some buckets that this node can read at a point.
+func (s *Store) scannables(ctx context.Context, dataset *catalog.Dataset, at point, buckets []bucketID, reads []day.Range) map[bucketID]*scannable {
+	found, wanted := map[bucketID]*scannable{}, []*bucketFiles(nil)
+	for _, b := range buckets {
+		base, err := s.manifestOf(ctx, dataset, at.base, b)
+		if err != nil {
+			continue
+		}
+		if !at.isDerived() {
+			found[b] = &scannable{state: base.state, isWritten: true}
+		} else if shown := s.states.shown(s.states.line(dataset.ID, b, at.base), at.version); shown != nil && shown.serves(base.state, reads) {
+			found[b] = shown
+		} else {
+			wanted = append(wanted, s.filesOf(ctx, dataset, b, base))
+		}
+	}
+	if len(wanted) == 0 {
+		return found
+	}
+	began, tick, made := time.Now(), shortTick, map[bucketID]*scannable{}
+	if slices.ContainsFunc(at.loads(dataset), IsLarge) {
+		tick = longTick
+	}
+	lines := map[bucketID]*line{} // from before the work, so that nothing is shown of a line that is forgotten meanwhile
+	for _, files := range wanted {
+		lines[files.bucket] = s.states.line(dataset.ID, files.bucket, at.base)
+		if one, err := s.makeScannable(files, at, reads); err == nil { // a failure waits for the tick too
+			made[files.bucket] = one
+		}
+	}
+	if s.awaitTick(ctx, began, tick) != nil {
+		return nil
+	}
+	for b, one := range made {
+		found[b] = one
+		s.states.show(lines[b], at.version, one)
+	}
+	return found
+}
+
+// changedParts returns the segments of a table's days that loads have covered since a checkpoint. Which those are is public.
+// Which of them have been written is not, since a state that has many rows in memory writes them early.
+func changedParts(checkpoint, state *bucket.State, table int, days day.Range) []*bucket.Part {
+	parts, _ := state.Segments(table, days) // the scan meets the same error
+	return those(parts, func(part *bucket.Part) bool { return !checkpoint.HasFileOf(part) })
+}
+
+func (one *scannable) serves(checkpoint *bucket.State, reads []day.Range) bool {
+	for table, days := range reads {
+		for _, part := range changedParts(checkpoint, one.state, table, days) {
+			if !one.isWritten && one.built[segmentID{table, part.Days().First}] == nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// makeScannable builds the changed segments that a scan reads, or has all of them written if it reads many.
+func (s *Store) makeScannable(files *bucketFiles, at point, reads []day.Range) (*scannable, error) {
+	state, err := s.stateAt(files.ctx, files.dataset, files.bucket, at)
+	if err != nil {
+		return nil, err
+	}
+	changed := make([][]*bucket.Part, len(reads))
+	for table, days := range reads {
+		if changed[table] = changedParts(files.base.state, state, table, days); len(changed[table]) > mostBuiltSegments {
+			state, err = s.mergedStateAt(files, at)
+			return &scannable{state: state, isWritten: true}, err
+		}
+	}
+	made := &scannable{state: state, built: map[segmentID]*segment.Segment{}}
+	for table, parts := range changed {
+		for _, part := range parts {
+			if made.built[segmentID{table, part.Days().First}], err = s.build(files, at.base, part); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return made, nil
+}
+
+// shown returns what scans may use of a state without waiting, or nil.
+func (x *states) shown(l *line, version uint64) *scannable {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if l.shown[version] == nil {
+		return nil
+	}
+	l.shown[version].usedAt = time.Now()
+	return l.shown[version].value
+}
+
+// show adds to what shown returns.
+func (x *states) show(l *line, version uint64, made *scannable) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if earlier := l.shown[version]; earlier != nil && !made.isWritten {
+		both := *earlier.value
+		both.built = maps.Clone(made.built)
+		maps.Copy(both.built, earlier.value.built)
+		made = &both
+	}
+	l.shown[version] = &recent[*scannable]{made, time.Now()}
+}

@@ -1,0 +1,67 @@
+package segmentstore
+
+import (
+	"testing"
+	"time"
+
+	"ration/internal/bucket"
+	"ration/internal/day"
+)
+
+// firstScanTime returns how long the first scan after a load takes, if each read of the disk takes some time.
+// Those reads stand for the load's work, since computing takes no virtual time.
+func (c *cluster) firstScanTime(days day.Range, kind bucket.Kind, readTime time.Duration) time.Duration {
+	n := c.node(1)
+	c.settle()
+	c.must(c.load(1, days, kind))
+	pinned, finish := c.charge()
+	defer finish()
+	c.must(n.Await(n.ctx, pinned.Version))
+	time.Sleep(longTick - time.Since(n.store.opened)%longTick + time.Millisecond)
+	for _, b := range bucketsOf(c.dataset()) { // as on a keeper that has yet to apply the load
+		n.store.states.forget(bucketKey{1, b})
+	}
+	n.readNanoseconds.Store(int64(readTime))
+	defer n.readNanoseconds.Store(0)
+	began := time.Now()
+	c.must(c.scan(1, pinned, newDays))
+	return time.Since(began)
+}
+
+func TestTheFirstScanAfterALoadDoesNotShowHowLongItsWorkTook(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		for i, kind := range []bucket.Kind{bucket.Replace, bucket.Replace, bucket.Erase} {
+			days := []day.Range{newDays, allDays, allDays}[i]
+			if less, more := c.firstScanTime(days, kind, time.Millisecond), c.firstScanTime(days, kind, 2*time.Millisecond); less != more {
+				c.t.Errorf("after a load of kind %v a scan took %s, and with more work %s", kind, less, more)
+			}
+		}
+	})
+}
+
+func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		c.must(c.load(1, newDays, bucket.Replace))
+		c.must(c.scan(1, c.view(), newDays))
+		began := time.Now()
+		c.must(c.scan(1, c.view(), allDays))
+		if took := time.Since(began); took > 0 || !headOf(c.dataset()).isDerived() {
+			c.t.Errorf("the second scan took %s, or came after the merge", took)
+		}
+	})
+}
+
+func TestKnownWorkOfOverATickShowsInWholeTicks(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		more := c.firstScanTime(newDays, bucket.Replace, 50*time.Millisecond) - c.firstScanTime(newDays, bucket.Replace, time.Millisecond)
+		if more == 0 {
+			c.t.Error("the bug has gone, so take it out of the README's known issues")
+		} else if more%shortTick != 0 {
+			c.t.Errorf("the scan took %s more", more)
+		}
+	})
+	t.Skip("KNOWN BUG: a job that waits for a long load's work shows how many ticks that took")
+}
