@@ -18,6 +18,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Making time cheap](price-of-time.md)
 - [One delay for many scans](convoys.md)
 - [Steps that cannot pause](steps-that-cannot-pause.md)
+- [Scans in legs](scans-in-legs.md)
 - [Days that meet cold caches](cold-days.md)
 - [A trial of convoys, offers, large products, stated waits and large loads](trial-of-convoys.md)
 - [Paying once for a segment's size](paying-once-for-size.md)

@@ -67,6 +67,8 @@ So ordinary tiles had differed from the delay too, and not only large tables. I 
 
 ## What cannot be mended this way
 
+The first two were [mended later](scans-in-legs.md).
+
 - **A column for which the node has no room** must be read when the scan gets there. Giving way during that wait would not do. The disk would go on while the other request ran, so the scan's end would show whether that request had met the wait.
   A request for the same column would also share the read, and one for another would find the disk busy. A delay before each read would be sound, and would take √40 times as long for three years of one bucket, on nodes that are already the slowest.
 - **Compiled programs are kept up to 32 MB beside the latest,** since a scan reserves memory for one. A larger one is compiled again when the layout changes. That takes millions of groups or gates, and segments of two layouts.

@@ -53,7 +53,15 @@ func TestLongCodeDoesTheSameInShortParts(t *testing.T) {
 	})
 }
 
-func TestAPreparedScanCompilesNothingAmongItsRowsUnlessItIsHuge(t *testing.T) {
+// delaying counts the calls of BeforeLongStep.
+type delaying struct {
+	samePlanes
+	delays *int
+}
+
+func (d delaying) BeforeLongStep() { *d.delays++ }
+
+func TestAScanCompilesAmongItsRowsOnlyIfItIsHugeAndAfterADelay(t *testing.T) {
 	table := tableOf(100)
 	var periods []*Period
 	for _, patients := range []uint32{8, 16, 8, 32} {
@@ -62,7 +70,11 @@ func TestAPreparedScanCompilesNothingAmongItsRowsUnlessItIsHuge(t *testing.T) {
 	for _, isHuge := range []bool{false, true} {
 		checked := must(Check(table, &Scan{Measures: []Measure{{Kind: Distinct}}}))
 		scanner, partial, compilations := NewScanner(checked), checked.NewPartial(), 0
+		hasBegun, delays := false, 0
 		scanner.compile = func(l layout) (*Program, error) {
+			if hasBegun && delays <= compilations {
+				t.Error("it compiled with no delay since the last rows")
+			}
 			program := must(scanner.compileScan(l))
 			if compilations++; isHuge {
 				program.keptBytes += mostKeptBytes
@@ -72,13 +84,13 @@ func TestAPreparedScanCompilesNothingAmongItsRowsUnlessItIsHuge(t *testing.T) {
 		for _, p := range periods {
 			must(0, scanner.Prepare(p, samePlanes{p, []uint32{5, 6, 7}}))
 		}
-		compilations = 0
+		compilations, hasBegun = 0, true
 		pass := scanner.Start(partial, 32, func() bool { return true })
 		for _, p := range periods {
-			must(0, pass.Add(p, samePlanes{p, []uint32{5, 6, 7}}))
+			must(0, pass.Add(p, delaying{samePlanes{p, []uint32{5, 6, 7}}, &delays}))
 		}
 		must(0, pass.Finish())
-		if counted := partial.Cells(0)[0].Low; counted != 3 || (compilations > 0) != isHuge || (len(scanner.kept) == 1) != isHuge {
+		if counted := partial.Cells(0)[0].Low; counted != 3 || delays != compilations || (compilations > 0) != isHuge || (len(scanner.kept) == 1) != isHuge {
 			t.Errorf("huge: %t; it counted %d, compiled %d times and kept %d programs", isHuge, counted, compilations, len(scanner.kept))
 		}
 	}

@@ -26,6 +26,8 @@ type Sections interface {
 	PlaneSections
 	// Index returns the bytes of the period's Index, if it has one.
 	Index() ([]byte, error)
+	// BeforeLongStep is called among a scan's rows, before a step that cannot pause. It must hide when those rows ended.
+	BeforeLongStep()
 }
 
 // PlaneSections supplies a period's rows in the order of their days.

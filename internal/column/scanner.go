@@ -47,26 +47,35 @@ func (s *Scanner) compileScan(l layout) (*Program, error) {
 	return program, err
 }
 
-// suit returns a program for a period. That is the caller's own, if it will do.
-func (s *Scanner) suit(own compiled, p *Period) (compiled, error) {
-	suits := func(c compiled) bool {
-		return c.program != nil && slices.Equal(c.shape, p.Shape) && c.layout.patients == s.checked.patientPlanesOf(p)
-	}
-	if suits(own) {
+func (s *Scanner) suits(c compiled, p *Period) bool {
+	return c.program != nil && slices.Equal(c.shape, p.Shape) && c.layout.patients == s.checked.patientPlanesOf(p)
+}
+
+// suitAmongRows is suit for a scan that has begun. It returns the caller's own program, if that will do.
+func (s *Scanner) suitAmongRows(own compiled, p *Period, sections Sections) (compiled, error) {
+	if s.suits(own, p) {
 		return own, nil
 	}
+	if s.forgets.Load() {
+		sections.BeforeLongStep()
+	}
+	return s.suit(p)
+}
+
+// suit returns a program for a period.
+func (s *Scanner) suit(p *Period) (compiled, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if at := slices.IndexFunc(s.kept, suits); at >= 0 {
+	if at := slices.IndexFunc(s.kept, func(c compiled) bool { return s.suits(c, p) }); at >= 0 {
 		return s.kept[at], nil
 	}
 	l, err := s.checked.layoutOf(p)
 	if err != nil {
-		return own, err
+		return compiled{}, err
 	}
 	program, err := s.programFor(l)
 	if err != nil {
-		return own, err
+		return compiled{}, err
 	}
 	s.kept = append(s.kept, compiled{p.Shape, l, program})
 	return s.kept[len(s.kept)-1], nil
@@ -94,21 +103,34 @@ var spareWindows = sync.Pool{New: func() any { return new(window) }}
 // Prepare does the steps of adding a period that cannot pause: it compiles the scan, and asks for each section that it will read.
 // It reads no row, and is for every period before a pass begins.
 func (s *Scanner) Prepare(period *Period, sections Sections) error {
-	if period.Days.Intersect(s.checked.scan.Days).Len() == 0 || s.forgets.Load() {
+	if period.Days.Intersect(s.checked.scan.Days).Len() == 0 {
 		return nil
 	}
-	suited, err := s.suit(compiled{}, period)
+	suited, err := s.suit(period)
 	switch {
 	case err != nil:
 	case suited.program.usesIndex(period):
 		_, err = sections.Index()
 	default:
 		w := spareWindows.Get().(*window)
-		_, err = w.fetch(suited.program, sections)
+		_, err = w.fetch(suited.program, askingAll{sections})
 		w.leave()
 		spareWindows.Put(w)
 	}
 	return UnlessNoRoom(err)
+}
+
+// askingAll goes on to a period's other sections if one has no room.
+type askingAll struct{ PlaneSections }
+
+func (a askingAll) Column(order, column int) (Planes, error) {
+	planes, err := a.PlaneSections.Column(order, column)
+	return planes, UnlessNoRoom(err)
+}
+
+func (a askingAll) Patients() (Planes, error) {
+	planes, err := a.PlaneSections.Patients()
+	return planes, UnlessNoRoom(err)
 }
 
 // Pass adds periods of one bucket to a partial result. It is not safe for concurrent use.
@@ -178,7 +200,7 @@ func (p *Pass) Add(period *Period, sections Sections) error {
 	if period.Patients > p.patients && p.scanner.checked.readsPatients {
 		return errors.New("a period has more patients than its pass was started for")
 	}
-	next, err := p.scanner.suit(p.current, period)
+	next, err := p.scanner.suitAmongRows(p.current, period, sections)
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (s *Selection) Read(period *Period, sections Sections, use func(*Batch) boo
 	if period.Days.Intersect(s.scanner.checked.scan.Days).Len() == 0 {
 		return nil
 	}
-	suited, err := s.scanner.suit(compiled{}, period)
+	suited, err := s.scanner.suitAmongRows(compiled{}, period, sections)
 	if err != nil {
 		return err
 	}

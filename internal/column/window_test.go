@@ -69,6 +69,7 @@ func (s samePlanes) low(count int) (Planes, error) {
 func (s samePlanes) Column(_, column int) (Planes, error) { return s.low(s.Shape[column].Planes()) }
 func (s samePlanes) Patients() (Planes, error)            { return s.low(PatientPlanes(s.Period.Patients)) }
 func (s samePlanes) Index() ([]byte, error)               { return nil, nil }
+func (samePlanes) BeforeLongStep()                        {}
 func (s samePlanes) RunStarts(int) ([]uint32, error)      { return s.DayStarts, nil }
 
 func TestADayThatDidNotPayChoosesNoAddress(t *testing.T) {
@@ -102,7 +103,7 @@ func TestADayThatDidNotPayChoosesNoAddress(t *testing.T) {
 			}
 			scanner := NewScanner(must(Check(table, scan)))
 			scanner.kernels = &k
-			must(scanner.suit(compiled{}, period)).program.dither = func(limit int) int { return limit - 1 }
+			must(scanner.suit(period)).program.dither = func(limit int) int { return limit - 1 }
 			must(0, scanner.Start(scanner.checked.NewPartial(), period.Patients, func() bool { return true }).Add(period, samePlanes{period, numbers}))
 		}
 		if len(decoded[0]) == 0 || !slices.Equal(decoded[0], decoded[1]) {
@@ -152,7 +153,7 @@ func TestEveryScatterToSeveralSlotsPaysForAStrayRow(t *testing.T) {
 		for _, k := range availableKernels() {
 			scanner := NewScanner(must(Check(m.schema, scan)))
 			scanner.kernels = k
-			program, unpaid := must(scanner.suit(compiled{}, &Period{Shape: shape, Orders: shape.Orders()})).program, 0
+			program, unpaid := must(scanner.suit(&Period{Shape: shape, Orders: shape.Orders()})).program, 0
 			for _, tally := range program.tallies {
 				switch counter := tally.counter.(type) {
 				case *scatterCounter:
@@ -184,7 +185,7 @@ func TestAScanOfSegmentsIsWeighedWithTheGatesThatItMayNeed(t *testing.T) {
 	must(0, scan.Weigh(table, MaxProgramBytes))
 	scanner := NewScanner(must(Check(table, scan)))
 	scanner.kernels = &portable
-	if took := must(scanner.suit(compiled{}, &Period{Shape: ShapeOf(table), Orders: ShapeOf(table).Orders()})).program.Instructions(); took > scan.Instructions {
+	if took := must(scanner.suit(&Period{Shape: ShapeOf(table), Orders: ShapeOf(table).Orders()})).program.Instructions(); took > scan.Instructions {
 		t.Errorf("the scan takes %d instructions, and was weighed at %d", took, scan.Instructions)
 	}
 }

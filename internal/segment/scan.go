@@ -84,6 +84,12 @@ func (s scanned) Column(order, column int) (column.Planes, error) {
 
 func (s scanned) Patients() (column.Planes, error) { return s.segment.planes(s.segment.patients) }
 
+func (s scanned) BeforeLongStep() {
+	if s.segment.BeforeLongStep != nil {
+		s.segment.BeforeLongStep()
+	}
+}
+
 func (s scanned) Index() ([]byte, error) { return s.segment.fetch(s.segment.index) }
 
 func (s scanned) RunStarts(order int) ([]uint32, error) {

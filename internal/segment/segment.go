@@ -36,6 +36,8 @@ type Segment struct {
 	*contents
 	data []byte   // the whole file, if it is in memory and has been checked
 	read ReadFunc // otherwise
+	// BeforeLongStep, if set, is called by scans: see [column.Sections].
+	BeforeLongStep func()
 }
 
 // ReadFunc returns length bytes of a segment's file, from an offset on. It must call check on bytes

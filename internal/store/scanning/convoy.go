@@ -25,7 +25,8 @@ type Convoys = admission.Convoys[passenger]
 // passenger is a Spread in a convoy.
 type passenger struct {
 	work, jitter time.Duration
-	prepare, do  func(proceed func() bool)
+	prepare      func(proceed func() bool)
+	do           func(proceed func() bool, delay func())
 }
 
 // NewConvoys returns a node's convoys.
@@ -48,7 +49,7 @@ func drive(progress *Progress, turn *admission.Turn, passengers []passenger) {
 		p.prepare(pace.proceed)
 	}
 	for _, p := range passengers {
-		p.do(pace.proceed)
+		p.do(pace.proceed, func() { pace.delay(jitters...) }) // which must also hide the scans before it
 	}
 	pace.finish(privacy.Delay(jitters...))
 }
@@ -76,10 +77,10 @@ func (s *Spread[Total]) passenger(work time.Duration, total *Total, failure *err
 		defer bug.Catch(failure)
 		*total = s.prepare(proceed, OnOneCore(proceed))
 	}
-	do := func(proceed func() bool) {
+	do := func(proceed func() bool, delay func()) {
 		if *failure == nil {
 			defer bug.Catch(failure)
-			s.takePieces(*total, proceed)
+			s.takePieces(*total, proceed, delay)
 		}
 	}
 	return passenger{work, s.Jitter, prepare, do}

@@ -41,6 +41,9 @@ func (p *pace) proceed() bool {
 	return p.err == nil
 }
 
+// delay hides when the rows so far have ended.
+func (p *pace) delay(jitters ...time.Duration) { workOff(privacy.Delay(jitters...), spin, p.proceed) }
+
 // finish adds a delay, and returns the time of all slices.
 func (p *pace) finish(delay time.Duration) time.Duration {
 	workOff(delay, spin, p.proceed)

@@ -39,6 +39,8 @@ type Spread[Total any] struct {
 	// Prepare, if set, is called with the first total, before this scan or any other of its convoy reads
 	// a row. It does all steps that cannot pause, since those would show when the rows before them had ended.
 	Prepare func(total Total, proceed func() bool, widen Widen)
+	// Begin, if set, is called on each core before its first piece. Do must call delay before any step that cannot pause.
+	Begin func(total Total, delay func())
 	// Do does one piece. It should call proceed every few microseconds, and may stop if that fails.
 	Do func(total Total, piece int, proceed func() bool)
 
@@ -151,12 +153,15 @@ func (s *Spread[Total]) prepare(proceed func() bool, widen Widen) Total {
 // runCore takes pieces, adds the delay, and ends the turn. It returns the time of all the core's slices.
 func (s *Spread[Total]) runCore(turn *admission.Turn, pace *pace, total Total) time.Duration {
 	defer turn.End()
-	s.takePieces(total, pace.proceed)
+	s.takePieces(total, pace.proceed, func() { pace.delay(s.Jitter) })
 	return pace.finish(privacy.Delay(s.Jitter))
 }
 
 // takePieces adds pieces to a total until none is left.
-func (s *Spread[Total]) takePieces(total Total, proceed func() bool) {
+func (s *Spread[Total]) takePieces(total Total, proceed func() bool, delay func()) {
+	if s.Begin != nil {
+		s.Begin(total, delay)
+	}
 	for proceed() {
 		piece := int(s.next.Add(1)) - 1
 		if piece >= s.Pieces {

@@ -112,3 +112,24 @@ func TestAWidePreparationEndsOnAllCoresBeforeTheFirstRowAndWaitsOnNone(t *testin
 		}
 	}
 }
+
+func TestADelayAmongTheRowsIsAsLongAsTheLast(t *testing.T) {
+	const jitter, delays = time.Millisecond, 20
+	cores, progress := admission.NewCores(1), new(Progress)
+	for _, convoys := range []*Convoys{nil, NewConvoys(cores, progress)} {
+		var took time.Duration
+		work := Spread[int]{
+			Cores: cores, Progress: progress, Convoys: convoys, Jitter: jitter, MostTotals: 1, NewTotal: func() int { return 0 }, Rest: func(int) {},
+			Begin: func(_ int, delay func()) {
+				began := time.Now()
+				for range delays {
+					delay()
+				}
+				took = time.Since(began)
+			},
+		}
+		if _, err := work.Run(t.Context()); err != nil || took < 2*delays*jitter { // half of the mean, which 240 draws miss once in 10²¹ runs
+			t.Errorf("%d delays took %s, and the scan ended with %v", delays, took, err)
+		}
+	}
+}

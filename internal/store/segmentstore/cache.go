@@ -9,6 +9,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
@@ -37,12 +38,14 @@ type section struct {
 	used atomic.Int64 // shelf.clock when a scan last asked for it
 }
 
-// A reading holds the sections that one piece of a scan is using. It is for one goroutine, which reads one segment at a time.
+// A reading holds the sections that one piece of a scan is using. It is for one goroutine at a time, which reads one segment at a time.
 type reading struct {
 	shelf      *shelf
 	mostChecks int64 // see scanning.Reader.Read
 	isEarly    bool  // whether the scan is only preparing, and so reads nothing that the cache won't keep
 	isLooking  bool  // whether it is early, and fails with errCold in place of a read
+	late       []lateSection
+	leg        *leg // is set once the scan may have read a row
 	current    *fileCopy
 	held       []*section // of the current file
 }
@@ -83,17 +86,9 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 			r.release()
 			r.current = c
 		}
-		read := r.shelf.keptSection(span{c, offset, length})
-		if read == nil {
-			if r.isEarly && !r.shelf.memory.HasRoom(length) {
-				return nil, column.ErrNoRoom
-			} else if r.isLooking {
-				return nil, errCold
-			}
-			r.shelf.readAhead(here, offset)
-			if read, err = r.shelf.readSection(span{c, offset, length}, r.mostChecks, check); err != nil {
-				return nil, err
-			}
+		read, err := r.section(lateSection{span{c, offset, length}, here, check})
+		if err != nil {
+			return nil, err
 		}
 		r.held = append(r.held, read)
 		return read.data, nil
@@ -110,6 +105,50 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 		c.header.Store(header)
 	}
 	return header.From(source), nil
+}
+
+func (r *reading) delay() { r.leg.delay() }
+
+// section returns what a segment asks for. A scan holds on to all that it finds or reads while it prepares, whatever the cache then drops.
+func (r *reading) section(wanted lateSection) (*section, error) {
+	here := wanted.stop
+	if at := slices.IndexFunc(here.prepared, func(one listedSection) bool { return one.offset == wanted.offset }); at >= 0 {
+		return here.prepared[at].section, nil
+	}
+	if r.leg != nil {
+		return r.leg.section(r, wanted)
+	}
+	if !r.isEarly { // the header
+		return r.fetch(wanted)
+	}
+	read, err := r.shelf.keptSection(wanted.span), error(nil)
+	// A table of patients is made into arrays at once, and those stay whatever the room.
+	isOfPatients := wanted.file.header.Load().Days.Contains(day.Undated)
+	switch {
+	case read != nil:
+	case !isOfPatients && !r.shelf.memory.HasRoom(wanted.length):
+		if !slices.ContainsFunc(r.late, func(one lateSection) bool { return one.span == wanted.span }) {
+			r.late = append(r.late, wanted)
+		}
+		return nil, column.ErrNoRoom
+	case r.isLooking:
+		return nil, errCold
+	default:
+		if read, err = r.fetch(wanted); err != nil || isOfPatients {
+			return read, err
+		}
+	}
+	here.prepared = append(here.prepared, listedSection{wanted.offset, wanted.length, read})
+	return read, nil
+}
+
+// fetch returns a section from the cache, or else from the disk.
+func (r *reading) fetch(wanted lateSection) (*section, error) {
+	if kept := r.shelf.keptSection(wanted.span); kept != nil {
+		return kept, nil
+	}
+	r.shelf.readAhead(wanted.stop, wanted.offset)
+	return r.shelf.readSection(wanted.span, r.mostChecks, wanted.check)
 }
 
 // release says that the bytes read so far are no longer in use.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -139,6 +140,8 @@ type localScan struct {
 	pieces     []piece
 	rounds     int           // in which each piece is read
 	time       time.Duration // estimated, of all pieces
+	hasLate    bool          // whether the cache has no room for some section
+	legs       []*leg        // of each core
 
 	division
 	toBuild []piece // the segments of the total that is being built
@@ -190,7 +193,10 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 				if opened, err = last.reading.openFile(files, file, &stops); err != nil {
 					return err
 				}
+			} else {
+				opened = new(*opened) // since scans share it
 			}
+			opened.BeforeLongStep = last.reading.delay
 			last.tables[table] = append(last.tables[table], opened)
 		}
 	}
@@ -223,6 +229,7 @@ func (l *localScan) bucketTime(patientNumbers uint32) time.Duration {
 type worker struct {
 	partial *column.Partial
 	pass    *segment.Pass // that all of its pieces share, unless the question follows patients
+	leg     leg
 	err     error
 }
 
@@ -234,6 +241,7 @@ func (w *worker) finish() {
 
 // run returns the result of all pieces, and for how long the first core worked on them.
 func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, error) {
+	defer l.endLegs()
 	if l.building != nil {
 		if err := l.buildTotal(ctx); err != nil {
 			return nil, 0, err
@@ -243,7 +251,7 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 	work := scanning.Spread[*worker]{
 		Cores: shared.Cores, Progress: &s.progress, Pieces: len(l.pieces), Typical: l.time / time.Duration(max(1, len(l.pieces))),
 		Jitter: l.rowsJitter(l.question), MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
-		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Prepare: l.prepare, Do: l.do, Rest: (*worker).finish,
+		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Prepare: l.prepare, Begin: l.beginLegs, Do: l.do, Rest: (*worker).finish,
 	}
 	if l.cost.Cells <= mostConvoyCells {
 		work.Convoys = s.convoys
@@ -299,6 +307,7 @@ func (l *localScan) prepare(w *worker, proceed func() bool, widen scanning.Widen
 		next.Store(0)
 		w.err = widen(func(proceed func() bool) error { return takePieces(false, proceed) })
 	}
+	l.hasLate = slices.ContainsFunc(l.pieces, func(p piece) bool { return len(p.reading.late) > 0 })
 }
 
 func (l *localScan) ask(tables cohort.Segments, proceed func() bool) error {
@@ -311,7 +320,7 @@ func (l *localScan) ask(tables cohort.Segments, proceed func() bool) error {
 // prepare brings into memory the sections that ask wants, as far as there is room to keep them.
 func (p piece) prepare(isLooking bool, ask func(cohort.Segments) error) error {
 	r := p.reading
-	r.isEarly, r.isLooking = true, isLooking
+	r.isEarly, r.isLooking, r.late = true, isLooking, nil
 	err := ask(p.tables)
 	r.isEarly, r.isLooking = false, false
 	r.release()
@@ -319,7 +328,20 @@ func (p piece) prepare(isLooking bool, ask func(cohort.Segments) error) error {
 }
 
 func (l *localScan) do(w *worker, index int, proceed func() bool) {
-	p := l.pieces[index]
+	pieces := l.pieces[index : index+1]
+	if l.hasLate && !l.followsPatients() {
+		if index%legPieces != 0 {
+			return
+		}
+		pieces = l.pieces[index:min(index+legPieces, len(l.pieces))]
+	}
+	w.leg.take(pieces)
+	for _, p := range pieces {
+		l.addPiece(w, p, proceed)
+	}
+}
+
+func (l *localScan) addPiece(w *worker, p piece, proceed func() bool) {
 	defer p.reading.release()
 	for round := 0; round < l.rounds && w.err == nil; round++ {
 		if l.program != nil {

@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -11,8 +12,8 @@ import (
 
 var sumOfAllDays = &column.Scan{Days: allDays, Measures: []column.Measure{{Kind: column.Sum}}}
 
-// bytesRead scans a bucket, and returns what that reads from the disk before its first row and after.
-func (c *cluster) bytesRead(q *question) (early, late int64) {
+// bytesRead scans a bucket, and returns what that reads from the disk before its first row and after each delay.
+func (c *cluster) bytesRead(q *question, meanwhile func()) (early int64, late []int64) {
 	n, dataset := c.node(1), c.dataset()
 	at, always := headOf(dataset), func() bool { return true }
 	l, w := (&gather{store: n.store, question: q}).newLocalScan(at.base), &worker{partial: q.result.NewPartial()}
@@ -33,41 +34,56 @@ func (c *cluster) bytesRead(q *question) (early, late int64) {
 	if widenings != min(1, prepared-opened) {
 		c.t.Errorf("other cores were woken %d times for %d bytes", widenings, prepared-opened)
 	}
+	meanwhile()
+	counted := prepared
+	note := func() {
+		late, counted = append(late, n.readBytes.Load()-counted), n.readBytes.Load()
+	}
+	l.beginLegs(w, note)
 	for piece := range l.pieces {
 		l.do(w, piece, always)
 	}
 	w.finish()
+	l.endLegs()
 	c.must(w.err)
-	return prepared - opened, n.readBytes.Load() - prepared
+	if note(); late[0] > 0 || n.store.shelf.lentBytes.Load() != 0 {
+		c.t.Errorf("%d bytes were read with no delay, and %d are still lent", late[0], n.store.shelf.lentBytes.Load())
+	}
+	return prepared - opened, late[1:]
 }
 
-func TestAPlainScanReadsTheDiskOnlyBeforeItsFirstRow(t *testing.T) {
-	simulate(t, 1, 1, func(c *cluster) {
-		c.fill()
-		if early, late := c.bytesRead(must(plainQuestion(c.dataset().Schema, 0, sumOfAllDays))); early == 0 || late > 0 {
-			c.t.Errorf("%d bytes were read before the first row, and %d after", early, late)
-		}
-	})
-}
-
-func TestACohortScanReadsTheDiskOnlyBeforeItsFirstRow(t *testing.T) {
+// bothQuestions returns a plain scan and a program, which read the same column.
+func (c *cluster) bothQuestions() []*question {
 	program := &cohort.Program{Root: &cohort.Node{Days: allDays, Columns: []int{0}}, Columns: []cohort.Column{{Value: cohort.At(0), Size: 10}}, Scan: sumOfAllDays}
+	return []*question{must(plainQuestion(c.dataset().Schema, 0, sumOfAllDays)), must(cohortQuestion(c.dataset().Schema, program))}
+}
+
+func TestAScanWithRoomReadsTheDiskOnlyBeforeItsFirstRow(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
-		if early, late := c.bytesRead(must(cohortQuestion(c.dataset().Schema, program))); early == 0 || late > 0 {
-			c.t.Errorf("%d bytes were read before the first row, and %d after", early, late)
+		emptyCache := func() {
+			for _, held := range c.node(1).store.shelf.list() {
+				held.sections.list.Store(nil)
+			}
+		}
+		for _, q := range c.bothQuestions() {
+			if early, late := c.bytesRead(q, emptyCache); early == 0 || len(late) > 0 {
+				c.t.Errorf("%d bytes were read before the first row, and %d after", early, late)
+			}
 		}
 	})
 }
 
-func TestKnownAScanWithNoRoomReadsTheDiskAmongItsRows(t *testing.T) {
+func TestAScanWithNoRoomReadsTheDiskOnlyAfterADelay(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
-		if early, late := c.bytesRead(must(plainQuestion(c.dataset().Schema, 0, sumOfAllDays))); late == 0 {
-			c.t.Error("the bug has gone, so take it out of the README's known issues")
-		} else if early > 0 {
-			c.t.Errorf("%d bytes were read twice", early)
+		for _, legs := range []int{1, 3} {
+			for _, q := range c.bothQuestions() {
+				if early, late := c.bytesRead(q, func() {}); early > 0 || len(late) != legs || slices.Min(late) == 0 {
+					c.t.Errorf("%d bytes were read twice, and %d in what should be %d legs", early, late, legs)
+				}
+			}
+			c.node(1).store.shelf.mostLentBytes = 0 // so that each segment is a leg
 		}
 	}, func(c *cluster) { c.memoryBytes = 0 })
-	t.Skip("KNOWN BUG: a scan waits for the disk between its rows, and cannot pause meanwhile")
 }

@@ -49,6 +49,9 @@ type shelf struct {
 
 	// clock counts rounds of maintenance, and wantedBytes the bytes that found no room in memory during this one.
 	clock, wantedBytes atomic.Int64
+	// lentBytes is what the legs of scans hold beyond the cache.
+	lentBytes     atomic.Int64
+	mostLentBytes int64
 	// failedSyncs counts the failures that may have hit any file which was not yet known to be durable.
 	failedSyncs atomic.Int64
 

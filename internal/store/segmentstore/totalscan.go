@@ -24,12 +24,13 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 	work := scanning.Spread[*worker]{
 		Cores: s.config.Admission.Cores, Progress: &s.progress, Pieces: 1, MostTotals: 1, KeepsCore: s.config.Admission.Cores.Count() > 1,
 		Typical: d.plan.BuildTime(d.building.days.Len()), Jitter: d.buildJitter(l.question, d.building.days),
-		NewTotal: func() *worker { return new(worker) }, Rest: func(*worker) {},
+		NewTotal: func() *worker { return new(worker) }, Begin: l.beginLegs, Rest: func(*worker) {},
 		Do: func(w *worker, _ int, proceed func() bool) {
 			w.pass = &segment.Pass{Pass: d.plan.StartBuilding(d.building.days, words, proceed)}
 			for i := 0; i < len(l.toBuild) && w.err == nil; i++ {
 				w.err = l.toBuild[i].prepare(false, func(tables cohort.Segments) error { return segment.Each(tables[l.table], w.pass.Prepare, proceed) })
 			}
+			w.leg.take(l.toBuild)
 			for _, p := range l.toBuild {
 				if w.err == nil {
 					w.err = w.pass.Add(p.tables[l.table][0])

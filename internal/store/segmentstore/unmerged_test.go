@@ -56,7 +56,7 @@ func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {
 func TestKnownWorkOfOverATickShowsInWholeTicks(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
-		more := c.firstScanTime(newDays, bucket.Replace, 50*time.Millisecond) - c.firstScanTime(newDays, bucket.Replace, time.Millisecond)
+		more := c.firstScanTime(newDays, bucket.Replace, 200*time.Millisecond) - c.firstScanTime(newDays, bucket.Replace, time.Millisecond)
 		if more == 0 {
 			c.t.Error("the bug has gone, so take it out of the README's known issues")
 		} else if more%shortTick != 0 {
