@@ -16,6 +16,7 @@ const (
 // A stop is one of the files that a scan reads of a table, in their order.
 type stop struct {
 	file     *fileCopy
+	files    *bucketFiles
 	next     *stop
 	asked    sync.Map        // has each span that was prefetched
 	prepared []listedSection // that the scan has held since before its first row

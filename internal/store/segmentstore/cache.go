@@ -63,7 +63,7 @@ func (r *reading) openFile(files *bucketFiles, file bucket.File, route *route) (
 			return nil, errAbsent
 		}
 	}
-	here := &stop{file: c}
+	here := &stop{file: c, files: files}
 	opened, err := r.open(here)
 	// A scan checks only the sections that it reads, against the header. So the header must be that of this very segment.
 	if err == nil && (c.sizeBytes != file.SizeBytes || opened.Table != file.Table || opened.Days != file.Days || bucket.Range(opened.Bucket) != files.bucket.hashes()) {
@@ -110,7 +110,7 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 func (r *reading) delay() { r.leg.delay() }
 
 // section returns what a segment asks for. A scan holds on to all that it finds or reads while it prepares, whatever the cache then drops.
-func (r *reading) section(wanted lateSection) (*section, error) {
+func (r *reading) section(wanted lateSection) (read *section, err error) {
 	here := wanted.stop
 	if at := slices.IndexFunc(here.prepared, func(one listedSection) bool { return one.offset == wanted.offset }); at >= 0 {
 		return here.prepared[at].section, nil
@@ -121,7 +121,7 @@ func (r *reading) section(wanted lateSection) (*section, error) {
 	if !r.isEarly { // the header
 		return r.fetch(wanted)
 	}
-	read, err := r.shelf.keptSection(wanted.span), error(nil)
+	read = r.shelf.keptSection(wanted.span)
 	// A table of patients is made into arrays at once, and those stay whatever the room.
 	isOfPatients := wanted.file.header.Load().Days.Contains(day.Undated)
 	switch {
@@ -148,7 +148,7 @@ func (r *reading) fetch(wanted lateSection) (*section, error) {
 		return kept, nil
 	}
 	r.shelf.readAhead(wanted.stop, wanted.offset)
-	return r.shelf.readSection(wanted.span, r.mostChecks, wanted.check)
+	return r.readOrBorrow(wanted)
 }
 
 // release says that the bytes read so far are no longer in use.
@@ -170,26 +170,37 @@ func (s *shelf) keptSection(wanted span) *section {
 }
 
 func (s *shelf) readSection(wanted span, mostChecks int64, check func([]byte) error) (*section, error) {
-	return s.reader.Read(wanted, mostChecks, func(step func()) (_ *section, err error) {
-		read, keep := new(section), s.memory.HasRoom(wanted.length)
-		if !keep {
-			s.wantedBytes.Add(int64(wanted.length))
-			read.data = make([]byte, wanted.length)
-		} else if read.data, err = scanning.Allocate(s.memory, read, wanted.length); err != nil {
-			return nil, err
-		}
-		if _, err = s.readAt(wanted.file, read.data, wanted.offset, step); err == nil {
-			err = check(read.data)
-		}
-		if err != nil {
-			return nil, s.noteDamage(wanted.file, err)
-		}
-		if keep {
-			read.used.Store(s.clock.Load())
-			wanted.file.sections.set(wanted, read)
-		}
-		return read, nil
+	return s.reader.Read(wanted, mostChecks, func(step func()) (*section, error) {
+		return s.newSection(wanted, func(data []byte) error {
+			_, err := s.readAt(wanted.file, data, wanted.offset, step)
+			if err == nil {
+				err = check(data)
+			}
+			if err != nil {
+				return s.noteDamage(wanted.file, err)
+			}
+			return nil
+		})
 	})
+}
+
+// newSection returns a section that fill has written, and keeps it if there is room.
+func (s *shelf) newSection(wanted span, fill func(data []byte) error) (_ *section, err error) {
+	read, keep := new(section), s.memory.HasRoom(wanted.length)
+	if !keep {
+		s.wantedBytes.Add(int64(wanted.length))
+		read.data = make([]byte, wanted.length)
+	} else if read.data, err = scanning.Allocate(s.memory, read, wanted.length); err != nil {
+		return nil, err
+	}
+	if err := fill(read.data); err != nil {
+		return nil, err
+	}
+	if keep {
+		read.used.Store(s.clock.Load())
+		wanted.file.sections.set(wanted, read)
+	}
+	return read, nil
 }
 
 // evict begins a new round of the cache. If scans have lacked room, it first frees the sections that have been idle longest.

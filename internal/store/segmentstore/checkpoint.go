@@ -250,7 +250,7 @@ func (s *Store) writeManifest(dataset uint32, checkpoint uint64, base *manifest,
 		return key{}, err
 	}
 	k := key{sha256.Sum256(data), checkpoint, dataset, manifestFile}
-	if err := s.shelf.write(k, data); err != nil {
+	if err := s.shelf.writeUnlessHung(k, data); err != nil {
 		return k, err
 	}
 	m.encoded = data

@@ -73,6 +73,8 @@ type simulatedNode struct {
 	writesHang, diskIsFull, diskIsNearlyFull atomic.Bool
 	readBytes                                atomic.Int64
 	readNanoseconds                          atomic.Int64 // that each read takes
+	folderHangs                              atomic.Bool
+	systemCalls                              atomic.Int64 // under way
 	prefetchedBytes                          atomic.Int64
 	watcher                                  func(*catalog.View)
 	onChange                                 atomic.Pointer[func(transport.NodeID, bool)]
@@ -425,6 +427,7 @@ func (n *simulatedNode) RefuseLoad(_ context.Context, _, _ string, load catalog.
 }
 
 func (n *simulatedNode) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	n.awaitFolder()
 	file, err := n.MemFS.Open(name, options...)
 	return simulatedFile{file, n}, err
 }

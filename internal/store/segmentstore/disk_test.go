@@ -17,6 +17,7 @@ import (
 )
 
 func (n *simulatedNode) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	n.awaitFolder()
 	for n.writesHang.Load() && sleep(n.ctx, time.Second) == nil {
 	}
 	if n.diskIsFull.Load() {
@@ -26,6 +27,7 @@ func (n *simulatedNode) Create(name string, category vfs.DiskWriteCategory) (vfs
 }
 
 func (n *simulatedNode) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	n.awaitFolder()
 	if n.diskIsNearlyFull.Load() {
 		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: mostReservedBytes / 4}, nil
 	}

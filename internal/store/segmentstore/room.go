@@ -6,7 +6,10 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ration/internal/catalog"
+	"ration/internal/store/scanning"
 )
 
 const (
@@ -25,7 +28,13 @@ var ErrNoRoomToRewrite = errors.New("the nodes' disks have no room for a second 
 // checkRoom leaves the ledger and the catalog room on the disk. Without them no job would run,
 // and no load could be decided, so no file could ever be deleted.
 func (s *Store) checkRoom(sizeBytes int, reserveDivisor uint64) error {
-	disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
+	disk, err := s.usage.Read(s.config.Dir, scanning.LastResortChecks, func(func()) (*vfs.DiskUsage, error) {
+		disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
+		return &disk, err
+	})
+	if errors.Is(err, scanning.ErrDiskHangs) {
+		return err
+	}
 	if err == nil && disk.AvailBytes < uint64(sizeBytes)+min(disk.TotalBytes/reservedParts, mostReservedBytes)/reserveDivisor {
 		return errNoRoom
 	}

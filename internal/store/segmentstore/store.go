@@ -127,7 +127,8 @@ type Store struct {
 	leftovers  leftovers
 	peers      scanning.Peers
 	progress   scanning.Progress
-	storing    chan struct{} // has an item for each parcel that is being written
+	usage      scanning.Reader[string, vfs.DiskUsage] // so that a folder which hangs keeps one thread, however many ask
+	storing    chan struct{}                          // has an item for each parcel that is being written
 	// scansUnderWay counts each of this node's scans until its delay is over.
 	scansUnderWay atomic.Int64
 	convoys       *scanning.Convoys
@@ -165,6 +166,7 @@ func open(config Config, limits limits) (*Store, error) {
 		return nil, fmt.Errorf("opening the store of segments: %w", err)
 	}
 	s.shelf.mostLentBytes = leastLentBytes + config.Memory.Limit()/lentParts
+	s.usage.Patience = limits.stalled
 	s.convoys = scanning.NewConvoys(config.Admission.Cores, &s.progress)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.steering.Store(new(steering))
@@ -309,8 +311,10 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// DiskHangs reports whether a read has stalled, and none has ended since, or a write hangs.
-func (s *Store) DiskHangs() bool { return s.shelf.reader.Hangs() || s.shelf.hungWrites.Load() > 0 }
+// DiskHangs reports whether a read has stalled, and none has ended since, or another node has overtaken one, or a write hangs.
+func (s *Store) DiskHangs() bool {
+	return s.shelf.reader.Hangs() || s.shelf.overtakenReads.Load() > 0 || s.shelf.hungWrites.Load() > 0
+}
 
 // Advanced reports whether any scan has made progress since the last call. A scan that
 // waits for another node counts too, since that node is watched in turn.

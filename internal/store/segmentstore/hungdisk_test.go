@@ -1,0 +1,47 @@
+package segmentstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/bucket"
+)
+
+// awaitFolder is a system call, which keeps a thread for as long as the node's folder hangs.
+func (n *simulatedNode) awaitFolder() {
+	n.systemCalls.Add(1)
+	defer n.systemCalls.Add(-1)
+	for n.folderHangs.Load() && sleep(n.ctx, 10*time.Second) == nil {
+	}
+}
+
+func (n *simulatedNode) Stat(name string) (vfs.FileInfo, error) {
+	n.awaitFolder()
+	return n.MemFS.Stat(name)
+}
+
+func (n *simulatedNode) List(name string) ([]string, error) {
+	n.awaitFolder()
+	return n.MemFS.List(name)
+}
+
+func TestLoadsLeaveOnlySoManyThreadsOnAFolderThatHangs(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		hung := c.node(3)
+		hung.folderHangs.Store(true)
+		threadsAfter := func(loads int) int64 {
+			for range loads {
+				c.must(c.load(1, allDays, bucket.Replace))
+				c.must(c.load(1, allDays, bucket.Erase))
+				time.Sleep(20 * time.Second)
+			}
+			return hung.systemCalls.Load()
+		}
+		if early, late := threadsAfter(4), threadsAfter(4); late > early+4 {
+			c.t.Errorf("the node had %d threads in system calls, and %d after eight more loads", early, late)
+		}
+	})
+}
