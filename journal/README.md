@@ -19,6 +19,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [One delay for many scans](convoys.md)
 - [Steps that cannot pause](steps-that-cannot-pause.md)
 - [Scans in legs](scans-in-legs.md)
+- [Time that is still not paid for](unpaid-time.md)
 - [Days that meet cold caches](cold-days.md)
 - [A trial of convoys, offers, large products, stated waits and large loads](trial-of-convoys.md)
 - [Paying once for a segment's size](paying-once-for-size.md)

@@ -51,3 +51,28 @@ Scanning each day by itself was tried, by ending every window after one day. The
 
 A design that misses any of the five needs shows an exact count, so no part can go in before the rest. Until then the spare room stays, since it is the only noise on what is read and kept.
 The other sound way is to pay for the size from the reserve, which takes [hundreds of thousands of spare rows](breaking-the-arguments.md#the-reserve-it-pays-for-what-it-lists-and-not-for-a-segments-pages) in each segment.
+
+## Paying from the reserve, worked out
+
+This is the cheapest way that I found. It was not built beyond measuring its files.
+
+A segment has *room* for so many rows, and its size follows from that alone. Each load tests the segment's rows against a noisy threshold below the room, as it does for [an area of numbers](applying-loads.md#patients-numbers). If they pass it, the room becomes a fresh noisy count plus a margin.
+The test needs fresh noise at every load, or else a lone patient's load could still prove that they have rows.
+
+- A patient has up to *n* days of *m* rows in a segment. With Laplace noise of scale *B*, one growth loses 2.5·(*m*·*n*/*B*)².
+- Growths, cuts and tables have no bound, so their shares must be series that add up to 1. The first growth gets a quarter, and table *t*, counted from 0, gets 1/((*t* + 1)(*t* + 2)).
+- The reserve has *U* = min(8*n*², 64*n* − 57) units of 1/*b*² left for a patient with *n* days, if one with a single day is to fit too.
+- The margin is about 40*B*: 27 so that the rows pass the room with a chance that δ can take, and 13 so that the next loads don't pass the threshold by noise alone.
+
+The sizes are measured, for an empty segment of a table with one column of 17 bits. Today that takes 0.12 MB.
+
+| The manual's table, at δ = 10⁻⁷ | *m*; *n* | Spare rows | A segment, MB | Three years of five buckets, for each copy |
+|---|---|---|---|---|
+| `visits`, ε = 10 | 1; 4 | 48,000 | 0.4 | 80 MB |
+| `visits`, ε = 1 | 1; 4 | 356,000 | 1.7 | 330 MB |
+| The visits of `health`, ε = 10 | 2; 20 | 315,000 | 1.5 | 300 MB |
+| The labs of `health`, ε = 10 | 16; 20 | 4.4 million | 19 | 3.7 GB |
+| The labs of `health`, ε = 1 | 16; 20 | 32 million | 138 | 28 GB |
+
+All of it must really be read, and kept in memory, or the time would show the difference. So this suits the first row, and would fill the disks and caches of a small cluster with the last two, at its first erasure after the upgrade.
+Using it only where the margin is small would mend the first kind of table and leave the leak for the others. That takes new formats of segments and manifests, and a new rule of loads behind the version gate. It is the next thing to try.

@@ -25,7 +25,7 @@ A table of patients is now read before the first row whatever the room, since it
 ## What it costs
 
 A delay is four jitters on average, so one for each segment would have made 200 for three years of five buckets. A leg therefore reads on as far as it can borrow memory. A node lends 8 MiB and a sixteenth of the size of its cache, and one leg gets at most a quarter of that.
-With a cache of 1 GiB, a scan that lacks 180 MB so has about ten legs. If more than four such scans run at once, the others have a leg for each segment. These figures are calculated, and not measured.
+With a cache of 1 GiB, a scan that lacks 180 MB so has about ten legs. If more than four such scans run at once, the others have a leg for each segment. A scan that follows patients has at least one for each bucket. These figures are calculated, and not measured.
 
 A scan whose columns fit has no further delay. A huge scan of two layouts is compiled for each while it prepares too, so that it knows its sections.
 
