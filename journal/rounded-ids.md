@@ -47,3 +47,5 @@ still load, and so do those of 9 after a `float32`. IDs that all go up in tens a
 One miss was outside the argument. Past a file's first 4,096 lines only every 61st ID was weighed until one showed a sign, so 15 late rows from a spreadsheet passed in most places. The start of any run of eight even
 IDs is now weighed too. A shorter run there still passes unless the sample meets it. Weighing every row would catch runs of three to seven with the plainest signs, and was not tried.
 The test for even runs cost nothing that showed: `BenchmarkRead/csv` took 34.5 and 36.0 s of processor time before, and 34.9 and 35.9 s after.
+
+Release 0.5.0 [catches some of those runs, and two IDs of 16 digits](bugs/few-midnights-and-rounded-ids.md).

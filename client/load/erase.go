@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,6 +38,9 @@ func Erase(ctx context.Context, cluster *client.Client, dataset, path string, op
 		return none, err
 	}
 	reading := ingest.Options{Encoding: options.Encoding, NewIDForm: options.IDForm, TrustIDs: options.TrustIDs, Multiline: options.Multiline, Quoting: options.Quotes}
+	for _, table := range described.Schema.Tables {
+		reading.OtherHeaders = append(reading.OtherHeaders, cmp.Or(table.Unit.Source, table.Unit.Column))
+	}
 	if reading.IDForm, err = storedForm(ticket); err != nil {
 		return none, err
 	}

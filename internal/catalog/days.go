@@ -25,6 +25,7 @@ type loadedDay struct {
 	folds       []*Load // by table: the last load that did more than append, or nil
 	lasts       []*Load // by table: the last load of any kind, or nil
 	arrived     feedSet // the feeds that have loaded the day
+	owed        feedSet // see owedOnNewDays
 	// isUnmeasured says that the day has rows from a load whose losses nobody counted.
 	isUnmeasured bool
 }
@@ -70,7 +71,10 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 	d.days, d.Loads, d.daysAfter = after.pages, append(d.Loads, load), append(d.daysAfter, after) // in place: see View
 }
 
-func (l *loadedDay) add(load *Load, feed int, isMeasured bool) {
+func (l *loadedDay) add(of day.Day, load *Load, feed int, isMeasured bool) {
+	if !l.hasTable(load.Table) {
+		l.owed = l.owed.union(load.owedOn(of))
+	}
 	l.first, l.last = cmp.Or(l.first, load), load
 	if load.Kind != bucket.Delete {
 		l.arrived = l.arrived.with(feed)
@@ -84,6 +88,9 @@ func (l *loadedDay) add(load *Load, feed int, isMeasured bool) {
 	}
 	l.isUnmeasured = l.isUnmeasured || !isMeasured
 }
+
+// hasTable reports whether some load of a table has covered the day.
+func (l *loadedDay) hasTable(table int) bool { return table < len(l.lasts) && l.lasts[table] != nil }
 
 // withLoad returns a copy of a list by table, with a load in its table's place.
 func withLoad(byTable []*Load, load *Load) []*Load {

@@ -45,7 +45,7 @@ func (a *daysAfterLoad) from(before pages[dayPage]) pages[dayPage] {
 			if loaded.first == nil {
 				page.loaded++
 			}
-			loaded.add(a.load, a.feed, a.isMeasured)
+			loaded.add(of, a.load, a.feed, a.isMeasured)
 		}
 		return page
 	}))

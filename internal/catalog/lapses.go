@@ -11,18 +11,12 @@ import (
 )
 
 // Unless a steward has said otherwise, a named source that loads a table of events for one day is taken to owe the next lateDays.
-// An answer may quote only what its pin fixes. That is who has loaded its own days, and who had loaded those before when each day came to exist.
+// An answer may quote only what its pin fixes. That is who has loaded its own days, and who had loaded those before when each table first got each day.
 
 // recentFeeds returns the feeds that have loaded one of the lateDays before a day.
 func (d *Dataset) recentFeeds(before day.Day) (recent feedSet) {
 	for _, loaded := range d.eachDay(day.Range{First: before - lateDays, Last: before - 1}) {
-		if loaded.arrived.hasAll(recent) {
-			recent = loaded.arrived
-			continue
-		}
-		for feed := range loaded.arrived.without(recent) {
-			recent = recent.with(feed)
-		}
+		recent = recent.union(loaded.arrived)
 	}
 	return recent
 }
@@ -33,11 +27,11 @@ type owedFeeds struct {
 	feeds feedSet
 }
 
-// owedOnNewDays returns, in order, what recentFeeds does for each day that a load is about to create.
+// owedOnNewDays returns, in order, what recentFeeds does for each day that a load is about to give its table.
 func (d *Dataset) owedOnNewDays(load *Load) (owed []owedFeeds) {
 	var last feedSet
 	for of := load.Days.First; of <= load.Days.Last && !load.CreatesNoDay(); of++ {
-		if page := d.days.page(pageOf(of)); page != nil && page.days[placeInPage(of)].last != nil {
+		if page := d.days.page(pageOf(of)); page != nil && page.days[placeInPage(of)].hasTable(load.Table) {
 			continue
 		}
 		if feeds := d.recentFeeds(of); !slices.Equal(feeds, last) {
@@ -47,7 +41,7 @@ func (d *Dataset) owedOnNewDays(load *Load) (owed []owedFeeds) {
 	return owed
 }
 
-// owedOn returns the feeds that owe a day which the load has created.
+// owedOn returns the feeds that owe a day which the load has given its table.
 func (l *Load) owedOn(of day.Day) feedSet {
 	if count := sort.Search(len(l.owed), func(i int) bool { return l.owed[i].from > of }); count > 0 {
 		return l.owed[count-1].feeds
@@ -74,7 +68,7 @@ func (d *Dataset) lapses(days day.Range, stated feedSet) (gaps []Gap) {
 		if loaded.first.Rules == 0 { // an earlier release may have answered about this day
 			continue
 		}
-		owed := loaded.first.owedOn(of)
+		owed := loaded.owed
 		if len(lastSeen) == 0 && loaded.arrived.hasAll(owed) {
 			continue
 		}
@@ -92,6 +86,17 @@ func (d *Dataset) lapses(days day.Range, stated feedSet) (gaps []Gap) {
 		gaps = append(gaps, *byFeed[feed])
 	}
 	return gaps
+}
+
+// union shares the memory of a set that has all of the other.
+func (s feedSet) union(other feedSet) feedSet {
+	if other.hasAll(s) {
+		return other
+	}
+	for feed := range other.without(s) {
+		s = s.with(feed)
+	}
+	return s
 }
 
 // without visits, in order, the feeds that another set lacks.

@@ -218,8 +218,8 @@ func (c *coder) codeFields(first int) error {
 	return nil
 }
 
-// date reads a date in the field at a position.
-func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, error) {
+// writtenDate is date for a text that the schema doesn't name.
+func (c *coder) writtenDate(position int, text []byte, line int64) (uint32, Problem, error) {
 	f := &c.layout.fields[position]
 	reading, err := f.readDate(text)
 	if err != nil {

@@ -19,7 +19,10 @@ const (
 	mostOddsOfOneID       = 1e4 // people choose round numbers, such as a counter's first
 	soundOdds             = 100 // an ID without the sign divides the odds by this
 
-	signCount, lastDigit, reorderedBytes = 8, 0, 7 // signsOf lists the signs, and those are the first and the last
+	// spreadsheetOdds take the place of fileOdds for that sign, since a spreadsheet rounds every number that is so long.
+	spreadsheetOdds = 100
+
+	signCount, lastDigit, bySpreadsheet, reorderedBytes = 8, 0, 2, 7 // signsOf lists the signs, and those are three of their positions
 )
 
 // A sign is a trace that one kind of damage leaves. One sound ID in oneIn shows it. With 1 or less, this ID can't tell.
@@ -54,8 +57,13 @@ func (c *coder) signsOf(written []byte, isBytes bool) (signs [signCount]sign) {
 		_, needed := math.Frexp(number)
 		return sign{needed > exactBits && strconv.FormatFloat(number, 'f', precision, bits) == string(id), math.Ldexp(1, needed-exactBits)}
 	}
+	byPrintf := zerosAfter(roundedDigits)
+	// %g writes every long ID with an exponent, and R nearly none. But R's only long ID may well be a counter's 1e+06.
+	if bytes.Contains(written, []byte("e+")) && bytes.IndexByte(written, '.') > 0 {
+		byPrintf.oneIn = max(byPrintf.oneIn, fileOdds)
+	}
 	return [signCount]sign{
-		zerosAfter(len(id) - 1), zerosAfter(roundedDigits), zerosAfter(spreadsheetDigits),
+		zerosAfter(len(id) - 1), byPrintf, zerosAfter(spreadsheetDigits),
 		float(32, 24, 0), float(32, 24, -1), float(64, 53, 0), float(64, 53, -1),
 	}
 }
@@ -78,6 +86,9 @@ func (d *damage) merge(other *damage) {
 
 func (d *damage) check(l *layout) error {
 	found, cause := slices.IndexFunc(d[:], func(e evidence) bool { return e.odds >= stretchOdds || e.odds >= fileOdds && !e.hasSound }), errDoubtful
+	if e := d[bySpreadsheet]; e.odds >= spreadsheetOdds && !e.hasSound {
+		found = bySpreadsheet
+	}
 	if found < 0 {
 		return nil
 	} else if found == reorderedBytes {
@@ -92,8 +103,21 @@ func isUnrounded(id []byte) bool {
 	return len(id) <= roundedDigits || id[len(id)-1] > '9' || id[len(id)-1]%2 == 1
 }
 
+// startsRoundRun reports whether the first three IDs each end in 00 or are a multiple of 8, as the most plainly rounded ones do.
+func startsRoundRun(ids [][]byte) bool {
+	const run = 3
+	return len(ids) >= run && !slices.ContainsFunc(ids[:run], func(id []byte) bool {
+		if isUnrounded(id) {
+			return true
+		}
+		id = bytes.TrimSuffix(id, []byte(".0"))
+		end := 100*int(id[len(id)-3]-'0') + 10*int(id[len(id)-2]-'0') + int(id[len(id)-1]-'0')
+		return end%100 != 0 && end%8 != 0
+	})
+}
+
 // noteDamage weighs a batch's different IDs in a field, or its patients' after the last field. Beyond a file's first lines it takes a sample, until the odds start to rise.
-// Every rounded number is even, so the sample also has the start of each run of even ones.
+// Every rounded number is even, so the sample also has the start of each long run of even ones, and of each short run of round ones.
 func (c *coder) noteDamage(field int) {
 	ids, kind, header := c.batch.Columns[field], c.batch.Kinds[field], c.layout.key
 	isPatients := field == len(c.layout.fields)
@@ -112,7 +136,7 @@ func (c *coder) noteDamage(field int) {
 				unrounded = later
 			}
 		}
-		startsRun := unrounded < row
+		startsRun := unrounded < row || startsRoundRun(ids[row:])
 		if row%stride != 0 && !startsRun && !isRising && line > int64(firstLines+len(ids)) || seen[string(written)] {
 			continue
 		}

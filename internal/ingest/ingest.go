@@ -42,6 +42,9 @@ type Options struct {
 	NeedsKeys      bool // a row without the table's key is an error
 	OnlyKeys       bool // only the patient, the day and the key need be in the file
 
+	// OtherHeaders are those under which the dataset's other tables have the ID. A list of patients may have any one.
+	OtherHeaders []string
+
 	// PatientsDateFormat is to the patient file what DateFormat is to the other.
 	PatientsDateFormat string
 	// These replace DecimalMark and Encoding for the patient file.

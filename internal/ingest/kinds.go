@@ -24,7 +24,9 @@ func (p *plan) addDay() (header string, err error) {
 			return "", fmt.Errorf("the bounds of %s and %s allow only spans within %s; load no other day", start.Name, end.Name, known)
 		}
 		header = start.Sources()[0]
-		first.dates, first.ownDates, err = p.dateParsers(start, header)
+		if first.dates, first.ownDates, err = p.dateParsers(start, header); err == nil {
+			first.nameDates(start)
+		}
 	}
 	p.add(header, first)
 	return header, err
@@ -50,6 +52,9 @@ func (v *visitCoder) selectYears() error {
 		years := day.Range{First: first, Last: last}.NewYears()
 		if _, _, lasts := declared.Ends(); lasts && years == 0 && v.plan.options.NeedsKeys && days.Len() > 0 {
 			first, years, v.outside = days.First, 1, append(v.outside, int32(row))
+		}
+		if end != noDate && day.Day(end) < day.Day(start) && day.Day(start) <= days.Last && !v.plan.options.OnlyKeys {
+			v.ofRows().note(Backward, v.batch.Lines[row], v.batch.Columns[endField][row])
 		}
 		v.dayOfRow[row] = uint32(first)
 		for range years {

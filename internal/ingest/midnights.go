@@ -133,9 +133,12 @@ const manyRows = 20
 
 // checkColumn judges all of one file's column.
 func (m *midnights) checkColumn(p *plan, l *layout) error {
-	foreign := m.ofOneZone()
+	foreign, fewest := m.ofOneZone(), int64(fewRows)
+	if len(m.foreign) == 1 {
+		fewest = 3 // of eight slots in a day, that many appointments share one in 1 file of 64
+	}
 	return m.ask(p, l, 2*m.written.count > m.all || m.written.count > 0 && m.realTimes == 0,
-		foreign.count >= fewRows && foreign.count == m.realTimes || foreign.count >= manyRows && 3*foreign.count > m.all)
+		foreign.count >= fewest && foreign.count == m.realTimes || foreign.count >= manyRows && 3*foreign.count > m.all)
 }
 
 func (m *midnights) ask(p *plan, l *layout, aboutWritten, aboutForeign bool) error {

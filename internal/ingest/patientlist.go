@@ -67,12 +67,12 @@ func ReadPatientList(ctx context.Context, path string, s *schema.Schema, hashKey
 	return list, err
 }
 
-// openList opens a list at the column that loads read, or else at the one that SQL names. A file with both is in doubt.
+// openList opens a list at the column that some table's loads read, or that SQL names. A file with two of those is in doubt.
 func (p *plan) openList(path string) (list *layout, err error) {
 	loaded, declared := p.visits.key, p.schema.Unit.Column
 	list = &layout{key: loaded, encoding: p.visits.encoding}
 	reading := table.Options{
-		Wanted: []string{loaded}, Key: loaded, StandIns: map[string]string{loaded: declared}, IsRecord: func([][]byte) bool { return true },
+		Wanted: []string{loaded}, Key: loaded, Rivals: append([]string{declared}, p.options.OtherHeaders...), IsRecord: func([][]byte) bool { return true },
 		Encoding: list.encoding, Multiline: p.options.Multiline, Quoting: p.options.Quoting,
 	}
 	if p.schema.Unit.IDRules == schema.OneFormIDRules {
@@ -81,17 +81,7 @@ func (p *plan) openList(path string) (list *layout, err error) {
 	if list.file, err = table.Open(path, reading); err != nil {
 		return nil, err
 	}
-	isRival := func(header string) bool {
-		name := schema.Identifier(header)
-		return name == schema.Identifier(declared) && name != schema.Identifier(loaded)
-	}
-	if list.file.StandsIn(0) {
-		list.key = declared
-	} else if slices.ContainsFunc(list.file.Header, isRival) {
-		list.file.Close()
-		return nil, fmt.Errorf("the file has both %s and %s, and erasing by the wrong one can't be undone; "+
-			"loads read %[1]s, so keep only the column that holds those IDs", loaded, declared)
-	}
+	list.key = list.file.Located(0)
 	return list, nil
 }
 

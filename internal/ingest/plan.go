@@ -66,11 +66,11 @@ type field struct {
 	nullable bool // of the column, or of the one that is derived from the date
 	optional bool // a file may lack it
 
-	dates        *dates.Parser
-	ownDates     *dates.Parser // in the column's format, where a flag gives another
-	missingDates []day.Day     // those that the schema lists for none
-	latest       *day.Day      // of a span's end. Any later date, such as 9999-12-31, stands for it.
-	yearAlone    bool          // a bare year stands for its 1 January
+	dateVocabulary
+	dates     *dates.Parser
+	ownDates  *dates.Parser // in the column's format, where a flag gives another
+	latest    *day.Day      // of a span's end. Any later date, such as 9999-12-31, stands for it.
+	yearAlone bool          // a bare year stands for its 1 January
 }
 
 // An input names a field.
@@ -143,13 +143,14 @@ func newPlan(s *schema.Schema, hashKey []byte, options Options) (*plan, error) {
 			case !column.Derived() && column.Type != schema.Date:
 				from = p.add(source, field{column: column, vocabulary: newVocabulary(column, ignoreCase), nullable: column.Nullable, optional: column.Optional})
 			case !isDay(source):
-				date := field{nullable: column.Nullable || options.OnlyKeys, optional: column.Optional, yearAlone: position == 0 && len(column.YearsBetween) > 0, missingDates: column.MissingDates()}
+				date := field{nullable: column.Nullable || options.OnlyKeys, optional: column.Optional, yearAlone: position == 0 && len(column.YearsBetween) > 0}
 				if column.Name == s.Day.Span.End && column.Name != s.Day.Span.Start {
 					date.latest = new(day.Day(column.Max))
 				}
 				if date.dates, date.ownDates, err = p.dateParsers(column, source); err != nil {
 					return nil, err
 				}
+				date.nameDates(column)
 				from = p.add(source, date)
 			}
 			if from.ofPatient && i == s.Index(s.Key) {

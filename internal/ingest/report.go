@@ -58,6 +58,7 @@ const (
 	NoDay
 	NoPatient
 	Unended
+	Backward
 	UnknownPatient
 	NoColumn
 	OverLimit
@@ -80,6 +81,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	Other:          {"other", "not a declared value: stored as the schema's other"},
 	MissingCode:    {"missing_code", "out of bounds, and perhaps a code for no value: clamped"},
 	Unended:        {"no_line_end", "no line end after it: check that the file was not cut short"},
+	Backward:       {"ends_before_start", "the span ends before it starts: stored so, in the year of its start"},
 	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
 	NoColumn:       {"no_column", "the file lacks this column: stored as NULL"},
 	OverLimit:      {"over_limit", "beyond rows_per_day: dropped"},

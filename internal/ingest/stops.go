@@ -35,6 +35,10 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			what, advice, among = "no readable date", "check the day's column in the schema, give --date-format", rows
 		case NoPatient:
 			what, advice, among = "no patient ID", "check the unit's column in the schema", selected+finding.Count
+		case Backward:
+			if finding.Count >= fewRows && 3*finding.Count > rows { // a payer may void some spans in this way
+				what, advice, among = "a span that ends before it starts", `check that the two columns are not swapped, list a date that stands for no end in missing with "ration dataset update"`, rows
+			}
 		case UnknownPatient:
 			what, advice = "a patient who is not in the patient file", "check that file and its key"
 		case Unreadable:

@@ -15,7 +15,7 @@
 **Fix.** A restore with `all` doubts no day, and lets the limits choose afresh, if these hold (`upload/restore.go`):
 
 1. Each of its days had exactly one load, of this table, and they came oldest first.
-2. No load began before the dataset's first day, which would move each patient's delay. None erased, retired, reclaimed, restored or migrated anything.
+2. No load began before the dataset's first day, which would move each patient's delay. None erased, retired, reclaimed, restored or migrated anything. The catalog must still remember them all, as it does up to 1,280.
 3. On each day its trial stores and drops as many rows as that load did.
 
 The steward says that the file has every row that was given, and the limit has always rested on that word. By 3 it then has no other row. The days that were kept, with all that are kept elsewhere, fit the limit, and by 2 it is the same limit. Go through a patient's days in order.

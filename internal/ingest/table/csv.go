@@ -61,7 +61,9 @@ func (p *part) openCSV(raw io.Reader) error {
 			}
 			end := size
 			if !ended {
-				end = header.dialect.lastRowEnd(chunk[:size])
+				if end = header.dialect.lastRowEnd(chunk[:size-tailBytes]); end == 0 {
+					end = header.dialect.lastRowEnd(chunk[:size])
+				}
 			}
 			if end == 0 && !ended {
 				return 0, fmt.Errorf("line %d starts a row of more than %d bytes; "+
@@ -102,7 +104,8 @@ func fill(text io.Reader, buffer []byte) (size int, ended bool, err error) {
 
 func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error) error {
 	unended := rows.more() && rows.text[len(rows.text)-1] != rows.newline
-	key := slices.Index(p.options.Wanted, p.options.Key)
+	mayBeCut := unended && !p.isCompressed && !bytes.ContainsAny(rows.text[len(rows.text)-1:], "\"\r\x1a")
+	key, lengths := slices.Index(p.options.Wanted, p.options.Key), lastFields(nil)
 	for rows.more() {
 		line := rows.line
 		fields, err := rows.next()
@@ -132,6 +135,14 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 				"if the marks are part of the text, then %s. If it is all one field, give --allow-bad-values", line, lastLine, quotesAdvice)
 		}
 		batch.Unended = unended && !rows.more()
+		if mayBeCut {
+			lengths = append(lengths, len(fields[len(fields)-1]))
+		}
+		if mayBeCut && batch.Unended {
+			if err := lengths.check(line); err != nil {
+				return err
+			}
+		}
 		for i, position := range p.positions {
 			if position != inPath {
 				field := fields[position]

@@ -37,9 +37,10 @@ func (p *part) findHeader(head []byte) (header, error) {
 		p.top = topRows(rows)
 		return header{}, nil
 	}
-	if standIn, found := p.options.StandIns[wanted[0]]; found && len(wanted) == 1 { // no other name would show the header
-		if !slices.ContainsFunc(rows, func(row header) bool { return row.matches(wanted) > 0 }) {
-			wanted = []string{standIn}
+	for _, rival := range p.options.Rivals { // no other name would show the header
+		if !slices.ContainsFunc(rows, func(row header) bool { return row.matches(wanted) > 0 }) &&
+			slices.ContainsFunc(rows, func(row header) bool { return row.matches([]string{rival}) > 0 }) {
+			wanted = []string{rival}
 		}
 	}
 	inAnyDialect := slices.Clone(rows)
@@ -272,6 +273,18 @@ func (p *part) locate(names []string) ([]int, error) {
 	for i, name := range wanted {
 		if standIn, found := p.options.StandIns[name]; found && len(matching(names, wanted, name)) == 0 {
 			wanted[i] = standIn
+		}
+	}
+	has := func(name string) bool { return len(matching(names, []string{name}, name)) > 0 }
+	for _, rival := range p.options.Rivals {
+		if !has(rival) || schema.Identifier(rival) == schema.Identifier(wanted[0]) {
+			continue
+		} else if has(wanted[0]) {
+			return nil, fmt.Errorf("the file has both %s and %s, and either may hold the patients' IDs; keep only the column that does", wanted[0], rival)
+		}
+		wanted[0], p.options.Key = rival, rival
+		if p.options.ID != "" {
+			p.options.ID = rival
 		}
 	}
 	p.options.Wanted = wanted

@@ -33,6 +33,7 @@ type part struct {
 	// number that no line in them exceeds.
 	split func(send func(piece) bool) (lastLine int64, err error)
 
+	isCompressed    bool // so that a cut shows
 	hasNumberedName bool // some name in the header of CSV ends in a digit
 }
 
@@ -91,6 +92,7 @@ func (p *part) readHeader() error {
 	if err != nil {
 		return err
 	}
+	p.isCompressed = unpacked != raw
 	return p.openCSV(unpacked)
 }
 

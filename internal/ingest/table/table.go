@@ -25,6 +25,8 @@ type Options struct {
 	Optional []bool
 	// StandIns gives, for a wanted column, the one to read if a file lacks it.
 	StandIns map[string]string
+	// Rivals are further names for the only wanted column. Each file must have just one of them all.
+	Rivals []string
 	// Encoding is that of CSV without a byte-order mark. Nil means UTF-8.
 	Encoding encoding.Encoding
 	// INT96, if set, overrides what a Parquet file says of such timestamps.
@@ -131,6 +133,9 @@ func Open(path string, options Options) (*File, error) {
 
 // StandsIn reports whether the wanted column at a position is read from its stand-in.
 func (f *File) StandsIn(position int) bool { return f.located[position] != f.options.Wanted[position] }
+
+// Located returns the name by which the wanted column at a position was found.
+func (f *File) Located(position int) string { return f.located[position] }
 
 // Close releases the file.
 func (f *File) Close() {

@@ -43,6 +43,8 @@ type openLedger struct{ httpapi.Accounts }
 
 func (openLedger) AwaitLoad(context.Context, *catalog.Dataset, day.Range, uint64) error { return nil }
 
+func (openLedger) ConfirmDays(context.Context, *catalog.User, day.Range) error { return nil }
+
 func (openLedger) AwaitMeanings(context.Context, uint64) error { return nil }
 
 // A cluster is three nodes with real catalogs, segment stores and HTTP servers.

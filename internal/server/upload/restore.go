@@ -2,6 +2,7 @@ package upload
 
 import (
 	"math"
+	"slices"
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
@@ -14,6 +15,9 @@ import (
 // mayRepeatChoice reports whether the load restores days that were each loaded once, the oldest first, and under the limit that holds now.
 func (c *candidate) mayRepeatChoice(dataset *catalog.Dataset) bool {
 	if table := c.table(dataset); c.load.Restore != bucket.RestoreAll || c.load.Rules == 0 || !table.HasEvents() || !table.Unit.ProtectsPatient() {
+		return false
+	}
+	if len(slices.Collect(dataset.CommittedIDs)) > len(dataset.Loads) { // the oldest loads are forgotten
 		return false
 	}
 	begins, next := day.Day(math.MaxInt32), c.Days.First

@@ -1,10 +1,10 @@
-"""A file that is cut off inside its last field loads with exit 0, and gives that visit to another patient.
+"""A file that is cut off inside its last field can load, and give that visit to another patient.
 
 Promise: a load stops if it would misread the file (docs/first-dataset.md; F1). F26 admits the fault.
 
 Trigger: a transfer ends early, in the patient's ID, which is the last column. The rest of the file is lost.
 
-Cause: ingest sees that every line but the last has a line end, and only notes it (internal/ingest/report.go).
+Cause: many IDs before it are as short, so a whole file could have these bytes (internal/ingest/table/cut.go).
 
 The control has the whole file.
 """
@@ -18,7 +18,7 @@ text = "visit_date,kind,patient_id\n" + "".join(f"{DAY},stay,{n + 1}\n" for n in
 done = load(
     c,
     "visits",
-    write("visits.csv", text if CONTROL else text[: text.index(",317\n") + 3]),
+    write("visits.csv", text if CONTROL else text[: text.index(",117\n") + 3]),
     *days(),
     check=False,
 )

@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+// A dateVocabulary is what the schema says that the texts of a date mean. Each value is a day, or noDate.
+type dateVocabulary struct {
+	namedDates   map[string]uint32 // the column's missing and map
+	missingDates []day.Day         // those of missing that are dates, which match in any spelling
+	otherDate    *uint32           // for every unreadable text
+}
+
+// nameDates fills in the dateVocabulary of a field that has its parsers.
+func (f *field) nameDates(column *schema.Column) {
+	codeOf := column.Coder()
+	dateOf := func(value string) uint32 {
+		if code, _ := codeOf(value); code != column.Null() {
+			return uint32(column.Min + int64(code))
+		}
+		return noDate
+	}
+	f.namedDates, f.missingDates = map[string]uint32{}, column.MissingDates()
+	for _, text := range column.Missing {
+		f.namedDates[text] = noDate
+		if reading, err := f.readDate([]byte(text)); err == nil {
+			f.missingDates = append(f.missingDates, reading.Day)
+		}
+	}
+	for text, value := range column.Map {
+		f.namedDates[text] = dateOf(value)
+	}
+	if column.Other != nil {
+		f.otherDate = new(dateOf(*column.Other))
+	}
+}
+
+// date reads a date in the field at a position.
+func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, error) {
+	f := &c.layout.fields[position]
+	if date, isNamed := f.namedDates[string(text)]; isNamed {
+		return date, 0, nil
+	}
+	date, problem, err := c.writtenDate(position, text, line)
+	if problem == Unreadable && f.otherDate != nil && f.checkEncoding(text) == nil {
+		return *f.otherDate, Other, nil
+	}
+	return date, problem, err
+}

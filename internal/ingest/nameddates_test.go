@@ -1,0 +1,31 @@
+package ingest
+
+import (
+	"testing"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+)
+
+func TestADateColumnHonoursMissingMapAndOther(t *testing.T) {
+	s := testSchema(t, `columns: {left: {type: date, min: 1950-01-01, max: 2039-12-31, nullable: true, format: YYYYMMDD,
+		missing: ["19700101", open], map: {long ago: 1960-02-03}, other: 2030-01-01}}`)
+	expectTwin(t, s, write(t, "id,date,left\n1,2026-12-01,19700101\n2,2026-12-01,open\n3,2026-12-01,long ago\n4,2026-12-01,soon\n5,2026-12-01,1970-01-01\n"), Options{},
+		"id,date,left\n1,2026-12-01,\n2,2026-12-01,\n3,2026-12-01,19600203\n4,2026-12-01,20300101\n5,2026-12-01,\n")
+}
+
+func TestSpansThatEndBeforeTheyStartAreReportedAndManyStopALoad(t *testing.T) {
+	const date = "{type: date, min: 1950-01-01, max: 2039-12-31, nullable: true}"
+	declared, err := schema.ParseDataset([]byte(`{name: m, cap: {rho: 1}, unit: {column: id, days_per_year: 24},
+		tables: {m: {span: {start: began, end: ended}, rows_per_year: 1, columns: {began: ` + date + `, ended: ` + date + `}}}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := Options{Days: day.Range{First: december.First.NewYear(0), Last: december.Last}}
+	_, _, err = readDays(declared.Tables[0], write(t, "id,began,ended\n"+repeated("%d,2026-09-30,2026-03-01")), options)
+	expectError(t, err, "ends before it starts")
+	_, report, err := readDays(declared.Tables[0], write(t, "id,began,ended\n99,2026-03-01,2026-02-28\n"+repeated("%d,2026-03-01,2026-09-30")), options)
+	if found := spellFindings(report); err != nil || found != "/ends_before_start@2" {
+		t.Errorf("got %q, %v", found, err)
+	}
+}

@@ -1,0 +1,35 @@
+package upload_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ration/client/load"
+	"ration/internal/day"
+)
+
+const twoTables = `{day: {column: date}, rows_per_day: 1}, labs: {day: {column: date}, rows_per_day: 1, unit: {source: patient}}`
+
+func TestAnErasureKnowsEveryTablesHeader(t *testing.T) {
+	t.Parallel()
+	c, read := newMembers(t, twoTables, "id,patient"), ""
+	options := load.EraseOptions{Read: func(column string, _ int) { read = column }}
+	_, err := load.Erase(t.Context(), c.client, "members", c.write([]string{"1,17"}), options)
+	c.equal(strings.Contains(fmt.Sprint(err), "has both id and patient"), true)
+	c.header = "request,patient"
+	_, err = load.Erase(t.Context(), c.client, "members", c.write([]string{"1,17"}), options)
+	c.check(err)
+	c.equal(read, "patient")
+}
+
+func TestASourceIsMissedOnDaysThatAnotherTableCreated(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, twoTables, "id,patient,date")
+	for _, options := range []load.Options{{Table: "labs", To: first + 9}, {Source: "south", To: first + 1}, {Source: "north", To: first + 9}} {
+		options.From = first
+		c.loaded(load.File(t.Context(), c.client, "members", c.write(nil), options))
+	}
+	gaps := c.catalogs.Catalog(1).View().Dataset("members").Gaps(day.Range{First: first + 2, Last: first + 2})
+	c.equal(fmt.Sprint(gaps), "[south has not loaded members for 2020-12-03]")
+}
