@@ -56,7 +56,8 @@ type run struct {
 	levels   amounts             // see terms.room
 	steps    [day.RunDays]uint64 // unlock steps since the day was first loaded
 	accounts map[Analyst]*account
-	growth   int64 // see mostGrowth
+	growth   int64    // see mostGrowth
+	crowding Crowding // its shard's, in a copy
 	queue    queue
 	vaulted
 
@@ -88,6 +89,7 @@ type Book struct {
 	changedNotes []Analyst
 
 	counters
+	crowding  Crowding
 	allowance *Allowance // nil with no vault
 }
 

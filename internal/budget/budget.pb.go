@@ -131,6 +131,58 @@ func (Obstacle) EnumDescriptor() ([]byte, []int) {
 	return file_internal_budget_budget_proto_rawDescGZIP(), []int{1}
 }
 
+// Crowding says how much of a shard's memory for the counters of slices is in use.
+type Crowding int32
+
+const (
+	Crowding_CROWDING_NONE Crowding = 0
+	// Only small slices are kept, and fewer of them for each analyst.
+	Crowding_CROWDING_HALF Crowding = 1
+	// Every claim is charged on the base.
+	Crowding_CROWDING_FULL Crowding = 2
+)
+
+// Enum value maps for Crowding.
+var (
+	Crowding_name = map[int32]string{
+		0: "CROWDING_NONE",
+		1: "CROWDING_HALF",
+		2: "CROWDING_FULL",
+	}
+	Crowding_value = map[string]int32{
+		"CROWDING_NONE": 0,
+		"CROWDING_HALF": 1,
+		"CROWDING_FULL": 2,
+	}
+)
+
+func (x Crowding) Enum() *Crowding {
+	p := new(Crowding)
+	*p = x
+	return p
+}
+
+func (x Crowding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Crowding) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_budget_budget_proto_enumTypes[2].Descriptor()
+}
+
+func (Crowding) Type() protoreflect.EnumType {
+	return &file_internal_budget_budget_proto_enumTypes[2]
+}
+
+func (x Crowding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Crowding.Descriptor instead.
+func (Crowding) EnumDescriptor() ([]byte, []int) {
+	return file_internal_budget_budget_proto_rawDescGZIP(), []int{2}
+}
+
 // Settings are a steward's choices for one dataset. Each field's zero value
 // is its default. Amounts are in units of 1e-12 rho.
 type Settings struct {
@@ -1548,7 +1600,9 @@ type RunState struct {
 	AgainstLimits []int64 `protobuf:"varint,43,rep,packed,name=against_limits,json=againstLimits,proto3" json:"against_limits,omitempty"`
 	CountsWhole   bool    `protobuf:"varint,44,opt,name=counts_whole,json=countsWhole,proto3" json:"counts_whole,omitempty"`
 	// What shared tables have spent. Empty if it is zero on every day.
-	Shared        []int64 `protobuf:"varint,45,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	Shared []int64 `protobuf:"varint,45,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	// Its shard's. Never in a savepoint.
+	Crowding      Crowding `protobuf:"varint,60,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1754,13 @@ func (x *RunState) GetShared() []int64 {
 		return x.Shared
 	}
 	return nil
+}
+
+func (x *RunState) GetCrowding() Crowding {
+	if x != nil {
+		return x.Crowding
+	}
+	return Crowding_CROWDING_NONE
 }
 
 // AnalystState is what one analyst holds or has spent on one run.
@@ -1913,7 +1974,7 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x05Notes\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\x12R\x05notes\x12\x16\n" +
-	"\x06ranges\x18( \x01(\rR\x06ranges\"\xda\x03\n" +
+	"\x06ranges\x18( \x01(\rR\x06ranges\"\x8f\x04\n" +
 	"\bRunState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x1a\n" +
@@ -1932,7 +1993,8 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x06outage\x186 \x01(\bR\x06outage\x12%\n" +
 	"\x0eagainst_limits\x18+ \x03(\x03R\ragainstLimits\x12!\n" +
 	"\fcounts_whole\x18, \x01(\bR\vcountsWhole\x12\x16\n" +
-	"\x06shared\x18- \x03(\x03R\x06sharedJ\x04\b\x06\x10\a\"\x91\x01\n" +
+	"\x06shared\x18- \x03(\x03R\x06shared\x123\n" +
+	"\bcrowding\x18< \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowdingJ\x04\b\x06\x10\a\"\x91\x01\n" +
 	"\fAnalystState\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x11R\x03run\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\rR\aanalyst\x12\x18\n" +
@@ -1949,7 +2011,11 @@ const file_internal_budget_budget_proto_rawDesc = "" +
 	"\x13OBSTACLE_OVER_LIMIT\x10\x02\x12\x17\n" +
 	"\x13OBSTACLE_NEVER_FITS\x10\x03\x12\x18\n" +
 	"\x14OBSTACLE_MISSING_DAY\x10\x04\x12\x15\n" +
-	"\x11OBSTACLE_NOT_FREE\x10\x05B\x18Z\x16ration/internal/budgetb\x06proto3"
+	"\x11OBSTACLE_NOT_FREE\x10\x05*C\n" +
+	"\bCrowding\x12\x11\n" +
+	"\rCROWDING_NONE\x10\x00\x12\x11\n" +
+	"\rCROWDING_HALF\x10\x01\x12\x11\n" +
+	"\rCROWDING_FULL\x10\x02B\x18Z\x16ration/internal/budgetb\x06proto3"
 
 var (
 	file_internal_budget_budget_proto_rawDescOnce sync.Once
@@ -1963,58 +2029,60 @@ func file_internal_budget_budget_proto_rawDescGZIP() []byte {
 	return file_internal_budget_budget_proto_rawDescData
 }
 
-var file_internal_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_budget_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_budget_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_budget_budget_proto_goTypes = []any{
 	(Reuse)(0),           // 0: ration.budget.Reuse
 	(Obstacle)(0),        // 1: ration.budget.Obstacle
-	(*Settings)(nil),     // 2: ration.budget.Settings
-	(*Sharing)(nil),      // 3: ration.budget.Sharing
-	(*Warrant)(nil),      // 4: ration.budget.Warrant
-	(*Order)(nil),        // 5: ration.budget.Order
-	(*Verdict)(nil),      // 6: ration.budget.Verdict
-	(*Step)(nil),         // 7: ration.budget.Step
-	(*Ask)(nil),          // 8: ration.budget.Ask
-	(*Outlook)(nil),      // 9: ration.budget.Outlook
-	(*Votes)(nil),        // 10: ration.budget.Votes
-	(*Snapshot)(nil),     // 11: ration.budget.Snapshot
-	(*Waiting)(nil),      // 12: ration.budget.Waiting
-	(*Outline)(nil),      // 13: ration.budget.Outline
-	(*CounterState)(nil), // 14: ration.budget.CounterState
-	(*SlicedHold)(nil),   // 15: ration.budget.SlicedHold
-	(*KeptFold)(nil),     // 16: ration.budget.KeptFold
-	(*Notes)(nil),        // 17: ration.budget.Notes
-	(*RunState)(nil),     // 18: ration.budget.RunState
-	(*AnalystState)(nil), // 19: ration.budget.AnalystState
-	nil,                  // 20: ration.budget.Settings.WeightsEntry
-	nil,                  // 21: ration.budget.Settings.LimitsEntry
+	(Crowding)(0),        // 2: ration.budget.Crowding
+	(*Settings)(nil),     // 3: ration.budget.Settings
+	(*Sharing)(nil),      // 4: ration.budget.Sharing
+	(*Warrant)(nil),      // 5: ration.budget.Warrant
+	(*Order)(nil),        // 6: ration.budget.Order
+	(*Verdict)(nil),      // 7: ration.budget.Verdict
+	(*Step)(nil),         // 8: ration.budget.Step
+	(*Ask)(nil),          // 9: ration.budget.Ask
+	(*Outlook)(nil),      // 10: ration.budget.Outlook
+	(*Votes)(nil),        // 11: ration.budget.Votes
+	(*Snapshot)(nil),     // 12: ration.budget.Snapshot
+	(*Waiting)(nil),      // 13: ration.budget.Waiting
+	(*Outline)(nil),      // 14: ration.budget.Outline
+	(*CounterState)(nil), // 15: ration.budget.CounterState
+	(*SlicedHold)(nil),   // 16: ration.budget.SlicedHold
+	(*KeptFold)(nil),     // 17: ration.budget.KeptFold
+	(*Notes)(nil),        // 18: ration.budget.Notes
+	(*RunState)(nil),     // 19: ration.budget.RunState
+	(*AnalystState)(nil), // 20: ration.budget.AnalystState
+	nil,                  // 21: ration.budget.Settings.WeightsEntry
+	nil,                  // 22: ration.budget.Settings.LimitsEntry
 }
 var file_internal_budget_budget_proto_depIdxs = []int32{
-	20, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
-	21, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
+	21, // 0: ration.budget.Settings.weights:type_name -> ration.budget.Settings.WeightsEntry
+	22, // 1: ration.budget.Settings.limits:type_name -> ration.budget.Settings.LimitsEntry
 	0,  // 2: ration.budget.Settings.reuse:type_name -> ration.budget.Reuse
-	3,  // 3: ration.budget.Settings.sharing:type_name -> ration.budget.Sharing
-	5,  // 4: ration.budget.Sharing.declared:type_name -> ration.budget.Order
-	5,  // 5: ration.budget.Sharing.chosen:type_name -> ration.budget.Order
-	4,  // 6: ration.budget.Sharing.warrants:type_name -> ration.budget.Warrant
+	4,  // 3: ration.budget.Settings.sharing:type_name -> ration.budget.Sharing
+	6,  // 4: ration.budget.Sharing.declared:type_name -> ration.budget.Order
+	6,  // 5: ration.budget.Sharing.chosen:type_name -> ration.budget.Order
+	5,  // 6: ration.budget.Sharing.warrants:type_name -> ration.budget.Warrant
 	1,  // 7: ration.budget.Verdict.obstacle:type_name -> ration.budget.Obstacle
-	9,  // 8: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
-	8,  // 9: ration.budget.Step.asks:type_name -> ration.budget.Ask
-	10, // 10: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
-	2,  // 11: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
-	18, // 12: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
-	19, // 13: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
-	9,  // 14: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
-	17, // 15: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
-	14, // 16: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
-	15, // 17: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
-	16, // 18: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
-	12, // 19: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 8: ration.budget.Step.outlook:type_name -> ration.budget.Outlook
+	9,  // 9: ration.budget.Step.asks:type_name -> ration.budget.Ask
+	11, // 10: ration.budget.Outlook.votes:type_name -> ration.budget.Votes
+	3,  // 11: ration.budget.Snapshot.settings:type_name -> ration.budget.Settings
+	19, // 12: ration.budget.Snapshot.runs:type_name -> ration.budget.RunState
+	20, // 13: ration.budget.Snapshot.analysts:type_name -> ration.budget.AnalystState
+	10, // 14: ration.budget.Snapshot.outlook:type_name -> ration.budget.Outlook
+	18, // 15: ration.budget.Snapshot.notes:type_name -> ration.budget.Notes
+	15, // 16: ration.budget.Snapshot.counters:type_name -> ration.budget.CounterState
+	16, // 17: ration.budget.Snapshot.sliced_holds:type_name -> ration.budget.SlicedHold
+	17, // 18: ration.budget.Snapshot.kept_folds:type_name -> ration.budget.KeptFold
+	13, // 19: ration.budget.Snapshot.queue:type_name -> ration.budget.Waiting
+	2,  // 20: ration.budget.RunState.crowding:type_name -> ration.budget.Crowding
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_budget_budget_proto_init() }
@@ -2029,7 +2097,7 @@ func file_internal_budget_budget_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_budget_budget_proto_rawDesc), len(file_internal_budget_budget_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -1389,6 +1389,13 @@ func (m *RunState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Crowding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Crowding))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Outage {
 		i--
 		if m.Outage {
@@ -2450,6 +2457,9 @@ func (m *RunState) SizeVT() (n int) {
 	}
 	if m.Outage {
 		n += 3
+	}
+	if m.Crowding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Crowding))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7303,6 +7313,25 @@ func (m *RunState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Outage = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowding", wireType)
+			}
+			m.Crowding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Crowding |= Crowding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12406,6 +12435,25 @@ func (m *RunState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Outage = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowding", wireType)
+			}
+			m.Crowding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Crowding |= Crowding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

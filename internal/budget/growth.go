@@ -8,7 +8,7 @@ import (
 
 // The days' counters are never dropped, and one cheap claim with 64 ranges can add thousands of
 // steps to them. So each run counts the steps that claims have added, in all and for each analyst.
-// An analyst who has added too many is charged on the base there, which takes no memory.
+// An analyst who has added too many is charged on the base there, which takes no memory. Crowding bounds the sum of all runs.
 const (
 	// mostGrowth is the number of steps after which a run takes no more slices.
 	mostGrowth = 1 << 18
@@ -25,14 +25,12 @@ func (b *Book) OnBase(claim Claim) bool {
 	if claim.Sliced.Slice == "" {
 		return false
 	}
-	parts := int64(growthParts)
-	if claim.Sliced.Slice.Spans() <= smallSpans {
-		parts = smallParts
-	}
+	isSmall := claim.Sliced.Slice.Spans() <= smallSpans
 	// Each shard counts a claim's steps on the last of its own runs, so an earlier one that is full does not matter.
 	counted := day.Range{First: (claim.Days.Last.Run() - day.Run(b.allShards-1)).Days().First, Last: claim.Days.Last}
 	for _, r := range b.overlapping(claim.Days.Intersect(counted)) {
-		if own := (postedAccounts{claim.Analyst}).on(r); parts*own.growth >= mostGrowth-r.growth { // growth is never in a note
+		parts := max(b.crowding, r.crowding).growthParts(isSmall)
+		if own := (postedAccounts{claim.Analyst}).on(r); parts == 0 || parts*own.growth >= mostGrowth-r.growth { // growth is never in a note
 			return true
 		}
 	}

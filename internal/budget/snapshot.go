@@ -109,7 +109,7 @@ func (b *Book) Restore(key, value []byte) error {
 func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 	snapshot := b.header(analysts)
 	for _, r := range b.overlapping(days) {
-		snapshot.Runs = append(snapshot.Runs, b.shown(r))
+		snapshot.Runs = append(snapshot.Runs, b.exported(r))
 		for _, analyst := range analysts {
 			if own, exists := r.peek(analyst, b.notes[analyst]); exists {
 				snapshot.Analysts = append(snapshot.Analysts, own.state(r.number, analyst))
@@ -124,7 +124,7 @@ func (b *Book) Export(days day.Range, analysts []Analyst) *Snapshot {
 func (b *Book) Survey(forStep bool) *Snapshot {
 	snapshot := b.wholeHeader()
 	for _, r := range b.runs {
-		snapshot.Runs = append(snapshot.Runs, b.shown(r))
+		snapshot.Runs = append(snapshot.Runs, b.exported(r))
 	}
 	if forStep {
 		snapshot.Forecast = b.forecast
@@ -186,7 +186,7 @@ func (b *Book) absorbRuns(s *Snapshot) {
 		r := b.ensureRun(day.Run(state.Run))
 		copy(r.versions[:], state.Versions)
 		copy(r.steps[:], state.Steps)
-		r.growth, r.shared = state.Growth, toAmounts(state.Shared)
+		r.growth, r.crowding, r.shared = state.Growth, state.Crowding, toAmounts(state.Shared)
 		r.unlocked, r.used, r.held = toAmounts(state.Unlocked), toAmounts(state.Used), toAmounts(state.Held)
 		r.levels, r.excess, r.vaulted = toAmounts(state.Levels), toAmounts(state.Excess), vaultedIn(state)
 		for i, version := range r.versions {

@@ -48,3 +48,18 @@ func TestAJobOfAnEarlierReleaseEndsWithItsAnalystsLastToken(t *testing.T) {
 		c.wantState(c.lookup(lasting), want)
 	}
 }
+
+func TestAClockThatWasFastWhenAJobArrivedDoesNotShortenItsPatience(t *testing.T) {
+	c := newCluster(t, 2, locked())
+	c.finishUpgrade()
+	job := newJob("job", 0, 40, 500)
+	job.Plan, job.PatienceMillis, job.UntilMillis = []byte("plan"), 24*time.Hour.Milliseconds(), c.now.Add(time.Hour).UnixMilli()
+	c.now = c.now.Add(time.Hour - 5*time.Second)
+	c.wantState(c.submit(job), pb.State_STATE_WAITING)
+	c.now = c.now.Add(-time.Hour)
+	c.run(20 * time.Second)
+	c.wantState(c.lookup(job), pb.State_STATE_WAITING)
+	c.now = c.now.Add(time.Hour)
+	c.run(10 * time.Second)
+	c.wantState(c.members[c.homeOf(job)].machine.Record(1, job.Id), pb.State_STATE_CANCELLED)
+}

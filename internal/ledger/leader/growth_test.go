@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/slicing"
@@ -40,4 +41,52 @@ func TestAnAnalystWhoSwellsTheCountersPaysOnTheBase(t *testing.T) {
 			t.Errorf("shard %d logged %d of %d charges on the base: %v", shard, onBase, len(charges), err)
 		}
 	}
+}
+
+func TestTheCountersOfAllRunsAndAnalystsKeepToTheNodesMemory(t *testing.T) {
+	const mostBytes, jobBytes = 1 << 20, 50_000
+	c := newCluster(t, 1, immediate())
+	c.memoryBytes = counterParts * mostBytes
+	c.finishUpgrade()
+	book := func() *budget.Book { return c.members[0].machine.shard.Dataset(1).Book() }
+	var sent uint32
+	send := func(jobs int, codes uint32) {
+		for range jobs {
+			sent++
+			var ranges []slicing.Range
+			for i := range codes {
+				ranges = append(ranges, slicing.Range{First: sent<<8 + 2*i, Last: sent<<8 + 2*i})
+			}
+			job := newJob(fmt.Sprint(sent), 0, int32(sent%testDays), 2)
+			job.Claim.Analyst, job.Claim.Slice, job.Claim.SlicedCost = sent, []byte(slicing.New(1, ranges...)), 1
+			c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+			c.run(2 * crowdingInterval)
+		}
+	}
+	wantAbout := func(want int64) {
+		t.Helper()
+		if got := book().CounterBytes(); got < want || got > want+jobBytes {
+			t.Fatalf("the counters take %d bytes, and should stop at %d", got, want)
+		}
+	}
+	send(40, slicing.MaxRanges)
+	wantAbout(mostBytes / 2)
+	send(80, 16)
+	c.members[0].restart()
+	small := budget.Claim{Analyst: 999, Days: ledger.Days(0, 0), Cost: 2, Sliced: slicing.Part{Slice: slicing.New(1, slicing.Range{}), Cost: 1}}
+	if !book().OnBase(small) || !budget.Assemble(book().Export(small.Days, nil)).OnBase(small) {
+		t.Error("a restarted replica, or a quote, does not know that the shard is full")
+	}
+	wantAbout(mostBytes)
+	c.memoryBytes *= 4
+	c.run(time.Second)
+	if book().OnBase(small) {
+		t.Error("more memory did not bring slices back")
+	}
+}
+
+// finishUpgrade tells the shards that every node has this release.
+func (c *cluster) finishUpgrade() {
+	c.change(func(uint64, *pb.DatasetChange) { c.catalog.Meanings = 1 })
+	c.run(time.Second)
 }

@@ -45,6 +45,9 @@ type leader struct {
 	relisting  relisting
 	forwarding int // recovered charges on their way to other shards
 
+	weighedAt         time.Time // when logCrowding last looked
+	isLoggingCrowding bool
+
 	proposals
 	mail
 	gate
@@ -100,6 +103,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.tickLeases()
 		l.catchUpIndexes()
 		l.forwardCharges()
+		l.logCrowding()
 		l.tickPlans()
 		l.env.Report(l.backlog())
 	}

@@ -43,6 +43,7 @@ type Shard struct {
 	unlisted       map[int]int            // by index shard, the jobs here that it has not heard of
 	forwards       map[string]*pb.Forward // by key
 	offers         offers
+	crowding       budget.Crowding
 
 	allowance *pb.Allowance // nil with no vault
 	edition   uint64        // see pb.Ceilings
@@ -110,7 +111,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
 	s.oldUntold, s.readableFormat, s.meanings = header.OldUntold, header.ReadableFormat, header.Meanings
-	s.relisting = header.Relisting
+	s.relisting, s.crowding = header.Relisting, header.Crowding
 	s.allowance, s.edition, s.epoch, s.epochs = header.Allowance, header.Edition, shipping.Epoch(header.Epoch), header.Epochs
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
@@ -149,6 +150,7 @@ func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
 	s.datasets[id] = &Dataset{
 		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head), sharedUses: map[uint64]uint64{},
 	}
+	s.datasets[id].book.SetCrowding(s.crowding)
 	if allowance, attached := s.Allowance(); attached {
 		s.datasets[id].book.UseVault(allowance)
 	}
@@ -164,7 +166,7 @@ func (s *Shard) Savepoint() {
 		Format: s.format, ReadableFormat: s.readableFormat, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
 		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Meanings: s.meanings,
 		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
-		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs, Relisting: s.relisting,
+		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs, Relisting: s.relisting, Crowding: s.crowding,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
@@ -257,6 +259,8 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 		s.markVaulted(command.Vaulted)
 	case *pb.Command_Shipped:
 		s.markShipped(command.Shipped)
+	case *pb.Command_Crowding:
+		s.setCrowding(command.Crowding)
 	case *pb.Command_Unlock:
 		s.unlock(command.Unlock)
 	default:

@@ -85,8 +85,8 @@ func (s *Shard) enqueue(record *pb.Record) []byte {
 	if s.format >= FormatV3 && s.datasets[job.Claim.Dataset].book.UnlocksByArrival() {
 		patience = max(patience, arrivalGraceMillis)
 	}
-	if job.UntilMillis != 0 {
-		// It leaves the queue just after its token has expired, whatever the two clocks' rounding.
+	if job.UntilMillis != 0 && !s.knowsMeanings() {
+		// Earlier releases trust the leader's date here, and replicas must agree. The leader's review ends such a job too.
 		patience = min(patience, job.UntilMillis-s.nowMillis+time.Second.Milliseconds())
 	}
 	s.waiting.tickets++

@@ -2004,8 +2004,9 @@ type Header struct {
 	// See Ceilings.
 	Edition uint64 `protobuf:"varint,52,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The shard's own.
-	Epoch         uint64     `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Relisting     *Relisting `protobuf:"bytes,80,opt,name=relisting,proto3" json:"relisting,omitempty"`
+	Epoch         uint64          `protobuf:"fixed64,53,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Relisting     *Relisting      `protobuf:"bytes,80,opt,name=relisting,proto3" json:"relisting,omitempty"`
+	Crowding      budget.Crowding `protobuf:"varint,85,opt,name=crowding,proto3,enum=ration.budget.Crowding" json:"crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2171,6 +2172,13 @@ func (x *Header) GetRelisting() *Relisting {
 		return x.Relisting
 	}
 	return nil
+}
+
+func (x *Header) GetCrowding() budget.Crowding {
+	if x != nil {
+		return x.Crowding
+	}
+	return budget.Crowding(0)
 }
 
 // YoungJobs are the unfinished jobs that were charged since the savepoint before the last.
@@ -2439,6 +2447,7 @@ type Command struct {
 	//	*Command_Told
 	//	*Command_Shipped
 	//	*Command_Vaulted
+	//	*Command_Crowding
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2625,6 +2634,15 @@ func (x *Command) GetVaulted() uint64 {
 	return 0
 }
 
+func (x *Command) GetCrowding() budget.Crowding {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Crowding); ok {
+			return x.Crowding
+		}
+	}
+	return budget.Crowding(0)
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -2695,6 +2713,11 @@ type Command_Vaulted struct {
 	Vaulted uint64 `protobuf:"varint,60,opt,name=vaulted,proto3,oneof"`
 }
 
+type Command_Crowding struct {
+	// It waits for a Configure that has meanings.
+	Crowding budget.Crowding `protobuf:"varint,85,opt,name=crowding,proto3,enum=ration.budget.Crowding,oneof"`
+}
+
 func (*Command_Decide) isCommand_Kind() {}
 
 func (*Command_End) isCommand_Kind() {}
@@ -2726,6 +2749,8 @@ func (*Command_Told) isCommand_Kind() {}
 func (*Command_Shipped) isCommand_Kind() {}
 
 func (*Command_Vaulted) isCommand_Kind() {}
+
+func (*Command_Crowding) isCommand_Kind() {}
 
 // Decide reuses a draw for a job, or charges it, or queues or refuses it.
 type Decide struct {
@@ -4320,7 +4345,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vpassed_over\x18\x06 \x03(\v2\x17.ration.ledger.OriginalR\n" +
 	"passedOver\x12-\n" +
 	"\x06scales\x18Z \x01(\v2\x15.ration.ledger.ScalesR\x06scales\x12!\n" +
-	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\x9f\x05\n" +
+	"\fdata_history\x18\a \x01(\x06R\vdataHistoryJ\x04\b\x05\x10\x06\"\xd4\x05\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -4342,7 +4367,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x18\n" +
 	"\aedition\x184 \x01(\x04R\aedition\x12\x14\n" +
 	"\x05epoch\x185 \x01(\x06R\x05epoch\x126\n" +
-	"\trelisting\x18P \x01(\v2\x18.ration.ledger.RelistingR\trelisting\"=\n" +
+	"\trelisting\x18P \x01(\v2\x18.ration.ledger.RelistingR\trelisting\x123\n" +
+	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\x04R\x06places\"\xc2\x02\n" +
@@ -4363,7 +4389,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12!\n" +
 	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xf4\x05\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xab\x06\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -4381,7 +4407,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05learn\x18\r \x01(\fH\x00R\x05learn\x12)\n" +
 	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04told\x122\n" +
 	"\ashipped\x182 \x01(\v2\x16.ration.ledger.ShippedH\x00R\ashipped\x12\x1a\n" +
-	"\avaulted\x18< \x01(\x04H\x00R\avaultedB\x06\n" +
+	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x125\n" +
+	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingH\x00R\bcrowdingB\x06\n" +
 	"\x04kind\"\xb9\x03\n" +
 	"\x06Decide\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x121\n" +
@@ -4567,7 +4594,8 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Scales)(nil),          // 46: ration.ledger.Scales
 	(*Search)(nil),          // 47: ration.ledger.Search
 	(*budget.Verdict)(nil),  // 48: ration.budget.Verdict
-	(*budget.Step)(nil),     // 49: ration.budget.Step
+	(budget.Crowding)(0),    // 49: ration.budget.Crowding
+	(*budget.Step)(nil),     // 50: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
@@ -4602,49 +4630,51 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	37, // 29: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
 	42, // 30: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
 	21, // 31: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
-	14, // 32: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
-	7,  // 33: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	28, // 34: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	31, // 35: ration.ledger.Command.end:type_name -> ration.ledger.End
-	16, // 36: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	35, // 37: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 38: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	17, // 39: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	17, // 40: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	36, // 41: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	41, // 42: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	29, // 43: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	32, // 44: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	33, // 45: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	20, // 46: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	45, // 47: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	5,  // 48: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 49: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 50: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 51: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 52: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 53: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 54: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 55: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 56: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	34, // 57: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 58: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	32, // 59: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 60: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 61: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	39, // 62: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	38, // 63: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	37, // 64: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	42, // 65: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	40, // 66: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	49, // 67: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	44, // 68: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	46, // 69: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	49, // 32: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
+	14, // 33: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
+	7,  // 34: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
+	28, // 35: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	31, // 36: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 37: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	35, // 38: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 39: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 40: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 41: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	36, // 42: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	41, // 43: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	29, // 44: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	32, // 45: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	33, // 46: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 47: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	45, // 48: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	49, // 49: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	5,  // 50: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 51: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 52: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 53: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 54: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 55: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 56: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 57: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 58: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	34, // 59: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 60: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	32, // 61: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 62: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 63: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	39, // 64: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	38, // 65: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	37, // 66: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	42, // 67: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	40, // 68: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	50, // 69: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	44, // 70: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	46, // 71: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -4669,6 +4699,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		(*Command_Told)(nil),
 		(*Command_Shipped)(nil),
 		(*Command_Vaulted)(nil),
+		(*Command_Crowding)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

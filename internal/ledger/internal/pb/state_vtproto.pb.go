@@ -1685,6 +1685,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Crowding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Crowding))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Relisting != nil {
 		size, err := m.Relisting.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2541,6 +2548,20 @@ func (m *Command_Vaulted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
+func (m *Command_Crowding) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Crowding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Crowding))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xa8
 	return len(dAtA) - i, nil
 }
 func (m *Decide) MarshalVT() (dAtA []byte, err error) {
@@ -4638,6 +4659,9 @@ func (m *Header) SizeVT() (n int) {
 		l = m.Relisting.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Crowding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Crowding))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4969,6 +4993,15 @@ func (m *Command_Vaulted) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.Vaulted))
+	return n
+}
+func (m *Command_Crowding) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.Crowding))
 	return n
 }
 func (m *Decide) SizeVT() (n int) {
@@ -10538,6 +10571,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowding", wireType)
+			}
+			m.Crowding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Crowding |= budget.Crowding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11918,6 +11970,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_Vaulted{Vaulted: v}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowding", wireType)
+			}
+			var v budget.Crowding
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= budget.Crowding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_Crowding{Crowding: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20285,6 +20357,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowding", wireType)
+			}
+			m.Crowding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Crowding |= budget.Crowding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21659,6 +21750,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_Vaulted{Vaulted: v}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowding", wireType)
+			}
+			var v budget.Crowding
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= budget.Crowding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_Crowding{Crowding: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
