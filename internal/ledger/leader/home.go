@@ -134,7 +134,15 @@ func (l *leader) takeSparePlace(job *pb.Job) bool {
 // lookup replies with a job's record, once this replica is shown still to lead.
 // Otherwise it could call a job unknown, or miss a revocation.
 func (l *leader) lookup(from caller, key pb.Key, brief bool) {
-	reply := func() { l.barrier(func() { l.replyRecord(from, key, brief) }) }
+	reply := func() {
+		l.barrier(func() {
+			if !brief && l.attempts[key] != nil && l.Stored(key) == nil {
+				l.lookup(from, key, brief) // that job was taken under an earlier catalog than the reply would name
+			} else {
+				l.replyRecord(from, key, brief)
+			}
+		})
+	}
 	running := l.attempts[key]
 	if running == nil && !brief && l.Waiter(key) != nil && !l.pending(l.noteOn(key).checkedAt.Add(obstacleLife), obstacleLife) {
 		running = l.retry(key, true)

@@ -31,7 +31,8 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Record: s.finishRevoked(record)}
 	case s.HasLostAccess(job.Claim, job.RevokedAt):
 		return Result{Status: pb.Status_STATUS_REVOKED}
-	case arrives && s.IsStale(job):
+	case arrives && s.IsStale(job) && s.DataVersion(job.Claim) != job.DataVersion:
+		// The leader took it before the update, so it keeps its meaning, unless rows have come that it might miss.
 		return Result{Status: pb.Status_STATUS_STALE}
 	case arrives && job.Claim.Analyst == pb.Buyer:
 		return s.decidePurchase(decide)

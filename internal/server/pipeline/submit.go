@@ -96,6 +96,9 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	planned := p.request(user, id(p.asked))
 	deciding, cancel := context.WithTimeoutCause(t.ctx, admission.WorkTimeout, admission.ErrDeadline)
 	defer cancel()
+	if err := s.ruleOutEarlierHomes(deciding, user, request, p, planned); err != nil {
+		return found(s.Ledger.Earlier(deciding, user, planned, err))
+	}
 	if planned.Derived, err = s.derive(deciding, p, p.sharedQuestion(user, request)); err != nil {
 		return job{}, err
 	}

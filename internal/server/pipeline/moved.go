@@ -1,0 +1,86 @@
+package pipeline
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"ration/internal/admission"
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
+	"ration/internal/day"
+	"ration/internal/ledger"
+	"ration/internal/ledger/client"
+	"ration/internal/query"
+	"ration/internal/schema"
+)
+
+// A request's days can follow from a lookup, so an update can give it another home. Its ID's claims show that
+// only while the two homes or the index are in touch. So a job first hears from each home that the
+// same request had before. See journal/one-meaning.md.
+
+// mostEarlierPlans bounds the work of finding those homes. Beyond it, every shard of the request's range counts as one.
+const mostEarlierPlans = 64
+
+// ruleOutEarlierHomes returns nil only if no other shard has the job, or can still take it, under an earlier meaning.
+func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, sent apitypes.JobRequest, p prepared, job *client.Request) error {
+	shards := s.Ledger.Shards()
+	if shards == 1 || p.dataset.Revision == 0 || !p.mayReadLookups() {
+		return nil
+	}
+	named := sent.Days()
+	if lacksRange(sent) {
+		named = day.Range{Last: day.Day(shards * day.RunDays)}
+	}
+	own := ledger.ShardsOf(p.Days, shards) // the job needs these anyway, and they see its claim
+	others := slices.DeleteFunc(ledger.ShardsOf(named, shards), func(shard int) bool { return slices.Contains(own, shard) })
+	unsure, err := s.Ledger.RuleOut(ctx, user, job, others)
+	if len(unsure) == 0 {
+		return err
+	}
+	homes, err := s.earlierHomes(ctx, sent, p.dataset, unsure)
+	if err != nil {
+		return err
+	}
+	return s.Ledger.MustRuleOut(ctx, user, job, homes)
+}
+
+// earlierHomes returns those of some shards that a request had as its home under an earlier revision.
+func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, dataset *catalog.Dataset, among []int) (homes []int, err error) {
+	view := s.Catalog.View()
+	for revision, plans := dataset.Revision, 0; revision != 0 && len(homes) < len(among); plans++ {
+		if plans == mostEarlierPlans {
+			return among, nil
+		}
+		revision = dataset.RevisionAsOf(revision - 1)
+		err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+			statement, err := query.ParseSharing(sent.SQL, planning)
+			if err != nil {
+				return err
+			}
+			earlier := dataset.Under(revision)
+			asked, err := withRange(sent, statement, earlier)
+			if err != nil {
+				return err
+			}
+			plan, err := planStatement(view, statement, earlier, asked)
+			if err != nil {
+				return err
+			}
+			if home := s.Ledger.Home(plan.Days); slices.Contains(among, home) && !slices.Contains(homes, home) {
+				homes = append(homes, home)
+			}
+			return nil
+		})
+		if err != nil && !isRefusal(refusal(err)) {
+			return nil, err
+		}
+	}
+	return homes, nil
+}
+
+// mayReadLookups spares a kept plan's query from being parsed again.
+func (p prepared) mayReadLookups() bool {
+	sql := strings.ToLower(p.asked.SQL)
+	return slices.ContainsFunc(p.dataset.Schema.Lookups, func(lookup *schema.Lookup) bool { return strings.Contains(sql, lookup.Name) })
+}

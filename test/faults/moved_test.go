@@ -1,0 +1,65 @@
+package faults
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"ration/client"
+	"ration/internal/apitypes"
+	"ration/internal/testing/clustertest"
+	"ration/test/faults/record"
+	"ration/test/faults/traffic"
+)
+
+func TestARetryPaysOnceThoughAnUpdateMovesItsHomeWhileTheFirstIsAway(t *testing.T) {
+	w := newWard(t, 9, 2, 3, "immediate")
+	folder, days := t.TempDir(), []client.Day{w.days.Last - w.days.Last%28 - 1, w.days.Last - w.days.Last%28}
+	job := client.JobRequest{SQL: "SELECT COUNT(*) FROM ward WHERE t = (SELECT MAX(due) FROM calendar)", From: days[0], To: days[1], Rho: "1"}
+	update := func(through *client.Client, due client.Day) error {
+		text := "name: ward\ncap: {rho: 1000000}\nunit: {column: p, rows_per_day: 1, protect: day}\nday: {column: t}\ncolumns: {x: {type: boolean}}\n" +
+			"unlock: immediate\nlookups: {calendar: {file: calendar.csv, columns: {due: date}}}"
+		clustertest.Must(t, os.WriteFile(filepath.Join(folder, "ward.yaml"), []byte(text), 0o600))
+		clustertest.Must(t, os.WriteFile(filepath.Join(folder, "calendar.csv"), fmt.Appendf(nil, "due\n%s\n", due), 0o600))
+		schema, err := client.ReadSchema(filepath.Join(folder, "ward.yaml"))
+		clustertest.Must(t, err)
+		return errOf(through.UpdateDataset(t.Context(), schema))
+	}
+	nodesOf := func(day client.Day) []int { return traffic.Members(w.status.Shards[record.Shard(day, w.Shards)]) }
+	if hasMajority(nodesOf(days[0]), w.status.Catalog) {
+		slices.Reverse(days)
+	}
+	w.loadDay(w.Admin, days[0])
+	w.loadDay(w.Admin, days[1])
+	clustertest.Must(t, update(w.Admin, days[0]))
+	answer := func(through *client.Client) []byte {
+		reply, err := through.SubmitRaw(t.Context(), "job", job, time.Minute)
+		if clustertest.Must(t, err); reply.Status != http.StatusOK {
+			t.Fatalf("got %s", reply.Body)
+		}
+		return reply.Body
+	}
+
+	heal := w.Split(nodesOf(days[1])[1:]...)
+	first, other := answer(w.patient(nodesOf(days[0])...)), w.through(nodesOf(days[1])[0], w.Token)
+	w.Kill(nodesOf(days[0])[1:]...)
+	heal()
+	clustertest.Await(t, func() error {
+		if err := update(other, days[1]); !apitypes.HasCode(err, "not_in_force") {
+			return fmt.Errorf("the update got %v", err)
+		}
+		return nil
+	})
+	if reply, _ := other.SubmitRaw(t.Context(), "job", job, time.Second); reply.Status == http.StatusOK {
+		t.Errorf("the retry paid again for %s", reply.Body)
+	}
+	w.Restart(nodesOf(days[0])[1:]...)
+	if again := answer(w.patient(nodesOf(days[1])...)); !bytes.Equal(again, first) {
+		t.Errorf("the retry got %s, and not %s", again, first)
+	}
+}
