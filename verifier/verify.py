@@ -508,7 +508,7 @@ class Ledger:
         # Each shard's charge or hold for a job that spans shards, by attempt.
         self.parts = Table(width=11)
         # This and by_seal get every payment, and then every receipt.
-        self.by_job = Table(width=8)
+        self.by_job = Table(width=9)
         folds = self.folds = Folds()
         self.committed = Totals(folds)
         self.logged = Totals(folds)  # committed, without what only other evidence shows
@@ -817,7 +817,7 @@ class Ledger:
     def pay(
         self, terms: bytes, is_whole: bool, job: bytes, seal: bytes, place: int, chain: bytes, answer: bytes
     ) -> None:
-        self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole, False)
+        self.by_job.add(job, PAYMENT, terms, seal, place, chain, is_whole, False, None)
         if self.by_seal:
             self.by_seal.add(seal, self.payment_mark, terms, answer, is_whole, False)
 
@@ -985,6 +985,7 @@ class Receipt(NamedTuple):
     sliced: Sliced | None
     catalog_version: int
     purchases: Purchases | None
+    request: bytes  # its hash
 
 
 # The keys that signed last are tried first, as their tables are still cached.
@@ -1079,7 +1080,7 @@ def open_reply(keys: dict[int, bytes], dataset: str, cap: Cap, text: bytes) -> O
             part = read_slice(release["slice"], release["catalog_version"], cost)
         logged = int(release.get("catalog_version", 0))
         fields = analyst, job, days, cost, version, seal, shown, signature, charge, price, alone, part
-        return Receipt(*fields, logged, bought)
+        return Receipt(*fields, logged, bought, sha256(canonical(signed["request"]).encode()))
     except UNUSABLE as error:
         return Problem("malformed", f"it is unusable: {error!r}")
 
@@ -1180,7 +1181,8 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     if analyst:
         place, chain = mark or (None, None)
         job = job_key(analyst, receipt.job, home)
-        ledger.by_job.add(job, number, terms, receipt.seal, place, chain, receipt.signature, forgettable)
+        shown = receipt.signature, forgettable, receipt.request
+        ledger.by_job.add(job, number, terms, receipt.seal, place, chain, *shown)
     load = ledger.loads.get(receipt.data_version)
     if not analyst or not load or load[0] > days[-1] or load[-1] < days[0]:
         lacking = "by a user or on a load that is not in the catalog"
@@ -1288,15 +1290,26 @@ def check_charge(name: str, claimed: Payment, paid: Payment | None) -> Problem |
     return compare_terms(name, claimed.terms, paid.terms)
 
 
-def check_job(ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[str]) -> None:
-    """Require that a job has at most one charge and one receipt, and that they agree."""
+def check_job(
+    ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[str], elsewhere: set[bytes]
+) -> set[bytes]:
+    """Require that a job has at most one charge and one receipt, and that they agree.
+
+    Return its receipts' requests. Other homes have answered those of `elsewhere` under its ID.
+    """
+    requests = set()
     paid = first_signature = None
-    for _, number, terms, seal, place, chain, last, forgettable in rows:
+    for _, number, terms, seal, place, chain, last, forgettable, request in rows:
         if number == PAYMENT:
             if paid:
                 ledger.fail("double_charge", f"{name} is charged twice")
             paid = paid or Payment(terms, seal, place, chain, is_whole=last)
             continue
+        if not forgettable and request not in requests:
+            requests.add(request)
+            if request in elsewhere:
+                twice = f"{name} was answered by two shards for one request"
+                fail_answer(ledger, number, Problem("two_answers", twice))
         signature, is_reuse = last, chain is None
         if ledger.unseen and read_terms(terms).last in ledger.unseen:
             if first_signature not in (None, signature):
@@ -1316,17 +1329,21 @@ def check_job(ledger: Ledger, name: str, rows: Iterator[Row], counts: Counter[st
         else:
             first_signature = signature
             counts["reused" if is_reuse else "charged"] += 1
+    return requests
 
 
 def check_jobs(ledger: Ledger, counts: Counter[str]) -> list[tuple[str, str]]:
     """Check every job, and return the IDs that have more than one home."""
     shared, previous = set(), None
+    requests: set[bytes] = set()
     for key, rows in ledger.by_job.groups():
         analyst, job_id = ledger.user_name(int.from_bytes(key[:4])), key[8:-4].decode()
         if (analyst, job_id) == previous:
             shared.add((analyst, job_id))
+        else:
+            requests.clear()
         previous = analyst, job_id
-        check_job(ledger, f"job {job_id!r} of {analyst}", rows, counts)
+        requests |= check_job(ledger, f"job {job_id!r} of {analyst}", rows, counts, requests)
     return sorted(shared)
 
 

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"regexp"
@@ -102,11 +103,11 @@ func (v *verifier) sealUseOf(line uint64, opened *receipt.Opened) sealUse {
 }
 
 func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
-	release, place := opened.Release, opened.Charge
+	release, place, request := opened.Release, opened.Charge, sha256.Sum256(opened.Request)
 	m := mention{
 		job:  jobAtHome{v.ids[opened.Analyst], opened.Job, uint32(ledger.Home(release.Days, v.shards))},
 		line: line, terms: v.signedTerms(release), seal: shorten(opened.Seal[:]),
-		reuse: place == nil, signature: shorten(opened.Signature), forgettable: v.mayBeForgotten(opened),
+		reuse: place == nil, signature: shorten(opened.Signature), request: shorten(request[:]), forgettable: v.mayBeForgotten(opened),
 	}
 	if place != nil {
 		m.job.home, m.position, m.chain = uint32(place.Shard), place.Charges, shorten(place.Chain)

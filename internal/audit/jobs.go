@@ -207,24 +207,39 @@ type jobSoFar struct {
 
 // checkMentions requires each job to have at most one charge and one receipt, and those to agree.
 func (v *verifier) checkMentions() {
-	var seen jobSoFar // no analyst has the number 0, so this is no job
+	var seen jobSoFar               // no analyst has the number 0, so this is no job
+	homes := map[shortHash]uint32{} // of the requests that were answered under its ID
 	for record := range v.mentions.drain {
 		m := readMention(record)
 		if m.job != seen.job {
 			if m.job.analyst == seen.job.analyst && m.job.id == seen.job.id {
 				v.shared[v.nameOf(m.job)] = true
+			} else {
+				clear(homes)
 			}
 			seen = jobSoFar{job: m.job}
 		}
 		switch {
 		case m.line != fromLedger:
 			v.checkReceipt(&seen, m)
+			v.checkOneHome(homes, m)
 		case seen.charged:
 			v.fail(CodeDoubleCharge, "%s is charged twice by shard %d", v.nameOf(m.job), m.job.home)
 		default:
 			seen.payment, seen.charged = m, true
 		}
 	}
+}
+
+// checkOneHome fails a retry that another shard took for a new job.
+func (v *verifier) checkOneHome(homes map[shortHash]uint32, m mention) {
+	if m.forgettable {
+		return
+	}
+	if home, answered := homes[m.request]; answered && home != m.job.home {
+		v.failAnswer(m.line, CodeTwoAnswers, "%s was answered by two shards for one request", v.nameOf(m.job))
+	}
+	homes[m.request] = m.job.home
 }
 
 func (v *verifier) nameOf(job jobAtHome) JobName { return JobName{v.userName(job.analyst), job.id} }

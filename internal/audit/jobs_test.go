@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -42,12 +43,21 @@ func TestJobsUnderWayAreNoAlarmAndNeverLookFree(t *testing.T) {
 
 func TestAnIDWithTwoHomesIsListed(t *testing.T) {
 	b := usualBooks(t)
-	b.answer("narrow", weekOn(1), privacy.Ask{Rho: "0.01"})
-	b.reply("last", b.answer("source", weekOn(0), privacy.Ask{Rho: "0.01"}), nil)
+	source, other := b.answer("source", weekOn(0), privacy.Ask{Rho: "0.01"}), b.release(weekOn(1), privacy.Ask{Rho: "0.01"})
+	b.request = `{"rho":0.01,"sql":"SELECT 3"}`
+	other.RequestSHA256 = sha256.Sum256([]byte(b.request))
+	b.reply("narrow", other, b.charge("narrow", other))
+	b.reply("last", source, nil)
 	report := verifyBoth(t, evidence{export: b.export(), answers: b.answers})
 	if want := []JobName{{"ada", "last"}, {"ada", "narrow"}}; !slices.Equal(report.SharedIDs, want) {
 		t.Errorf("got %v", report.SharedIDs)
 	}
+}
+
+func TestOneRequestThatTwoHomesAnsweredUnderOneIDFails(t *testing.T) {
+	b := usualBooks(t)
+	b.answer("narrow", weekOn(1), privacy.Ask{Rho: "0.01"})
+	verifyBoth(t, evidence{export: b.export(), answers: b.answers}, CodeTwoAnswers)
 }
 
 // TestEveryCutOfALiveLedgerVerifies interleaves the commit protocol with the

@@ -105,6 +105,7 @@ type mention struct {
 	whole       bool      // a charge's other shards each have a charge or a hold
 	reuse       bool      // a receipt has no charge of its own
 	signature   shortHash // of a receipt
+	request     shortHash // of a receipt
 	answer      shortHash // as in a sealUse, for a charge
 	forgettable bool      // see mayBeForgotten
 }
@@ -112,14 +113,14 @@ type mention struct {
 func (m mention) append(record fields) fields {
 	record = append(record.uint32(m.job.analyst).uint32(uint32(len(m.job.id))), m.job.id...)
 	record = m.terms.append(record.uint32(m.job.home).uint64(m.line))
-	return record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature).hash(m.answer).bool(m.forgettable)
+	return record.hash(m.seal).uint64(m.position).hash(m.chain).bool(m.whole).bool(m.reuse).hash(m.signature).hash(m.request).hash(m.answer).bool(m.forgettable)
 }
 
 func readMention(f fields) mention {
 	return mention{
 		job: jobAtHome{f.takeUint32(), string(f.take(int(f.takeUint32()))), f.takeUint32()}, line: f.takeUint64(),
 		terms: f.takeTerms(), seal: f.takeHash(), position: f.takeUint64(), chain: f.takeHash(),
-		whole: f.takeBool(), reuse: f.takeBool(), signature: f.takeHash(), answer: f.takeHash(), forgettable: f.takeBool(),
+		whole: f.takeBool(), reuse: f.takeBool(), signature: f.takeHash(), request: f.takeHash(), answer: f.takeHash(), forgettable: f.takeBool(),
 	}
 }
 

@@ -17,7 +17,7 @@ A test of random forgeries then found that Python compared a receipt with the fi
 
 A tester of this change then passed off an edited answer as one of lookups, and found that Python took `"charged": false` for 0. Such a reply must now have no days. Nothing signs it, so a line that is stripped of its receipt and its days is skipped, as a line that is deleted would be. Its job then counts under *Not seen*.
 
-**Still open.** A forger with the key can claim a restore with a tiny write-off, and so hide a purchase from an audit that has no earlier export and no `--strict`. Receipts would have to state what their purchases cost. Neither verifier fails one ID that paid for one request on two homes: it is listed as a shared ID.
+**Still open.** A forger with the key can claim a restore with a tiny write-off, and so hide a purchase from an audit that has no earlier export and no `--strict`. Receipts would have to state what their purchases cost.
 
 **Cost.** `ration audit verify FILE` with no option now exits 1. A verifier keeps a hash for each change of the catalog.
 
