@@ -49,7 +49,7 @@ A job that is cancelled in an outage of the vault can still pay after a restore.
 ## A refusal shows a full slice
 
 Let another analyst spend a day's whole cap on facility 1 in one history, and on facility 2 in another. A job about facility 1 must be refused in the first, or it passes the cap. In the second it fits, so it must run.
-Its outcome therefore tells the histories apart, under any rule that lets two slices share a budget. By default, reuse shows what others have asked in any case.
+Its outcome therefore tells the histories apart, under any rule that lets two slices share a budget. By default, reuse shows what others have asked in any case. Since 0.5.0, [other datasets have no slices](bugs/refusal-shows-full-slice.md).
 
 **Checked** by a second reader.
 

@@ -45,10 +45,11 @@ func TestARetryPaysOnceThoughAnUpdateMovesItsHomeWhileTheFirstIsAway(t *testing.
 		return reply.Body
 	}
 
-	heal := w.Split(nodesOf(days[1])[1:]...)
+	w.Kill(nodesOf(days[1])[1:]...)
 	first, other := answer(w.patient(nodesOf(days[0])...)), w.through(nodesOf(days[1])[0], w.Token)
 	w.Kill(nodesOf(days[0])[1:]...)
-	heal()
+	time.Sleep(3 * time.Second) // a leader that is left alone would still tell the other shard of the job
+	w.Restart(nodesOf(days[1])[1:]...)
 	clustertest.Await(t, func() error {
 		if err := update(other, days[1]); !apitypes.HasCode(err, "not_in_force") {
 			return fmt.Errorf("the update got %v", err)

@@ -390,6 +390,9 @@ func TestWithNoAllowanceAFreeAnswerWaitsForTheVault(t *testing.T) {
 	c.notifyStored(paid, nonce)
 	c.run(lazyDelay * 2)
 	wantWithheld("late")
+	if listed := c.ask(0, &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{Analyst: 1, Id: "late", Brief: true}}}); listed.Record != nil {
+		t.Error("a list would call it answered")
+	}
 	c.wantState(c.lookup(reusing("early")), pb.State_STATE_REUSED)
 	m.restart()
 	wantWithheld("late")

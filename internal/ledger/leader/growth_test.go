@@ -90,3 +90,24 @@ func (c *cluster) finishUpgrade() {
 	c.change(func(uint64, *pb.DatasetChange) { c.catalog.Meanings = 1 })
 	c.run(time.Second)
 }
+
+func TestWhereReuseIsPrivateNoOutcomeShowsWhichValueWasAskedAbout(t *testing.T) {
+	for reuse, want := range map[budget.Reuse]pb.State{budget.Reuse_REUSE_ANYONE: pb.State_STATE_ANSWERED, budget.Reuse_REUSE_OWN: pb.State_STATE_REFUSED} {
+		c := newCluster(t, 2, &budget.Settings{Immediate: true, Reuse: reuse})
+		about := func(analyst, value uint32) *pb.Record {
+			job := newJob(fmt.Sprint(analyst, "-", value), 20, 40, testCap*2/3)
+			job.Claim.Analyst, job.Claim.SlicedCost = analyst, job.Claim.Cost-1
+			job.Claim.Slice = []byte(slicing.New(1, slicing.Range{First: value, Last: value}))
+			return c.submit(job)
+		}
+		c.wantState(about(1, 30), pb.State_STATE_ANSWERED) // on its slice, as release 0.4.0 would
+		c.finishUpgrade()
+		for analyst := range uint32(2) {
+			c.wantState(about(2+analyst, 30), pb.State_STATE_REFUSED)
+			c.wantState(about(2+analyst, 31+analyst), want)
+			for _, m := range c.members {
+				m.restart()
+			}
+		}
+	}
+}

@@ -186,7 +186,7 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 	if waiter := l.Waiter(key); brief && waiter != nil && l.stillLacksData(waiter) {
 		reply.Obstacle = &pb.Obstacle{NoData: true} // no pass tries it, so any other reason may be out of date
 	}
-	switch isFree := !brief && record.State == pb.State_STATE_REUSED && l.keepsFreeAnswers(); {
+	switch isFree := record.State == pb.State_STATE_REUSED && l.keepsFreeAnswers(); {
 	case isFree && paid.Draw.GetSeed() != nil:
 		l.replyWithEnd(to, reply, key, l.leaseOf(paid.Job.Key()).chargedAt)
 	case paid.Draw.GetSeed() != nil:

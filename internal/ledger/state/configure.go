@@ -53,6 +53,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 	}
 	s.changeAllowance(configure.Allowance)
 	s.epochs, s.meanings = configure.Epochs, configure.Meanings
+	s.setCrowding(s.crowding)
 	s.catalogVersion, s.readableFormat = configure.CatalogVersion, max(s.readableFormat, configure.ReadableFormat)
 }
 

@@ -17,9 +17,15 @@ func (s *Shard) DueCrowding(mostBytes int64) (crowding budget.Crowding, isDue bo
 	return crowding, crowding != s.crowding && s.knowsMeanings()
 }
 
+// setCrowding must also follow each change of the datasets. One that keeps analysts' interests from each other
+// has no room for slices, since whether a job fits on one shows whether others have asked about its values.
 func (s *Shard) setCrowding(crowding budget.Crowding) {
 	s.crowding = crowding
 	for _, d := range s.datasets {
-		d.book.SetCrowding(crowding)
+		if d.book.Settings().GetReuse() != budget.Reuse_REUSE_ANYONE && s.knowsMeanings() {
+			d.book.SetCrowding(budget.Crowding_CROWDING_FULL)
+		} else {
+			d.book.SetCrowding(crowding)
+		}
 	}
 }

@@ -111,7 +111,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
 	s.oldUntold, s.readableFormat, s.meanings = header.OldUntold, header.ReadableFormat, header.Meanings
-	s.relisting, s.crowding = header.Relisting, header.Crowding
+	s.relisting = header.Relisting
 	s.allowance, s.edition, s.epoch, s.epochs = header.Allowance, header.Edition, shipping.Epoch(header.Epoch), header.Epochs
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
@@ -128,6 +128,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 			}
 		}
 	}
+	s.setCrowding(header.Crowding)
 	for _, waiter := range s.waiting.queue {
 		s.countInBook(waiter)
 	}
@@ -150,7 +151,6 @@ func (s *Shard) addDataset(id uint32, limit int64, head *pb.Head) *Dataset {
 	s.datasets[id] = &Dataset{
 		book: budget.NewBook(privacy.Rho(limit), s.index, s.shards), charges: openChargeLog(s.store, id, head), sharedUses: map[uint64]uint64{},
 	}
-	s.datasets[id].book.SetCrowding(s.crowding)
 	if allowance, attached := s.Allowance(); attached {
 		s.datasets[id].book.UseVault(allowance)
 	}
