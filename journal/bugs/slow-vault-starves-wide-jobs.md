@@ -5,6 +5,6 @@
 **Cause.** After three seconds of silence an outage is barred, and the gate opened. A yes to a hold then became a no, a second before its write landed, and so did that of each later attempt.
 
 **Fix.** In a barred outage a yes waits for up to 10 seconds. It leaves under the same tests as before, so nothing new is released. When a vault hangs, the holds that were just taken last that much longer.
-A store whose writes all succeed, but take over 10 seconds, still keeps such jobs waiting.
+Slower stores needed [more](very-slow-vault-starves-wide-jobs.md).
 
 **Test.** `TestAWideJobRunsOverAVaultWhoseWritesOutlastTheSilence`.

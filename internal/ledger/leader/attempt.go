@@ -41,6 +41,8 @@ type attempt struct {
 	// ordered takes holds one shard at a time, the home's among them. Of two
 	// jobs that do so, the one that gets further cannot be stopped by the other.
 	ordered bool
+	// ranOutOfTime says that its shards were too many or too slow for that, so the next attempt asks them together.
+	ranOutOfTime bool
 	// vetted says that the shards were first asked whether it fits, and vetting that they have yet to reply.
 	vetted, vetting bool
 	// counted says that the home's book counts its claim as proposed.
@@ -189,6 +191,7 @@ func (l *leader) heard(a *attempt) {
 		l.heard(a)
 	case len(a.unasked) > 0 && a.obstacle == nil && l.hasHeldLong(a):
 		a.missShard(a.asked[len(a.asked)-1])
+		a.ranOutOfTime = true
 		l.conclude(a)
 	case len(a.unasked) > 0 && a.obstacle == nil:
 		next := a.unasked[0]
@@ -388,7 +391,7 @@ func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	if a.obstacle.NoData {
 		l.noteLackOfData(waiter)
 	}
-	note.clashed = note.clashed || a.submitter == nil && !a.probe
+	note.clashed = !a.ranOutOfTime && (note.clashed || a.submitter == nil && !a.probe && !a.obstacle.Verdict.GetAwaitsVault())
 	if a.submitter != nil {
 		heap.Push(&l.expiries, expiryOf(l.Shard, waiter))
 	}
@@ -411,7 +414,7 @@ func (l *leader) inquire(from caller, attempt *pb.Attempt) {
 	if outcome == pb.Outcome_OUTCOME_ABORTED {
 		l.tellAbort(attempt, l.outcomeTo(from))
 	} else {
-		l.tellOutcome(outcome, l.outcomeTo(from))
+		l.tellOutcome(attempt, outcome, l.outcomeTo(from))
 	}
 }
 

@@ -21,16 +21,18 @@ import (
 // ceilingsInterval is the least time between two entries that log ceilings.
 const ceilingsInterval = 100 * time.Millisecond
 
-// longestVote is how long a yes to a hold waits for a slow vault. It is well within longestCall.
+// longestVote is how long a yes to a hold waits for each of two writes to a slow vault: the one that is under way, and its own.
 const longestVote = 10 * time.Second
 
 type gate struct {
 	applied, head uint64 // the indexes of the last entry that was applied, and of the last that the vault is known to have
+	headMovedAt   time.Time
 	reach         budget.Reach
 	// endedAt has an index by which each job had ended uncharged, until that is shipped. Earlier leaders' jobs had by ledFrom.
-	endedAt map[pb.Key]uint64
-	ledFrom uint64
-	parcels []parcel // oldest first
+	endedAt  map[pb.Key]uint64
+	ledFrom  uint64
+	parcels  []parcel // oldest first
+	withheld map[pb.AttemptID]withheldAbort
 	// lateVotes are the parcels with a yes that an outage has let through the gate unshipped.
 	lateVotes []lateVote
 
@@ -42,7 +44,7 @@ type gate struct {
 }
 
 func newGate(applied uint64) gate {
-	return gate{applied: applied, periodStart: applied, ledFrom: applied, endedAt: map[pb.Key]uint64{}}
+	return gate{applied: applied, periodStart: applied, ledFrom: applied, endedAt: map[pb.Key]uint64{}, withheld: map[pb.AttemptID]withheldAbort{}}
 }
 
 // A parcel is mail that rests on the entries up to an index. It is sent once, and is told whether those are shipped.
@@ -50,6 +52,14 @@ type parcel struct {
 	index uint64
 	send  func(shipped bool)
 }
+
+// A withheldAbort is forgotten once nobody has asked about it for withheldLife.
+type withheldAbort struct {
+	loggedBy uint64
+	askedAt  time.Time
+}
+
+const withheldLife = time.Minute
 
 type lateVote struct {
 	parcel
@@ -79,7 +89,8 @@ func (l *leader) voteAtGate(send func(shipped bool)) {
 
 // isDue never lets a vote leave unshipped while the vault is in reach, since the allowance would then cover it.
 func (l *leader) isDue(vote lateVote) bool {
-	return vote.index <= l.head || l.reach == budget.OnAllowance || l.reach == budget.Barred && !l.recently(vote.since, longestVote)
+	isOverdue := !l.recently(vote.since, longestVote) && !l.recently(l.headMovedAt, longestVote)
+	return vote.index <= l.head || l.reach == budget.OnAllowance || l.reach == budget.Barred && isOverdue
 }
 
 // openGate sends the parcels that need wait no longer.
@@ -195,22 +206,32 @@ func withoutSeed(encoded []byte) []byte {
 // With a vault the abort is logged first, or a leader that was rolled back with its memory could still commit the attempt.
 func (l *leader) tellAbort(attempt *pb.Attempt, tell func(pb.Outcome)) {
 	if !l.Attached() || l.Outcome(attempt.ID()) == pb.Outcome_OUTCOME_ABORTED {
-		l.tellOutcome(pb.Outcome_OUTCOME_ABORTED, tell)
+		l.tellOutcome(attempt, pb.Outcome_OUTCOME_ABORTED, tell)
 		return
 	}
 	l.propose(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Attempt: attempt}}}, func(state.Result) {
-		l.tellOutcome(l.Outcome(attempt.ID()), tell)
+		l.tellOutcome(attempt, l.Outcome(attempt.ID()), tell)
 	})
 }
 
 // tellOutcome passes a logged outcome through the gate. An abort that may not leave becomes "unknown".
-func (l *leader) tellOutcome(outcome pb.Outcome, tell func(pb.Outcome)) {
+func (l *leader) tellOutcome(attempt *pb.Attempt, outcome pb.Outcome, tell func(pb.Outcome)) {
+	loggedBy := l.applied
 	l.atGate(func(shipped bool) {
-		if outcome == pb.Outcome_OUTCOME_ABORTED && !shipped && !l.hasAllowance() {
+		if outcome == pb.Outcome_OUTCOME_ABORTED && !shipped && !l.hasAllowance() && !l.isAbortShipped(attempt.ID(), loggedBy) {
 			outcome = pb.Outcome_OUTCOME_UNKNOWN
 		}
 		tell(outcome)
 	})
+}
+
+// isAbortShipped remembers an abort that it holds back. On a slow vault the newest entries are never shipped, but that one soon is.
+func (l *leader) isAbortShipped(id pb.AttemptID, loggedBy uint64) bool {
+	if known, found := l.withheld[id]; found {
+		loggedBy = min(loggedBy, known.loggedBy)
+	}
+	l.withheld[id] = withheldAbort{loggedBy, l.now}
+	return loggedBy <= l.head
 }
 
 // outcomeTo returns a tell for tellOutcome that replies to a caller.

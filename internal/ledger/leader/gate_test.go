@@ -401,3 +401,43 @@ func TestWithNoAllowanceAFreeAnswerWaitsForTheVault(t *testing.T) {
 	m.restore()
 	c.wantState(c.lookup(reusing("late")), pb.State_STATE_REUSED)
 }
+
+func TestAWideJobRunsOverAVaultThatTakesSecondsForEachWrite(t *testing.T) {
+	c := newVaultedCluster(t, 2, &pb.Allowance{Limited: true})
+	job := newJob("wide", 0, day.RunDays, 10)
+	m := c.members[1-c.homeOf(job)]
+	m.vault.slow = true
+	m.machine.leader.barrier(func() {}) // a write is under way when the hold comes
+	c.run(time.Second)
+	underWay, call := m.applied, c.begin(job)
+	c.run(shipping.SilentAfter)
+	m.vault.slow, m.vault.down, m.vault.barred = false, true, true
+	c.run(5 * time.Second)
+	m.machine.Shipped(underWay, m.vault.ceilings)
+	if c.run(9 * time.Second); c.replies[call] != nil {
+		t.Fatalf("before its hold is shipped, the job gets %v", pb.Decode[pb.Record](c.replies[call].Record).Obstacle)
+	}
+	m.vault.down = false
+	c.wantSeed(pb.Decode[pb.Record](c.await(call).Record), true)
+}
+
+func TestAShippedAbortLeavesThoughLaterEntriesAreNotShipped(t *testing.T) {
+	c := newVaultedCluster(t, 2, &pb.Allowance{Limited: true})
+	job := newJob("wide", 0, day.RunDays, 10)
+	home := c.members[c.homeOf(job)]
+	for _, m := range c.members {
+		m.vault.slow = true
+	}
+	c.begin(job)
+	c.run(time.Second)
+	for _, m := range c.members {
+		m.vault.slow, m.vault.down, m.vault.barred = false, true, true
+	}
+	c.run(20 * time.Second)
+	c.wantBalance(0, 0, 10, 0)
+	aborted := home.applied
+	c.submit(newJob("later", day.RunDays, day.RunDays, 1))
+	home.machine.Shipped(aborted, home.vault.ceilings)
+	c.run(5 * time.Second)
+	c.wantBalance(0, 0, 0, 0)
+}

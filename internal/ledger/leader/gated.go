@@ -23,8 +23,12 @@ func (m *Machine) Ceilings(replaced []byte) []byte { return m.shard.Ceilings(rep
 // Shipped tells a leader that the vault has its log up to an index, with these ceilings.
 func (m *Machine) Shipped(index uint64, ceilings []byte) {
 	if l := m.leader; l != nil {
+		if index > l.head {
+			l.headMovedAt = l.now
+		}
 		l.head, l.vaultCeilings = max(l.head, index), ceilings
 		maps.DeleteFunc(l.endedAt, func(_ pb.Key, at uint64) bool { return at <= l.head })
+		maps.DeleteFunc(l.withheld, func(_ pb.AttemptID, abort withheldAbort) bool { return !l.recently(abort.askedAt, withheldLife) })
 		l.setReach(budget.InReach)
 	}
 }

@@ -91,10 +91,10 @@ type call struct {
 	request *pb.Request
 	epoch   uint64
 	// behind says that the shard has replied, and lacks a version of the catalog.
-	behind         bool
-	madeAt, sentAt time.Time
-	resendAfter    time.Duration
-	done           func(*pb.Reply)
+	behind             bool
+	madeAt, sentAt     time.Time
+	resendAfter, limit time.Duration
+	done               func(*pb.Reply)
 }
 
 const toNode = -1
@@ -148,7 +148,7 @@ func (l *leader) callNode(node uint32, request *pb.Request, done func(*pb.Reply)
 
 func (l *leader) await(shard int, request *pb.Request, done func(*pb.Reply)) *call {
 	request.Call = l.firstCall + uint64(len(l.calls))
-	c := &call{shard: shard, request: request, madeAt: l.now, sentAt: l.now, resendAfter: firstResend, done: done}
+	c := &call{shard: shard, request: request, madeAt: l.now, sentAt: l.now, resendAfter: firstResend, limit: longestCall, done: done}
 	if shard != toNode {
 		c.epoch, _ = l.env.Route(shard)
 	}
@@ -229,7 +229,7 @@ func (l *leader) hasFailed(c *call) bool {
 		return !l.env.Up(c.node) || !l.recently(c.madeAt, longestCall)
 	}
 	stuck := c.behind || !l.recently(l.links[c.shard].heardAt, silence)
-	return l.isDown(c.shard) || stuck && !l.recently(c.madeAt, silence) || !l.recently(c.madeAt, longestCall)
+	return l.isDown(c.shard) || stuck && !l.recently(c.madeAt, silence) || !l.recently(c.madeAt, c.limit)
 }
 
 // reply sends a reply through the gate. It must have no seed, vote or outcome, since it leaves in any outage.

@@ -56,10 +56,10 @@ func (l *leader) learnOutcome(resolve *pb.Resolve, urgent bool) {
 func (l *leader) fenceFor(from caller, attempt *pb.Attempt) {
 	id := attempt.ID()
 	if outcome := l.Outcome(id); outcome != pb.Outcome_OUTCOME_UNKNOWN || l.Hold(id) != nil || !l.IsNamedBy(attempt) {
-		l.tellOutcome(outcome, l.outcomeTo(from))
+		l.tellOutcome(attempt, outcome, l.outcomeTo(from))
 		return
 	}
-	l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r state.Result) { l.tellOutcome(r.Outcome, l.outcomeTo(from)) })
+	l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, func(r state.Result) { l.tellOutcome(attempt, r.Outcome, l.outcomeTo(from)) })
 }
 
 func (l *leader) isOpen(c *chase) bool { return l.Hold(c.hold.Attempt.ID()) != nil }

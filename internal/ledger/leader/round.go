@@ -66,7 +66,8 @@ func (l *leader) closeRound(shard int) {
 		l.tell(shard, request, true) // a shard that misses an outcome asks for it
 		return
 	}
-	l.call(shard, request, func(reply *pb.Reply) { l.countVotes(shard, r, reply) })
+	l.await(shard, request, func(reply *pb.Reply) { l.countVotes(shard, r, reply) }).limit = l.timeFor(r)
+	l.tell(shard, request, true)
 }
 
 // countVotes takes a round's reply, which is nil if its shard gave none.

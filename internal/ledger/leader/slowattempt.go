@@ -11,6 +11,21 @@ const mostHolding = 14 * time.Second
 
 func (l *leader) hasHeldLong(a *attempt) bool { return !l.recently(a.heldAt, mostHolding) }
 
+// timeFor returns how long a round's call may last. With a vault a vote can take two slow writes, so it gets all the time that its holds have left.
+func (l *leader) timeFor(r *round) time.Duration {
+	var held time.Duration
+	var holds bool
+	for _, a := range r.reserved {
+		if a.reserve.GetAttempt() != nil {
+			held, holds = max(held, l.now.Sub(a.heldAt).Abs()), true
+		}
+	}
+	if !holds || !l.Attached() {
+		return longestCall
+	}
+	return longestCall + max(0, mostHolding-held)
+}
+
 // releaseSlowAttempts ends the holds of those that wait only for the claim of their ID.
 // Like an attempt that was vetted, each takes new ones once it has that.
 func (l *leader) releaseSlowAttempts() {

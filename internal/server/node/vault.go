@@ -23,6 +23,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/pki"
 	"ration/internal/durable"
+	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/vault"
 )
@@ -245,10 +246,8 @@ func (n *node) checkVaultWrites(ctx context.Context) {
 	if n.vault.Unreached() || failed == nil && !slices.ContainsFunc(n.host.Shipping(), inOutage) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
-	defer cancel()
 	since := cmp.Or(failed, &vaultOutage{since: time.Now()}).since
-	if err := n.vault.Put(ctx, vault.WriteProbe, nil); err != nil {
+	if err := restore.Files(ctx, n.vault).Put(vault.WriteProbe, nil); err != nil {
 		n.vault.unwritable.Store(&vaultOutage{since, err})
 	} else {
 		n.vault.unwritable.Store(nil)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ration/internal/shipping"
@@ -25,8 +26,19 @@ type files struct {
 	store vault.Store
 }
 
-func (f files) toWrite(data []byte) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(f.ctx, leastWriteTimeout+time.Duration(len(data))*time.Second/slowestBytesPerSecond)
+// writePatience is twice what the process's last write took, or was waited for. Without it, a store
+// that takes longer than leastWriteTimeout would have each write given up just before it ends.
+var writePatience atomic.Int64
+
+func (f files) write(data []byte, call func(context.Context) error) error {
+	began, forSize := time.Now(), time.Duration(len(data))*time.Second/slowestBytesPerSecond
+	ctx, cancel := context.WithTimeout(f.ctx, min(max(leastWriteTimeout, time.Duration(writePatience.Load())), readTimeout)+forSize)
+	defer cancel()
+	err := call(ctx)
+	if err == nil || errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		writePatience.Store(int64(2 * time.Since(began)))
+	}
+	return err
 }
 
 func (f files) Get(name string) ([]byte, string, error) {
@@ -48,22 +60,20 @@ type damagedError struct{ error }
 func (e damagedError) Unwrap() []error { return []error{e.error, shipping.ErrDamaged} }
 
 func (f files) Put(name string, data []byte) error {
-	ctx, cancel := f.toWrite(data)
-	defer cancel()
-	return f.store.Put(ctx, name, data)
+	return f.write(data, func(ctx context.Context) error { return f.store.Put(ctx, name, data) })
 }
 
 func (f files) Swap(name, old string, data []byte) (string, error) {
-	ctx, cancel := f.toWrite(data)
-	defer cancel()
-	tag, err := f.store.Swap(ctx, name, vault.Tag(old), data)
+	var tag vault.Tag
+	err := f.write(data, func(ctx context.Context) (err error) {
+		tag, err = f.store.Swap(ctx, name, vault.Tag(old), data)
+		return err
+	})
 	return string(tag), err
 }
 
 func (f files) Delete(name string) error {
-	ctx, cancel := f.toWrite(nil)
-	defer cancel()
-	return f.store.Delete(ctx, name)
+	return f.write(nil, func(ctx context.Context) error { return f.store.Delete(ctx, name) })
 }
 
 func (f files) List(prefix string) (names []string, err error) {

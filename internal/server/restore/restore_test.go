@@ -93,3 +93,26 @@ func TestAListingIsSortedForAReplay(t *testing.T) {
 		t.Errorf("the listing is %q: %v", names, err)
 	}
 }
+
+type slowStore struct{ vault.Store }
+
+func (s slowStore) Put(ctx context.Context, name string, data []byte) error {
+	select {
+	case <-time.After(3 * leastWriteTimeout):
+		return s.Store.Put(ctx, name, data)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func TestAStoreWhoseWritesAreAllSlowIsWaitedFor(t *testing.T) {
+	defer writePatience.Store(0)
+	synctest.Test(t, func(t *testing.T) {
+		files := Files(t.Context(), slowStore{vault.NewMemory()})
+		for try := range 5 {
+			if err := files.Put("file", nil); err != nil && try >= 2 {
+				t.Fatalf("write %d gave %v", try, err)
+			}
+		}
+	})
+}
