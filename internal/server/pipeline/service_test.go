@@ -46,6 +46,7 @@ type fixture struct {
 	user    *catalog.User
 
 	scans, reachable, lost atomic.Int32
+	unaware                atomic.Bool // of that loss, though scans fail
 	// othersReach says that the days are within reach of some node, whatever reachable says.
 	othersReach atomic.Bool
 	// faulty makes a scan return a result that its plan cannot read.
@@ -124,7 +125,9 @@ func (f *fixture) ScanBytes(column.Cost) int64 {
 }
 
 func (f *fixture) Reachable(*catalog.Dataset, day.Range) bool { return f.reachable.Load() > 0 }
-func (f *fixture) Lost(*catalog.Dataset, day.Range) bool      { return f.lost.Load() > 0 }
+func (f *fixture) Lost(*catalog.Dataset, day.Range) bool {
+	return f.lost.Load() > 0 && !f.unaware.Load()
+}
 
 func (*fixture) Advanced() bool { return true }
 

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"net/http"
 	"slices"
 
 	"ration/internal/apitypes"
@@ -11,13 +12,17 @@ import (
 
 // Stranded lists the charged jobs whose data is known to be lost. With an error there may be more.
 func (s *Service) Stranded(ctx context.Context) (apitypes.StrandedJobs, error) {
-	jobs, err := s.stranded(ctx)
+	jobs, _, err := s.stranded(ctx)
 	return s.describe(jobs), err
 }
 
 // Abandon gives those jobs up, and lists them.
 func (s *Service) Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error) {
-	jobs, err := s.stranded(ctx)
+	jobs, stuck, err := s.stranded(ctx)
+	if err == nil && len(jobs) == 0 && stuck > 0 { // another node may have found the loss first
+		err = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
+			`nothing was abandoned: %d charged jobs are unfinished, but this node does not know their rows to be lost; see "ration status"`, stuck)
+	}
 	if err != nil {
 		return apitypes.StrandedJobs{}, err
 	}
@@ -28,7 +33,8 @@ func (s *Service) Abandon(ctx context.Context, steward *catalog.User) (apitypes.
 	return s.describe(abandoned), err
 }
 
-func (s *Service) stranded(ctx context.Context) ([]client.Stuck, error) {
+// stranded also counts all the jobs that are stuck.
+func (s *Service) stranded(ctx context.Context) ([]client.Stuck, int, error) {
 	stuck, err := s.Ledger.Stuck(ctx)
 	if len(stuck) > 0 {
 		s.Catalog.Refresh(ctx)
@@ -40,7 +46,7 @@ func (s *Service) stranded(ctx context.Context) ([]client.Stuck, error) {
 		}
 		dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data)
 		return err == nil && !s.Rows.Lost(dataset, job.Claim.Days)
-	}), err
+	}), len(stuck), err
 }
 
 func (s *Service) describe(jobs []client.Stuck) apitypes.StrandedJobs {

@@ -132,6 +132,11 @@ func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
 		stranded, _ := f.nodes[1].Stranded(t.Context())
 		return len(stranded.Jobs) == 1
 	})
+	f.unaware.Store(true)
+	if none, err := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin")); codeOf(err) != "data_unavailable" {
+		t.Errorf("a node that has yet to find the loss abandons %v, with %v", none, err)
+	}
+	f.unaware.Store(false)
 	abandoned, err := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin"))
 	if err != nil || len(abandoned.Jobs) != 1 {
 		t.Fatalf("abandoned %v, with %v", abandoned, err)
