@@ -84,3 +84,22 @@ func TestOnlyAReplicaThatHasSeenItsRecordUsesTheAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageShowsUntilTheVaultHasAllThatWasAnsweredInIt(t *testing.T) {
+	m := startShipping(t)
+	m.files.readOnly = true
+	m.log()
+	m.settle()
+	m.files.readOnly = false
+	for m.spends {
+		m.log() // also while the write that ends the outage is under way
+		m.runOne()
+		m.turn()
+	}
+	if m.status.LagEntries == 0 || !m.status.CatchingUp {
+		t.Errorf("after the first write, the status is %+v", m.status)
+	}
+	if m.settle(); m.status.CatchingUp {
+		t.Errorf("in the end, the status is %+v", m.status)
+	}
+}

@@ -70,6 +70,7 @@ type Status struct {
 	LagEntries uint64        // by how many Raft entries the vault's head is behind
 	Waiting    time.Duration // for the vault, without any progress
 	Outage     bool
+	CatchingUp bool   // the vault may lack entries that were acted on in an outage
 	Checking   bool   // it will soon know whether it is fenced
 	Fenced     bool   // the vault has a history that this group lacks, so the group decides nothing
 	LacksFiles bool   // that its record names, so the group could not be restored until its next snapshot
@@ -123,6 +124,7 @@ func (s *Shipper) Savepoint() {
 // Lead starts a term as leader. It inherits a logged fence, or an outage would let the group spend again.
 func (s *Shipper) Lead() {
 	s.leader = &leader{Shipper: s, unchecked: s.Env.HasVault(), fence: s.history.Fence, notedFence: s.history.Fence}
+	s.leader.unguarded = s.history.Applied.GetIndex()
 }
 
 // Follow ends it. Calls that are under way may still land.
@@ -172,7 +174,9 @@ type leader struct {
 	fence     string // why the group is fenced; only a record that the leader may replace ends that
 	fault     string
 
-	shipped     *Note // the last record that the machine was told of
+	shipped *Note // the last record that the machine was told of
+	// unguarded is the last index that an allowance may have let out unshipped, under this leader or an earlier one.
+	unguarded   uint64
 	notedSerial uint64
 	notedAt     time.Time
 	notedFence  string
@@ -324,6 +328,9 @@ func (l *leader) swapIfChanged() bool {
 }
 
 func (l *leader) tellShipped(record *Record) {
+	if l.mayUseAllowance {
+		l.unguarded = l.history.Applied.GetIndex()
+	}
 	l.shipped, l.wait = &Note{Serial: record.Serial, Head: record.Head}, wait{}
 	l.Machine.Shipped(record.Head.Index, record.Ceilings)
 }
@@ -349,7 +356,7 @@ func (l *leader) status() Status {
 	}
 	// A leader that was deposed also finds entries that it lacks, but it cannot log that.
 	status.Fenced = l.Fenced() && status.FenceLogged
-	status.LacksFiles = l.lacksFiles()
+	status.LacksFiles, status.CatchingUp = l.lacksFiles(), last.GetHead().GetIndex() < l.unguarded
 	status.Checking = l.unchecked || l.Fenced() && !status.Fenced
 	return status
 }

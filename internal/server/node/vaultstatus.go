@@ -33,7 +33,7 @@ type vaultReport struct {
 func (n *node) reportVault() (r vaultReport) {
 	for _, group := range n.host.Shipping() {
 		r.LagEntries, r.Lag = r.LagEntries+group.LagEntries, max(r.Lag, group.Waiting)
-		if group.LacksFiles {
+		if group.LacksFiles || group.CatchingUp && !group.Outage && !group.Fenced {
 			r.Lacks = append(r.Lacks, "part of the log of "+catalog.GroupName(replica.GroupID(group.Group)))
 		}
 		if group.Outage && !group.Fenced {
