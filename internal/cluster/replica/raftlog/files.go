@@ -46,7 +46,11 @@ func MakeFolder(fs vfs.FS, path string) (DiskFolder, error) {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return folder, err
 	}
-	return folder, parent.Sync()
+	if err := parent.Sync(); err != nil {
+		_ = fs.Remove(path) // or the next call would take it for durable
+		return folder, err
+	}
+	return folder, nil
 }
 
 func (f DiskFolder) List() ([]string, error) { return f.FS.List(f.Path) }
