@@ -44,7 +44,7 @@ var plantedBugs = map[string][]patch{
 	"a shard's no is not logged": {{
 		"ledger/leader/recovery.go",
 		"l.propose(&pb.Command{Kind: &pb.Command_Fence{Fence: attempt}}, " +
-			"func(r state.Result) { l.tellOutcome(r.Outcome, l.outcomeTo(from)) })",
+			"func(r state.Result) { l.tellOutcome(attempt, r.Outcome, l.outcomeTo(from)) })",
 		"l.reply(from, &pb.Reply{Outcome: pb.Outcome_OUTCOME_ABORTED})",
 	}},
 	"a deposed leader answers look-ups": {{
