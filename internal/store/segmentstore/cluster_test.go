@@ -37,6 +37,7 @@ type cluster struct {
 	limits      limits
 	memoryBytes int64
 	vault       *vault.Memory
+	vaultIsAway atomic.Bool // as the nodes' checks of it say
 	logger      *slog.Logger
 	isFenced    atomic.Bool // as by a restore, so that nothing is shipped
 	spared      atomic.Uint32
@@ -199,7 +200,7 @@ func (c *cluster) start(id transport.NodeID, disk *vfs.MemFS, view *catalog.View
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.view.Store(view)
 	n.store = must(open(Config{
-		Disk: n, Dir: "/blocks", Network: n, Catalog: n, Vault: c.vault, Logger: cmp.Or(c.logger, slog.New(slog.DiscardHandler)), OldestPin: c.oldestPin,
+		Disk: n, Dir: "/blocks", Network: n, Catalog: n, Vault: vaultLink{c.vault, &c.vaultIsAway}, Logger: cmp.Or(c.logger, slog.New(slog.DiscardHandler)), OldestPin: c.oldestPin,
 		Leads:     func() bool { return slices.IndexFunc(c.ids(), n.Up) == int(id)-1 },
 		Spared:    func(node transport.NodeID) bool { return uint32(node) == c.spared.Load() },
 		Admission: admissiontest.New(2), Memory: scanning.NewMemory(c.memoryBytes),

@@ -269,6 +269,10 @@ func (s *Store) loadsThatMayCommit(view *catalog.View, copies []*fileCopy) map[l
 		if dataset := view.DatasetByID(c.key.dataset); dataset != nil && dataset.IsDeleted() {
 			continue
 		}
+		// A commit reaches no node before it reaches the vault, which may have lost the load's parcels too.
+		if c.key.kind == parcelFile && view.Vault != nil && s.config.Vault.Outage() != nil && time.Since(*c.renewed.Load()) < s.limits.lease {
+			c.renew()
+		}
 		if c.key.kind == parcelFile && (!isFresh || time.Since(*c.renewed.Load()) < s.limits.lease) {
 			loads[loadKey{c.key.dataset, c.key.owner}] = true
 		}
