@@ -1,0 +1,37 @@
+# known: slow
+# known: needs 0.4.0
+"""A node that is removed during the upgrade from 0.4.0 can read the vault until that upgrade ends.
+
+Promise: a removed node reads nothing that is written later.
+
+Trigger: node 4 is removed while node 3 still runs 0.4.0. The control then upgrades node 3.
+
+Cause: a node of 0.4.0 could not read files under a new key, so none is made yet (awaitsVaultKey in
+internal/server/node/keys.go).
+"""
+
+from lab import CONTROL, TMP, verdict
+from upgrade_site import BIN, PREVIOUS, Site
+
+site = Site(PREVIOUS, 4, "--vault", (TMP / "vault").as_uri())
+site.healthy()
+
+
+def upgrade(n: int) -> None:
+    site.stop(n)
+    site.start(n, BIN)
+    site.healthy()
+
+
+upgrade(1)
+upgrade(2)
+site.cli("cluster", "drain", 4)
+site.cli("cluster", "remove", 4)
+if CONTROL:
+    upgrade(3)
+site.user("later")
+drill = site.cli("vault", "drill", "--config", site.config(4), check=False, binary=BIN)
+verdict(
+    "key was replaced" in drill.stderr,
+    f"a drill with that node's folder says: {(drill.stdout + drill.stderr).strip().splitlines()[-1][:120]}",
+)
