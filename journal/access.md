@@ -79,7 +79,11 @@ so each fetch compares the standing with the node's own copy, and asks a witness
 The status and the metrics have no witness. A node that hears from nobody sees the same whether it is cut off, and a token may have been revoked, or the others are dead, and the operator needs it to plan a restore.
 No rule can refuse the first and serve the second. A lease would refuse both, which is what `catalog_stale_after` does, and it would also silence the alert about the outage. Neither holds rows or answers. Profiles are not needed to recover, and have a witness.
 
-A shard cannot read SQL, so step 4 cancels all of that analyst's waiting jobs on the dataset. Treating a withdrawal as a revocation would have needed no change to the ledger. But one
+A shard cannot read SQL, so step 4 by itself would cancel all of that analyst's waiting jobs on the dataset. The home therefore tries none of them until its node has checked each, as it was planned, under the catalog of that withdrawal or a later one.
+For a job that passes, it logs that the job outlasts the withdrawal, which raises the job's standing to exactly that version. The entry does nothing if the token has been revoked, or another withdrawal has come. Shards log the catalog in order, so each earlier loss has been seen, and each later one is above the new standing.
+Step 4 is unchanged, so a job that is decided without that entry is still cancelled. A column that is opened again before the check spares its jobs, but a lost role does not.
+
+Treating a withdrawal as a revocation would have needed no change to the ledger. But one
 new rule would then have cancelled nearly everybody's jobs on every dataset, and a stale node would have called good tokens revoked.
 
 ## Single sign-on

@@ -74,6 +74,8 @@ type JobRequest struct {
 	ReuseOnly     bool        `json:"reuse_only,omitempty" doc:"Refuse a new job unless it has a free answer."`
 	// MaxCost, if above 0, has a new job refused that would cost more. It travels as the parameter max_cost.
 	MaxCost privacy.Rho `json:"-"`
+	// Mark, if above 0, lets the sender cancel the job only if its own copy got the ID. It travels as the parameter mark.
+	Mark uint32 `json:"-"`
 }
 
 // Days returns the range that r asks about.

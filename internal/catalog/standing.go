@@ -50,6 +50,9 @@ func (v *View) StillAccepts(token string, bearer *User, now time.Time) (err erro
 func (v *View) changeAccess(altered User, before []*Dataset) {
 	user := v.User(altered.ID)
 	altered.AccessChangedAt, altered.WithdrawnAt = v.Version, slices.Clone(user.WithdrawnAt)
+	if user.Roles.Has(Analyst) && !altered.Roles.Has(Analyst) {
+		altered.BarredAt = v.Version
+	}
 	for _, was := range before {
 		if !v.losesAny(user, was, &altered) {
 			continue

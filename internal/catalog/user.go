@@ -71,6 +71,8 @@ type User struct {
 	AccessChangedAt uint64
 	// WithdrawnAt has, at a dataset's ID, the version at which the user last lost some of that dataset. It may end early.
 	WithdrawnAt []uint64
+	// BarredAt is the version that last took the role of analyst from the user.
+	BarredAt uint64
 
 	Groups []string // in order
 	// Identity is empty for a local user. For a user of the provider, groupsIssued is the time of their newest token, which gave Groups.

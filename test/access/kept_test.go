@@ -48,17 +48,35 @@ func TestAWaitingJobOutlastsTheProvidersTokenThatSentIt(t *testing.T) {
 	}
 }
 
-func TestKnownHidingAColumnCancelsWaitingJobsThatDoNotReadIt(t *testing.T) {
+func TestHidingAColumnSparesWaitingJobsThatDoNotReadIt(t *testing.T) {
 	t.Parallel()
 	c := start(t, clustertest.Options{Nodes: 1})
 	if got := outcomeOf(c.queue(c.AdminToken)); got != "waiting" {
 		t.Fatalf("the job is %s", got)
 	}
 	c.Run("dataset", "access", "clinic", "--table", "visits", "--column", "diagnosis_secret", "--nobody")
-	if got := c.fateOfQueued(c.AdminToken); got != "cancelled" {
-		t.Fatal("the bug has gone, so take it out of the README's known issues: the job is", got)
+	if got := c.fateOfQueued(c.AdminToken); got != "answered" {
+		t.Errorf("the job is %s", got)
 	}
-	t.Skip("KNOWN BUG: a job was cancelled for a column that it does not read")
+}
+
+func TestAJobThatOutlastedOneWithdrawalIsBoundByTheNext(t *testing.T) {
+	t.Parallel()
+	c := start(t, clustertest.Options{Nodes: 1})
+	if got := outcomeOf(c.queue(c.AdminToken)); got != "waiting" {
+		t.Fatalf("the job is %s", got)
+	}
+	c.Run("dataset", "access", "clinic", "--table", "visits", "--column", "diagnosis_secret", "--nobody")
+	c.Kill(1)
+	c.Restart(1)
+	c.AwaitServing(1)
+	if got := outcomeOf(c.queue(c.AdminToken)); got != "waiting" {
+		t.Fatalf("after a restart the job is %s", got)
+	}
+	c.Run("dataset", "access", "clinic", "--table", "visits", "--nobody")
+	if got := c.fateOfQueued(c.AdminToken); got != "cancelled" {
+		t.Errorf("the job is %s", got)
+	}
 }
 
 func TestARetryKeepsItsBytesAfterAHiddenColumnIsAdded(t *testing.T) {

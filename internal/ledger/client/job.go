@@ -43,6 +43,8 @@ type Request struct {
 	Meanings uint64
 	// Derived is set if the node has worked the answer out from released ones. It then ends as Reused.
 	Derived *Derived
+	// Mark is as in apitypes.JobRequest.
+	Mark uint32
 }
 
 // Revision returns that of the schema that the job was planned under. It follows the hash in Plan, unless it is 0.
@@ -171,7 +173,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
-		Wholes: r.Wholes.message(), Whole: r.Whole.message(), Meanings: r.Meanings,
+		Wholes: r.Wholes.message(), Whole: r.Whole.message(), Meanings: r.Meanings, Mark: r.Mark,
 	}
 }
 
@@ -198,7 +200,7 @@ func requestOf(job *pb.Job) Request {
 	return Request{
 		ID: job.Id, Dataset: job.Claim.Dataset, Claim: job.Claim.Budget(), Text: job.Request,
 		Reuse: job.Reuse, Patience: time.Duration(job.PatienceMillis) * time.Millisecond,
-		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan,
+		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark,
 	}
 }
 

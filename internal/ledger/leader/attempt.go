@@ -237,6 +237,12 @@ func (l *leader) conclude(a *attempt) {
 		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
 		return
 	}
+	if a.submitter == nil && l.awaitsRecheck(a.key) { // its entry would cancel it
+		a.block()
+		l.resolveAttempt(a, false)
+		l.endAttempt(a, state.Result{})
+		return
+	}
 	pin := l.pinFor(a)
 	if a.probe {
 		a.block()

@@ -97,6 +97,15 @@ func (l *leader) sweepRevoked() {
 
 // expire ends a waiting job, after a last look for an answer that it can reuse.
 func (l *leader) expire(key pb.Key) {
+	waiter := l.Waiter(key)
+	if due := expiryOf(l.Shard, waiter); due.millis > l.clock.Milliseconds() { // it has outlasted the withdrawal that made it due
+		heap.Push(&l.expiries, due)
+		return
+	} else if l.awaitsRecheck(key) && waiter.ExpiryMillis > l.clock.Milliseconds() {
+		l.rechecks.tickets = append(l.rechecks.tickets, waiter.Ticket)
+		l.recheckNext()
+		return
+	}
 	end := func() { l.proposeEnd(key, pb.State_STATE_EXPIRED, func() {}) }
 	if l.attempts[key] == nil && l.OriginalFor(l.Record(key).Job) != nil {
 		if running := l.retry(key, true); running != nil {

@@ -19,6 +19,7 @@ type review struct {
 	reviewedAt       time.Time
 	replanning       replanning
 	excerpting       int // see mostExcerpting
+	rechecks         rechecks
 }
 
 func (l *leader) reviewWaiting() {

@@ -141,6 +141,8 @@ func (s *Shard) end(end *pb.End) []byte {
 	stored := s.Stored(key)
 	record := pb.Decode[pb.Record](stored)
 	switch {
+	case end.Outlasts != 0:
+		return s.outlast(key, end.Outlasts)
 	case end.State == pb.State_STATE_ABANDONED:
 		return s.abandon(key)
 	case record == nil && end.State == pb.State_STATE_CANCELLED && s.format >= FormatV3:

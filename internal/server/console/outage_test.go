@@ -361,7 +361,7 @@ func TestOutages(t *testing.T) {
 		f.expect("#answer", "Charged")
 	})
 
-	run("known-an-unfinished-cancel-ends-a-later-job", func(f *form, g *gateway) {
+	run("an-unfinished-cancel-spares-a-later-job", func(f *form, g *gateway) {
 		f.askTooMuch()
 		g.fail(noMajority, "PUT", "DELETE")
 		f.sendInVain()
@@ -372,8 +372,23 @@ func TestOutages(t *testing.T) {
 		other.expect("#price", "Cost")
 		other.leaveAJobWaiting()
 		g.mend()
-		f.awaitJobs(client.Cancelled) // once this fails, take the bug out of the README's known issues
-		f.t.Skip("KNOWN BUG: the first tab's Cancel ended the second tab's job")
+		f.expect("#cancelling", "was sent separately")
+		f.wantJobs(client.Waiting)
+		f.click("#cancel")
+		f.awaitJobs(client.Cancelled)
+	})
+
+	run("an-unfinished-cancel-ends-its-own-late-job", func(f *form, g *gateway) {
+		f.askTooMuch()
+		g.fail(noMajority, "PUT", "DELETE")
+		f.sendInVain()
+		f.click("#cancel")
+		f.expect("#cancelling", "not yet known to be cancelled")
+		if status := g.deliverLate("PUT"); status != http.StatusAccepted {
+			f.t.Errorf("the job got %d", status)
+		}
+		g.mend()
+		f.awaitJobs(client.Cancelled)
 	})
 
 	run("prices-behind-a-balancer-with-two-nodes-cut-off", func(f *form, g *gateway) {

@@ -20,12 +20,13 @@ func (s *Server) addJobRoutes() {
 	const jobPath = "/v1/jobs/{id}"
 	wait := []parameter{{"wait", "Seconds to wait for a turn, and for a final state. Default 0; cut to 600.", 0.0}}
 	maxCost := parameter{"max_cost", "Refuse a new job whose cost in ρ is above this, such as its quote's.", 0.0}
+	mark := parameter{"mark", "A number from 1 to 4294967295. A DELETE with one leaves alone a job that was sent with another.", 0}
 	statuses := map[int]string{
 		http.StatusAccepted: "Durably queued, and waiting for budget.",
 		http.StatusGone:     "Cancelled or expired, and nothing was charged; or abandoned, because its data was lost or its answer cannot be computed.",
 	}
 	s.handle(route{
-		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: append(wait, maxCost), witness: nobody,
+		name: "submitJob", method: http.MethodPut, path: jobPath, roles: catalog.Analyst, query: append(wait, maxCost, mark), witness: nobody,
 		summary: "Submit a job, or retry it at no new cost",
 		request: apitypes.JobRequest{}, response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.submitJob)
@@ -34,8 +35,9 @@ func (s *Server) addJobRoutes() {
 		summary: "Read one of your jobs", response: apitypes.Job{}, otherStatuses: statuses,
 	}, s.getJob)
 	s.handle(route{
-		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst, witness: nobody,
+		name: "cancelJob", method: http.MethodDelete, path: jobPath, roles: catalog.Analyst, query: []parameter{mark}, witness: nobody,
 		summary: "Cancel a job that waits or has yet to arrive, or get its answer if it is too late", response: apitypes.Job{},
+		otherStatuses: map[int]string{http.StatusAccepted: "The job has another mark, and still waits."},
 	}, s.cancelJob)
 	handleJSON(s, route{
 		name: "listJobs", method: http.MethodGet, path: "/v1/jobs", roles: catalog.Analyst, witness: nobody,
@@ -82,12 +84,27 @@ func (s *Server) submitJob(c *call) error {
 			return badRequest("bad_cost", "max_cost must be a number above 0")
 		}
 	}
+	if request.Mark, err = c.mark(); err != nil {
+		return err
+	}
 	outcome, err := s.Jobs.Submit(c.context(), c.user, id, request, c.wait)
 	if door.IsForBrowsing(err) {
 		outcome, err = s.checks().Browse(c.context(), request.SQL)
 		outcome.ID = id
 	}
 	return c.replyOutcome(outcome, err)
+}
+
+func (c *call) mark() (uint32, error) {
+	text := c.request.URL.Query().Get("mark")
+	if text == "" {
+		return 0, nil
+	}
+	mark, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, badRequest("bad_mark", "mark must be a whole number of up to 32 bits")
+	}
+	return uint32(mark), nil
 }
 
 func (s *Server) getJob(c *call) error {
@@ -103,7 +120,11 @@ func (s *Server) cancelJob(c *call) error {
 	if err != nil {
 		return err
 	}
-	outcome, err := s.Jobs.Cancel(c.context(), c.user, id)
+	mark, err := c.mark()
+	if err != nil {
+		return err
+	}
+	outcome, err := s.Jobs.CancelMarked(c.context(), c.user, id, mark)
 	if err == nil && outcome.State == apitypes.Cancelled {
 		return c.reply(apitypes.NewReply(http.StatusOK, outcome.Job))
 	}

@@ -31,7 +31,7 @@ type Jobs interface {
 	SharedTablesFor(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, hidden schema.Hidden) (apitypes.SharedTables, error)
 	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
 	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)
-	Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error)
+	CancelMarked(ctx context.Context, user *catalog.User, id string, mark uint32) (pipeline.Outcome, error)
 	Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error)
 	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
 	List(ctx context.Context, user *catalog.User, waitingOn *day.Range, before string, limit int) (apitypes.JobList, error)

@@ -59,7 +59,7 @@ func (j *recordingJobs) Get(ctx context.Context, user *catalog.User, id string, 
 	return j.Submit(ctx, user, id, apitypes.JobRequest{}, wait)
 }
 
-func (j *recordingJobs) Cancel(ctx context.Context, user *catalog.User, id string) (pipeline.Outcome, error) {
+func (j *recordingJobs) CancelMarked(ctx context.Context, user *catalog.User, id string, _ uint32) (pipeline.Outcome, error) {
 	return j.Get(ctx, user, id, 0)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
+	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
@@ -89,4 +90,31 @@ func (s *Service) checkAccessTo(ctx context.Context, user *catalog.User, stored 
 			return denial(user, cmp.Or(dataset.Under(planned.Revision), dataset), statement)
 		})
 	})
+}
+
+var _ client.Rechecker = worker{}
+
+func (w worker) IsAllowed(job *client.Request, standing, version uint64) (allowed bool, err error) {
+	defer bug.Catch(&err)
+	ctx, cancel := context.WithTimeout(admission.For(w.ctx, uint32(job.Claim.Analyst)), checkPatience)
+	defer cancel()
+	if err := w.awaitCatalog(ctx, version); err != nil {
+		return false, err
+	}
+	view := w.Catalog.View()
+	user, dataset := view.User(uint32(job.Claim.Analyst)), view.DatasetByID(job.Dataset)
+	if user == nil || user.BarredAt > standing || dataset == nil || dataset.Under(job.Revision()) == nil {
+		return false, nil
+	}
+	err = w.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(sqlOf(&client.Job{Request: *job}), planning)
+		if err != nil {
+			return err
+		}
+		return denial(user, dataset.Under(job.Revision()), statement)
+	})
+	if _, isFault := errors.AsType[*query.Error](err); isFault || apitypes.HasCode(err, apitypes.CodeAccessDenied) {
+		return false, nil
+	}
+	return err == nil, err
 }

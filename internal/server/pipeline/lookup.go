@@ -44,6 +44,20 @@ func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Ou
 	return s.report(ctx, user, id, time.Now(), s.cancel)
 }
 
+// CancelMarked is Cancel, but leaves alone a job that was sent with another mark. A job with no mark may have lost it in an upgrade.
+func (s *Service) CancelMarked(ctx context.Context, user *catalog.User, id string, mark uint32) (Outcome, error) {
+	if mark == 0 {
+		return s.Cancel(ctx, user, id)
+	}
+	return s.report(ctx, user, id, time.Now(), func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
+		stored, err := s.Ledger.Find(ctx, user, id)
+		if errors.Is(err, client.ErrUnknownJob) || err == nil && (stored.Mark == 0 || stored.Mark == mark) {
+			return s.cancel(ctx, user, id)
+		}
+		return stored, err
+	})
+}
+
 // cancel counts what every shard keeps of an ID that had no job.
 func (s *Service) cancel(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
 	if spent := s.Admission.MayStore(ctx); spent != nil {

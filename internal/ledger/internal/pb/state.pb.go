@@ -421,7 +421,9 @@ type Job struct {
 	// If its own answer is whole, the fingerprint and the scales that it is filed under as one.
 	Whole *Search `protobuf:"bytes,47,opt,name=whole,proto3" json:"whole,omitempty"`
 	// As in Configure, of the catalog that it was planned under. Only a job that is new to its home needs it.
-	Meanings      uint64 `protobuf:"varint,19,opt,name=meanings,proto3" json:"meanings,omitempty"`
+	Meanings uint64 `protobuf:"varint,19,opt,name=meanings,proto3" json:"meanings,omitempty"`
+	// A number by which its sender tells it from others' copies with the same ID, or 0.
+	Mark          uint32 `protobuf:"varint,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *Job) GetWhole() *Search {
 func (x *Job) GetMeanings() uint64 {
 	if x != nil {
 		return x.Meanings
+	}
+	return 0
+}
+
+func (x *Job) GetMark() uint32 {
+	if x != nil {
+		return x.Mark
 	}
 	return 0
 }
@@ -3038,11 +3047,13 @@ func (x *Unvaulted) GetCatalogVersion() uint64 {
 // End cancels or expires a job that still waits, or abandons one that is unfinished.
 // From format 3 on, a cancellation also binds an ID that has no job yet.
 type End struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Analyst       uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	State         State                  `protobuf:"varint,3,opt,name=state,proto3,enum=ration.ledger.State" json:"state,omitempty"`
-	Obstacle      *Obstacle              `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Analyst  uint32                 `protobuf:"varint,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	Id       string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	State    State                  `protobuf:"varint,3,opt,name=state,proto3,enum=ration.ledger.State" json:"state,omitempty"`
+	Obstacle *Obstacle              `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// Unless it is 0, the job does not end: it reads nothing that was withdrawn at this version of the catalog.
+	Outlasts      uint64 `protobuf:"varint,15,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3103,6 +3114,13 @@ func (x *End) GetObstacle() *Obstacle {
 		return x.Obstacle
 	}
 	return nil
+}
+
+func (x *End) GetOutlasts() uint64 {
+	if x != nil {
+		return x.Outlasts
+	}
+	return 0
 }
 
 // Recover logs again charges that the shard lost to a rollback.
@@ -4204,7 +4222,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xce\x06\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xe2\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4232,7 +4250,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aderived\x18- \x01(\v2\x16.ration.ledger.DerivedR\aderived\x12-\n" +
 	"\x06wholes\x18. \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12+\n" +
 	"\x05whole\x18/ \x01(\v2\x15.ration.ledger.SearchR\x05whole\x12\x1a\n" +
-	"\bmeanings\x18\x13 \x01(\x04R\bmeaningsJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
+	"\bmeanings\x18\x13 \x01(\x04R\bmeanings\x12\x12\n" +
+	"\x04mark\x18< \x01(\rR\x04markJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
 	"\n" +
@@ -4435,12 +4454,13 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\tUnvaulted\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\x90\x01\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xac\x01\n" +
 	"\x03End\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x123\n" +
-	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\"\x91\x01\n" +
+	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x12\x1a\n" +
+	"\boutlasts\x18\x0f \x01(\x04R\boutlasts\"\x91\x01\n" +
 	"\aRecover\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x1a\n" +
 	"\bcompared\x18\x02 \x01(\x04R\bcompared\x123\n" +

@@ -7,7 +7,7 @@ import { linksToOthers } from "./nodes.js";
 import { plot } from "./plot.js";
 import { paidPrice } from "./price.js";
 import { askLedger, cancelJob, retryMillis } from "./verdict.js";
-import { recall } from "./work.js";
+import { currentMark, ownCopiesOf, recall } from "./work.js";
 
 const mostRows = 1000;
 const resendMillis = 20000;
@@ -22,9 +22,14 @@ export const describeCharge = (cost, days) => `ρ = ${rho(cost)} on ${days.from 
 export async function follow(place, id, { body, maxCost, signal, heard }) {
   const sendUntil = Date.now() + resendMillis;
   const cancelling = el("div", { id: "cancelling" });
+  let isOnItsWay = Boolean(body) || (id === recall().latest?.id && !recall().latest.delivered && Boolean(recall().mark));
   const cancel = button("Cancel job", () => {
     [cancel.disabled, body] = [true, undefined];
-    cancelJob(id, (message) => fill(cancelling, notice("bad", message)));
+    cancelJob(isOnItsWay ? ownCopiesOf(id) : id, (message) => fill(cancelling, notice("bad", message))).then((job) => {
+      if (job?.state !== "waiting") return;
+      [cancel.disabled, isOnItsWay] = [false, false];
+      fill(cancelling, notice("warn", "The job that you cancelled never arrived. This one asks the same, was sent separately, and still waits."));
+    });
     if (elsewhere.hasChildNodes()) fill(elsewhere, linksToOthers());
   }, { id: "cancel" });
   const [heading, reason, elsewhere] = [el("h2"), el("div.stack"), el("div")];
@@ -46,7 +51,8 @@ export async function follow(place, id, { body, maxCost, signal, heard }) {
   for (;;) {
     const method = body ? "PUT" : "GET";
     try {
-      const job = await askLedger(method, id, { body, maxCost, signal, wait });
+      const job = await askLedger(method, id, { body, maxCost, mark: body && currentMark(), signal, wait });
+      isOnItsWay = false;
       if (job.state !== "waiting") {
         fill(place, job.withheld ? withheldCard(job) : job.state === "answered" ? answerCard(job) : endedCard(job));
         return job;

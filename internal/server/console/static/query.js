@@ -21,7 +21,7 @@ const typingPauseMillis = 250;
 // The argument lists the jobs that another node's page has yet to cancel.
 export async function queryPage({ argument, signal }) {
   if (argument) {
-    for (const id of argument.split(",")) if (/^[\w.:@+=~-]{1,128}$/.test(id)) cancelJob(id, () => {});
+    for (const id of argument.split(",")) if (/^[\w.:@+=~-]{1,128}(!\d+)?$/.test(id)) cancelJob(id, () => {});
     history.replaceState(null, "", "#/query");
   }
   // The list needs more shards than a job does, and only helps to write one.

@@ -10,9 +10,9 @@ export const isDenial = (error) => error.reason?.code === "access_denied";
 
 // askLedger returns the job as it is logged, or throws: the outcome is then unknown.
 // An answered job is withheld if its analyst may no longer read it. A PUT can be denied with no job behind it.
-export async function askLedger(method, id, { body, maxCost, signal, wait = 0 } = {}) {
+export async function askLedger(method, id, { body, maxCost, mark, signal, wait = 0 } = {}) {
   try {
-    const job = await call(method, `${jobPath(id)}?${new URLSearchParams({ wait, ...(body && maxCost && { max_cost: maxCost }) })}`, { body, signal, seconds: wait + replySeconds });
+    const job = await call(method, `${jobPath(id)}?${new URLSearchParams({ wait, ...(mark && { mark }), ...(body && maxCost && { max_cost: maxCost }) })}`, { body, signal, seconds: wait + replySeconds });
     if (job.id === id && job.state) return job;
   } catch (error) {
     if (error.id === id && error.status === 422) return { id, state: "refused", reason: error.reason };
@@ -30,15 +30,16 @@ export function resumeCancelling() {
 }
 
 // cancelJob returns the job once it has ended. It tells report of each failure, and goes on
-// trying on other pages too, and after a reload, for as long as the user is signed in.
-export async function cancelJob(id, report) {
-  const token = currentToken();
-  remember({ unwanted: [...new Set([...unwanted(), id])] });
-  underWay.set(id, token);
+// trying on other pages too, and after a reload, for as long as the user is signed in. It takes an ID or what ownCopiesOf
+// gives, and in that case may return a waiting job that was sent from elsewhere.
+export async function cancelJob(name, report) {
+  const [token, [id, mark]] = [currentToken(), name.split("!")];
+  remember({ unwanted: [...new Set([...unwanted(), name])] });
+  underWay.set(name, token);
   while (currentToken() === token) {
     try {
-      const job = await askLedger("DELETE", id);
-      if (currentToken() === token) remember({ unwanted: unwanted().filter((other) => other !== id) });
+      const job = await askLedger("DELETE", id, { mark });
+      if (currentToken() === token) remember({ unwanted: unwanted().filter((other) => other !== name) });
       return job;
     } catch (error) {
       report(`Job ${id} is not yet known to be cancelled, and may still be charged. This tab keeps trying to cancel it. ${error.message}`);

@@ -7,7 +7,9 @@
 //   latest  the last job that the form sent, as { id, body, delivered, answered }, unless it ended uncharged
 //   spared  the IDs of the earlier jobs that the user chose not to cancel
 //   seen    for each series of job IDs, the number of the last whose end needs no showing
-//   unwanted  the IDs of the jobs that the user has cancelled, until they are known to have ended
+//   unwanted  the IDs of the jobs that the user has cancelled, until they are known to have ended.
+//           One that had not been seen to arrive has its mark after a !
+//   mark    the number that this tab sends with its jobs, until it cancels one that may yet arrive
 
 const workKey = "ration-work";
 
@@ -22,6 +24,19 @@ export function keepOnlyFor(owner) {
 }
 
 export const unwanted = () => recall().unwanted ?? [];
+
+export function currentMark() {
+  if (!recall().mark) remember({ mark: crypto.getRandomValues(new Uint32Array(1))[0] || 1 });
+  return recall().mark;
+}
+
+// ownCopiesOf names the copies of a job that this tab has sent so far, and none that is sent later or from elsewhere.
+export function ownCopiesOf(id) {
+  const mark = currentMark();
+  remember({ mark: undefined });
+  return `${id}!${mark}`;
+}
+
 export const firstUnseen = (series) => (recall().seen?.[series] ?? 0) + 1;
 
 export function seen(id) {
