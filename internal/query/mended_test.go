@@ -267,3 +267,21 @@ func TestAMeanOfSmallValuesKeepsItsDigitsOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestACastThatALookupsRowFailsIsRefusedBeforeTheCharge(t *testing.T) {
+	const tiny = "(id / 1e6)::float::text"
+	for id, refused := range map[string]bool{"1": true, "500000": false} {
+		dataset := withLongIntegers("2000000", id)
+		if _, _, err := must(Parse("SELECT " + tiny + " FROM concepts")).Browse(dataset); (err != nil) != refused {
+			t.Errorf("alone with %s: got %v", id, err)
+		}
+		for _, sql := range []string{
+			"SELECT " + tiny + ", 1 FROM concepts UNION ALL SELECT 'labs', COUNT(*) FROM labs",
+			"SELECT id, n FROM concepts LEFT JOIN (SELECT code, COUNT(*) n FROM labs GROUP BY 1) t ON code = " + tiny,
+		} {
+			if _, err := Prepare(must(Parse(sql)), dataset, wardDays, hugeRho); (err != nil) != refused {
+				t.Errorf("%s, with %s: got %v", sql, id, err)
+			}
+		}
+	}
+}

@@ -147,3 +147,16 @@ func TestARollbackUndoesACostThatWasSet(t *testing.T) {
 	f.expectSpent("0.011")
 	f.expect(c, "BEGIN; ROLLBACK TO b", "3B001")
 }
+
+func TestAClientIsToldOfEachChangeOfItsTimeZone(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "")
+	for _, step := range [][2]string{
+		{"SET timezone = 'Asia/Tokyo'", "Asia/Tokyo"}, {"BEGIN; SET LOCAL timezone = 'Europe/Paris'", "Europe/Paris"}, {"COMMIT", "Asia/Tokyo"}, {"DISCARD ALL", "UTC"},
+	} {
+		if f.expect(c, step[0], ""); c.PgConn().ParameterStatus("TimeZone") != step[1] {
+			t.Errorf("after %s, the client takes its zone to be %s", step[0], c.PgConn().ParameterStatus("TimeZone"))
+		}
+	}
+}

@@ -30,9 +30,11 @@ type binder struct {
 	relations, columns int // made so far
 	terms, steps       int // left
 	longest            int // see allowFor
+	castSteps          int // taken, see checkCasts
 	spellingSteps      int // taken, see checkingSpelling
 
 	showsPublic bool // see BindPublic
+	isOuter     bool // see Query.Compile
 	addsNoise   bool // see Program
 
 	// defined has the scope in which each WITH query stands.

@@ -55,7 +55,7 @@ type ProgramColumn struct {
 
 // Compile prepares the query's Outer, given the number of rows that each Aggregate will have.
 func (q *Query) Compile(rows func(*Aggregate) int, spent func(steps int)) *Program {
-	b := &binder{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, terms: maxTerms, steps: maxSteps}
+	b := &binder{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, terms: maxTerms, steps: maxSteps, isOuter: true}
 	last := b.stepOf(q.Outer.Input, rows)
 	items := b.project(last, q.Outer.expressions())
 	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, Run: last.run}
@@ -112,7 +112,7 @@ func (b *binder) stepOf(r *Relation, rows func(*Aggregate) int) *step {
 	for i, input := range r.Inputs {
 		in := b.stepOf(input, rows)
 		inputs[i], s.work, s.cells = in, s.work+in.work, s.cells+in.cells
-		s.layout = layout{slices.Concat(s.columns, in.columns), slices.Concat(s.noises, in.noises), s.paid || in.paid, s.doubtful || in.doubtful, s.joint || in.joint}
+		s.layout = layout{slices.Concat(s.columns, in.columns), slices.Concat(s.noises, in.noises), s.paid || in.paid, s.doubtful || in.doubtful, s.joint || in.joint, nil}
 		s.rows = inputs[0].rows
 	}
 	switch r.Op {
@@ -123,6 +123,9 @@ func (b *binder) stepOf(r *Relation, rows func(*Aggregate) int) *step {
 				rows[i].Values = r.Rows[i]
 			}
 			return rows
+		}
+		if b.isOuter {
+			s.known = r.Rows
 		}
 		return s
 	case Noisy:

@@ -60,6 +60,8 @@ type layout struct {
 	doubtful bool
 	// joint says that the intervals are right only if those of all the noisy results hold together.
 	joint bool
+	// known has the rows of a public input of an outer query. Their casts are checked at once, since running it may not fail.
+	known [][]expr.Value
 }
 
 func layoutOf(columns []*Column) *layout {
@@ -93,6 +95,7 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long {
 			syntax.Refuse(syntax.Unsupported, e.Offset, "this needs more than 18 digits: shorten its constants")
 		}
+		b.checkCasts(*f, l.known)
 		if f.Op == expr.Variable {
 			f.noise = l.noises[f.Reads]
 		} else if f.Find(isNoisy) != nil {
@@ -101,6 +104,19 @@ func (b *binder) compile(l *layout, expressions ...*Expr) []formula {
 		}
 	}
 	return formulas
+}
+
+func (b *binder) checkCasts(f formula, rows [][]expr.Value) {
+	if f.casts == nil {
+		return
+	}
+	if b.castSteps += len(rows) * f.Size; b.castSteps > maxOuterSteps {
+		refuseLarge(f.Offset)
+	}
+	for _, row := range rows {
+		b.spent(f.Size)
+		f.on(row)
+	}
 }
 
 // compileCondition returns the conjunction of some conditions.

@@ -40,6 +40,7 @@ type session struct {
 	settings   settings
 	statements map[string]*statement
 	portals    map[string]*portal
+	reported   [len(reportedSettings)]*string // as the client was last told
 	transaction
 	skipping bool // an extended query has failed, so messages are dropped until the next Sync
 }
@@ -216,6 +217,7 @@ func (s *session) ready() {
 		s.settings.local = nil
 		dropAll(s.portals)
 	}
+	s.reportSettings()
 	s.send(&pgproto3.ReadyForQuery{TxStatus: status})
 	s.flush()
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/apitypes"
@@ -89,7 +90,7 @@ var (
 		"application_name": {"", anything}, "extra_float_digits": {"1", anything},
 		"intervalstyle": {"postgres", anything}, "client_min_messages": {"notice", anything},
 	}
-	reportedSettings = []string{"server_version", "server_encoding", "client_encoding", "DateStyle", "TimeZone", "integer_datetimes", "standard_conforming_strings"}
+	reportedSettings = [...]string{"server_version", "server_encoding", "client_encoding", "DateStyle", "TimeZone", "integer_datetimes", "standard_conforming_strings"}
 )
 
 // values holds the settings that differ from their initial values.
@@ -161,6 +162,16 @@ func (s *settings) reset(name string, local bool) error {
 	}
 	s.put(name, s.connected.get(name), local)
 	return nil
+}
+
+// reportSettings tells the client of those that have changed. A pool of connections knows a session's time zone only by that.
+func (s *session) reportSettings() {
+	for i, name := range reportedSettings {
+		if value := s.settings.get(strings.ToLower(name)); s.reported[i] == nil || *s.reported[i] != value {
+			s.reported[i] = &value
+			s.send(&pgproto3.ParameterStatus{Name: name, Value: value})
+		}
+	}
 }
 
 func errNoSetting(name string) error {

@@ -54,9 +54,7 @@ func (s *session) start() error {
 		return err
 	}
 	s.send(&pgproto3.AuthenticationOk{})
-	for _, name := range reportedSettings {
-		s.send(&pgproto3.ParameterStatus{Name: name, Value: s.settings.get(strings.ToLower(name))})
-	}
+	s.reportSettings()
 	rand.Read(s.key[:])
 	s.key[0] &= 0x7f // clients take a process ID to be positive
 	s.sessions.Store(s.key, s)
