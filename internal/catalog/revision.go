@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -139,4 +140,15 @@ func markOnSegments(revision *schema.Dataset) {
 	for _, table := range revision.Tables {
 		table.OnSegments = true
 	}
+}
+
+// RevisionOfRows returns the newest revision under which a table can have got rows that answers on some days read, as of a version.
+func (d *Dataset) RevisionOfRows(table int, days day.Range, version uint64) uint64 {
+	for _, load := range slices.Backward(d.Loads[:d.loadsUpTo(version)]) {
+		if load.Table == table && !load.Kind.Withdraws() && load.Changed().Intersect(days).Len() > 0 {
+			return d.RevisionAsOf(load.Version)
+		}
+		version = load.Version // earlier loads may be forgotten
+	}
+	return d.RevisionAsOf(version)
 }

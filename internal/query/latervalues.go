@@ -10,12 +10,13 @@ import (
 )
 
 // A plan knows only the values of its own revision, and leaves out a row with a later one: see column/revision.go.
+// NULL is such a value, in a column that has become nullable.
 
 // HasMoreValues reports whether a column of a schema has more values in a later revision.
 func HasMoreValues(planned, later *schema.Dataset) bool {
 	return slices.ContainsFunc(planned.Tables, func(table *schema.Schema) bool {
 		for i := range table.Columns {
-			if later.Tables[table.Position].Columns[i].Size() > table.Columns[i].Size() {
+			if later.Tables[table.Position].Columns[i].Groups() > table.Columns[i].Groups() {
 				return true
 			}
 		}
@@ -25,7 +26,7 @@ func HasMoreValues(planned, later *schema.Dataset) bool {
 
 // MayMissRows reports whether a plan of a statement could leave out rows that it should count, or count rows that it should not, if they were loaded under a later revision.
 func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset, days day.Range, ask privacy.Ask) bool {
-	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at place) bool { return at.in(later).Size() == at.in(planned).Size() })
+	grown := slices.DeleteFunc(slices.Clone(p.columns), func(at place) bool { return at.in(later).Groups() == at.in(planned).Groups() })
 	if len(grown) == 0 {
 		return false
 	}
@@ -35,8 +36,12 @@ func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset,
 	return err != nil || slices.ContainsFunc(grown, func(at place) bool {
 		// The plan that runs is p, which has no test for a condition that all of its own values pass.
 		size := at.in(planned).Size()
-		return slices.ContainsFunc(knowing.Parts(), func(part *Plan) bool { return !part.rulesOut(at, size, at.in(later).Size()-1) }) ||
-			slices.ContainsFunc(p.Parts(), func(part *Plan) bool { return !part.rulesOut(at, size+1, size+1) })
+		last, unknown := at.in(later).Size()-1, size+1
+		if at.in(later).Nullable && !at.in(planned).Nullable {
+			last, unknown = at.in(later).Null(), at.in(planned).Null()
+		}
+		return slices.ContainsFunc(knowing.Parts(), func(part *Plan) bool { return !part.rulesOut(at, size, last) }) ||
+			slices.ContainsFunc(p.Parts(), func(part *Plan) bool { return !part.rulesOut(at, unknown, size+1) })
 	})
 }
 

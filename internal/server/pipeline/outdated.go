@@ -88,8 +88,11 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	if plan.IsOutdated() {
 		return nil // it waits until every node has the sampler that is right for it
 	}
-	if loaded := dataset.RevisionAsOf(dataVersion); loaded > dataset.Revision &&
-		plan.MayMissRows(statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {
+	var loaded uint64
+	for _, read := range plan.Reads() {
+		loaded = max(loaded, view.DatasetByID(job.Dataset).RevisionOfRows(read.Table, priced.Days, dataVersion))
+	}
+	if loaded > dataset.Revision && plan.MayMissRows(statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {
 		return errMissesRows
 	}
 	today := resolved{plan, request, dataset}
