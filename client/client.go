@@ -58,6 +58,8 @@ type Client struct {
 	transport     *http.Transport
 	authorization []string
 	retryFor      time.Duration
+
+	idsAreNew bool // see ForNewIDs
 }
 
 // New checks config and returns a client. It makes no connection yet.

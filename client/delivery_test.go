@@ -95,3 +95,20 @@ func TestAGatewaysErrorIsRetriedWithATrimmedToken(t *testing.T) {
 		t.Errorf("got %v after %q", err, asked)
 	}
 }
+
+func TestARefusalOfAnIDThatMayHaveBeenSentIsCheckedWithTheLedger(t *testing.T) {
+	refused := apitypes.Errorf(http.StatusBadRequest, "bad_patience", "too long").Reply()
+	unknown := apitypes.Errorf(http.StatusNotFound, "unknown_job", "none").Reply()
+	for name, ask := range map[string]func(*Client) (*Job, error){
+		"Run":    func(c *Client) (*Job, error) { return c.Run(t.Context(), "a", countJob, nil) },
+		"Submit": func(c *Client) (*Job, error) { return c.Submit(t.Context(), "a", countJob, 0) },
+		"Query":  func(c *Client) (*Job, error) { return c.Query(t.Context(), countJob) },
+	} {
+		for exists, found := range map[bool]Reply{true: waiting, false: unknown} {
+			_, err := ask(connect(t, Config{URLs: []string{newScript(t, refused, found).URL}, RetryFor: -1}))
+			if got, ok := errors.AsType[*Error](err); !ok || got.Code != "bad_patience" || got.Retryable() != (exists && name != "Query") {
+				t.Errorf("%s, where the job exists: %v, got %v", name, exists, err)
+			}
+		}
+	}
+}

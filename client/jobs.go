@@ -47,12 +47,12 @@ func NewID() string {
 
 // Query runs a job under a new ID. See Run.
 func (c *Client) Query(ctx context.Context, job JobRequest) (*Job, error) {
-	return c.Run(ctx, NewIDFor(job), job, nil)
+	return c.ForNewIDs().Run(ctx, NewIDFor(job), job, nil)
 }
 
 // A JobError is a failure of Run or Query. Unless it wraps ErrNotSent or an *Error
 // that is not Retryable, the job may have been charged: run it again with this ID to get
-// its answer for free. Neither ErrNotSent nor a refusal tells of an earlier call with the ID: see ConfirmRefusal.
+// its answer for free. ErrNotSent tells nothing of an earlier call with the ID.
 type JobError struct {
 	ID  string
 	Err error
@@ -73,7 +73,7 @@ func (c *Client) Run(ctx context.Context, id string, job JobRequest, onWait func
 	for wait := time.Duration(0); ; wait = pollWait {
 		reply, err := c.sendJob(ctx, id, submit, wait)
 		if err == nil {
-			err = submit.delivery.outcome(reply).Err()
+			err = c.confirmed(ctx, id, submit.delivery.outcome(reply)).Err()
 		}
 		result, err := decodeJob(reply, err)
 		if err != nil {
@@ -96,7 +96,7 @@ func (c *Client) Submit(ctx context.Context, id string, job JobRequest, wait tim
 	if err != nil {
 		return nil, err
 	}
-	return decodeJob(sent.outcome(reply), nil)
+	return decodeJob(c.confirmed(ctx, id, sent.outcome(reply)), nil)
 }
 
 // SubmitRaw is Submit without decoding: any reply from a node is returned as it is.

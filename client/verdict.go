@@ -51,21 +51,28 @@ func unloggedRefusal(reply Reply) *Error {
 	return refusal
 }
 
-// ConfirmRefusal is for a refusal by Run or Submit of a job that an earlier call may have sent. A node can refuse a
-// request without looking for its job. So this returns the refusal only if the ledger has no job with the ID that has
-// paid or may yet pay, and otherwise an error that is Retryable.
-func (c *Client) ConfirmRefusal(ctx context.Context, id string, refusal *Error) *Error {
-	if refusal.Code == apitypes.CodeIDReused || apitypes.CheckID(id) != nil {
-		return refusal
+// ForNewIDs returns a client for job IDs that no earlier call can have sent. Its Run and Submit believe a refusal at once.
+func (c *Client) ForNewIDs() *Client {
+	trusting := *c
+	trusting.idsAreNew = true
+	return &trusting
+}
+
+// confirmed checks the reply to a job that an earlier call may have sent. A node can refuse a request without looking
+// for its job. So a refusal stands only if the ledger has no job with the ID that has paid or may yet pay.
+func (c *Client) confirmed(ctx context.Context, id string, reply Reply) Reply {
+	refusal := unloggedRefusal(reply)
+	if refusal == nil || c.idsAreNew {
+		return reply
 	}
 	job, err := c.Job(ctx, id, 0)
 	if failure, ok := errors.AsType[*Error](err); ok && (failure.Code == "unknown_job" || failure.Status == http.StatusUnprocessableEntity) {
-		return refusal
+		return reply
 	}
 	if err == nil && (job.State == Cancelled || job.State == Expired) {
-		return refusal
+		return reply
 	}
-	return apitypes.NoVerdict(refusal)
+	return apitypes.NoVerdict(refusal).Reply()
 }
 
 // heard notes the reply to one copy.

@@ -99,7 +99,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			return printJob(command, cluster, answer)
 		}
 		if !command.Flags().Changed("id") {
-			id = client.NewIDFor(request)
+			id, cluster = client.NewIDFor(request), cluster.ForNewIDs()
 		}
 		var answer *client.Job
 		if noWait {
@@ -117,13 +117,7 @@ The cluster keeps every answer. If this command is interrupted, "ration jobs" fi
 			if refusal.State.Status() == http.StatusGone {
 				return err
 			}
-			if command.Flags().Changed("id") {
-				refusal = cluster.ConfirmRefusal(command.Context(), id, refusal)
-			}
-			if !refusal.Retryable() {
-				return withHints(refusal, request.SQL)
-			}
-			err = &client.JobError{ID: id, Err: refusal}
+			return withHints(refusal, request.SQL)
 		}
 		if err != nil && !errors.Is(err, client.ErrNotSent) {
 			return fmt.Errorf("%w\n%s", err, recoveryAdvice(id))

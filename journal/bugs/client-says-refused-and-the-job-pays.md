@@ -4,8 +4,8 @@
 
 **Cause.** A node refuses some requests without looking for the job. The clients knew that [only of a 401](named-retry-says-refused.md).
 
-**Fix.** No list of such refusals is kept. When a job that the caller named is refused, the command, Python and R read the job. They say refused only if the ledger has none, or one that ended uncharged. Go's `Run` cannot tell a new ID from an old one, so a Go program that sends an ID again calls `ConfirmRefusal`, as the command does.
+**Fix.** No list of such refusals is kept. When a job that the caller named is refused, the command, Python and R read the job. They say refused only if the ledger has none, or one that ended uncharged. Go's `Run` and `Submit` cannot tell a new ID from an old one, so they always check, unless the caller says `ForNewIDs`. At first the caller had to ask for the check.
 
-**Test.** `TestARefusalOfANamedJobIsCheckedWithTheLedger`.
+**Test.** `TestARefusalOfANamedJobIsCheckedWithTheLedger` and `TestARefusalOfAnIDThatMayHaveBeenSentIsCheckedWithTheLedger`.
 
 **Cost.** One more request for such a refusal. Only all shards together can say that an ID is free, so while one is away the client gives the refusal's message with an unknown outcome.
