@@ -8,6 +8,6 @@
 
 **Fix.** The ticks watch each group's goroutine. After 3 seconds without a turn, the router says that it does not lead, so that its clients and its own node search. It leads again if the goroutine returns in the same term. After 30 seconds the status calls the node slow. Routing is only a hint, so nothing here can make a group decide wrongly, and the messages are those of 0.4.0.
 
-**Still open.** The node stays ready, so it is not replaced by itself.
+At first the node stayed ready, so nothing replaced it. After 30 seconds `/readyz` now fails too: see `TestANodeSaysForHowLongOneOfItsReplicasHangs`.
 
 **Test.** `TestALeaderWhoseGoroutineHangsSendsItsClientsOn`

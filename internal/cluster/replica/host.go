@@ -227,6 +227,12 @@ func (h *Host) Slowness() (slow, outpaced bool) {
 	return false, false
 }
 
+// Hangs is that of core.Node.
+func (h *Host) Hangs() bool {
+	s := h.session.Load()
+	return s != nil && s.node.Hangs()
+}
+
 // Disk names the history of this node's data, and changes if that is set aside. It is 0
 // while the replicas are stopped.
 func (h *Host) Disk() uint64 {

@@ -28,8 +28,9 @@ func TestOnlyTimeThatThisMachineLostCounts(t *testing.T) {
 
 func TestShortPausesDoNotAddUp(t *testing.T) {
 	var lead Lead
+	var lost time.Duration
 	for i := range 100 {
-		now, lost := time.Duration(i)*time.Minute, time.Duration(0)
+		now := time.Duration(i) * time.Minute
 		if lead, lost = lead.Compare(Sample{Reading{1, now + time.Duration(i)*leastLoss/2}, now, now}); lost > 0 {
 			t.Fatalf("pause %d lost %v", i, lost)
 		}

@@ -15,6 +15,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/server/door"
 	"ration/internal/server/httpapi"
+	"ration/internal/stall"
 )
 
 const (
@@ -124,6 +125,9 @@ func (n *node) Readiness() (apitypes.Readiness, error) {
 	}
 	if err := n.host.Err(); err != nil {
 		return apitypes.Readiness{}, replicasStopped(err)
+	}
+	if n.host.Hangs() {
+		return apitypes.Readiness{}, replicasStopped(stall.ErrHung)
 	}
 	readiness := apitypes.Readiness{Node: uint32(n.transport.Self())}
 	for group, members := range n.catalog.View().Placement {

@@ -56,6 +56,7 @@ type Node struct {
 	placement atomic.Pointer[Placement] // never nil, though its map may be
 	retiring  atomic.Bool
 	vouched   atomic.Bool
+	hangs     atomic.Bool
 	witnesses witnesses
 	testimony testimony
 	founding  founding

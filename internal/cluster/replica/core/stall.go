@@ -5,7 +5,7 @@ package core
 const (
 	// After stalledTicks the router stops taking the group's messages, and sends its clients to look for a leader.
 	stalledTicks = 60
-	// After hungTicks the node counts as slow.
+	// After hungTicks the node counts as slow, and is not ready.
 	hungTicks = 600
 )
 
@@ -14,6 +14,7 @@ func (n *Node) watchGroups() {
 	if n.witnesses.pending.Load() {
 		return // no group runs
 	}
+	hangs := false
 	for _, g := range n.all() {
 		if !g.ticked.Load() {
 			if g.missedTicks >= stalledTicks {
@@ -24,9 +25,14 @@ func (n *Node) watchGroups() {
 			n.Router.suspend(g.id)
 		} else if g.missedTicks >= hungTicks {
 			n.slowness.noteStall()
+			hangs = true
 		}
 	}
+	n.hangs.Store(hangs)
 }
+
+// Hangs reports whether some replica has not run for hungTicks.
+func (n *Node) Hangs() bool { return n.hangs.Load() }
 
 // suspend acts as if the local replica had stopped leading, if it leads.
 func (r *Router) suspend(group GroupID) {

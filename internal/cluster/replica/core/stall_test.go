@@ -26,3 +26,19 @@ func TestALeaderWhoseGoroutineHangsSendsItsClientsOn(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeSaysForHowLongOneOfItsReplicasHangs(t *testing.T) {
+	router, _ := newTestRouter()
+	g := new(group)
+	n := &Node{Config: Config{Router: router}, order: []*group{g, {id: 1}}}
+	g.ticked.Store(true)
+	for tick := 1; tick <= hungTicks+1; tick++ {
+		if n.watchGroups(); n.Hangs() != (tick >= hungTicks) {
+			t.Fatalf("at tick %d it hangs: %v", tick, n.Hangs())
+		}
+	}
+	g.ticked.Store(false)
+	if n.watchGroups(); n.Hangs() {
+		t.Error("it still hangs once the replica runs")
+	}
+}
