@@ -21,10 +21,10 @@ Either way the node counts as booted, so its replicas are [unconfirmed](rollback
 
 1. If B had compared clocks with this boot of C by t₀, the snapshot has that bound. B's old connections are dead: C either hung them up, or used them
    with the lost B, which TLS notices. So B hears C only after a new greeting, in which C's lead has grown by t₁ − t₀. The replicas are shut off before the greeting returns.
-2. If not, C has booted since B last met it. So C is unconfirmed and waits itself. Or it was confirmed by the lost B, whose later mark it remembers, or by
-   enough other voters.
+2. If not, C has booted or joined since t₀. At first we relied on C being unconfirmed, but a tester had other voters confirm it, and sold a cap twice. So B now guesses C's lead from the
+   dates: C's, and that of the peer which it heard last. If that shows a loss, B does not hear C until a peer that it knows has shown its clock, which settles it. If none does in 3 seconds, B counts as booted.
 
-**Why a sound machine never waits.** A peer reads its clock between two readings of ours, so a sample gives an interval for the lead. A loss counts only if the new
+**Why a known peer never shows a false loss.** A peer reads its clock between two readings of ours, so a sample gives an interval for the lead. A loss counts only if the new
 interval lies wholly above the old bound. Delay, overload and `SIGSTOP` only widen intervals. Setting the date moves neither clock. Drift gets 500 parts in a
 million, and members of a group compare clocks each minute, so that this allowance stays small.
 
@@ -40,7 +40,7 @@ million, and members of a group compare clocks each minute, so that this allowan
 ## What it costs
 
 A new connection takes one more round trip. Fellow members exchange four small frames a minute. A machine that was really paused for over a second, as in a slow live
-migration, restarts its replicas once. If a peer is dead just then, its groups wait as after a boot. `never_rolled_back` turns the comparison of clocks off.
+migration, restarts its replicas once. If a peer is dead just then, its groups wait as after a boot. A node whose only peers in reach have booted with fast dates counts as booted too. `never_rolled_back` turns the comparison of clocks off.
 
 ## What is left
 
@@ -48,6 +48,7 @@ These still look like a pause of the process, and the proof applies to them:
 
 - A hypervisor that sets the guest's clock of uptime forward by the time that was lost.
 - A snapshot that is under a second old, plus 1.8 s for each hour that the peer was away. Or one of a running node that is so recent, about four seconds, that a peer which was cut off all that time has not hung up.
+- Peers that have all booted or joined since the snapshot, and whose dates are behind by the time that was lost.
 - Most of a group, put back together by the same time.
 - A snapshot or a peer of release 0.4.0.
 

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"os"
 	"slices"
+	"time"
 
 	"ration/internal/cluster/replica/raftlog"
 	"ration/internal/cluster/uptime"
@@ -18,17 +20,19 @@ var errLostTime = errors.New("this machine was paused, or resumed from a snapsho
 // leadsName ends the name of the file in the machine's memory whose tail is a list of peerLead.
 const leadsName = "leads"
 
+// A loss that only dates suggest counts if no known peer shows its clock within doubtWait.
+// What such a peer has shown settles it for doubtLife.
+const doubtWait, doubtLife = 3 * time.Second, 10 * time.Second
+
 type peerLead struct {
 	Node NodeID
 	uptime.Lead
 }
 
 // compareClock returns only once the replicas can no longer hear the peer, if the machine has lost time.
-func (h *Host) compareClock(peer NodeID, sample uptime.Sample) {
-	if h.ctx.Err() == nil {
-		h.memory.compareClock(peer, sample)
-		h.stopIfTimeWasLost()
-	}
+func (h *Host) compareClock(peer NodeID, sample uptime.Sample) (mayHear bool) {
+	defer h.stopIfTimeWasLost()
+	return h.ctx.Err() != nil || h.memory.compareClock(peer, sample)
 }
 
 func (h *Host) stopIfTimeWasLost() {
@@ -39,22 +43,36 @@ func (h *Host) stopIfTimeWasLost() {
 
 func (s *session) isFromBeforeLostTime() bool { return s.losses != s.host.memory.losses.Load() }
 
-func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) {
+func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) (mayHear bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.leads == nil {
 		m.loadLeads()
 	}
 	at := slices.IndexFunc(m.leads, func(lead peerLead) bool { return lead.Node == peer })
+	expected, isKnown := m.expectedLead(at, sample)
+	lead, lost := expected.Compare(sample)
+	switch waited := sample.Answered - m.doubtedAt; {
+	case isKnown:
+		m.checkedAt = max(m.checkedAt, sample.Asked)
+	case lost == 0:
+		lead = sample.Lead()
+	case m.doubtedAt == 0 || waited > doubtLife:
+		m.doubtedAt = sample.Answered
+		return false
+	case m.checkedAt > m.doubtedAt: // so it is a date that is wrong
+		lost = 0
+	case waited < doubtWait:
+		return false
+	}
 	if at < 0 {
 		at, m.leads = len(m.leads), append(m.leads, peerLead{Node: peer})
 	}
-	lead, lost := m.leads[at].Compare(sample)
 	if lost > 0 {
 		m.logger.Warn("this machine was paused or resumed from a snapshot, which counts as a boot", "lost", lost, "peer", peer)
 		m.losses.Add(1)
 		m.closeFile() // so Keep does nothing until the next Recall
-		gain := lead.Most - m.leads[at].Most
+		gain := lead.Most - expected.Most
 		for i := range m.leads { // or each other peer would show the same loss again
 			m.leads[i].Most += gain
 		}
@@ -65,6 +83,18 @@ func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) {
 	}
 	m.leads[at].Lead = lead
 	m.saveLeads()
+	return true
+}
+
+// expectedLead returns the lead at a position, which is -1 for a new peer. For a boot that this machine has not met, it is a guess.
+func (m *machineMemory) expectedLead(at int, sample uptime.Sample) (lead uptime.Lead, isKnown bool) {
+	switch {
+	case at >= 0 && m.leads[at].Boot == sample.Peer.Boot:
+		return m.leads[at].Lead, true
+	case len(m.leads) == 0:
+		return sample.Lead(), false
+	}
+	return slices.MaxFunc(m.leads, func(a, b peerLead) int { return cmp.Compare(a.At, b.At) }).Guess(sample.Peer), false
 }
 
 func (m *machineMemory) loadLeads() {

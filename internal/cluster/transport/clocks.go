@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"sync"
 	"time"
 
@@ -15,34 +16,41 @@ const clockBeats = 1200
 
 type clocks struct {
 	mutex   sync.Mutex
-	watcher func(NodeID, uptime.Sample)
+	watcher func(NodeID, uptime.Sample) bool
 	unseen  map[NodeID]uptime.Sample // each peer's newest, until there is a watcher
 }
 
+var errClockInDoubt = errors.New("its clock suggests that this machine has lost time")
+
 // OnClock sets the function that sees a sample of a peer's clock before any message on its connection.
-// It is called at once for the connections so far, and must not block.
-func (t *Transport) OnClock(watcher func(NodeID, uptime.Sample)) {
+// It is called at once for the connections so far, and must not block. If it returns
+// false, the connection is closed, and all other peers are asked for their clocks.
+func (t *Transport) OnClock(watcher func(NodeID, uptime.Sample) (mayHear bool)) {
 	c := &t.clocks
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for node, sample := range c.unseen {
-		watcher(node, sample)
+		if !watcher(node, sample) {
+			for _, lane := range t.peer(node).lanes {
+				lane.hangUp()
+			}
+		}
 	}
 	c.watcher, c.unseen = watcher, nil
 }
 
-func (c *clocks) note(node NodeID, reading uptime.Reading, asked time.Duration) {
+func (c *clocks) note(node NodeID, reading uptime.Reading, asked time.Duration) (mayHear bool) {
 	sample := uptime.Sample{Peer: reading, Asked: asked, Answered: uptime.Now().Uptime}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case c.watcher != nil:
-		c.watcher(node, sample)
-	case c.unseen == nil:
-		c.unseen = map[NodeID]uptime.Sample{node: sample}
-	default:
-		c.unseen[node] = sample
+	if c.watcher != nil {
+		return c.watcher(node, sample)
 	}
+	if c.unseen == nil {
+		c.unseen = map[NodeID]uptime.Sample{}
+	}
+	c.unseen[node] = sample
+	return true
 }
 
 // exchangeClocks ends a greeting that began at an uptime. The peer reads its clock only after the handshake.
@@ -57,13 +65,18 @@ func (t *Transport) exchangeClocks(k *link, node NodeID, began time.Duration) er
 	if err := binary.Read(k, binary.LittleEndian, &reading); err != nil {
 		return err
 	}
-	t.clocks.note(node, reading, began)
-	return nil
+	if t.clocks.note(node, reading, began) {
+		return nil
+	}
+	for _, other := range t.Acquaintances() {
+		t.peer(other).askClock()
+	}
+	return errClockInDoubt
 }
 
-// askClock runs at each beat. A node of an earlier release ignores the question.
+// askClock asks only a fellow member. A node of an earlier release ignores the question.
 func (p *peer) askClock() {
-	if l := p.lanes[consensus]; p.transport.beats%clockBeats == 0 && l.newest() != nil {
+	if l := p.lanes[consensus]; l.newest() != nil {
 		l.offer(frame{verb: verbAskClock, call: uint64(uptime.Now().Uptime)})
 	}
 }

@@ -191,7 +191,9 @@ func (l *lane) beat(awaiting bool) {
 
 func (p *peer) beat() {
 	p.inquire()
-	p.askClock()
+	if p.transport.beats%clockBeats == 0 {
+		p.askClock()
+	}
 	awaiting := p.awaiting()
 	for _, lane := range p.lanes {
 		lane.beat(awaiting)

@@ -27,6 +27,7 @@ const (
 type Reading struct {
 	Boot   uint64 // names one boot of one machine
 	Uptime time.Duration
+	Booted time.Duration // since 1970, by the machine's present date
 }
 
 // Where the system names no boot, each process counts as one.
@@ -43,7 +44,7 @@ var boot = sync.OnceValue(func() uint64 {
 func Now() Reading {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every system has that clock
-	return Reading{boot(), time.Duration(now.Nano())}
+	return Reading{boot(), time.Duration(now.Nano()), time.Duration(time.Now().UnixNano() - now.Nano())}
 }
 
 // A Sample is a peer's reading, which it took between two uptimes of this machine.
@@ -56,10 +57,18 @@ type Sample struct {
 type Lead struct {
 	Boot     uint64
 	Most, At time.Duration
+	Booted   time.Duration // as in a Reading
 }
 
 // Lead returns the bound that the sample alone gives.
-func (s Sample) Lead() Lead { return Lead{s.Peer.Boot, s.Peer.Uptime - s.Asked, s.Asked} }
+func (s Sample) Lead() Lead {
+	return Lead{s.Peer.Boot, s.Peer.Uptime - s.Asked, s.Asked, s.Peer.Booted}
+}
+
+// Guess returns the lead that another boot or machine should have, if both dates are right.
+func (l Lead) Guess(other Reading) Lead {
+	return Lead{other.Boot, l.Most + l.Booted - other.Booted, l.At, other.Booted}
+}
 
 // Compare returns the better of the two bounds, and the time that the sample proves this machine to
 // have lost, or 0. A message's delay can only hide a loss, and never passes for one.
@@ -75,5 +84,5 @@ func (l Lead) Compare(s Sample) (better Lead, lost time.Duration) {
 		return s.Lead(), 0
 	}
 	// Small losses must not add up to a large one.
-	return Lead{l.Boot, max(most, s.Peer.Uptime-s.Answered), s.Answered}, 0
+	return Lead{l.Boot, max(most, s.Peer.Uptime-s.Answered), s.Answered, s.Peer.Booted}, 0
 }
