@@ -47,5 +47,5 @@ A query of lookups alone, and the refusal of an unknown column, reach no home. S
 - A record of an uncharged job is about 18 bytes longer.
 - Rules 3 to 5 start once every node runs 0.5.0. A free job of 0.4.0 is taken to have the revision that was the newest when it ended.
 - If a try claimed its ID but was never logged, as when its leader died, and an update then moves its home, the retry gets 409. Nothing was charged, and a new ID works.
-- A job whose home a lookup has moved gets 503 while an earlier home has no majority, even under a new ID. Past 64 revisions, any shard of its range counts as one.
+- A job whose home a lookup has moved gets 503 while an earlier home has no majority, even under a new ID. Past 64 updates of its lookups, any shard of its range counts as one.
 - Rule 7 looks only at the job's own dataset. If another dataset takes over a table's name, and gives the same text other days, the two count as different requests under one ID.

@@ -25,7 +25,7 @@ const mostEarlierPlans = 64
 // ruleOutEarlierHomes returns nil only if no other shard has the job, or can still take it, under an earlier meaning.
 func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, sent apitypes.JobRequest, p prepared, job *client.Request) error {
 	shards := s.Ledger.Shards()
-	if shards == 1 || p.dataset.Revision == 0 || !p.mayReadLookups() {
+	if shards == 1 || p.dataset.Revision == 0 || len(lookupsNamedIn(sent.SQL, p.dataset.Schema)) == 0 {
 		return nil
 	}
 	named := sent.Days()
@@ -48,11 +48,15 @@ func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, s
 // earlierHomes returns those of some shards that a request had as its home under an earlier revision.
 func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, dataset *catalog.Dataset, among []int) (homes []int, err error) {
 	view := s.Catalog.View()
-	for revision, plans := dataset.Revision, 0; revision != 0 && len(homes) < len(among); plans++ {
-		if plans == mostEarlierPlans {
+	for revision, plans := dataset.Revision, 0; revision != 0 && len(homes) < len(among); {
+		later := lookupsNamedIn(sent.SQL, dataset.SchemaAt(revision))
+		revision = dataset.RevisionAsOf(revision - 1)
+		if slices.EqualFunc(later, lookupsNamedIn(sent.SQL, dataset.SchemaAt(revision)), func(a, b *schema.Lookup) bool { return a.Digest() == b.Digest() }) {
+			continue
+		}
+		if plans++; plans > mostEarlierPlans {
 			return among, nil
 		}
-		revision = dataset.RevisionAsOf(revision - 1)
 		err := s.Admission.Plan(ctx, func(planning *admission.Planning) error {
 			statement, err := query.ParseSharing(sent.SQL, planning)
 			if err != nil {
@@ -79,8 +83,8 @@ func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, da
 	return homes, nil
 }
 
-// mayReadLookups spares a kept plan's query from being parsed again.
-func (p prepared) mayReadLookups() bool {
-	sql := strings.ToLower(p.asked.SQL)
-	return slices.ContainsFunc(p.dataset.Schema.Lookups, func(lookup *schema.Lookup) bool { return strings.Contains(sql, lookup.Name) })
+// lookupsNamedIn returns at least those that a query reads. It spares a kept plan's query from being parsed again.
+func lookupsNamedIn(sql string, dataset *schema.Dataset) []*schema.Lookup {
+	sql = strings.ToLower(sql)
+	return slices.DeleteFunc(slices.Clone(dataset.Lookups), func(lookup *schema.Lookup) bool { return !strings.Contains(sql, lookup.Name) })
 }

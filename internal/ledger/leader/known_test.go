@@ -1,0 +1,38 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+
+	"ration/internal/ledger/internal/pb"
+	"ration/internal/slicing"
+)
+
+func TestKnownAClaimThatWasNeverLoggedBarsItsJobAfterAnUpdate(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.finishUpgrade()
+	job := newJob("job", 0, 6, 1)
+	// The first home claims the ID at the index, and dies.
+	c.ask(1, &pb.Request{Kind: &pb.Request_Round{Round: &pb.Round{Listings: []*pb.Listing{job.Listing(2)}}}})
+	job.Claim.Last = 40
+	if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_CONFLICT {
+		t.Fatalf("the bug has gone, so take it out of the README's known issues: %v", reply)
+	}
+	t.Skip("KNOWN BUG: a retry that an update has moved conflicts with its own claim, though there is no job")
+}
+
+func TestKnownStoredCountersDoNotShrinkToFitTheNodesMemory(t *testing.T) {
+	const mostBytes = 64 << 10
+	c := newCluster(t, 1, immediate())
+	for value := range uint32(400) {
+		job := newJob(fmt.Sprint(value), 0, 0, 2)
+		job.Claim.Slice, job.Claim.SlicedCost = []byte(slicing.New(1, slicing.Range{First: value, Last: value})), 1
+		c.wantState(c.submit(job), pb.State_STATE_ANSWERED)
+	}
+	c.memoryBytes = counterParts * mostBytes
+	c.finishUpgrade()
+	if c.members[0].machine.shard.Dataset(1).Book().CounterBytes() <= mostBytes {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: counters that were stored before the upgrade, or under a larger leader, stay over a node's bound")
+}

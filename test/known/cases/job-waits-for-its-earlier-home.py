@@ -1,0 +1,24 @@
+"""A new job gets 503 while a shard is away that has none of its days, because a lookup once led there.
+
+Promise 5. The job's day comes from a lookup, and an update has moved it from shard 0 to shard 1. Only shard 0
+could say that the job is no retry, and paying once comes first (journal/one-meaning.md, rule 7).
+In the control, the lookup never led to shard 0.
+"""
+
+from lab import CONTROL, Cluster, verdict, write
+from steps import DAY_OF_SHARD_0, DAY_OF_SHARD_1, healthy, members
+
+SQL = "SELECT COUNT(*) FROM visits WHERE visit_date = (SELECT MAX(due) FROM calendar)"
+cluster = Cluster(nodes=6, shards=2)
+write("calendar.csv", f"due\n{DAY_OF_SHARD_1 if CONTROL else DAY_OF_SHARD_0}\n2000-01-01\n")
+calendar = {"file": "calendar.csv", "columns": {"due": "date"}}
+cluster.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}}, lookups={"calendar": calendar})
+rows = write("visits.csv", f"patient_id,visit_date,age\n1,{DAY_OF_SHARD_1},30\n2,{DAY_OF_SHARD_0},30\n")
+cluster.cli("load", "visits", rows, "--from", DAY_OF_SHARD_1, "--to", DAY_OF_SHARD_0)
+cluster.cli("dataset", "update", write("calendar.csv", f"due\n{DAY_OF_SHARD_1}\n").with_name("visits.yaml"))
+ann = cluster.user("ann")
+earlier, home = (members(shard) for shard in healthy(cluster)["shards"])
+for node in earlier[:2]:
+    cluster.kill(node)
+code, reply = cluster.decided_job(ann, "new", SQL, DAY_OF_SHARD_1, DAY_OF_SHARD_0, home[0], rho=1, seconds=10)
+verdict(code == 200, f"a job that needs only shard 1 gets {code}: {reply.get('reason')}")
