@@ -24,7 +24,7 @@ An ID pays once if its rival claims meet, which the index already ensures for di
 so a retry whose range has moved conflicts already. In both cases nothing is logged for the retry, and `Find` asks the claim's home.
 
 Claims cannot meet while the index and the first home are away, and rule 7 covers that. Let P be the request's home under an earlier meaning, and Q under a later one. Q gets the job only after P has said, in one reply,
-that it has no such job or attempt and has logged the later meaning. From then on P turns the earlier one away. If P has some of the job's days, the job needs it anyway, and it sees the claim.
+that it has no such job or attempt and has logged the later meaning. From then on P turns the earlier one away.
 
 A job that is sent after an update has succeeded reaches a home that has logged the update. A deposed leader can commit nothing. So it is decided under that revision or a later one.
 
@@ -47,5 +47,6 @@ A query of lookups alone, and the refusal of an unknown column, reach no home. S
 - A record of an uncharged job is about 18 bytes longer.
 - Rules 3 to 5 start once every node runs 0.5.0. A free job of 0.4.0 is taken to have the revision that was the newest when it ended.
 - If a try claimed its ID but was never logged, as when its leader died, and an update then moves its home, the retry gets 409. Nothing was charged, and a new ID works.
+- A job that reads a lookup of an updated dataset costs each other shard of its range one read. That was not measured.
 - A job whose home a lookup has moved gets 503 while an earlier home has no majority, even under a new ID. Past 64 updates of its lookups, any shard of its range counts as one.
 - Rule 7 looks only at the job's own dataset. If another dataset takes over a table's name, and gives the same text other days, the two count as different requests under one ID.

@@ -6,4 +6,6 @@
 
 **Fix.** A job first rules out its request's earlier homes: rule 7 of [one meaning](../one-meaning.md), which also has the cost.
 
+The first fix left out the shards of the job's own days, which it needs anyway. A tester showed that such a retry is queued without them, and pays when they return. Now only its home is left out.
+
 **Test.** `TestARetryPaysOnceThoughAnUpdateMovesItsHomeWhileTheFirstIsAway`.

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,9 +18,13 @@ import (
 )
 
 func TestARetryPaysOnceThoughAnUpdateMovesItsHomeWhileTheFirstIsAway(t *testing.T) {
+	t.Run("to another day", func(t *testing.T) { checkMovedRetry(t, false) })
+	t.Run("and it keeps the first day", func(t *testing.T) { checkMovedRetry(t, true) })
+}
+
+func checkMovedRetry(t *testing.T, widens bool) {
 	w := newWard(t, 9, 2, 3, "immediate")
 	folder, days := t.TempDir(), []client.Day{w.days.Last - w.days.Last%28 - 1, w.days.Last - w.days.Last%28}
-	job := client.JobRequest{SQL: "SELECT COUNT(*) FROM ward WHERE t = (SELECT MAX(due) FROM calendar)", From: days[0], To: days[1], Rho: "1"}
 	update := func(through *client.Client, due client.Day) error {
 		text := "name: ward\ncap: {rho: 1000000}\nunit: {column: p, rows_per_day: 1, protect: day}\nday: {column: t}\ncolumns: {x: {type: boolean}}\n" +
 			"unlock: immediate\nlookups: {calendar: {file: calendar.csv, columns: {due: date}}}"
@@ -32,7 +36,11 @@ func TestARetryPaysOnceThoughAnUpdateMovesItsHomeWhileTheFirstIsAway(t *testing.
 	}
 	nodesOf := func(day client.Day) []int { return traffic.Members(w.status.Shards[record.Shard(day, w.Shards)]) }
 	if hasMajority(nodesOf(days[0]), w.status.Catalog) {
-		slices.Reverse(days)
+		days[0], days[1] = days[0]-28, days[1]-28
+	}
+	job := client.JobRequest{SQL: "SELECT COUNT(*) FROM ward WHERE t = (SELECT MAX(due) FROM calendar)", From: days[0], To: days[1], Rho: "1"}
+	if widens {
+		job.SQL = strings.Replace(job.SQL, "=", "<=", 1)
 	}
 	w.loadDay(w.Admin, days[0])
 	w.loadDay(w.Admin, days[1])

@@ -32,8 +32,7 @@ func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, s
 	if lacksRange(sent) {
 		named = day.Range{Last: day.Day(shards * day.RunDays)}
 	}
-	own := ledger.ShardsOf(p.Days, shards) // the job needs these anyway, and they see its claim
-	others := slices.DeleteFunc(ledger.ShardsOf(named, shards), func(shard int) bool { return slices.Contains(own, shard) })
+	others := slices.DeleteFunc(ledger.ShardsOf(named, shards), func(shard int) bool { return shard == s.Ledger.Home(p.Days) })
 	unsure, err := s.Ledger.RuleOut(ctx, user, job, others)
 	if len(unsure) == 0 {
 		return err
