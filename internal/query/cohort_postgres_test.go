@@ -97,7 +97,7 @@ func compareAnswers(dataset *schema.Dataset, days day.Range, rows cohort.Memory,
 		return err
 	}
 	plan, err := Prepare(statement, dataset, days, hugeRho)
-	if isImpossible(err) && slices.ContainsFunc(want[1:], func(row []string) bool { return strings.Trim(row[len(row)-1], "0.NUL") != "" }) {
+	if isImpossible(err) && !bearsOut(want, err) {
 		return errors.New("refused as having no rows")
 	} else if err != nil {
 		return err
@@ -108,6 +108,18 @@ func compareAnswers(dataset *schema.Dataset, days day.Range, rows cohort.Memory,
 		return errors.New("another plan once it is charged")
 	}
 	return sameRows(runExactly(charged, dataset, rows), want[1:])
+}
+
+// bearsOut reports whether PostgreSQL's answer agrees with a refusal for having no rows. If that is about one aggregate, any column may be the empty one.
+func bearsOut(answer [][]string, refusal error) bool {
+	for column := len(answer[0]) - 1; column >= 0; column-- {
+		if !slices.ContainsFunc(answer[1:], func(row []string) bool { return strings.Trim(row[column], "0.NUL") != "" }) {
+			return true
+		} else if !strings.Contains(refusal.Error(), "of this aggregate") {
+			break
+		}
+	}
+	return false
 }
 
 func sameRows(got answer, want [][]string) error {

@@ -160,3 +160,15 @@ func TestAClientIsToldOfEachChangeOfItsTimeZone(t *testing.T) {
 		}
 	}
 }
+
+func TestAZonedLiteralBetweenADateAndAnInstantHasPostgreSQLsType(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "SET ration.rho = 500; SET timezone = 'Pacific/Auckland'") // which leaves no noise on a count
+	// As a date this is 2 January, and as an instant the start of the 3rd.
+	const zoned, month = "'2024-01-02 00:00:00-11'", "date_trunc('month', visit_date)"
+	if got, want := f.number(c, count+"AND visit_date IN ("+zoned+", "+month+") AND visit_date <= '2024-01-02'"), f.number(c, count+"AND visit_date <= '2024-01-02'"); got != want {
+		t.Errorf("the first two days have %d, and not %d", want, got)
+	}
+	f.expect(c, count+"AND "+zoned+" BETWEEN visit_date AND "+month+" + INTERVAL '1 month'", "0A000")
+}

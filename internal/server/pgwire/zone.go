@@ -90,10 +90,13 @@ func (s *session) inLocalTime(q parsedQuery) (tokens, error) {
 		if err != nil {
 			continue
 		}
-		if kind == pgtype.TimestamptzOID { // the other types ignore a zone
+		if hasTwoTypes := found.Places[offset].HasTwoTypes; kind == pgtype.TimestamptzOID || hasTwoTypes { // the other types ignore a zone
 			zone, err := zoneOf(name)
 			if err != nil {
 				return nil, err
+			}
+			if hasTwoTypes && moment.In(zone).Format(time.DateTime) != moment.Format(time.DateTime) {
+				return nil, refuse(stateUnsupported, "'%s' would be a date in one comparison and an instant in another: cast it to date or to timestamptz", sql[i].Text)
 			}
 			moment = moment.In(zone)
 		}

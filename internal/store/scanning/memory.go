@@ -69,12 +69,13 @@ func (m *Memory) carve(size int) ([]byte, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.free) < size {
-		region, err := unix.MmapPtr(-1, 0, nil, regionBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		length := max(regionBytes, size)
+		region, err := unix.MmapPtr(-1, 0, nil, uintptr(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 		if err != nil {
 			return nil, err
 		}
 		unmap(m.free)
-		m.free = unsafe.Slice((*byte)(region), regionBytes)
+		m.free = unsafe.Slice((*byte)(region), length)
 		adviseHugePages(m.free)
 	}
 	pages := m.free[:size:size]

@@ -109,14 +109,10 @@ func (t *typer) operator(e *syntax.Expr, in *scope) uint32 {
 		for _, term := range e.Args {
 			t.condition(term, in)
 		}
-	case "=", "<>", "<", "<=", ">", ">=", "in", "is distinct from":
-		rows := make([][]Column, len(e.Args))
-		for i, side := range e.Args {
-			for _, v := range t.values(partsOf(side), in) {
-				rows[i] = append(rows[i], Column{Type: v.kind, value: v.Expr})
-			}
-		}
-		t.stacked(rows...)
+	case "=", "<>", "<", "<=", ">", ">=", "is distinct from":
+		t.compare(e.Args, in)
+	case "in":
+		t.list(e.Args[0], e.Args[1:], in)
 	case "like", "ilike", "~", "~*":
 		t.settleAll(t.values(e.Args, in), text)
 	case "||":
@@ -129,6 +125,37 @@ func (t *typer) operator(e *syntax.Expr, in *scope) uint32 {
 		t.values(e.Args, in)
 	}
 	return boolean
+}
+
+func (t *typer) compare(sides []*syntax.Expr, in *scope) {
+	rows := make([][]Column, len(sides))
+	for i, side := range sides {
+		for _, v := range t.values(partsOf(side), in) {
+			rows[i] = append(rows[i], Column{Type: v.kind, value: v.Expr})
+		}
+	}
+	t.stacked(rows...)
+}
+
+// list types IN. The items that read no column get one type, and each other item is compared by itself.
+func (t *typer) list(tested *syntax.Expr, items []*syntax.Expr, in *scope) {
+	if constants := slices.DeleteFunc(slices.Clone(items), t.readsColumn); len(constants) > 0 {
+		t.compare(slices.Insert(constants, 0, tested), in)
+	}
+	for _, item := range items {
+		if t.readsColumn(item) {
+			t.compare([]*syntax.Expr{tested, item}, in)
+		}
+	}
+}
+
+func (t *typer) readsColumn(e *syntax.Expr) bool {
+	reads, known := t.reading[e]
+	if !known {
+		reads = e.Kind == syntax.Column || slices.ContainsFunc(e.Parts(), t.readsColumn)
+		t.reading[e] = reads
+	}
+	return reads
 }
 
 // inexact types the arguments of a function that exists only for numeric and for floats.

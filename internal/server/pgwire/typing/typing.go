@@ -48,6 +48,8 @@ type Column struct {
 type Place struct {
 	// Type is 0 if nothing calls for one.
 	Type uint32
+	// HasTwoTypes says that the literal stands in several tests, as before BETWEEN, which call for different types.
+	HasTwoTypes bool
 	// Sample is a valid value, for a place that takes only some of its type's.
 	Sample string
 	// Multiplies says that the value multiplies an interval.
@@ -69,6 +71,7 @@ type typer struct {
 	typed      map[*syntax.Expr]uint32 // expressions may be shared
 	commons    map[*syntax.Common][]Column
 	overlaps   map[*syntax.Expr][]*syntax.Expr
+	reading    map[*syntax.Expr]bool // see readsColumn
 }
 
 // StandIn is the text of a quoted literal that takes a parameter's place. The parser takes it even as a range's bounds.
@@ -77,7 +80,7 @@ const StandIn = "[]"
 // Of types a statement that has a StandIn for each parameter. For the offset of each of those,
 // parameters points to the parameter's type, which Of sets if it is 0.
 func Of(statement *syntax.Select, columnsOf func(table string) []Column, parameters map[int]*uint32) Types {
-	t := typer{Types{Places: map[int]Place{}}, columnsOf, parameters, map[*syntax.Expr]uint32{}, map[*syntax.Common][]Column{}, statement.Overlaps}
+	t := typer{Types{Places: map[int]Place{}}, columnsOf, parameters, map[*syntax.Expr]uint32{}, map[*syntax.Common][]Column{}, statement.Overlaps, map[*syntax.Expr]bool{}}
 	t.query(statement, nil)
 	return t.Types
 }
@@ -101,7 +104,7 @@ func (t *typer) settle(v value, kind uint32) {
 	if v.kind != unknown || v.Expr == nil || v.Kind != syntax.String {
 		return
 	}
-	t.note(v, func(p *Place) { p.Type = kind })
+	t.note(v, func(p *Place) { p.Type, p.HasTwoTypes = kind, p.HasTwoTypes || p.Type != unknown && p.Type != kind })
 	if own := t.parameterAt(v.Expr); own != nil && *own == unknown {
 		*own = kind
 	}

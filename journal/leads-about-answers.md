@@ -1,0 +1,22 @@
+# The testers' leads about answers
+
+| Lead | Result |
+|---|---|
+| A mean of small `EXP` products reads 0. | Reproduced, and [fixed](bugs/mean-of-small-values-reads-zero.md). |
+| A free sum's interval is too narrow at a sigma under 0.5. | [Already fixed](bugs/free-sum-has-too-narrow-intervals.md). Its test has a sigma of 0.45. |
+| A partial result of 2²⁴ cells passes the 256 MiB of a message. | By reading, it can't. A cell takes 28 bits for rows, at most 22 for days and 64 for a square, so at most 15 bytes. |
+| `scanning.Allocate` panics above 256 MiB. | It did, and now maps a larger region (`TestAnAllocationMayBeLargerThanARegion`). No job was found that asks for so much. |
+| `ROLLBACK` keeps a cost, and a closed connection keeps its job. | [The first is fixed, and the second is meant.](bugs/rollback-keeps-a-cost.md) |
+| `public.visits JOIN labs` can read another dataset than `public.visits` alone. | That is the manual's rule: a bare name means the dataset of that name only if that has all of the query's tables. |
+| A day whose midnight was skipped, as in Santiago, gives another answer than PostgreSQL's. | Not tried. The lead had no query. |
+| A job pays while a free answer is out of reach. | Real, and **open**. See below. |
+
+## A free answer that is out of reach
+
+A home waits two minutes for a check of a stored answer that meets silence, but lets the job pay once two nodes say that they can't read it. A node gives a shared table two seconds. The quote says the same as the job, unless the fault comes between them.
+
+No fix was tried. Waiting for good would break promise 5, so the fix to try is the same two minutes in all three paths: reuse, excerpts and shared tables. It would delay every question whose answer is really lost, and expire jobs with a short patience, so the fault tests would have to be run with it.
+
+## A parameter whose type changed in the upgrade
+
+`described-parameter-pays-again-after-the-upgrade` is **open**, and no code was tried. Finding the old job needs its text, and so the inference of 0.4.0, which planned each parameter nine times. It also needs a proof that both texts have one answer, since the old types were what made some answers wrong, and plans are compared only by their words.
