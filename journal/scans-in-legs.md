@@ -24,8 +24,18 @@ A table of patients is now read before the first row whatever the room, since it
 
 ## What it costs
 
-A delay is four jitters on average, so one for each segment would have made 200 for three years of five buckets. A leg therefore reads on as far as it can borrow memory. A node lends 8 MiB and a sixteenth of the size of its cache, and one leg gets at most a quarter of that.
-With a cache of 1 GiB, a scan that lacks 180 MB so has about ten legs. If more than four such scans run at once, the others have a leg for each segment. A scan that follows patients has at least one for each bucket. These figures are calculated, and not measured.
+A delay is four jitters on average, so one for each segment would have made 200 for three years of five buckets. A leg therefore reads on as far as it can borrow memory. A node lends 32 MiB, or a sixteenth of the size of its cache if that is more.
+One leg gets a quarter of that, or an equal share if over four are under way. For a minute after any scan has lacked room, none joins a convoy, since [each leg would have the convoy's delay](bugs/convoy-in-legs-is-fifty-times-slower.md).
+
+One busy node with a cache of 1 MiB had three years of 500 rows a day, under (10, 10⁻⁷). These are the medians of seven jobs at ρ = 10⁻⁴, in ms, in three turns.
+
+| Query | Release 0.4.0 | In legs |
+|---|---|---|
+| A filtered sum | 16; 16; 16 | 34; 42; 21 |
+| A count of patients | 28; 24; 26 | 34; 38; 33 |
+| A cohort with `EXISTS` | 245; 231; 197 | 545; 554; 518 |
+
+With 8 MiB to lend, the cohort took about 2,100.
 
 A scan whose columns fit has no further delay. A huge scan of two layouts is compiled for each while it prepares too, so that it knows its sections.
 

@@ -8,6 +8,6 @@
 
 **Fix.** [A delay comes before each such step](../scans-in-legs.md), and a scan holds on to the columns that it has prepared.
 
-**Cost.** A scan whose columns don't fit has one more delay for each leg. A node uses up to 8 MiB and a sixteenth of its cache's size to keep legs few.
+**Cost.** A scan whose columns don't fit has one more delay for each leg. A node uses up to 32 MiB, or a sixteenth of its cache's size, to keep legs few.
 
 **Tests.** `TestAScanWithNoRoomReadsTheDiskOnlyAfterADelay`, `TestAScanWithRoomReadsTheDiskOnlyBeforeItsFirstRow`, `TestAScanCompilesAmongItsRowsOnlyIfItIsHugeAndAfterADelay` and `TestADelayAmongTheRowsIsAsLongAsTheLast`.

@@ -27,6 +27,7 @@ type passenger struct {
 	work, jitter time.Duration
 	prepare      func(proceed func() bool)
 	do           func(proceed func() bool, delay func())
+	overtaken    func()
 }
 
 // NewConvoys returns a node's convoys.
@@ -48,8 +49,13 @@ func drive(progress *Progress, turn *admission.Turn, passengers []passenger) {
 	for _, p := range passengers {
 		p.prepare(pace.proceed)
 	}
-	for _, p := range passengers {
-		p.do(pace.proceed, func() { pace.delay(jitters...) }) // which must also hide the scans before it
+	for i, p := range passengers {
+		p.do(pace.proceed, func() {
+			pace.delay(jitters...) // which must also hide the scans before it
+			for _, earlier := range passengers[:i] {
+				earlier.overtaken()
+			}
+		})
 	}
 	pace.finish(privacy.Delay(jitters...))
 }
@@ -83,5 +89,10 @@ func (s *Spread[Total]) passenger(work time.Duration, total *Total, failure *err
 			s.takePieces(*total, proceed, delay)
 		}
 	}
-	return passenger{work, s.Jitter, prepare, do}
+	overtaken := func() {
+		if *failure == nil && s.Overtaken != nil {
+			s.Overtaken(*total)
+		}
+	}
+	return passenger{work, s.Jitter, prepare, do, overtaken}
 }

@@ -121,3 +121,20 @@ func TestAPanicOnAnyCoreFailsItsScanAndFreesEveryCore(t *testing.T) {
 		}
 	}
 }
+
+func TestAScanOfAConvoyHearsOfTheDelaysOfLaterOnes(t *testing.T) {
+	var heard [3]int
+	var passengers []passenger
+	for scan := range heard {
+		work := Spread[int]{
+			NewTotal: func() int { return scan }, Rest: func(int) {},
+			Begin: func(_ int, delay func()) { delay() }, Overtaken: func(scan int) { heard[scan]++ },
+		}
+		passengers = append(passengers, work.passenger(0, new(int), new(error)))
+	}
+	turn := admission.NewCores(1).Turn(t.Context())
+	defer turn.End()
+	if drive(new(Progress), turn, passengers); heard != [3]int{2, 1, 0} {
+		t.Errorf("they heard of %d", heard)
+	}
+}

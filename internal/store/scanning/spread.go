@@ -41,6 +41,8 @@ type Spread[Total any] struct {
 	Prepare func(total Total, proceed func() bool, widen Widen)
 	// Begin, if set, is called on each core before its first piece. Do must call delay before any step that cannot pause.
 	Begin func(total Total, delay func())
+	// Overtaken, if set, is called after each delay that a later scan of its convoy asks for.
+	Overtaken func(Total)
 	// Do does one piece. It should call proceed every few microseconds, and may stop if that fails.
 	Do func(total Total, piece int, proceed func() bool)
 

@@ -1,17 +1,24 @@
 package segmentstore
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"ration/internal/privacy"
+)
 
 // A scan cannot pause while it waits for the disk, and other requests can notice its reads. So a read shows when the rows before
 // it ended, unless a delay comes in between. A scan for whose sections the cache has no room therefore runs in legs:
 // a delay, then some reads, then their rows. journal/scans-in-legs.md has the argument.
 const (
-	// A node's scans may together borrow this much beyond the cache, and one part in lentParts of its size, to make their legs longer than a segment.
-	leastLentBytes, lentParts = 8 << 20, 16
-	// One leg may borrow a part of that.
+	// A node's scans may together borrow this much beyond the cache, or one part in lentParts of its size if that is more, to make their legs longer than a segment.
+	leastLentBytes, lentParts = 32 << 20, 16
+	// One leg may borrow a part of that, or an equal share if more cores run legs.
 	legParts = 4
-	// A core takes so many of a plain scan's segments at a time, if some must be read in legs.
+	// A core takes so many pieces at a time: see joinsPieces.
 	legPieces = 32
+	// For this long after a scan has lacked room, none joins a convoy. Each of its legs would have the whole convoy's delay.
+	shortageLife = time.Minute
 )
 
 // A lateSection is one that a scan will have to read after its first row.
@@ -43,6 +50,7 @@ func (l *leg) section(r *reading, wanted lateSection) (*section, error) {
 		reads = l.upcoming[at:]
 	}
 	l.sections = map[span]*section{}
+	s.legs.Add(1)
 	for _, next := range reads {
 		if next.file != wanted.file && !l.borrow(s, int64(next.length)) {
 			break
@@ -57,7 +65,7 @@ func (l *leg) section(r *reading, wanted lateSection) (*section, error) {
 }
 
 func (l *leg) borrow(s *shelf, bytes int64) bool {
-	if l.lentBytes+bytes > s.mostLentBytes/legParts {
+	if l.lentBytes+bytes > s.mostLentBytes/max(legParts, s.legs.Load()) {
 		return false
 	}
 	if s.lentBytes.Add(bytes) > s.mostLentBytes {
@@ -70,8 +78,17 @@ func (l *leg) borrow(s *shelf, bytes int64) bool {
 
 // end returns what the leg has borrowed. Other scans can notice that, so it comes after a delay.
 func (l *leg) end(s *shelf) {
+	if l.sections != nil {
+		s.legs.Add(-1)
+	}
 	s.lentBytes.Add(-l.lentBytes)
 	l.sections, l.lentBytes = nil, 0
+}
+
+// isShortOfRoom follows from what scans have found before their first rows.
+func (s *shelf) isShortOfRoom() bool {
+	last := s.lastShortage.Load()
+	return last != nil && time.Since(*last) < shortageLife
 }
 
 // beginLegs is called on each core before its first row.
@@ -86,6 +103,11 @@ func (l *localScan) endLegs() {
 	for _, last := range l.legs {
 		last.end(l.store.shelf)
 	}
+}
+
+// joinsPieces reports whether legs should span several pieces. Whole buckets are left to several cores, unless a delay takes longer than one of them.
+func (l *localScan) joinsPieces() bool {
+	return l.hasLate && (!l.followsPatients() || l.time < time.Duration(len(l.pieces))*privacy.MeanDelay(l.scan.Jitter))
 }
 
 // take has a core's legs read the late sections of some pieces.

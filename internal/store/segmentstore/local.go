@@ -253,8 +253,8 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 		Jitter: l.rowsJitter(l.question), MostTotals: 1 + s.mostHelpers(l.cost.PartialBytes()+l.cost.WorkerBytes/4),
 		NewTotal: func() *worker { return &worker{partial: l.result.NewPartial()} }, Prepare: l.prepare, Begin: l.beginLegs, Do: l.do, Rest: (*worker).finish,
 	}
-	if l.cost.Cells <= mostConvoyCells {
-		work.Convoys = s.convoys
+	if l.cost.Cells <= mostConvoyCells && !s.shelf.isShortOfRoom() {
+		work.Convoys, work.Overtaken = s.convoys, func(w *worker) { w.leg.end(s.shelf) }
 	}
 	if l.followsPatients() {
 		each := l.fitMemory(shared.MostScanBytes())
@@ -308,6 +308,9 @@ func (l *localScan) prepare(w *worker, proceed func() bool, widen scanning.Widen
 		w.err = widen(func(proceed func() bool) error { return takePieces(false, proceed) })
 	}
 	l.hasLate = slices.ContainsFunc(l.pieces, func(p piece) bool { return len(p.reading.late) > 0 })
+	if l.hasLate {
+		l.store.shelf.lastShortage.Store(new(time.Now()))
+	}
 }
 
 func (l *localScan) ask(tables cohort.Segments, proceed func() bool) error {
@@ -329,7 +332,7 @@ func (p piece) prepare(isLooking bool, ask func(cohort.Segments) error) error {
 
 func (l *localScan) do(w *worker, index int, proceed func() bool) {
 	pieces := l.pieces[index : index+1]
-	if l.hasLate && !l.followsPatients() {
+	if l.joinsPieces() {
 		if index%legPieces != 0 {
 			return
 		}

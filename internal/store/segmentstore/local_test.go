@@ -3,11 +3,13 @@ package segmentstore
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ration/internal/cohort"
 	"ration/internal/column"
+	"ration/internal/store/scanning"
 )
 
 var sumOfAllDays = &column.Scan{Days: allDays, Measures: []column.Measure{{Kind: column.Sum}}}
@@ -84,6 +86,42 @@ func TestAScanWithNoRoomReadsTheDiskOnlyAfterADelay(t *testing.T) {
 				}
 			}
 			c.node(1).store.shelf.mostLentBytes = 0 // so that each segment is a leg
+		}
+	}, func(c *cluster) { c.memoryBytes = 0 })
+}
+
+func TestLegsThatSpanBucketsCountEachPatientOnce(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		n, dataset, scan := c.node(1), c.dataset(), scanOf(allDays)
+		scan.Jitter = time.Second
+		q, at, always, delays := must(plainQuestion(dataset.Schema, 0, scan)), headOf(dataset), func() bool { return true }, 0
+		l, w := (&gather{store: n.store, question: q}).newLocalScan(at.base), &worker{partial: q.result.NewPartial()}
+		for b, rows := range n.store.scannables(n.ctx, dataset, at, bucketsOf(dataset), q.reads) {
+			c.must(l.addBucket(n.ctx, dataset, at, b, rows))
+		}
+		l.prepare(w, always, scanning.OnOneCore(always))
+		l.beginLegs(w, func() { delays++ })
+		for piece := range l.pieces {
+			l.do(w, piece, always)
+		}
+		c.must(w.err)
+		for measure, want := range c.model.totals(dataset, allDays) {
+			if got := w.partial.Cells(measure)[0].Low; got != want || delays != 1 {
+				c.t.Errorf("measure %d is %d after %d delays, want %d after one", measure, got, delays, want)
+			}
+		}
+	}, func(c *cluster) { c.memoryBytes = 0 })
+}
+
+func TestManyLegsShareTheMemoryThatIsLent(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		s, q := c.node(1).store.shelf, c.bothQuestions()[0]
+		_, alone := c.bytesRead(q, func() {})
+		s.legs.Store(s.mostLentBytes)
+		if _, crowded := c.bytesRead(q, func() {}); len(crowded) <= len(alone) || s.legs.Load() != s.mostLentBytes || !s.isShortOfRoom() {
+			c.t.Errorf("a scan read %d alone, and %d among others; the node is short of room: %t", alone, crowded, s.isShortOfRoom())
 		}
 	}, func(c *cluster) { c.memoryBytes = 0 })
 }

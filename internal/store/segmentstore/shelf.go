@@ -53,6 +53,8 @@ type shelf struct {
 	lentBytes      atomic.Int64
 	mostLentBytes  int64
 	overtakenReads atomic.Int64 // that go on, though another node has sent their bytes
+	legs           atomic.Int64 // under way
+	lastShortage   atomic.Pointer[time.Time]
 	// failedSyncs counts the failures that may have hit any file which was not yet known to be durable.
 	failedSyncs atomic.Int64
 

@@ -24,3 +24,15 @@ func TestASlowDiskHoldsUpNoScanWhileAnotherNodeHasItsFiles(t *testing.T) {
 		c.must(c.scan(1, c.view(), allDays))
 	}, func(c *cluster) { c.memoryBytes = 0 })
 }
+
+func TestKnownADiskThatIsNeverOverdueHoldsUpScans(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.node(1).readNanoseconds.Store(int64(overdueAfter * 4 / 5))
+		began := time.Now()
+		if c.must(c.scan(1, c.view(), allDays)); time.Since(began) < 3*time.Second {
+			c.t.Error("the bug has gone, so take it out of the README's known issues")
+		}
+	})
+	t.Skip("KNOWN BUG: only a column that is 250 ms late is taken from another node")
+}

@@ -364,7 +364,9 @@ func (s *Store) pruneStates(view *catalog.View) (used []key) {
 			}
 		}
 		for version, shown := range l.shown {
-			if time.Since(shown.usedAt) > derivedLife {
+			// Each time that it is made again, a job can time that work.
+			stays := version == head && len(shown.value.built) <= mostBuiltSegments*len(dataset.Schema.Tables)
+			if !stays && time.Since(shown.usedAt) > derivedLife {
 				delete(l.shown, version)
 			} else {
 				remaining[shown.value.state] = k.dataset

@@ -165,7 +165,7 @@ func open(config Config, limits limits) (*Store, error) {
 	if s.shelf, err = openShelf(config, limits.stalled, s.maintenance); err != nil {
 		return nil, fmt.Errorf("opening the store of segments: %w", err)
 	}
-	s.shelf.mostLentBytes = leastLentBytes + config.Memory.Limit()/lentParts
+	s.shelf.mostLentBytes = max(leastLentBytes, config.Memory.Limit()/lentParts)
 	s.usage.Patience = limits.stalled
 	s.convoys = scanning.NewConvoys(config.Admission.Cores, &s.progress)
 	s.ctx, s.stop = context.WithCancel(context.Background())

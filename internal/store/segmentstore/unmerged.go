@@ -13,8 +13,8 @@ import (
 )
 
 // A scan of loads that are in no checkpoint needs them applied, and their segments built. That work follows rows
-// for which nobody has paid, so its end must not show. What it makes is therefore given to scans only at a tick of the
-// node's clock, and at least a whole tick after they asked. journal/waiting-for-a-tick.md has the argument.
+// for which nobody has paid, so its end must not show. It therefore begins at a tick of the node's clock, and scans
+// get what it makes at a later one. journal/waiting-for-a-tick.md has the argument.
 const (
 	shortTick = 250 * time.Millisecond
 	longTick  = time.Second // if one of the loads is large
@@ -23,10 +23,8 @@ const (
 	mostBuiltSegments = routineDays/day.RunDays + 2
 )
 
-// awaitTick hides how long some work has taken since it began.
-func (s *Store) awaitTick(ctx context.Context, began time.Time, tick time.Duration) error {
-	earliest := max(began.Add(tick).Sub(s.opened), time.Since(s.opened))
-	return sleep(ctx, time.Until(s.opened.Add(earliest.Truncate(tick)+tick)))
+func (s *Store) awaitTick(ctx context.Context, tick time.Duration) error {
+	return sleep(ctx, tick-time.Since(s.opened)%tick)
 }
 
 // A scannable is a bucket at a point, as scans read it. It never changes.
@@ -61,9 +59,12 @@ func (s *Store) scannables(ctx context.Context, dataset *catalog.Dataset, at poi
 	if len(wanted) == 0 {
 		return found
 	}
-	began, tick, made := time.Now(), shortTick, map[bucketID]*scannable{}
+	tick, made := shortTick, map[bucketID]*scannable{}
 	if slices.ContainsFunc(at.loads(dataset), IsLarge) {
 		tick = longTick
+	}
+	if s.awaitTick(ctx, tick) != nil { // or else an analyst could choose how long the work has until the next
+		return nil
 	}
 	lines := map[bucketID]*line{} // from before the work, so that nothing is shown of a line that is forgotten meanwhile
 	for _, files := range wanted {
@@ -72,7 +73,7 @@ func (s *Store) scannables(ctx context.Context, dataset *catalog.Dataset, at poi
 			made[files.bucket] = one
 		}
 	}
-	if s.awaitTick(ctx, began, tick) != nil {
+	if s.awaitTick(ctx, tick) != nil {
 		return nil
 	}
 	for b, one := range made {

@@ -10,14 +10,14 @@ import (
 
 // firstScanTime returns how long the first scan after a load takes, if each read of the disk takes some time.
 // Those reads stand for the load's work, since computing takes no virtual time.
-func (c *cluster) firstScanTime(days day.Range, kind bucket.Kind, readTime time.Duration) time.Duration {
+func (c *cluster) firstScanTime(days day.Range, kind bucket.Kind, readTime, afterTick time.Duration) time.Duration {
 	n := c.node(1)
 	c.settle()
 	c.must(c.load(1, days, kind))
 	pinned, finish := c.charge()
 	defer finish()
 	c.must(n.Await(n.ctx, pinned.Version))
-	time.Sleep(longTick - time.Since(n.store.opened)%longTick + time.Millisecond)
+	time.Sleep(longTick - time.Since(n.store.opened)%longTick + afterTick)
 	for _, b := range bucketsOf(c.dataset()) { // as on a keeper that has yet to apply the load
 		n.store.states.forget(bucketKey{1, b})
 	}
@@ -33,9 +33,34 @@ func TestTheFirstScanAfterALoadDoesNotShowHowLongItsWorkTook(t *testing.T) {
 		c.fill()
 		for i, kind := range []bucket.Kind{bucket.Replace, bucket.Replace, bucket.Erase} {
 			days := []day.Range{newDays, allDays, allDays}[i]
-			if less, more := c.firstScanTime(days, kind, time.Millisecond), c.firstScanTime(days, kind, 2*time.Millisecond); less != more {
+			if less, more := c.firstScanTime(days, kind, time.Millisecond, 1), c.firstScanTime(days, kind, 2*time.Millisecond, 1); less != more {
 				c.t.Errorf("after a load of kind %v a scan took %s, and with more work %s", kind, less, more)
 			}
+		}
+	})
+}
+
+func TestTheMomentOfAJobDoesNotChooseWhatIsSeenOfLongWork(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		n, ends := c.node(1), map[time.Duration]bool{}
+		c.must(c.load(1, newDays, bucket.AppendRepeats))
+		n.diskIsFull.Store(true) // so that it is not merged
+		for afterTick := time.Millisecond; afterTick < shortTick; afterTick += shortTick / 5 {
+			for _, b := range bucketsOf(c.dataset()) {
+				n.store.states.forget(bucketKey{1, b})
+			}
+			time.Sleep(time.Minute - time.Since(n.store.opened)%shortTick + afterTick)
+			n.readNanoseconds.Store(int64(75 * time.Millisecond)) // for each of five buckets
+			began := time.Now()
+			c.must(c.scan(1, c.view(), newDays))
+			ends[afterTick+time.Since(began)] = true
+			n.readNanoseconds.Store(0)
+		}
+		time.Sleep(time.Minute)
+		began := time.Now()
+		if c.must(c.scan(1, c.view(), newDays)); len(ends) > 1 || time.Since(began) > 0 {
+			c.t.Errorf("the scans ended at %v, and one after an idle minute took %s", ends, time.Since(began))
 		}
 	})
 }
@@ -56,7 +81,7 @@ func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {
 func TestKnownWorkOfOverATickShowsInWholeTicks(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
-		more := c.firstScanTime(newDays, bucket.Replace, 200*time.Millisecond) - c.firstScanTime(newDays, bucket.Replace, time.Millisecond)
+		more := c.firstScanTime(newDays, bucket.Replace, 200*time.Millisecond, 1) - c.firstScanTime(newDays, bucket.Replace, time.Millisecond, 1)
 		if more == 0 {
 			c.t.Error("the bug has gone, so take it out of the README's known issues")
 		} else if more%shortTick != 0 {
