@@ -15,7 +15,7 @@ One patient [added a millisecond](what-a-load-makes-cold.md#the-first-job) to a 
 A scan at a point after the checkpoint reads only what has been *shown*: a bucket's state, with its changed segments either all in memory or all written.
 
 1. **Whether a scan waits follows from earlier scans and public loads.** It waits unless an earlier wait has shown what it reads. It waits even if the background has long since done the work.
-2. **Which segments have changed is public,** by [the rule of stamps](what-a-load-makes-cold.md#the-rule). Whether they are read from memory or from files follows from their number. It used to follow from which were written, and a state writes them early once it has a million rows in memory.
+2. **Which segments have changed is public,** by [the rule of stamps](what-a-load-makes-cold.md#the-rule). Whether they are read from memory or from files follows from how many of them scans have asked for. It used to follow from which were written, and a state writes them early once it has a million rows in memory.
 3. **Work of under a tick shows nothing.** The scan goes on at the second tick after it asked, whatever the work took. A failure waits as long.
 4. **Longer work shows only the tick in which it ended.** All scans of a node share the ticks, so jobs that are sent at chosen moments learn no more than one does. With a wait that each job counted from its own start, they could have narrowed the end down at will.
    [So they could](bugs/job-chooses-when-a-loads-work-begins.md) while the work began as soon as a scan asked.
@@ -26,7 +26,7 @@ The rule is in one function, through which every scan gets its buckets. So it al
 
 Step 4 is [a known issue](../README.md#leaks-about-patients). If a patient adds *t* to work that outlasts a tick, they change what is seen with a chance of *t* over the tick: 0.4% for a millisecond, or 0.1% after a large load.
 To use that, an analyst must know the time of the other rows' work about as well, and [runs of equal work](what-a-load-makes-cold.md#a-trial) differed by a factor of two. The moment of a checkpoint shows as much, since it is the merge's end after a random wait of 0.5 to 1 s.
-What was shown of the last load stays until its merge, unless that is over four segments for each table and bucket. More are dropped after ten idle seconds. So while an outage keeps a large load unmerged, jobs can have its segments built
+What was shown of the last load stays until its merge. But if a full disk keeps a large load from being written, more segments are built than may stay, and they are dropped after ten idle seconds. Then jobs can have its segments built
 again and again, and by keeping the node busy can bring that work near a tick. Many such readings tell more than one.
 Some moment must follow work that has no bound, unless a slow load is never to be seen. The work also uses the machine's processors and disk while other jobs run.
 

@@ -15,6 +15,7 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
@@ -65,6 +66,7 @@ type line struct {
 	states                  map[uint64]*recent[*bucket.State]
 	built                   map[*bucket.Part]*recent[*segment.Segment]
 	shown                   map[uint64]*recent[*scannable] // by version: see unmerged.go
+	asked                   map[int][]day.Range            // by table: see askToBuild
 	tried                   *attempt                       // the last trial, which is most likely the next load
 	discarded               uint64                         // the ID of the last load that was discarded, whose trial may still be waiting
 }
@@ -99,6 +101,7 @@ func (x *states) line(dataset uint32, b bucketID, base *catalog.Checkpoint) *lin
 			states:  map[uint64]*recent[*bucket.State]{},
 			built:   map[*bucket.Part]*recent[*segment.Segment]{},
 			shown:   map[uint64]*recent[*scannable]{},
+			asked:   map[int][]day.Range{},
 		}
 	}
 	return x.lines[k]

@@ -19,7 +19,7 @@ const (
 	shortTick = 250 * time.Millisecond
 	longTick  = time.Second // if one of the loads is large
 
-	// A scan has at most so many segments of a bucket's table built in memory, which is as many as a routine load can change.
+	// Scans have at most so many segments of a bucket's table built in memory, which is as many as a routine load can change.
 	mostBuiltSegments = routineDays/day.RunDays + 2
 )
 
@@ -101,17 +101,21 @@ func (one *scannable) serves(checkpoint *bucket.State, reads []day.Range) bool {
 	return true
 }
 
-// makeScannable builds the changed segments that a scan reads, or has all of them written if it reads many.
+// makeScannable builds the changed segments that a scan reads, or has all of them written once scans have asked for many.
 func (s *Store) makeScannable(files *bucketFiles, at point, reads []day.Range) (*scannable, error) {
 	state, err := s.stateAt(files.ctx, files.dataset, files.bucket, at)
 	if err != nil {
 		return nil, err
 	}
-	changed := make([][]*bucket.Part, len(reads))
+	changed, most := make([][]*bucket.Part, len(reads)), 0
 	for table, days := range reads {
-		if changed[table] = changedParts(files.base.state, state, table, days); len(changed[table]) > mostBuiltSegments {
-			state, err = s.mergedStateAt(files, at)
-			return &scannable{state: state, isWritten: true}, err
+		changed[table] = changedParts(files.base.state, state, table, days)
+		most = max(most, len(changed[table]))
+	}
+	if s.states.askToBuild(s.states.line(files.dataset.ID, files.bucket, at.base), changed) > mostBuiltSegments {
+		merged, err := s.mergedStateAt(files, at)
+		if err == nil || most > mostBuiltSegments { // a short scan goes on even if the disk is full
+			return &scannable{state: merged, isWritten: true}, err
 		}
 	}
 	made := &scannable{state: state, built: map[segmentID]*segment.Segment{}}
@@ -123,6 +127,21 @@ func (s *Store) makeScannable(files *bucketFiles, at point, reads []day.Range) (
 		}
 	}
 	return made, nil
+}
+
+// askToBuild notes some segments of each table. It returns the most that scans have asked for of any of those tables.
+func (x *states) askToBuild(l *line, changed [][]*bucket.Part) (most int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for table, parts := range changed {
+		for _, part := range parts {
+			if !slices.Contains(l.asked[table], part.Days()) {
+				l.asked[table] = append(l.asked[table], part.Days())
+			}
+			most = max(most, len(l.asked[table]))
+		}
+	}
+	return most
 }
 
 // shown returns what scans may use of a state without waiting, or nil.

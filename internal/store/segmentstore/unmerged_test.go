@@ -44,8 +44,10 @@ func TestTheMomentOfAJobDoesNotChooseWhatIsSeenOfLongWork(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
 		n, ends := c.node(1), map[time.Duration]bool{}
+		for range cap(n.store.states.longWork) { // so that no merge begins
+			n.store.states.longWork <- struct{}{}
+		}
 		c.must(c.load(1, newDays, bucket.AppendRepeats))
-		n.diskIsFull.Store(true) // so that it is not merged
 		for afterTick := time.Millisecond; afterTick < shortTick; afterTick += shortTick / 5 {
 			for _, b := range bucketsOf(c.dataset()) {
 				n.store.states.forget(bucketKey{1, b})
@@ -74,6 +76,24 @@ func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {
 		c.must(c.scan(1, c.view(), allDays))
 		if took := time.Since(began); took > 0 || !headOf(c.dataset()).isDerived() {
 			c.t.Errorf("the second scan took %s, or came after the merge", took)
+		}
+	})
+}
+
+func TestScansOfManyShortRangesKeepFewSegmentsInTheHeap(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		n, year := c.node(1), day.Range{Last: 363}
+		c.must(c.load(1, year, bucket.Replace))
+		pinned, finish := c.charge()
+		defer finish()
+		c.must(n.Await(n.ctx, pinned.Version))
+		c.lagging.Store(1) // so that it hears of no checkpoint
+		for _, days := range year.Runs() {
+			c.must(c.scan(1, pinned, days))
+		}
+		at := headOf(pinned.DatasetByID(1))
+		if shown := n.store.states.shown(n.store.states.line(1, firstBucket, at.base), at.version); len(shown.built) > mostBuiltSegments {
+			c.t.Errorf("%d are kept", len(shown.built))
 		}
 	})
 }
