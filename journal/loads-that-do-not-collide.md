@@ -84,6 +84,9 @@ Those guards also let a source choose which answer is the stop: a row that was d
 **A third reader** tried two more ways, and the argument held. If such a load goes in and the stated bound rises by itself, the bound tells every analyst the same bit. If it goes in and its days answer nothing until a steward has looked, so does their silence.
 The proof rules out only hiding the bit wholly. Noise on the bound would blur it, but is no use while the guards on keys and repeats are exact.
 
+**If a load may wait,** aim 3 can be put otherwise: a token hears whether its file is *accepted*, judged by its own rows alone, and a load that passes the bound only through other sources waits for a steward. That would end the leak to a token that
+sees no days. It was not built. The guards on removed rows, repeats and keys would need each source's dropped rows to be stored, merged and erased too, and the catalog would need loads that are accepted but not applied.
+
 A source also learns the schema, the loaded days, and the form of the dataset's IDs. The time of its commit follows the size of the loads ahead of it. It can't change the bound on losses, or add to the form of IDs.
 
 ## When a source's own file may remove rows

@@ -71,7 +71,31 @@ A token sends a row of one patient, and then the day without it. The second load
 | Never stop a token at removed rows | An export that is cut short deletes rows again. |
 | Stop every token that replaces a loaded day | Every nightly overlap would need `--allow-fewer`, which ends the guard. |
 
+No other design can do better. To stop the second load for that patient and not for a swapped one, the nodes must hold something that tells the two apart. Whoever has their disks can then put the same question, and learn on which days
+the source sent the erased patient. So the exact stop, a true erasure and this secret can't all be had, and the first two guard against what can't be undone.
+
 Each patient who was not erased costs the token one of its ten stops in a day, and auditors see those.
+
+## Leads that were followed
+
+| Lead | Result |
+|---|---|
+| A table of patients lost one source's rows with no flag. | A load with no source [took them over](bugs/unnamed-load-takes-a-sources-rows.md). No other way was found. |
+| A resend wipes a new column. | [Fixed](bugs/added-column-is-wiped-or-doubles-rows.md) |
+| Corrections outside the range are skipped. | [Fixed](bugs/correction-outside-the-range-is-skipped.md) |
+| Spans that end before they start have no finding. | [Fixed](bugs/date-column-ignores-missing-and-map.md) |
+| An append of spans races with a new year's load. | None, by reading: the years are checked again at the commit, against the loads that it directly follows. |
+| A node that missed 1,280 loads keeps erased rows. | Mended before, by reading: the catalog keeps the IDs of forgotten loads, so their parcels are deleted. |
+| A shard forgets retired days at a restart. | None, by reading: it drops a retirement's entry only once later loads cover all of its days, and only a later retirement can. |
+| Nodes that wait for `disk new` stop merges. | Not seen: with one of three nodes waiting, the catalog still got one more entry after a load, as it does for a checkpoint. |
+
+A random model of keyed spans from three senders found nothing in 1,350 loads.
+
+**A feed with no source that shares a table with named ones stops at each replacement.** That stays. Such a load means all of the table's rows. If it replaced only those with no source, a steward's correction would wait unseen behind a source's row,
+and [replaced rows would come back](bugs/deleted-patient-returns-with-replaced-values.md). The feed can take a name, or give `--correct --repeats skip`.
+
+**A source that has left must still load its spans each year.** No code was tried. Whether its spans have all ended comes from the rows, so a free refusal that went by it would show one member's open span. The steward's word alone would leave open spans out of answers.
+The sound fix is for a new year's first load to copy every other source's open spans. Those would then count in their sources' totals and guards, though no load of theirs brought them.
 
 ## Cost
 

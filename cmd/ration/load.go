@@ -215,7 +215,13 @@ func printLoadCounts(w io.Writer, report *load.Report, dryRun bool) {
 	if report.Erased > 0 {
 		others += fmt.Sprintf(" %d of erased patients,", report.Erased)
 	}
-	fmt.Fprintf(w, "The file has %s:%s %d on other days, and %d dropped.\n", counted(report.Rows, "row"), others, report.OtherDays, report.Dropped)
+	dropped := report.Dropped
+	for _, finding := range report.Findings {
+		if finding.Problem == ingest.OthersPatient {
+			others, dropped = others+fmt.Sprintf(" %d waiting behind another source's,", finding.Count), dropped-finding.Count
+		}
+	}
+	fmt.Fprintf(w, "The file has %s:%s %d on other days, and %d dropped.\n", counted(report.Rows, "row"), others, report.OtherDays, dropped)
 }
 
 func printGroups(w io.Writer, groups []load.Group) {

@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"ration/client/load"
@@ -71,4 +72,18 @@ func TestATokenSendsNoKeyedVisitThatIsStoredWithNoSource(t *testing.T) {
 	c.options = load.Options{BesideUnnamed: true, AllowFewer: true}
 	c.check(send(false, "1,2020-12-02,3,A"))
 	c.expect("[[1] [3]]")
+}
+
+func TestACorrectionOutsideTheRangeIsNotSkippedUnasked(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,A", "2,2020-12-01,2,B"))
+	rows := []string{"1,2020-12-02,3,A", "2,2020-12-01,4,B"}
+	for _, c.options = range []load.Options{{Correct: true}, {Delete: true}} {
+		_, err := c.load(t.Context(), 1, false, rows...)
+		c.equal(strings.Contains(fmt.Sprint(err), "dated outside"), true)
+	}
+	c.options = load.Options{Correct: true, Repeats: load.SkipRepeats}
+	c.loaded(c.load(t.Context(), 1, false, rows...))
+	c.expect("[[1 4]]")
 }
