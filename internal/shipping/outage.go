@@ -82,6 +82,16 @@ func (s *Shipper) isVerified() bool {
 	return s.verified
 }
 
+// distrustLog follows a record that the node cannot open. A restore may have written it, and since removed this node.
+func (l *leader) distrustLog() {
+	l.verified = false
+	l.record.Store(nil)
+	if l.mayUseAllowance {
+		l.unguarded, l.mayUseAllowance = l.history.Applied.GetIndex(), false
+		l.Machine.Outage(false)
+	}
+}
+
 // Abstains reports whether another replica had better lead, since this one could not use its allowance.
 // A follower must be asked regularly.
 func (s *Shipper) Abstains() bool {

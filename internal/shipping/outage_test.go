@@ -103,3 +103,23 @@ func TestAnOutageShowsUntilTheVaultHasAllThatWasAnsweredInIt(t *testing.T) {
 		t.Errorf("in the end, the status is %+v", m.status)
 	}
 }
+
+func TestALeaderThatCannotOpenItsRecordUsesNoAllowance(t *testing.T) {
+	m := startShipping(t)
+	m.files.failRate = 1
+	if m.log(); !m.settle().spends {
+		t.Fatal("the allowance is not used though calls fail")
+	}
+	m.files.failRate, m.files.lacksKey = 0, true
+	if m.settle().spends {
+		t.Error("the allowance is used, though the record may be a restore's")
+	}
+	m.files.failRate, m.files.lacksKey = 1, false
+	if m.settle().spends {
+		t.Error("the allowance is used in the next outage")
+	}
+	m.files.failRate = 0
+	if m.settle().outage {
+		t.Error("the outage outlasts the key's arrival")
+	}
+}

@@ -18,6 +18,9 @@ const Format = 1
 // ErrDamaged is matched by the error of a Get whose file is not what was written.
 var ErrDamaged = errors.New("the file is damaged")
 
+// ErrNoKey is matched by the error of a call that needs a key which the node lacks.
+var ErrNoKey = errors.New("the node lacks the vault's key")
+
 // Files is the vault. Its calls block. A write that fails may have happened, or may yet.
 type Files interface {
 	// Get returns an empty tag, and no error, if there is no such file.

@@ -3,6 +3,7 @@ package shipping
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"sync"
 	"time"
 
@@ -252,6 +253,9 @@ func (l *leader) read() {
 	}, func(err error) {
 		if l.calling, l.known = false, nil; err != nil {
 			l.fault = err.Error()
+			if errors.Is(err, ErrNoKey) {
+				l.distrustLog()
+			}
 			l.noteFailure()
 			return
 		}

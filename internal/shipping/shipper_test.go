@@ -20,6 +20,7 @@ var errInjected = errors.New("the vault failed")
 
 // memoryFiles fails some calls. A write that fails may have landed, or may land later.
 type memoryFiles struct {
+	lacksKey bool
 	content  map[string][]byte
 	random   *rand.Rand
 	failRate float64
@@ -47,6 +48,9 @@ func (f *memoryFiles) write(apply func() error) error {
 }
 
 func (f *memoryFiles) Get(name string) ([]byte, string, error) {
+	if f.lacksKey {
+		return nil, "", ErrNoKey
+	}
 	if f.fails() {
 		return nil, "", errInjected
 	}

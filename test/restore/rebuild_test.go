@@ -166,6 +166,9 @@ func TestAClusterThatHasRefusedAnOldVaultIsFreedByARebuild(t *testing.T) {
 	oldVault := backUp(t, folder)
 	each(nodes, cluster.Restart)
 	cluster.LoadMore("visits", visitsOn(late))
+	w.mustAnswer(cluster, early, smallCost)
+	time.Sleep(time.Second) // so that the leader notes that job's record in its log, before the next job
+	w.mustAnswer(cluster, early, smallCost)
 	cluster.AwaitHealthy()
 	each(nodes, cluster.Kill)
 	oldVault()

@@ -174,7 +174,7 @@ func (l *lane) read(k *link) error {
 		if err != nil {
 			return err
 		}
-		if !l.peer.hearOfInstance(k, f) {
+		if !l.peer.transport.hearOfInstance(k, f) {
 			l.receive(f)
 		}
 	}

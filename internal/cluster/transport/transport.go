@@ -68,7 +68,7 @@ type Config struct {
 	// Lossless, if set, reports whether the network is known to lose nothing, as a test's may be.
 	// A peer's silence then shows only that it is slow.
 	Lossless func() bool
-	// Replaced, if set, is called when a peer has found another process at this node's address. It must not block.
+	// Replaced, if set, is called when another process is found at this node's address. It must not block.
 	Replaced func()
 }
 

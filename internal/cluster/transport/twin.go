@@ -10,7 +10,8 @@ import (
 )
 
 // A machine that was taken for lost may come back after another has got its configuration. The two are twins,
-// with one certificate. The node is the one that its address leads to, and the other is told to stop.
+// with one certificate. The node is the one that its address leads to, and the other is turned away.
+// That one stops if it too finds another process at its address.
 //
 // Each process draws an instance. A dialler offers its own as one more protocol in the handshake, and is sent
 // the other's in a frame. Releases before 0.5.0 ignore both.
@@ -100,12 +101,15 @@ func (t *Transport) instanceAtAddress(node NodeID) (instance uint64) {
 }
 
 // hearOfInstance reports whether a frame was about instances.
-func (p *peer) hearOfInstance(k *link, f frame) bool {
-	t := p.transport
+func (t *Transport) hearOfInstance(k *link, f frame) bool {
 	if f.verb == verbInstance {
 		k.instance.Store(f.call)
-	} else if f.verb == verbReplaced && t.config.Replaced != nil && !t.excludes(p.node) {
-		t.config.Replaced()
+	} else if f.verb == verbReplaced && t.config.Replaced != nil {
+		t.spawn(func() { // the peer may be the one that was left behind, with old addresses
+			if found := t.instanceAtAddress(t.self); found != 0 && found != t.instance {
+				t.config.Replaced()
+			}
+		})
 	}
 	return f.verb == verbInstance || f.verb == verbReplaced
 }

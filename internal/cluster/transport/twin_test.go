@@ -32,22 +32,45 @@ func startProcess(t *testing.T, credentials pki.Credentials, name string) proces
 	return p
 }
 
-func TestOfTwoTwinsTheNodeIsTheOneAtItsAddress(t *testing.T) {
+func issueTwo(t *testing.T) (shared, own pki.Credentials) {
 	authority, authorityErr := pki.NewAuthority()
 	shared, sharedErr := authority.Issue(1)
 	own, err := authority.Issue(2)
 	if err := errors.Join(authorityErr, sharedErr, err); err != nil {
 		t.Fatal(err)
 	}
+	return shared, own
+}
+
+func (p process) address() string { return p.config.Listener.Addr().String() }
+
+func (p process) reach(node NodeID) {
+	for err := ErrUnreachable; err != nil; {
+		_, err = p.CallWithin(p.ctx, time.Second, node, Status, nil)
+	}
+}
+
+func TestAPeerWithAnOldAddressStopsNobody(t *testing.T) {
+	shared, own := issueTwo(t)
+	old, moved, peer := startProcess(t, shared, "old"), startProcess(t, shared, "new"), startProcess(t, own, "peer")
+	old.SetPeers(map[NodeID]string{1: old.address(), 2: peer.address()})
+	peer.SetPeers(map[NodeID]string{1: old.address(), 2: peer.address()})
+	moved.SetPeers(map[NodeID]string{1: moved.address(), 2: peer.address()})
+	old.reach(2)
+	if _, err := moved.Call(t.Context(), 2, Status, nil); err == nil || moved.isReplaced.Load() {
+		t.Errorf("the call ended with %v, and the node was stopped: %v", err, moved.isReplaced.Load())
+	}
+}
+
+func TestOfTwoTwinsTheNodeIsTheOneAtItsAddress(t *testing.T) {
+	shared, own := issueTwo(t)
 	for _, oldComesFirst := range []bool{false, true} {
 		old, replacement, peer := startProcess(t, shared, "old"), startProcess(t, shared, "new"), startProcess(t, own, "peer")
 		for _, p := range []process{old, replacement, peer} {
-			p.SetPeers(map[NodeID]string{1: replacement.config.Listener.Addr().String(), 2: peer.config.Listener.Addr().String()})
+			p.SetPeers(map[NodeID]string{1: replacement.address(), 2: peer.address()})
 		}
 		for _, p := range map[bool][]process{false: {replacement}, true: {old, replacement}}[oldComesFirst] {
-			for err := ErrUnreachable; err != nil; {
-				_, err = p.CallWithin(t.Context(), time.Second, 2, Status, nil)
-			}
+			p.reach(2)
 		}
 		for began := time.Now(); !old.isReplaced.Load(); time.Sleep(10 * time.Millisecond) {
 			if old.Send(2, Route, nil); time.Since(began) > time.Minute {

@@ -42,7 +42,7 @@ import (
 // ErrRemoved is why a node stops when it learns that it has left the cluster.
 var ErrRemoved = errors.New("this node was removed from the cluster: unless that took --lose, the others have all of its data")
 
-// errTwin is why a node stops when a peer finds another process with its identity at its address.
+// errTwin is why a node stops when it finds another process with its identity at its address.
 var errTwin = errors.New("another machine has taken this node's place, and its address leads there: keep this machine off")
 
 // node is the running parts. It implements httpapi.Cluster.

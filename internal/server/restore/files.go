@@ -49,15 +49,20 @@ func (f files) Get(name string) ([]byte, string, error) {
 		return nil, "", nil
 	}
 	if errors.Is(err, vault.ErrDamaged) {
-		err = damagedError{err}
+		err = translatedError{err, shipping.ErrDamaged}
+	} else if errors.Is(err, vault.ErrNoKey) {
+		err = translatedError{err, shipping.ErrNoKey}
 	}
 	return data, string(tag), err
 }
 
-// damagedError is vault.ErrDamaged, and also shipping.ErrDamaged.
-type damagedError struct{ error }
+// A translatedError is the vault's, and also the one by which shipping knows it.
+type translatedError struct {
+	error
+	meaning error
+}
 
-func (e damagedError) Unwrap() []error { return []error{e.error, shipping.ErrDamaged} }
+func (e translatedError) Unwrap() []error { return []error{e.error, e.meaning} }
 
 func (f files) Put(name string, data []byte) error {
 	return f.write(data, func(ctx context.Context) error { return f.store.Put(ctx, name, data) })
