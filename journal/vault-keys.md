@@ -25,7 +25,7 @@ Each file's header names the **generation** of its key. Generation 0 is the firs
 
 ## A removed node reads nothing that is written later
 
-1. A new key is made by a node that is not removed, from the holders in the catalog less the removed ones, and from the keys that members report over their authenticated links. Holders in the vault's copy are never carried over.
+1. A new key is made by a node that is not removed, from the holders in the catalog less the removed ones, and from the keys that members have shown on their authenticated links. Holders in the vault's copy are never carried over.
 2. The catalog refuses the ring if there has been a removal, or another ring, since the version that it was made from.
 3. A node that lacks the key asks a peer. The peer shares the ring of a view in which the asker is a member. Whoever has a ring has the removals before it.
 4. A node writes under the newest ring that it knows of, or not at all. It looks at its catalog before each write, and at the vault's copy every few seconds.

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"ration/internal/format"
 )
@@ -121,6 +122,13 @@ func (e encrypted) open(ctx context.Context, name string, file []byte) ([]byte, 
 	length, generation := headerBytes, uint32(0)
 	switch number := file[len(magic)]; {
 	case number > encryptionFormat:
+		for _, known := range []byte{firstKeyFormat, encryptionFormat} { // it opens under one if only its number is damaged
+			mended := slices.Clone(file)
+			mended[len(magic)] = known
+			if _, err := e.open(ctx, name, mended); err == nil {
+				return nil, damaged
+			}
+		}
 		return nil, format.Newer("the vault's file "+name, uint64(number), encryptionFormat)
 	case number == encryptionFormat:
 		length, generation = headerBytes+generationBytes, binary.BigEndian.Uint32(file[headerBytes:])

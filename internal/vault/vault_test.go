@@ -115,13 +115,13 @@ func TestAFileOpensOnlyWholeAndUnderItsOwnName(t *testing.T) {
 		return err
 	}
 	expect(t, "a renamed file", read("other", file), ErrDamaged)
+	header := slices.Clone(file[:headerBytes])
+	header[len(magic)] = encryptionFormat + 1
+	expect(t, "a later release's file", read("file", cipherOf([]byte("secret"), "file", header).Seal(header, onlyNonce, nil, nil)), format.ErrNewer)
 	for i := range file {
-		changed, want := slices.Clone(file), ErrDamaged
-		changed[i]++
-		if i == len(magic) {
-			changed[i], want = encryptionFormat+1, format.ErrNewer
-		}
-		expect(t, "a changed file", read("file", changed), want)
+		changed := slices.Clone(file)
+		changed[i] ^= 2
+		expect(t, "a changed file", read("file", changed), ErrDamaged)
 		expect(t, "a short file", read("file", file[:i]), ErrDamaged)
 	}
 }

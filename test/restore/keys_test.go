@@ -99,3 +99,20 @@ func TestAFolderFromBeforeEveryMemberRestores(t *testing.T) {
 	w.checkOldIDs(cluster.Admin)
 	w.mustAnswer(cluster, loaded, smallCost)
 }
+
+func TestAMemberThatIsDownAtARemovalStillOpensTheVault(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 4, Vault: "file://" + t.TempDir()})
+	cluster.Run("cluster", "drain", "4")
+	for _, id := range []int{1, 2} { // so that each has had a link to node 3
+		await(t, func() error {
+			if status, err := cluster.Through(id).Status(t.Context()); !status.Healthy {
+				return fmt.Errorf("the problems are %q, %v", status.Problems, err)
+			}
+			return nil
+		})
+	}
+	cluster.Kill(3)
+	cluster.Run("cluster", "remove", "4", "--lose", "answers,blocks,replicas")
+	cluster.Run("vault", "drill", "--config", cluster.ConfigDir(3))
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -166,6 +167,7 @@ func TestAClusterThatHasRefusedAnOldVaultIsFreedByARebuild(t *testing.T) {
 	oldVault := backUp(t, folder)
 	each(nodes, cluster.Restart)
 	cluster.LoadMore("visits", visitsOn(late))
+	stored := &witness{t: t, answers: maps.Clone(w.answers)} // the kill may leave a later job finishing, until the outage ends
 	w.mustAnswer(cluster, early, smallCost)
 	time.Sleep(time.Second) // so that the leader notes that job's record in its log, before the next job
 	w.mustAnswer(cluster, early, smallCost)
@@ -183,7 +185,7 @@ func TestAClusterThatHasRefusedAnOldVaultIsFreedByARebuild(t *testing.T) {
 			t.Fatalf("a restore was ordered, though the nodes were there to refuse it: %v\n%s", err, said)
 		}
 	}
-	w.checkOldIDs(cluster.Admin)
+	stored.checkOldIDs(cluster.Admin)
 
 	// The command would go on like this if the nodes had been silent just then.
 	must(t, restorer.Order(t.Context(), restorer.Groups()))

@@ -151,6 +151,7 @@ func (l *lane) attach(k *link) {
 	l.mutex.Lock()
 	l.links = append(l.links, k)
 	l.mutex.Unlock()
+	l.peer.certificate.Store(k.ConnectionState().PeerCertificates[0])
 	l.peer.toldLateness.Store(-1) // either node may have restarted
 	l.hear(0)
 	reading := t.spawn(func() {

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/x509"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -9,6 +11,8 @@ import (
 
 // A peer is everything that is kept about one other node.
 type peer struct {
+	certificate atomic.Pointer[x509.Certificate] // of its newest link
+
 	transport *Transport
 	node      NodeID
 	lanes     [laneCount]*lane
@@ -73,4 +77,12 @@ func (l *lane) receive(f frame) {
 	case verbPing:
 		l.offer(frame{verb: verbPong})
 	}
+}
+
+// PublicKeyOf returns the key in a node's certificate, or nil if this process has had no link to it.
+func (t *Transport) PublicKeyOf(node NodeID) (key ed25519.PublicKey) {
+	if p := t.knownPeer(node); p != nil && p.certificate.Load() != nil {
+		key, _ = p.certificate.Load().PublicKey.(ed25519.PublicKey)
+	}
+	return key
 }

@@ -67,8 +67,12 @@ func (n *node) nextVaultKey(ctx context.Context, view *catalog.View) (*vault.Rin
 	}
 	holders := append(view.VaultKeys.Holders(), n.vault.authority, n.asHolder())
 	for i, said := range n.gather(ctx, view) {
-		if said.Vault.HolderKey != nil {
-			holders = append(holders, vault.Holder{Node: uint32(i + 1), Key: said.Vault.HolderKey})
+		key := said.Vault.HolderKey
+		if key == nil {
+			key = n.transport.PublicKeyOf(transport.NodeID(i + 1))
+		}
+		if key != nil {
+			holders = append(holders, vault.Holder{Node: uint32(i + 1), Key: key})
 		}
 	}
 	ring, err = n.vault.keyring.Rotate(ring, slices.DeleteFunc(holders, func(holder vault.Holder) bool {
