@@ -25,7 +25,7 @@ The rule is in one function, through which every scan gets its buckets. So it al
 ## What is left
 
 Step 4 is [a known issue](../README.md#leaks-about-patients). If a patient adds *t* to work that outlasts a tick, they change what is seen with a chance of *t* over the tick: 0.4% for a millisecond, or 0.1% after a large load.
-To use that, an analyst must know the time of the other rows' work about as well, and [runs of equal work](what-a-load-makes-cold.md#a-trial) differed by a factor of two. The moment of a checkpoint shows as much, since it is the merge's end after a random wait of 0.5 to 1 s.
+To use that, an analyst must know the time of the other rows' work about as well, and [runs of equal work](what-a-load-makes-cold.md#a-trial) differed by a factor of two. The moment of a checkpoint shows as much, since it is the merge's end after a random wait of 0.5 to 1 s, or [longer after a slow merge](first-history.md#rows-beside-the-segment).
 What was shown of the last load stays until its merge. But if a full disk keeps a large load from being written, more segments are built than may stay, and they are dropped after ten idle seconds. Then jobs can have its segments built
 again and again, and by keeping the node busy can bring that work near a tick. Many such readings tell more than one.
 Some moment must follow work that has no bound, unless a slow load is never to be seen. The work also uses the machine's processors and disk while other jobs run.
