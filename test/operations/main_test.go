@@ -55,9 +55,9 @@ func underLoad(t *testing.T, cluster *clustertest.Cluster, work func()) {
 	var analysts sync.WaitGroup
 	for range 3 {
 		analysts.Go(func() {
-			for !done.Load() {
+			for first := true; first || !done.Load(); first = false {
 				asked := days
-				if rand.N(2) == 0 {
+				if !first && rand.N(2) == 0 { // so every day is charged, however soon the work ends
 					asked.First += day.Day(rand.N(visitDays - 6))
 					asked.Last = asked.First + 6
 				}

@@ -44,6 +44,12 @@ func TestAnswersCountAsLostOnlyIfTheVaultLacksThemToo(t *testing.T) {
 		return nil
 	})
 
+	clustertest.Await(t, func() error { // restarts that come too fast would never let the job give up its seed
+		if _, metrics := get(t, cluster.Node(1).URL+"/metrics", cluster.AdminToken); !strings.Contains(metrics, "\nration_jobs_unfinished 0\n") {
+			return errors.New("the job still has its seed")
+		}
+		return nil
+	})
 	clustertest.Await(t, func() (outcome error) {
 		loseAnswers(cluster.Node(1).Dir, vault)
 		clustertest.Await(t, func() error {
