@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ration/internal/day"
-	"ration/internal/schema"
 )
 
 // LastLoadOf returns the History of the last load of one table on a day, and when that was. The history is 0 if there was none.
@@ -48,8 +47,7 @@ func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		for i, column := range d.Schema.Tables[table].Columns {
 			// Before release 0.4.0, a date such as 9999-12-31 was taken as written. Before 0.5.0, so were the texts that a date column names.
-			namesTexts := column.Type == schema.Date && (len(column.Missing) > len(column.MissingDates()) || len(column.Map) > 0 || column.Other != nil)
-			if loaded.isUnmeasured && column.Derived() || loaded.first.Rules == 0 && namesTexts {
+			if loaded.isUnmeasured && column.Derived() || loaded.first.Rules == 0 && column.NamesDateTexts() {
 				positions = append(positions, i)
 			}
 		}

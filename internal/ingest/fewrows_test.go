@@ -21,6 +21,12 @@ func TestAFileThatIsCutInItsLastFieldStops(t *testing.T) {
 			t.Errorf("a whole file with no last line end: %v", err)
 		}
 	}
+	for _, lineEnd := range []string{"\r\n", "\r", " \n", "\r\r\n"} {
+		sound := strings.ReplaceAll(whole[:strings.Index(whole, ",317\n")+4], "\n", lineEnd)
+		if _, _, err := readDays(s, write(t, sound), Options{Days: december}); err != nil {
+			t.Errorf("a whole file with %q between its lines: %v", lineEnd, err)
+		}
+	}
 	_, err := ReadPatientList(t.Context(), write(t, whole[:strings.Index(whole, ",317\n")+3]), s, testKey, Options{})
 	expectError(t, err, "seems to be cut short")
 }

@@ -82,6 +82,13 @@ func (p *plan) openList(path string) (list *layout, err error) {
 		return nil, err
 	}
 	list.key = list.file.Located(0)
+	// Where tables differ, one's header for the patient may mean something else in a list, as it does in the others' files.
+	name := schema.Identifier(list.key)
+	differs := func(header string) bool { return schema.Identifier(header) != name }
+	if len(list.file.Header) > 1 && slices.ContainsFunc(p.options.OtherHeaders, differs) && (name == "id" || differs(loaded) && differs(declared)) {
+		list.file.Close()
+		return nil, fmt.Errorf("only some tables have the patient's ID under %s, and erasing by the wrong column can't be undone; keep only the column that holds those IDs", list.key)
+	}
 	return list, nil
 }
 

@@ -279,6 +279,11 @@ func (c *Column) MissingDates() (missing []day.Day) {
 	return missing
 }
 
+// NamesDateTexts reports whether c is a date with settings that the command of release 0.4.0 ignores.
+func (c *Column) NamesDateTexts() bool {
+	return c.Type == Date && (len(c.Missing) > len(c.MissingDates()) || len(c.Map) > 0 || c.Other != nil)
+}
+
 // Derived reports whether c is computed from two dates.
 func (c *Column) Derived() bool { return len(c.YearsBetween)+len(c.DaysBetween) > 0 }
 

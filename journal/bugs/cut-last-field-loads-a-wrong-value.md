@@ -17,4 +17,6 @@
 
 **Cost.** If a share *p* of rows have a shorter last field, a sound file with no last line end stops with a chance of *p*(1 − *p*)¹⁰⁰. For any lengths it is under 1%, or 5% at 21 rows. Each chunk of 1 MiB now leaves 32 KiB to the next. That was not timed.
 
+A tester found that the first version counted the CR of a line end, and so refused sound files from Windows. Fields are now compared without the space around them.
+
 **Test.** `TestAFileThatIsCutInItsLastFieldStops`.

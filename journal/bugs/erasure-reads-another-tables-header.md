@@ -8,6 +8,8 @@
 
 **Fix.** Every table's header may name the ID, and a list with two of them is refused. That now holds for each file of a folder, and not only for its first.
 
-**Cost.** Such a list must lose one column first.
+A tester of this fix then erased by a list's own `id`, beside `mrn`. So where tables differ, a later table's header, or a bare `id`, must be the list's only column.
+
+**Cost.** Such lists must lose their other columns first.
 
 **Test.** `TestAnErasureKnowsEveryTablesHeader`.

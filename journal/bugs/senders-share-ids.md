@@ -20,4 +20,6 @@
 
 **Cost.** A file that both rewrites a day and adds to it needs `--allow-fewer`. An overlapping append to a table whose rows are all alike needs `--repeats skip`.
 
-**Tests.** `TestASecondSendersFileIsNoCorrection` and `TestRowsThatAreAllAlikeAreNotTakenForRepeats`.
+A tester found that this also stopped `--correct` in a table of patients. The first stop is now only for replacements.
+
+**Tests.** `TestCorrectionsOfPatientsAreNoSecondSenders`, `TestASecondSendersFileIsNoCorrection` and `TestRowsThatAreAllAlikeAreNotTakenForRepeats`.

@@ -136,7 +136,7 @@ func (p *part) readRows(rows *scanner, batch *Batch, consume func(*Batch) error)
 		}
 		batch.Unended = unended && !rows.more()
 		if mayBeCut {
-			lengths = append(lengths, len(fields[len(fields)-1]))
+			lengths = append(lengths, len(trim(fields[len(fields)-1])))
 		}
 		if mayBeCut && batch.Unended {
 			if err := lengths.check(line); err != nil {

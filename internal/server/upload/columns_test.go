@@ -49,3 +49,13 @@ func TestALoadDuringAnUpgradeWipesNoAddedColumn(t *testing.T) {
 	c.wouldRemove(c.load(t.Context(), 1, false, "1,2020-12-01,true"))
 	c.loaded(c.loadDay(first+1, false, []string{"1,2020-12-02,true"}))
 }
+
+func TestTheOldCommandLoadsNoDatesThatItMisreads(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date},
+		columns: {n: {type: date, min: 2015-01-01, max: 2030-12-31, nullable: true, missing: [open]}}}`)
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,open"))
+	c.editCommits(func(fields map[string]any) { delete(fields, "lacked_columns") })
+	_, err := c.load(t.Context(), 1, true, "2,2020-12-01,open")
+	c.stopsAsUnsure("this cluster's version", err)
+}

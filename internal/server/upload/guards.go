@@ -45,7 +45,21 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	}
 	_, formErr := c.newIDForm(dataset)
-	return cmp.Or(formErr, c.checkUnnamed(dataset))
+	return cmp.Or(formErr, c.checkLoader(dataset), c.checkUnnamed(dataset))
+}
+
+// checkLoader refuses dates that the command of release 0.4.0 may have misread. That command is known by its not listing lacked columns.
+func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
+	if c.request.LackedColumns != nil || c.load.Rules == 0 || c.Kind == bucket.Delete {
+		return nil
+	}
+	for _, column := range c.table(dataset).Columns {
+		if column.NamesDateTexts() {
+			return stop(apitypes.CodeUnsureRepeats, "earlier releases ignore missing, map and other in %s, so their rows could be wrong, and count twice when sent again; "+
+				"load the file with the ration command of this cluster's version. Another program must send lacked_columns", column.Name)
+		}
+	}
+	return nil
 }
 
 // mayOwnUnnamed reports whether the load is by a source's own token, which has not said that the rows without a source are another sender's.

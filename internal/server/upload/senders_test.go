@@ -87,3 +87,11 @@ func TestACorrectionOutsideTheRangeIsNotSkippedUnasked(t *testing.T) {
 	c.loaded(c.load(t.Context(), 1, false, rows...))
 	c.expect("[[1 4]]")
 }
+
+func TestCorrectionsOfPatientsAreNoSecondSenders(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, patientsTable, "id,date,n")
+	for n, patients := range []int{30, 31} {
+		c.loaded(load.File(t.Context(), c.client, "members", c.write(visits(first, 1, patients, n)), load.Options{Undated: true, Correct: true}))
+	}
+}

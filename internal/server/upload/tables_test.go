@@ -17,8 +17,12 @@ func TestAnErasureKnowsEveryTablesHeader(t *testing.T) {
 	options := load.EraseOptions{Read: func(column string, _ int) { read = column }}
 	_, err := load.Erase(t.Context(), c.client, "members", c.write([]string{"1,17"}), options)
 	c.equal(strings.Contains(fmt.Sprint(err), "has both id and patient"), true)
-	c.header = "request,patient"
-	_, err = load.Erase(t.Context(), c.client, "members", c.write([]string{"1,17"}), options)
+	for _, c.header = range []string{"id,mrn", "patient,mrn"} {
+		_, err = load.Erase(t.Context(), c.client, "members", c.write([]string{"1,17"}), options)
+		c.equal(strings.Contains(fmt.Sprint(err), "keep only the column"), true)
+	}
+	c.header = "patient"
+	_, err = load.Erase(t.Context(), c.client, "members", c.write([]string{"17"}), options)
 	c.check(err)
 	c.equal(read, "patient")
 }
