@@ -50,6 +50,8 @@ func count(ctx context.Context, through *client.Client, days day.Range) (float64
 // on all days rightly, and each day to be charged for exactly the jobs on it.
 func underLoad(t *testing.T, cluster *clustertest.Cluster, work func()) {
 	days := loadVisits(t, cluster)
+	_, err := count(t.Context(), cluster.Admin, days) // the first job after a load can wait for as long as the work takes
+	must(t, err)
 	var charged [visitDays]atomic.Int64
 	var done atomic.Bool
 	var analysts sync.WaitGroup
@@ -86,7 +88,7 @@ func underLoad(t *testing.T, cluster *clustertest.Cluster, work func()) {
 			return fmt.Errorf("%d blocks and %v", len(budget.Blocks), err)
 		}
 		for i, block := range budget.Blocks {
-			if want := privacy.Rho(charged[i].Load()) * privacy.One; block.Spent != want || block.Held != 0 || want == 0 {
+			if want := privacy.Rho(1+charged[i].Load()) * privacy.One; block.Spent != want || block.Held != 0 || charged[i].Load() == 0 {
 				return fmt.Errorf("%s has spent %s and holds %s, after jobs worth %s", block.Day, block.Spent, block.Held, want)
 			}
 		}
