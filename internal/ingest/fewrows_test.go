@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -35,6 +36,8 @@ func TestThreeForeignMidnightsStopALoad(t *testing.T) {
 	s := testSchema(t, "")
 	s.Day.Zone = "UTC"
 	const two = "id,date\n1,2026-12-01T23:00:00Z\n2,2026-12-01T23:00:00Z\n"
+	expectTwin(t, s, write(t, two+"2,2026-12-01T23:00:00Z\n"), Options{}, "id,date\n1,2026-12-01\n2,2026-12-01\n2,2026-12-01\n")
+	s.Unit.RowsPerDay = 1
 	_, _, err := readDays(s, write(t, two+"3,2026-12-01T23:00:00Z\n"), Options{Days: december})
 	expectError(t, err, "midnight in another zone")
 	expectTwin(t, s, write(t, two+"3,2026-12-01T22:00:00Z\n"), Options{}, "id,date\n1,2026-12-01\n2,2026-12-01\n3,2026-12-01\n")
@@ -60,5 +63,17 @@ func TestAFewRoundedIDsStopALoad(t *testing.T) {
 		} else if err != nil {
 			t.Errorf("%.40s: %v", ids, err)
 		}
+	}
+}
+
+func TestSoundIDsWithSeveralRowsEachAreNotCalledRounded(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("id,date\n")
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100_000 {
+		text.WriteString(strings.Repeat(fmt.Sprintf("%d,2026-12-01\n", 1+random.IntN(20_000_000)), 3))
+	}
+	if _, _, err := readDays(testSchema(t, ""), write(t, text.String()), Options{Days: december, KeepRepeats: true}); err != nil {
+		t.Error(err)
 	}
 }

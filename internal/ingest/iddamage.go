@@ -84,6 +84,11 @@ func (d *damage) merge(other *damage) {
 	}
 }
 
+// isRaised reports whether some odds are over 1. No ID may then be passed over, since the sample favours those that raise them.
+func (d *damage) isRaised() bool {
+	return slices.ContainsFunc(d[:], func(e evidence) bool { return e.odds > 1 })
+}
+
 func (d *damage) check(l *layout) error {
 	found, cause := slices.IndexFunc(d[:], func(e evidence) bool { return e.odds >= stretchOdds || e.odds >= fileOdds && !e.hasSound }), errDoubtful
 	if e := d[bySpreadsheet]; e.odds >= spreadsheetOdds && !e.hasSound {
@@ -129,7 +134,7 @@ func (c *coder) noteDamage(field int) {
 	if c.weighed[field] == nil || len(c.weighed[field]) > firstLines {
 		c.weighed[field] = map[string]bool{}
 	}
-	seen, isRising, unrounded := c.weighed[field], false, -1 // no run starts up to that row
+	seen, isRising, unrounded := c.weighed[field], c.damage[field].isRaised(), -1 // no run starts up to that row
 	for row, written := range ids {
 		for later := row + evenRun - 1; unrounded < row && later >= row; later-- {
 			if later >= len(ids) || isUnrounded(ids[later]) {
@@ -140,17 +145,18 @@ func (c *coder) noteDamage(field int) {
 		if row%stride != 0 && !startsRun && !isRising && line > int64(firstLines+len(ids)) || seen[string(written)] {
 			continue
 		}
-		seen[string(written)], isRising = true, false
+		seen[string(written)] = true
 		for i, sign := range c.signsOf(written, kind == table.FixedBytes) {
 			if !isPatients && (i == lastDigit || i == reorderedBytes) { // visits are often numbered in tens
 				continue
 			}
 			if e := &c.damage[field][i]; sign.oneIn > 1 && sign.shows {
-				e.odds, isRising = max(1, e.odds)*min(sign.oneIn, mostOddsOfOneID), true
+				e.odds = max(1, e.odds) * min(sign.oneIn, mostOddsOfOneID)
 				e.example.note(c.batch.Lines[row], header, written)
 			} else if sign.oneIn > 1 && e.odds < stretchOdds {
 				*e = evidence{odds: e.odds / soundOdds, hasSound: true}
 			}
 		}
+		isRising = c.damage[field].isRaised()
 	}
 }

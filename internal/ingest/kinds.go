@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"ration/internal/column"
@@ -26,6 +27,9 @@ func (p *plan) addDay() (header string, err error) {
 		header = start.Sources()[0]
 		if first.dates, first.ownDates, err = p.dateParsers(start, header); err == nil {
 			first.nameDates(start)
+			// A start that stands for none is stored as NULL, but still says which years have the span.
+			first.missingDates = nil
+			maps.DeleteFunc(first.namedDates, func(_ string, date uint32) bool { return date == noDate })
 		}
 	}
 	p.add(header, first)

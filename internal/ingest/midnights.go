@@ -134,7 +134,7 @@ const manyRows = 20
 // checkColumn judges all of one file's column.
 func (m *midnights) checkColumn(p *plan, l *layout) error {
 	foreign, fewest := m.ofOneZone(), int64(fewRows)
-	if len(m.foreign) == 1 {
+	if len(m.foreign) == 1 && p.schema.Unit.RowsPerDay == 1 { // or else one appointment may have several rows
 		fewest = 3 // of eight slots in a day, that many appointments share one in 1 file of 64
 	}
 	return m.ask(p, l, 2*m.written.count > m.all || m.written.count > 0 && m.realTimes == 0,

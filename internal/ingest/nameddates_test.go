@@ -15,7 +15,7 @@ func TestADateColumnHonoursMissingMapAndOther(t *testing.T) {
 }
 
 func TestSpansThatEndBeforeTheyStartAreReportedAndManyStopALoad(t *testing.T) {
-	const date = "{type: date, min: 1950-01-01, max: 2039-12-31, nullable: true}"
+	const date = "{type: date, min: 1950-01-01, max: 2039-12-31, nullable: true, missing: [1900-01-01]}"
 	declared, err := schema.ParseDataset([]byte(`{name: m, cap: {rho: 1}, unit: {column: id, days_per_year: 24},
 		tables: {m: {span: {start: began, end: ended}, rows_per_year: 1, columns: {began: ` + date + `, ended: ` + date + `}}}}`))
 	if err != nil {
@@ -24,8 +24,8 @@ func TestSpansThatEndBeforeTheyStartAreReportedAndManyStopALoad(t *testing.T) {
 	options := Options{Days: day.Range{First: december.First.NewYear(0), Last: december.Last}}
 	_, _, err = readDays(declared.Tables[0], write(t, "id,began,ended\n"+repeated("%d,2026-09-30,2026-03-01")), options)
 	expectError(t, err, "ends before it starts")
-	_, report, err := readDays(declared.Tables[0], write(t, "id,began,ended\n99,2026-03-01,2026-02-28\n"+repeated("%d,2026-03-01,2026-09-30")), options)
-	if found := spellFindings(report); err != nil || found != "/ends_before_start@2" {
+	_, report, err := readDays(declared.Tables[0], write(t, "id,began,ended\n98,1900-01-01,2026-02-28\n99,2026-03-01,2026-02-28\n"+repeated("%d,2026-03-01,2026-09-30")), options)
+	if found := spellFindings(report); err != nil || found != "/ends_before_start@3" {
 		t.Errorf("got %q, %v", found, err)
 	}
 }

@@ -10,6 +10,6 @@
 
 **Cost.** Rows that are stored keep their wrong dates until they are loaded again. Such a column is now read otherwise, so an append to an older day stops where it may be repeating a row.
 
-A tester of this fix then doubled rows that the old command had loaded after the upgrade. Upgraded nodes now refuse that command for such a table.
+A tester of this fix then doubled rows that the old command had loaded after the upgrade. Upgraded nodes now refuse that command for such a table. The fix had also dropped spans whose start is in `missing`, and they are stored again.
 
 **Tests.** `TestTheOldCommandLoadsNoDatesThatItMisreads`, `TestADateColumnHonoursMissingMapAndOther` and `TestSpansThatEndBeforeTheyStartAreReportedAndManyStopALoad`.
