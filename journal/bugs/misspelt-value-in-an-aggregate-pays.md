@@ -6,7 +6,9 @@
 
 **Cause.** Release 0.3.0 had chosen to answer it.
 
-**Fix.** A query is refused as `no_rows` if one of its aggregates reads a category for which it names an undeclared value, and no row can add to that aggregate. One is enough, since a rate with an empty dividend is only noise too. A cohort is refused if an aggregate's test needs such a value. Charged jobs are finished as before.
+**Fix.** A query is refused as `no_rows` if one of its aggregates reads a category for which it names an undeclared value, and no row can add to that aggregate. One is enough, since a rate with an empty dividend is only noise too. Charged jobs are finished as before.
+
+**Tried and undone.** A cohort was also refused if an aggregate within a patient needed such a value. A tester found that this refused sound cohorts, such as `HAVING NOT BOOL_OR(dx = 'E10')` on a schema with no E10. So a count of such a flag is still paid for (`TestKnownAMisspeltValueWithinAPatientPays`).
 
 **Cost.** A program that asks one column for each of its own codes must leave out those that the schema lacks.
 

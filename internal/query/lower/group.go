@@ -129,9 +129,6 @@ func (c compiler) argumentOf(call *tree.Expr) (cohort.Function, value) {
 		function, argument = cohort.CountDistinct, c.told(argument)
 	}
 	c.noteUndeclared(call)
-	passes := c.test(clauses.Filter)
-	c.noteIfNeverTrue(passes)
-	c.noteIfNeverTrue(argument.number)
-	argument.number = choose(passes, argument.number, null)
+	argument.number = choose(c.test(clauses.Filter), argument.number, null)
 	return function, argument
 }

@@ -57,7 +57,7 @@ type Derived struct {
 // Undeclared is about the values that a query names and the schema lacks.
 type Undeclared struct {
 	Notes []string
-	// FailTest says that there are some, and that a test which the aggregates read is never true.
+	// FailTest says that there are some, and that no row can pass the condition of a count of IDs.
 	FailTest bool
 }
 

@@ -163,7 +163,7 @@ func (l *lowering) noteUndeclared(condition *tree.Expr) {
 	})
 }
 
-// noteIfNeverTrue is for a test that an aggregate reads.
+// noteIfNeverTrue is for the whole condition of a count that is released.
 func (l *lowering) noteIfNeverTrue(test *cohort.Expr) {
 	l.undeclared.FailTest = l.undeclared.FailTest || l.undeclared.Notes != nil && listsNothing(test)
 }

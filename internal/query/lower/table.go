@@ -88,7 +88,6 @@ func (d *deriver) numberColumn(v value, domain bounding.Domain, n *expr.Node) *t
 }
 
 func (d *deriver) booleanColumn(test *cohort.Expr, offset int) *tree.Expr {
-	d.noteIfNeverTrue(test)
 	return d.column(schema.Column{Type: schema.Boolean}, test, offset)
 }
 
