@@ -149,7 +149,7 @@ func (t *trial) checkReplaced() error {
 
 // replacesLostDays is true of a load that can't name a source.
 func (t *trial) replacesLostDays() bool {
-	return t.request.Restore != "" || slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.wasLost })
+	return slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.wasLost })
 }
 
 // checkLostDays refuses to give up lost rows that the file doesn't bring again, since they may only be on a disk that is late.

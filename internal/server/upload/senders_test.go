@@ -47,7 +47,9 @@ func TestALoadWithNoSourceTakesOverNoSourcesRows(t *testing.T) {
 	c.options.Source = "north"
 	c.loaded(c.loadDay(first, false, varied(3, 0)))
 	c.options.Source = ""
-	c.wouldRemove(c.loadDay(first, false, varied(4, 0)))
+	for _, c.options.Restore = range []load.Restore{load.RestoreAll, ""} {
+		c.wouldRemove(c.loadDay(first, false, varied(4, 0)))
+	}
 	c.options.AllowFewer = true
 	c.loaded(c.loadDay(first, false, varied(4, 0)))
 }
