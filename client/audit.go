@@ -43,10 +43,19 @@ func (c *Client) exportAudit(ctx context.Context, dataset string, query url.Valu
 
 // AuditReceipt returns the receipt of an analyst's answer. It needs the role auditor.
 func (c *Client) AuditReceipt(ctx context.Context, analyst, id string) (json.RawMessage, error) {
+	return c.auditReceipt(ctx, analyst, id, nil)
+}
+
+// AuditReceiptOf is AuditReceipt from a job's own shard, since an ID can name another job elsewhere.
+func (c *Client) AuditReceiptOf(ctx context.Context, job AnsweredJob) (json.RawMessage, error) {
+	return c.auditReceipt(ctx, job.Analyst, job.ID, url.Values{"shard": {strconv.Itoa(job.Shard)}})
+}
+
+func (c *Client) auditReceipt(ctx context.Context, analyst, id string, query url.Values) (json.RawMessage, error) {
 	if err := apitypes.CheckID(id); err != nil {
 		return nil, err
 	}
-	reply, err := call[apitypes.Receipt](ctx, c, request{method: http.MethodGet, path: "/v1/users/" + analyst + "/receipts/" + id, timeout: jobTimeout})
+	reply, err := call[apitypes.Receipt](ctx, c, request{method: http.MethodGet, path: "/v1/users/" + analyst + "/receipts/" + id, query: query, timeout: jobTimeout})
 	return reply.Receipt, err
 }
 
@@ -71,6 +80,7 @@ func (c *Client) AnsweredJobs(ctx context.Context, dataset string, shard int, ma
 			return err
 		}
 		for _, job := range page.Jobs {
+			job.Shard = shard // release 0.4.0 does not say
 			if err := each(job); err != nil {
 				return err
 			}

@@ -73,7 +73,7 @@ func noteAbsentFrom(notes io.Writer, path string) error {
 		return err
 	}
 	defer export.Close()
-	absent, err := audit.ChargedJobs(export, func(audit.JobName) error { return nil })
+	absent, err := audit.ChargedJobs(export, func(audit.JobName, int) error { return nil })
 	noteAbsent(notes, absent)
 	return err
 }

@@ -82,8 +82,8 @@ func listJobs(ctx context.Context, cluster *client.Client, dataset string, parti
 		save = cluster.ExportPartialAudit
 	}
 	return withScratchFile(func(export io.Writer) error { return save(ctx, dataset, export) }, func(export io.Reader) error {
-		absent, err := audit.ChargedJobs(export, func(name audit.JobName) error {
-			return names.Encode(client.AnsweredJob{Analyst: name.Analyst, ID: name.ID})
+		absent, err := audit.ChargedJobs(export, func(name audit.JobName, home int) error {
+			return names.Encode(client.AnsweredJob{Analyst: name.Analyst, ID: name.ID, Shard: home})
 		})
 		if err != nil {
 			return err
@@ -113,7 +113,7 @@ func collectReceipts(ctx context.Context, cluster *client.Client, names *json.De
 	group.SetLimit(atOnce)
 	collect := func(job client.AnsweredJob) error {
 		name := audit.JobName{Analyst: job.Analyst, ID: job.ID}
-		receipt, err := cluster.AuditReceipt(ctx, name.Analyst, name.ID)
+		receipt, err := cluster.AuditReceiptOf(ctx, job)
 		writing.Lock()
 		defer writing.Unlock()
 		switch refusal, refused := errors.AsType[*client.Error](err); {

@@ -16,4 +16,5 @@ type AnsweredJob struct {
 	ID        string    `json:"id"`
 	Free      bool      `json:"free" doc:"It was given an earlier answer, or one from shared tables."`
 	Submitted time.Time `json:"submitted,omitzero"`
+	Shard     int       `json:"shard"` // its home
 }

@@ -8,7 +8,7 @@ import (
 
 // ChargedJobs calls each for every job that an export charges, until it returns an error.
 // It checks nothing, and lists the shards that the export leaves out.
-func ChargedJobs(export io.Reader, each func(JobName) error) (absent []uint64, err error) {
+func ChargedJobs(export io.Reader, each func(name JobName, home int) error) (absent []uint64, err error) {
 	users := newVerifier(standardSortLimits)
 	defer users.close()
 	readErr := eachLine(export, parseLine, func(number int, text []byte, l *line) bool {
@@ -20,7 +20,7 @@ func ChargedJobs(export io.Reader, each func(JobName) error) (absent []uint64, e
 		case l.kind == "absent":
 			absent = append(absent, l.other.shard)
 		case l.kind == "charge" && l.charge.Seal != nil && analyst != "":
-			err = each(JobName{analyst, l.charge.ID})
+			err = each(JobName{analyst, l.charge.ID}, int(l.charge.Home))
 		}
 		return err == nil
 	})

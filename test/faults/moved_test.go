@@ -53,6 +53,7 @@ func checkMovedRetry(t *testing.T, widens bool) {
 		return reply.Body
 	}
 
+	w.awaitHealthy() // so that every holder has the rows
 	w.Kill(nodesOf(days[1])[1:]...)
 	first, other := answer(w.patient(nodesOf(days[0])...)), w.through(nodesOf(days[1])[0], w.Token)
 	w.Kill(nodesOf(days[0])[1:]...)
@@ -70,5 +71,31 @@ func checkMovedRetry(t *testing.T, widens bool) {
 	w.Restart(nodesOf(days[0])[1:]...)
 	if again := answer(w.patient(nodesOf(days[1])...)); !bytes.Equal(again, first) {
 		t.Errorf("the retry got %s, and not %s", again, first)
+	}
+}
+
+func TestAnAuditorGetsBothReceiptsOfAnIDWithTwoHomes(t *testing.T) {
+	w := newWard(t, 7, 2, 3, "immediate")
+	days := []client.Day{w.days.Last - 28, w.days.Last}
+	w.loadDay(w.Admin, days[0])
+	nodesOf := func(day client.Day) []int { return traffic.Members(w.status.Shards[record.Shard(day, w.Shards)]) }
+	pay := func(day client.Day) {
+		job := w.count("1")
+		job.From, job.To = day, day
+		clustertest.Must(t, errOf(w.patient(nodesOf(day)...).Run(t.Context(), "report", job, nil)))
+	}
+	w.awaitHealthy() // so that every holder has the rows
+	w.Kill(nodesOf(days[1])[1:]...)
+	pay(days[0])
+	w.Kill(nodesOf(days[0])...) // all, so that no leader is left to tell of the job
+	w.Restart(append(nodesOf(days[1])[1:], nodesOf(days[0])[0])...)
+	pay(days[1])
+	w.Restart(nodesOf(days[0])[1:]...)
+	for _, day := range days {
+		job := client.AnsweredJob{Analyst: "admin", ID: "report", Shard: record.Shard(day, w.Shards)}
+		receipt, err := w.patient(nodesOf(day)...).AuditReceiptOf(t.Context(), job)
+		if clustertest.Must(t, err); !bytes.Contains(receipt, fmt.Appendf(nil, `"to":"%s"`, day)) {
+			t.Errorf("the receipt for %s is %s", day, receipt)
+		}
 	}
 }

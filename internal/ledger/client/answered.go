@@ -37,7 +37,7 @@ func (c *Client) AnsweredJobs(ctx context.Context, users func() *catalog.View, d
 		if analyst == nil {
 			return page, ErrBehind
 		}
-		page.Jobs = append(page.Jobs, apitypes.AnsweredJob{Analyst: analyst.Name, ID: job.Id, Free: job.Free, Submitted: time.UnixMilli(job.SubmittedMillis).UTC()})
+		page.Jobs = append(page.Jobs, apitypes.AnsweredJob{Analyst: analyst.Name, ID: job.Id, Free: job.Free, Shard: shard, Submitted: time.UnixMilli(job.SubmittedMillis).UTC()})
 	}
 	if page.Next, page.More = base64.RawURLEncoding.EncodeToString(pb.Encode(found.Next)), found.More; page.More {
 		c.host.NewSignal().Wait(ctx, listPause)

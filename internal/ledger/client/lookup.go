@@ -43,7 +43,12 @@ func (c *Client) Find(ctx context.Context, user *catalog.User, id string) (*Job,
 
 // FindAtHome is Find for an ID that no request of other days can have. It needs only the home of those days.
 func (c *Client) FindAtHome(ctx context.Context, user *catalog.User, id string, days day.Range) (*Job, error) {
-	job, err := c.lookUp(ctx, user, c.Home(days), id)
+	return c.FindOn(ctx, user, id, c.Home(days))
+}
+
+// FindOn is Find on one shard.
+func (c *Client) FindOn(ctx context.Context, user *catalog.User, id string, shard int) (*Job, error) {
+	job, err := c.lookUp(ctx, user, shard, id)
 	if err == nil && (job == nil || job.isAnothers(user, c.host.View())) {
 		return nil, ErrUnknownJob
 	}

@@ -25,6 +25,7 @@ func (s *Server) addAuditRoutes() {
 	s.handle(route{
 		name: "auditReceipt", method: http.MethodGet, path: "/v1/users/{user}/receipts/{id}", roles: catalog.Auditor, witness: anyShard,
 		summary: "Read the receipt of an analyst's answer, without the answer", response: apitypes.Receipt{},
+		query: []parameter{{"shard", "The shard that listed or charged the job, in case its ID names two.", 0}},
 	}, s.auditReceipt)
 	handleJSON(s, route{
 		name: "listAnsweredJobs", method: http.MethodGet, path: "/v1/datasets/{name}/answered-jobs", roles: catalog.Auditor, witness: anyShard,
@@ -63,7 +64,15 @@ func (s *Server) auditReceipt(c *call) error {
 		}
 		return noAnswer
 	}
-	receipt, err := s.Jobs.Receipt(c.context(), analyst, id)
+	var home *int
+	if text := c.request.URL.Query().Get("shard"); text != "" {
+		shard, err := strconv.Atoi(text)
+		if err != nil || shard < 0 || shard >= s.Catalog.View().Shards {
+			return badRequest("bad_parameter", "shard must be the number of one of the cluster's shards")
+		}
+		home = &shard
+	}
+	receipt, err := s.Jobs.Receipt(c.context(), analyst, id, home)
 	switch {
 	case err != nil:
 		return err

@@ -32,7 +32,7 @@ type Jobs interface {
 	Submit(ctx context.Context, user *catalog.User, id string, request apitypes.JobRequest, wait time.Duration) (pipeline.Outcome, error)
 	Get(ctx context.Context, user *catalog.User, id string, wait time.Duration) (pipeline.Outcome, error)
 	CancelMarked(ctx context.Context, user *catalog.User, id string, mark uint32) (pipeline.Outcome, error)
-	Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error)
+	Receipt(ctx context.Context, user *catalog.User, id string, home *int) ([]byte, error)
 	DryRun(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (pipeline.Outcome, error)
 	List(ctx context.Context, user *catalog.User, waitingOn *day.Range, before string, limit int) (apitypes.JobList, error)
 	Quote(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (apitypes.Quote, error)

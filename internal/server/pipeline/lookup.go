@@ -21,9 +21,15 @@ func (s *Service) Get(ctx context.Context, user *catalog.User, id string, wait t
 }
 
 // Receipt returns the receipt of a job's answer, or nil if it has no answer. An answer that is
-// stored is not read.
-func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string) ([]byte, error) {
-	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
+// stored is not read. An ID can name a job on several shards, and home, unless it is nil, chooses one.
+func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string, home *int) ([]byte, error) {
+	find := s.Ledger.Find
+	if home != nil {
+		find = func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
+			return s.Ledger.FindOn(ctx, user, id, *home)
+		}
+	}
+	stored, err := s.inTurn(ctx, user, id, find)
 	if err != nil {
 		return nil, err
 	}

@@ -121,7 +121,7 @@ func (d *dashboard) readPurchases(ctx context.Context) error {
 	if err := errors.Join(err, d.Admin.ExportAudit(ctx, d.dataset.Name, &export)); err != nil {
 		return err
 	}
-	_, err = audit.ChargedJobs(&export, func(job audit.JobName) error {
+	_, err = audit.ChargedJobs(&export, func(job audit.JobName, _ int) error {
 		receipt, err := d.Admin.AuditReceipt(ctx, job.Analyst, job.ID)
 		if err == nil {
 			d.log.Add(record.Event{
