@@ -22,7 +22,8 @@ Either way the node counts as booted, so its replicas are [unconfirmed](rollback
 1. If B had compared clocks with this boot of C by t₀, the snapshot has that bound. B's old connections are dead: C either hung them up, or used them
    with the lost B, which TLS notices. So B hears C only after a new greeting, in which C's lead has grown by t₁ − t₀. The replicas are shut off before the greeting returns.
 2. If not, C has booted or joined since t₀. At first we relied on C being unconfirmed, but a tester had other voters confirm it, and sold a cap twice. So B now guesses C's lead from the
-   dates: C's, and that of the peer which it heard last. If that shows a loss, B does not hear C until a peer that it knows has shown its clock, which settles it. If none does in 3 seconds, B counts as booted.
+   dates: C's now, and C's before its boot, or for a new node the slowest that B remembers. If that shows a loss, B does not hear C until most of the machines that it knows have shown their clocks, which settles it. If they don't in 3 seconds, B counts as booted.
+   One peer is not enough: the same tester put two machines back together.
 
 **Why a known peer never shows a false loss.** A peer reads its clock between two readings of ours, so a sample gives an interval for the lead. A loss counts only if the new
 interval lies wholly above the old bound. Delay, overload and `SIGSTOP` only widen intervals. Setting the date moves neither clock. Drift gets 500 parts in a

@@ -84,8 +84,9 @@ func TestAnAuditorGetsBothReceiptsOfAnIDWithTwoHomes(t *testing.T) {
 		job.From, job.To = day, day
 		clustertest.Must(t, errOf(w.patient(nodesOf(day)...).Run(t.Context(), "report", job, nil)))
 	}
-	w.awaitHealthy() // so that every holder has the rows
-	w.Kill(nodesOf(days[1])[1:]...)
+	w.awaitHealthy()            // so that every holder has the rows
+	w.Kill(nodesOf(days[1])...) // all, so that no leader is left to hear of the job
+	w.Restart(nodesOf(days[1])[0])
 	pay(days[0])
 	w.Kill(nodesOf(days[0])...) // all, so that no leader is left to tell of the job
 	w.Restart(append(nodesOf(days[1])[1:], nodesOf(days[0])[0])...)

@@ -20,8 +20,8 @@ var errLostTime = errors.New("this machine was paused, or resumed from a snapsho
 // leadsName ends the name of the file in the machine's memory whose tail is a list of peerLead.
 const leadsName = "leads"
 
-// A loss that only dates suggest counts if no known peer shows its clock within doubtWait.
-// What such a peer has shown settles it for doubtLife.
+// A loss that only dates suggest counts unless most known machines show their clocks within doubtWait.
+// What they have shown settles it for doubtLife.
 const doubtWait, doubtLife = 3 * time.Second, 10 * time.Second
 
 type peerLead struct {
@@ -48,19 +48,20 @@ func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) (mayHear
 	defer m.mutex.Unlock()
 	if m.leads == nil {
 		m.loadLeads()
+		m.checkedAt = map[NodeID]time.Duration{}
 	}
 	at := slices.IndexFunc(m.leads, func(lead peerLead) bool { return lead.Node == peer })
 	expected, isKnown := m.expectedLead(at, sample)
 	lead, lost := expected.Compare(sample)
 	switch waited := sample.Answered - m.doubtedAt; {
 	case isKnown:
-		m.checkedAt = max(m.checkedAt, sample.Asked)
+		m.checkedAt[peer] = max(m.checkedAt[peer], sample.Asked)
 	case lost == 0:
 		lead = sample.Lead()
 	case m.doubtedAt == 0 || waited > doubtLife:
 		m.doubtedAt = sample.Answered
 		return false
-	case m.checkedAt > m.doubtedAt: // so it is a date that is wrong
+	case m.mostKeptTime(): // so it is a date that is wrong
 		lost = 0
 	case waited < doubtWait:
 		return false
@@ -86,15 +87,30 @@ func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) (mayHear
 	return true
 }
 
+// mostKeptTime reports whether most known machines, with this one, have shown since the doubt that they agree.
+// Fewer could have been put back together.
+func (m *machineMemory) mostKeptTime() bool {
+	agreeing := 1
+	for _, at := range m.checkedAt {
+		if at > m.doubtedAt {
+			agreeing++
+		}
+	}
+	return 2*agreeing > len(m.leads)+1
+}
+
 // expectedLead returns the lead at a position, which is -1 for a new peer. For a boot that this machine has not met, it is a guess.
 func (m *machineMemory) expectedLead(at int, sample uptime.Sample) (lead uptime.Lead, isKnown bool) {
 	switch {
 	case at >= 0 && m.leads[at].Boot == sample.Peer.Boot:
 		return m.leads[at].Lead, true
+	case at >= 0:
+		return m.leads[at].Guess(sample.Peer), false
 	case len(m.leads) == 0:
 		return sample.Lead(), false
 	}
-	return slices.MaxFunc(m.leads, func(a, b peerLead) int { return cmp.Compare(a.At, b.At) }).Guess(sample.Peer), false
+	// A lead that was taken since a restore would hide it, so the least counts.
+	return slices.MinFunc(m.leads, func(a, b peerLead) int { return cmp.Compare(a.Most+a.Booted, b.Most+b.Booted) }).Guess(sample.Peer), false
 }
 
 func (m *machineMemory) loadLeads() {

@@ -60,8 +60,9 @@ type machineMemory struct {
 	disk  uint64
 	file  *os.File // that disk's, or nil
 	leads []peerLead
-	// These uptimes are when dates suggested lost time, and when a known peer was last asked for its clock.
-	doubtedAt, checkedAt time.Duration
+	// These uptimes are when dates suggested lost time, and when each known peer last showed its clock.
+	doubtedAt time.Duration
+	checkedAt map[NodeID]time.Duration
 }
 
 // A file's own record of when it was written is at most stampSlack before the kernel's.

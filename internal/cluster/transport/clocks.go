@@ -69,14 +69,14 @@ func (t *Transport) exchangeClocks(k *link, node NodeID, began time.Duration) er
 		return nil
 	}
 	for _, other := range t.Acquaintances() {
-		t.peer(other).askClock()
+		t.peer(other).quickestLane().askClock()
 	}
 	return errClockInDoubt
 }
 
-// askClock asks only a fellow member. A node of an earlier release ignores the question.
-func (p *peer) askClock() {
-	if l := p.lanes[consensus]; l.newest() != nil {
+// askClock opens no connection. A node of an earlier release ignores the question.
+func (l *lane) askClock() {
+	if l.newest() != nil {
 		l.offer(frame{verb: verbAskClock, call: uint64(uptime.Now().Uptime)})
 	}
 }

@@ -192,7 +192,7 @@ func (l *lane) beat(awaiting bool) {
 func (p *peer) beat() {
 	p.inquire()
 	if p.transport.beats%clockBeats == 0 {
-		p.askClock()
+		p.lanes[consensus].askClock()
 	}
 	awaiting := p.awaiting()
 	for _, lane := range p.lanes {
