@@ -295,11 +295,18 @@ func TestAPatientsRowWithANewerCodeIsLeftOut(t *testing.T) {
 func TestASumThatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 	const length, totals = "end_day - start_day + 1", " FROM (SELECT SUM(end_day - start_day) n FROM enrolment GROUP BY patient_id) t"
 	for tail, refused := range map[string]bool{
-		"SUM(" + length + ") FROM enrolment":                                            true,
-		"AVG(COALESCE(end_day, '2026-12-31') - start_day) FROM enrolment":               true,
-		"SUM(CASE WHEN code = 'a' THEN GREATEST(" + length + ", 0) END) FROM enrolment": true,
-		"SUM(" + length + ") FROM enrolment WHERE end_day > '2026-01-01'":               true,
-		"SUM(" + length + ") FROM enrolment WHERE end_day < '2026-01-01' OR code = 'a'": true,
+		"SUM(" + length + ") FROM enrolment":                                                                                      true,
+		"AVG(COALESCE(end_day, '2026-12-31') - start_day) FROM enrolment":                                                         true,
+		"SUM(CASE WHEN code = 'a' THEN GREATEST(" + length + ", 0) END) FROM enrolment":                                           true,
+		"SUM(" + length + ") FROM enrolment WHERE end_day > '2026-01-01'":                                                         true,
+		"SUM(" + length + ") FROM enrolment WHERE end_day < '2026-01-01' OR code = 'a'":                                           true,
+		"AVG(LEAST(end_day, day) - start_day) FROM enrolment LEFT JOIN labs USING (patient_id)":                                   true,
+		"AVG(LEAST(end_day, day, '2026-12-31') - start_day) FROM enrolment LEFT JOIN labs USING (patient_id)":                     false,
+		"AVG(LEAST(end_day, COALESCE(day, '2026-12-31')) - start_day) FROM enrolment LEFT JOIN labs USING (patient_id)":           false,
+		"AVG(" + length + ") FROM enrolment e LEFT JOIN labs l ON l.patient_id = e.patient_id AND day > end_day":                  true,
+		"AVG(" + length + ") FROM enrolment WHERE end_day <= '9999-12-31'":                                                        true,
+		"AVG(" + length + ") FROM enrolment WHERE CASE WHEN end_day >= '2028-06-30' THEN 'open' ELSE 'closed' END = 'closed'":     false,
+		"AVG(n) FROM (SELECT SUM(" + length + ") n FROM enrolment GROUP BY patient_id HAVING BOOL_AND(end_day < '2028-06-30')) t": false,
 		"AVG(n)" + totals: true,
 		"SUM(n) FROM (SELECT " + length + " n FROM enrolment UNION ALL SELECT amount FROM enrolment) t": true,
 

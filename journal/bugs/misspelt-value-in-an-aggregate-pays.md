@@ -10,6 +10,8 @@
 
 **Tried and undone.** A cohort was also refused if an aggregate within a patient needed such a value. A tester found that this refused sound cohorts, such as `HAVING NOT BOOL_OR(dx = 'E10')` on a schema with no E10. So a count of such a flag is still paid for (`TestKnownAMisspeltValueWithinAPatientPays`).
 
+The same tester found that a PostgreSQL client could no longer fetch such an answer of 0.4.0 by sending its query again. This refusal now leaves a paid job in its series (`TestASeriesKeepsAPaidAnswerWhoseQueryIsNowRefusedAsNoise`). After an update of the schema, or with a final `LIMIT`, it takes `ration jobs get`.
+
 **Cost.** A program that asks one column for each of its own codes must leave out those that the schema lacks.
 
 **Test.** `TestAQueryThatNoRowCanAddToIsRefused`. For such a refusal, `TestARefusedQueryWouldHaveCountedNothing` checks the aggregate that it names.

@@ -8,8 +8,8 @@
 
 **Fix.** Such an order covers the newest N days at any time, as in 0.4.0. Counting from the first load would have every later part of a backfill pay.
 
-**Second fix.** The next tester found that a later load of a week then bought it for only the newest N days. The buyer now gives the order its first day when it sees a load that is no part of the history: one that adds under 28 days, or follows on from a day in the last 92. It does so for the orders of 0.4.0 too.
+**Second fix.** The next tester found that a later load of a week then bought it for only the newest N days. The buyer now gives the order its first day when it sees a load that is no part of the history: one that adds under 28 days, or follows on from a day in the last 92. It does so for the orders of 0.4.0 too. A further tester found that another table's load could end the history, or hide its end. So only the days of the order's own table count, also when it is declared after a load.
 
-**Cost.** A backfill in parts of under 28 days pays on every day after its first part, as it would had the table been declared after that part. If the buyer changes just across that load, the next one counts.
+**Cost.** A backfill in parts of under 28 days pays on every day after its first part, as it would had the table been declared after that part. If every node stops just after that load, the next one counts, and the days between may not buy.
 
 **Test.** `TestADeclarationBeforeTheFirstLoadSparesItsHistory`, `TestADeclarationBeforeTheFirstLoadCoversEveryDayAfterTheHistory`.

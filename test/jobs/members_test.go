@@ -223,3 +223,21 @@ func TestADatasetNeedsNoTableOfEvents(t *testing.T) {
 	p.refuses("no column", append([]string{"query", "--rho", "1", "SELECT COUNT(*) FROM enrolment WHERE plan = 1"}, bothYears...)...)
 	p.audit()
 }
+
+func TestASharedTableGoesByTheDaysOfItsOwnTable(t *testing.T) {
+	t.Parallel()
+	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
+	p.Run("dataset", "create", p.file(membersSchema))
+	p.Run("dataset", "shared-tables", "plan", "--declare", "count by urgent", "--rho", "0.1", "--days", "1")
+	p.load("enrolment", spans, bothYears...)
+	for week := range client.Day(3) {
+		first := client.Date(2026, 3, 1) + 7*week
+		p.load("visits", "patient_id,day,urgent\n2,"+first.String()+",f\n", "--from", first.String(), "--to", (first + 6).String())
+		if week == 0 {
+			p.Run("dataset", "shared-tables", "plan", "--declare", "count", "--rho", "0.1", "--days", "1")
+			awaitFree(t, p.Admin, client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: first + 6, To: first + 6, Error: "10000"})
+		} else {
+			awaitFree(t, p.Admin, client.JobRequest{SQL: "SELECT COUNT(*) FROM visits WHERE urgent", From: first, To: first + 6, Error: "10000"})
+		}
+	}
+}

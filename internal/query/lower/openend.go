@@ -27,7 +27,10 @@ func (l *lowering) checkOpenSum(call *tree.Expr) {
 	}
 	conditions := termsOf(l.aggregate.Select.Where)
 	for r := range l.aggregate.Input.Walk {
-		if filtersAllInputs(r) || r.Op == tree.Join && r.Kind == tree.Left {
+		isOnTheLeft := func(d drift) bool {
+			return r.Inputs[1].Find(func(under *tree.Relation) bool { return under == d.end.Of }) == nil
+		}
+		if filtersAllInputs(r) || r.Op == tree.Join && r.Kind == tree.Left && !slices.ContainsFunc(drifts, isOnTheLeft) {
 			conditions = append(conditions, r.Conditions...)
 		}
 	}
@@ -116,10 +119,60 @@ func isTest(n *expr.Node) bool {
 func (l *lowering) driftsOfChoice(arms []*expr.Node) []drift {
 	if len(arms) == 1 {
 		return l.driftsOf(arms[0])
-	} else if _, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(arms, 0) { // see choice
-		return l.driftsOf(arms[1])
+	} else if isExtreme(arms) {
+		drifts := l.driftsOf(arms[1])
+		for i, side := range arms[1].Args {
+			if l.mayBeNull(arms[1].Args[1-i]) { // and then caps nothing
+				drifts = together(drifts, l.driftsOf(side))
+			}
+		}
+		return drifts
 	}
 	return together(l.given(l.driftsOf(arms[1]), arms[0], true), l.given(l.driftsOfChoice(arms[2:]), arms[0], false))
+}
+
+// isExtreme recognises the arms of LEAST or GREATEST. See choice.
+func isExtreme(arms []*expr.Node) bool {
+	_, is := extremes[arms[1].Function]
+	return is && isFallback(arms, 0)
+}
+
+// mayBeNull reports whether the schema or the query lets a value be NULL.
+func (l *lowering) mayBeNull(n *expr.Node) bool {
+	switch l.spend(1); {
+	case n.Op == expr.Constant:
+		return n.Value.IsNull()
+	case n.Op == expr.Variable:
+		return l.columnMayBeNull(l.columns[n.Reads])
+	case n.Op != expr.Case:
+		return slices.ContainsFunc(n.Args, l.mayBeNull)
+	case isExtreme(n.Args):
+		return l.mayBeNull(n.Args[1].Args[0]) && l.mayBeNull(n.Args[1].Args[1])
+	}
+	for i := 0; i+1 < len(n.Args); i += 2 {
+		if !isFallback(n.Args, i) && l.mayBeNull(n.Args[i+1]) {
+			return true
+		}
+	}
+	return l.mayBeNull(n.Args[len(n.Args)-1])
+}
+
+func (l *lowering) columnMayBeNull(c *tree.Column) bool {
+	switch call := c.Value; {
+	case c.IsPadded():
+		return true
+	case c.Of.Op == tree.Table:
+		return c.Position >= tree.FirstDeclared && c.Of.Table.Columns[c.Position-tree.FirstDeclared].Nullable
+	case call == nil:
+		return slices.ContainsFunc(c.Of.Arms, func(arm []*tree.Expr) bool { return l.mayBeNull(l.bind(arm[c.Position])) })
+	case c.Of.Op != tree.Window && !tree.IsAggregate(call):
+		return l.mayBeNull(l.bind(call))
+	case call.Text == "count" || len(call.Args) == 0:
+		return false
+	default:
+		mayHaveNoRow := call.Text == "lag" || call.Text == "lead" || c.Of.Op == tree.Group && c.Of.Keys == 0 || clausesOf(call).Filter != nil
+		return mayHaveNoRow && len(call.Args) < 3 || l.mayBeNull(l.bind(call.Args[0]))
+	}
 }
 
 // given returns those of some drifts whose end can be open on a row where a test has some outcome.
@@ -127,6 +180,15 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 	var limited []drift
 	switch l.spend(1); {
 	case len(drifts) == 0:
+	case test.Reads >= 0 && l.columns[test.Reads].Of.Op == tree.Table && l.endIn(l.columns[test.Reads]) != nil: // so it can be tried
+		end, point := l.columns[test.Reads], make([]expr.Value, test.Reads+1)
+		if point[test.Reads] = expr.Whole(l.endIn(end).Max); test.Eval(point).IsTrue() != outcome {
+			limited = l.driftsOfColumn(end)
+		}
+	case test.Op == expr.Variable && outcome:
+		if call := l.columns[test.Reads].Value; call != nil && (call.Text == "bool_and" || call.Text == "every") && tree.IsAggregate(call) && clausesOf(call).Filter == nil {
+			return l.given(drifts, l.bind(call.Args[0]), true)
+		}
 	case test.Function == expr.Not:
 		return l.given(drifts, test.Args[0], !outcome)
 	case test.Op == expr.And && outcome || test.Op == expr.Or && !outcome:

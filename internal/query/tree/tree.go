@@ -163,6 +163,9 @@ func ColumnOf(e *Expr) *Column {
 	return column
 }
 
+// IsPadded reports whether the column stands under an outer join, which can make it NULL.
+func (c *Column) IsPadded() bool { return c.paddings > 0 }
+
 // At returns an expression that is the column, at a place in the query's text.
 func (c *Column) At(offset int) *Expr {
 	return &Expr{Kind: syntax.Column, Offset: offset, Text: c.Name, Bound: c}

@@ -15,6 +15,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"
+	"ration/internal/server/pipeline"
 )
 
 func (s *Server) addSharingRoutes() {
@@ -87,8 +88,8 @@ func applySharing(loaded *catalog.Dataset, settings *budget.Settings, change api
 			return err
 		}
 		order := &budget.Order{Name: shared.Name, Cost: int64(declared.Rho), Days: min(declared.Days, math.MaxUint16)}
-		if order.Days > 0 && loaded.HasDays() { // with no day to count from, it follows the newest
-			order.FirstDay = new(int32(loaded.Newest) - int32(order.Days) + 1)
+		if newest, hasDays := pipeline.NewestDayOf(loaded, shared.Position()); order.Days > 0 && hasDays { // with no day to count from, it follows the newest
+			order.FirstDay = new(int32(newest) - int32(order.Days) + 1)
 		}
 		sharing.Declared = append(slices.DeleteFunc(sharing.Declared, isOrderOf(shared.Name)), order)
 		sharing.Chosen, sharing.HasOrdered = slices.DeleteFunc(sharing.Chosen, isOrderOf(shared.Name)), true

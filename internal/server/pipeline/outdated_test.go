@@ -93,3 +93,18 @@ func TestASeriesGoesOnPastAnAnswerThatIsMended(t *testing.T) {
 		}
 	}
 }
+
+func TestASeriesKeepsAPaidAnswerWhoseQueryIsNowRefusedAsNoise(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	mixed, node := *f.catalog.View(), f.nodes[0]
+	mixed.Release = catalog.Release040
+	older, err := node.resolve(t.Context(), &mixed, f.user, request)
+	f.must(err)
+	request.SQL = "SELECT COUNT(*) FILTER (WHERE sex = 'female') FROM visits" // which this release cannot plan anew
+	older.asked = request
+	version, _ := older.dataset.Version(older.Days)
+	stored := &client.Job{Request: *prepared{resolved: older, dataVersion: version}.request(f.user, "job"), State: client.Reused}
+	if isObsolete, err := node.isObsolete(t.Context(), f.user, stored, request); err != nil || isObsolete {
+		t.Errorf("whether the answer is obsolete is %v, %v", isObsolete, err)
+	}
+}

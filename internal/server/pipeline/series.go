@@ -113,7 +113,9 @@ func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *cl
 		return true, nil
 	}
 	if sampler := samplerOf(stored); stored.State != client.Waiting && sampler < newestSampler(s.Catalog.View()) { // one that waits is planned again
-		if now, err := s.resolve(ctx, s.Catalog.View(), user, request); err != nil || now.Mends(sampler) {
+		if now, err := s.resolve(ctx, s.Catalog.View(), user, request); apitypes.HasCode(err, syntax.NoRows) {
+			return s.hasOtherSchema(ctx, user, stored) // that refusal spares the budget, and says nothing against an answer that is paid for
+		} else if err != nil || now.Mends(sampler) {
 			return obsoleteIfRefused(err, err == nil)
 		}
 	}
@@ -130,6 +132,20 @@ func (s *Service) isObsolete(ctx context.Context, user *catalog.User, stored *cl
 	}
 	plan, err := s.planOn(ctx, planned, now.asked)
 	return obsoleteIfRefused(err, err == nil && !bytes.Equal(resolved{plan, now.asked, planned}.fingerprint(), now.fingerprint()))
+}
+
+// hasOtherSchema reports whether a job's tables now name another dataset, or another revision, than it was planned under.
+func (s *Service) hasOtherSchema(ctx context.Context, user *catalog.User, stored *client.Job) (bool, error) {
+	statement, err := query.Parse(sqlOf(stored))
+	if err != nil {
+		return false, err
+	}
+	planned, err := s.datasetAsPlanned(ctx, stored)
+	if err != nil {
+		return false, err
+	}
+	now, _ := DatasetWith(s.Catalog.View(), user, statement.Tables()...)
+	return now == nil || now.ID != planned.ID || now.Revision != planned.Revision, nil
 }
 
 // samplerOf returns the newest sampler under which a job's answer is known to be right.

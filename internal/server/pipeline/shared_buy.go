@@ -50,9 +50,16 @@ type round struct {
 func (s *Service) BuySharedTables(ctx context.Context, leads func() bool) {
 	ctx = admission.For(ctx, catalog.Buyer.ID)
 	rounds := map[uint32]round{} // the last of each dataset
+	for _, dataset := range s.Catalog.View().Datasets() {
+		rounds[dataset.ID] = round{compared: dataset}
+	}
 	for admission.Sleep(ctx, buyerBeat) == nil {
 		for _, dataset := range s.Catalog.View().Datasets() {
 			last := rounds[dataset.ID]
+			if last.compared == nil { // so that a load counts though it comes before this node leads
+				last.compared = dataset
+				rounds[dataset.ID] = last
+			}
 			isDue := last.dataset != dataset || !last.again.IsZero() && time.Now().After(last.again)
 			if !isDue || len(dataset.Settings.Orders()) == 0 || !leads() {
 				continue

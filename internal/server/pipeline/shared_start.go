@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,24 +26,49 @@ func endsHistory(before, after, today day.Day) bool {
 	return after > before && (after-before < leastPartOfHistory || today-before <= upToDateDays)
 }
 
-// startOrders gives a first day to the declared orders that lack one, if the history has ended since an earlier version of the dataset.
+// NewestDayOf returns the last day on which a table is loaded, or false if it has none.
+func NewestDayOf(dataset *catalog.Dataset, table int) (day.Day, bool) {
+	if !dataset.HasDays() {
+		return 0, false
+	}
+	runs := dataset.TableDays(table, dataset.LoadedDays())
+	if len(runs) == 0 {
+		return 0, false
+	}
+	return runs[len(runs)-1].Last, true
+}
+
+// firstDayOf returns the first day for an order that lacks one, if its table's history has ended since an earlier version of the dataset. Otherwise it returns nil.
+func (r *round) firstDayOf(order *budget.Order, earlier *catalog.Dataset) *int32 {
+	shared := r.stock.Parse(r.dataset.Schema, order.Name)
+	if order.Days == 0 || order.FirstDay != nil || shared == nil {
+		return nil
+	}
+	before, hadDays := NewestDayOf(earlier, shared.Position())
+	after, _ := NewestDayOf(r.dataset, shared.Position())
+	if !hadDays || !endsHistory(before, after, day.Date(time.Now().UTC().Date())) {
+		return nil
+	}
+	return new(int32(before) - int32(order.Days) + 1)
+}
+
+// startOrders gives each declared order its firstDayOf.
 func (r *round) startOrders(ctx context.Context, earlier *catalog.Dataset) error {
-	now := r.dataset
-	if earlier == nil || !earlier.HasDays() || !endsHistory(earlier.Newest, now.Newest, day.Date(time.Now().UTC().Date())) {
+	firstDays := map[int]*int32{}
+	for i, order := range r.dataset.Settings.GetSharing().GetDeclared() {
+		if first := r.firstDayOf(order, earlier); first != nil {
+			firstDays[i] = first
+		}
+	}
+	if len(firstDays) == 0 || !r.Catalog.View().Allows(catalog.Release050) {
 		return nil
 	}
-	follows := func(order *budget.Order) bool { return order.Days > 0 && order.FirstDay == nil }
-	if !slices.ContainsFunc(now.Settings.GetSharing().GetDeclared(), follows) || !r.Catalog.View().Allows(catalog.Release050) {
-		return nil
-	}
-	_, err := r.Catalog.Configure(ctx, catalog.Buyer.Name, now.Schema.Name, func(settings *budget.Settings) error {
-		if !proto.Equal(settings, now.Settings) {
+	_, err := r.Catalog.Configure(ctx, catalog.Buyer.Name, r.dataset.Schema.Name, func(settings *budget.Settings) error {
+		if !proto.Equal(settings, r.dataset.Settings) {
 			return errSettingsChanged
 		}
-		for _, order := range settings.Sharing.Declared {
-			if follows(order) {
-				order.FirstDay = new(int32(min(earlier.Newest, now.Newest-day.Day(order.Days))) + 1)
-			}
+		for i, first := range firstDays {
+			settings.Sharing.Declared[i].FirstDay = first
 		}
 		return nil
 	})
