@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
@@ -54,9 +55,29 @@ func TestAMachineThatIsRestoredWithItsMemoryWaitsForThePeerThatKnows(t *testing.
 			cluster.Kill(3) // so that the job is not left on its way
 			cluster.Restart(1)
 			cluster.Restart(3)
+			if whole {
+				acknowledgeThatNode2Ran(t, cluster)
+			}
 			wantSpentOnce(t, cluster, days)
 		})
 	}
+}
+
+// Only a peer's clock shows a machine that it has lost time. If it ran alone until then, it reports that. Nothing else may be reported.
+func acknowledgeThatNode2Ran(t *testing.T, cluster *clustertest.Cluster) {
+	clustertest.Await(t, func() error {
+		status, err := cluster.Admin.Status(t.Context())
+		if clustertest.IsSound(status) {
+			return nil
+		}
+		acknowledged, _ := cluster.Admin.AcknowledgeRollbacks(t.Context()) // which fails if there is no report
+		for _, loss := range acknowledged.Losses {
+			if !strings.HasPrefix(loss, "node 2 ran after its machine was rolled back") {
+				t.Fatal(loss)
+			}
+		}
+		return fmt.Errorf("the problems are %q, %w", status.Problems, err)
+	})
 }
 
 func TestAPausedOrRestartedProcessNeedsNoWordThoughAPeerIsDead(t *testing.T) {
