@@ -8,7 +8,7 @@
 | `scanning.Allocate` panics above 256 MiB. | It did, and now maps a larger region (`TestAnAllocationMayBeLargerThanARegion`). No job was found that asks for so much. |
 | `ROLLBACK` keeps a cost, and a closed connection keeps its job. | [The first is fixed, and the second is meant.](bugs/rollback-keeps-a-cost.md) |
 | `public.visits JOIN labs` can read another dataset than `public.visits` alone. | That is the manual's rule: a bare name means the dataset of that name only if that has all of the query's tables. |
-| A day whose midnight was skipped, as in Santiago, gives another answer than PostgreSQL's. | Not tried. The lead had no query. |
+| A day whose midnight was skipped, as in Santiago, gives another answer than PostgreSQL's. | Real once an interval is added, and [**open**](../test/known/cases/skipped-midnight-plus-a-day.py). |
 | A job pays while a free answer is out of reach. | Real, and **open**. See below. |
 
 ## A free answer that is out of reach
