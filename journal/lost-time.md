@@ -53,4 +53,6 @@ These still look like a pause of the process, and the proof applies to them:
 - Most of a group, put back together by the same time.
 - A snapshot or a peer of release 0.4.0.
 
+One more case has no proof, and no fix has been tried. Most *machines* can overrule a rebooted peer's date, so a tester sold a cap twice by restoring one replica together with two machines outside its shard. Counting most of each group should end that.
+
 The tests move the clock with a time namespace. No real hypervisor was tried.

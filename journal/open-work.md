@@ -26,8 +26,8 @@ The testers of 0.4.0 left 212 scripts, in groups by kind. RUNALL
 
 ## Next, in order
 
-1. A tester for the last repairs, which have had none of their own: c88415ca, 06fcee8b, b9f4836e, 4042ba85, 7c0e141f, 51d181ae and ca532580. These were only read: 9a3ba270, a2019e06, df18b890, d7e8e34e and 16546513.
-2. Known issues for which **no code was tried:** a segment's size, repeated scans, a token's probes of patients and erasures, a lost user's number, an unreported loss in a rollback, a shard that loses most disks, the list that omits a paid job, a source that has left, a job that waits for an absent day, a free answer that is out of reach, uploads that outlast an erasure, and a parameter that pays again after the upgrade.
+1. [A cap that is sold twice](lost-time.md#what-is-left) if most machines are restored together with no vault: its fix is named, and not tried. Then a tester for the last repairs, which have had none of their own: c88415ca, 06fcee8b, b9f4836e, 4042ba85, 7c0e141f, 51d181ae and ca532580. These were only read: 9a3ba270, a2019e06, df18b890, d7e8e34e and 16546513.
+2. Known issues for which **no code was tried:** a segment's size, repeated scans, a token's probes of patients and erasures, a lost user's number, an unreported loss in a rollback, a shard that loses most disks, the list that omits a paid job, a source that has left, a job that waits for an absent day, a free answer that is out of reach, uploads that outlast an erasure, a parameter that pays again after the upgrade, a `SET` that survives a failed transaction, an open end that shows as `max`, a skipped midnight, and a backfill in small parts.
 3. These limits and leads. **They have no test and no line in the README yet.**
    - The command of 0.4.0, on nodes of 0.4.0, still wipes an added column. One restore of lost days just after an upgrade dropped every row, probably by the rule of 0.4.0. It was not repeated.
    - `other: null` loads a file whose spans' ends are all unreadable. A token is advised to give `--repeats skip`, which turns off the stop for corrections outside the range.
@@ -74,7 +74,9 @@ One of them ran the record of 0.4.0's testers on this code: 5,330 jobs with no v
 
 Three new testers tried c25cf75b, and found 12 bugs, all now fixed. The worst were in 0.4.0 too: an erasure of the wrong patients, a date column that ignored `missing`, a waiting job that counted half of its rows, and a retry that paid twice. Their records of 20,571 jobs under 70 faults showed no loss, wrong answer or passed cap.
 
-Five more tried the next fixes, and found 24 faults, of which those fixes had caused or widened 17. One of the 17 erased the wrong patients, and one ended every restored node. All are mended, but for a slow disk that still holds up jobs. **Each set of testers has found new bugs, so expect more.**
+Five more tried the next fixes, and found 24 faults, of which those fixes had caused or widened 17. One of the 17 erased the wrong patients, and one ended every restored node. All are mended, but for a slow disk that still holds up jobs.
+
+A last tester ran the record at 16f26984, for three minutes with a vault and three without. All 2,238 answers were right. The checker first had to learn that a job can be charged on the base. It then flagged only the new default allowance, and one reply that took 9 s. That tester also found the open sale of a cap above. **Each set of testers has found new bugs, so expect more.**
 
 ## Scripts and tests that were changed
 
@@ -87,6 +89,7 @@ Five more tried the next fixes, and found 24 faults, of which those fixes had ca
 | `restore-needs-whole-ledger-…` | It could not set up on 0.4.0 either. | **Weaker:** the restoring node's memory is not checked. |
 | `python-verifier-rejects-restored-ledger` | It needs the old allowance. It said right before that default changed, and no copy was made. | |
 | The older cases `own-ask-counted-twice`, `replace-again-revokes-nothing` and `reuse-lost-on-policy-change` | Their set-up overwrites a setting, which now takes a guard. The copies say right, and still show their bugs at 0.2.0. | As strict |
+| The older case `typo-without-note` | Its query is now refused free. No copy was made. | |
 
 The copies are not in the repository. `burst-keeps-more-days-in-a-row` and `continuous-enrolment-counts-overlaps` were faults of the manual, and only that changed. Some scripts say right because the query is now refused free.
 

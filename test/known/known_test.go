@@ -33,6 +33,8 @@ const (
 	slow = "# known: slow\n"
 	// large is for a script that takes minutes of several cores.
 	large = "# known: large\n"
+	// movesClocks is for a script that gives a node its own uptime.
+	movesClocks = "# known: needs time namespaces\n"
 )
 
 // oldCommits is for a script that starts from an earlier release, which is built from the repository's history.
@@ -73,6 +75,8 @@ func TestKnownBugsStillShow(t *testing.T) {
 				t.Skip("it is slow: give -slow")
 			} else if strings.Contains(script, large) && !*runLarge {
 				t.Skip("it is large: give -large")
+			} else if strings.Contains(script, movesClocks) {
+				clustertest.NeedTimeNamespaces(t)
 			}
 			var settings []string
 			for line, commit := range oldCommits {
