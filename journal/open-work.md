@@ -4,7 +4,7 @@ This release only fixes bugs of 0.4.0. [The README](../README.md#known-issues) l
 
 ## What is fixed
 
-The testers of 0.4.0 left 212 scripts, in groups by kind. RUNALL
+The testers of 0.4.0 left 212 scripts, in groups by kind. At 16f26984, 196 said right as they were written. Five show open bugs. Eight need [another set-up](#scripts-and-tests-that-were-changed). Two more can no longer stage their rollback, since it is now noticed; both said right at c25cf75b. The one about counters needs a machine to itself, and was left out of that run. Of the 123 older cases, 114 said right, four need another set-up, and five did not fit 0.4.0 either.
 
 | Kind | The rule now | Still open |
 |---|---|---|
