@@ -5,6 +5,7 @@ package query
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -136,6 +137,15 @@ func TestRandomQueriesOfMembersAgreeWithPostgreSQL(t *testing.T) {
 	var queries []string
 	for i := range *postgresQueries {
 		queries = append(queries, randomMemberQuery(*postgresSeed+i))
+	}
+	// A query that an open end would decide is refused. It must run once it takes the refusal's advice.
+	for i, sql := range queries {
+		if !strings.Contains(sql, "end_day AS day") {
+			continue
+		}
+		if _, err := Prepare(must(Parse(sql)), members, memberDays, hugeRho); strings.Contains(fmt.Sprint(err), "end_day stores every later date") {
+			queries[i] = strings.ReplaceAll(sql, "end_day AS day", "LEAST(end_day, '2027-03-09') AS day")
+		}
 	}
 	outcomes := map[string]int{}
 	for i, refusal := range compareWithPostgres(t, members, memberDays, randomMembers(40, *postgresSeed), queries) {
@@ -292,7 +302,7 @@ func TestAPatientsRowWithANewerCodeIsLeftOut(t *testing.T) {
 	}
 }
 
-func TestASumThatAnOpenEndWouldDecideIsRefused(t *testing.T) {
+func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 	const length, totals = "end_day - start_day + 1", " FROM (SELECT SUM(end_day - start_day) n FROM enrolment GROUP BY patient_id) t"
 	for tail, refused := range map[string]bool{
 		"SUM(" + length + ") FROM enrolment":                                                                                      true,
@@ -319,6 +329,27 @@ func TestASumThatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"AVG(" + length + ") FILTER (WHERE end_day BETWEEN '2026-01-01' AND '2026-12-31') FROM enrolment":      false,
 		"SUM((end_day > '2026-01-01')::int), COUNT(end_day) FROM enrolment":                                    false,
 		"AVG(LEAST(n, 365))" + totals: false,
+
+		"end_day, COUNT(*) FROM enrolment GROUP BY 1":                                                            true,
+		"to_char(end_day, 'YYYY-MM'), COUNT(*) FROM enrolment GROUP BY 1":                                        true,
+		"code, EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment GROUP BY ROLLUP (1, 2)":                       true,
+		"n / 365, COUNT(*)" + totals + " GROUP BY 1":                                                             false,
+		"PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY end_day) FROM enrolment":                                    true,
+		"MEDIAN(" + length + ") FROM enrolment":                                                                  false,
+		"MAX(end_day) FROM enrolment":                                                                            true,
+		"MIN(last) FROM (SELECT MAX(end_day) last FROM enrolment GROUP BY patient_id) t":                         true,
+		"SUM(end_day - DATE '2026-01-01') FROM (SELECT end_day FROM enrolment GROUP BY 1 HAVING COUNT(*) > 5) t": true,
+
+		"LEAST(end_day, '2028-06-30'), COUNT(*) FROM enrolment GROUP BY 1":                                                                                              false,
+		"date_trunc('month', end_day), COUNT(*) FROM enrolment WHERE end_day < '2027-01-01' GROUP BY 1":                                                                 false,
+		"m, COUNT(*) FROM enrolment JOIN generate_series(DATE '2026-01-01', DATE '2026-12-01', INTERVAL '1 month') g(m) ON m = date_trunc('month', end_day) GROUP BY 1": false,
+		"end_day, COUNT(*) FROM enrolment JOIN labs USING (patient_id) WHERE day = end_day GROUP BY 1":                                                                  false,
+		"end_day IS NULL, CASE WHEN " + length + " < 90 THEN 'short' ELSE 'long' END, COUNT(*) FROM enrolment GROUP BY 1, 2":                                            false,
+		"WIDTH_BUCKET(" + length + ", 0, 360, 4), COUNT(*) FROM enrolment GROUP BY 1":                                                                                   false,
+		"SIGN(end_day - DATE '2026-06-01'), COUNT(*) FROM enrolment GROUP BY 1":                                                                                         false,
+		"LEAST(n / 90, 4), COUNT(*)" + totals + " GROUP BY 1":                                                                                                           false,
+		"MEDIAN(LEAST(end_day, '2026-12-31') - start_day), MAX(start_day) FROM enrolment":                                                                               false,
+		"MAX(end_day) FILTER (WHERE end_day < '2028-06-30') FROM enrolment":                                                                                             false,
 	} {
 		statement := must(Parse("SELECT " + tail))
 		if _, err := Prepare(statement, members, memberDays, hugeRho); (err != nil) != refused || refused && !strings.Contains(err.Error(), "would count open spans") {

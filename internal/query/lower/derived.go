@@ -72,6 +72,7 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	s.GroupBy = nil
 	for _, key := range d.keys {
+		d.checkClosed(ofEndsAlone(d.driftsOfExpr(key)), key.Offset)
 		s.GroupBy = append(s.GroupBy, d.ofRow(key, asKey))
 	}
 	for i := range s.Items {
@@ -153,8 +154,9 @@ func (d *deriver) ofAggregate(call *tree.Expr) *tree.Expr {
 		purpose := asAmount
 		if clausesOf(call).Within != nil || call.Text == "median" || call.Text == "min" || call.Text == "max" {
 			purpose = asRank
+			d.checkClosed(ofEndsAlone(d.driftsOfCall(call)), call.Offset)
 		} else if call.Text != "count" && len(call.Args) == 1 {
-			d.checkOpenSum(call)
+			d.checkClosed(d.driftsOfCall(call), call.Offset)
 			d.noteWideBound(call.Args[0])
 		}
 		return call.Map(func(part *tree.Expr) *tree.Expr { return d.ofRow(part, purpose) })

@@ -9,19 +9,25 @@ import (
 	"ration/internal/query/tree"
 )
 
-// A span's end stores every later date, such as 9999-12-31, as its column's max. A sum of lengths would then count an open span up to a
-// date that only the schema has. This file follows each end through a query, and refuses such a sum unless the query caps the end or
-// leaves open spans out. Tests of an end are checked in kinds.go.
+// A span's end stores every later date, such as 9999-12-31, as its column's max. A sum of lengths, a key or a percentile would then rest on
+// a date that only the schema has. This file follows each end through a query, and refuses such a sum, or an answer that shows the end, unless the
+// query caps the end or leaves open spans out. Tests of an end are checked in kinds.go.
 
 // drift says that a value moves without limit as the end of a span gets later.
 type drift struct {
 	end   *tree.Column
 	rises bool
+	// isLength says that the end has been computed with another column, such as the span's start.
+	isLength bool
 }
 
-// checkOpenSum checks the call of a sum, a mean or a variance across patients.
-func (l *lowering) checkOpenSum(call *tree.Expr) {
-	drifts := l.driftsOfCall(call)
+// ofEndsAlone is for the drifts of a key or a percentile. Those of lengths are let through: see journal/bugs/open-end-shows-as-max.md.
+func ofEndsAlone(drifts []drift) []drift {
+	return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool { return d.isLength })
+}
+
+// checkClosed takes the drifts of a key or an aggregate across patients, and refuses it unless the query's conditions end them all.
+func (l *lowering) checkClosed(drifts []drift, offset int) {
 	if len(drifts) == 0 {
 		return
 	}
@@ -39,7 +45,7 @@ func (l *lowering) checkOpenSum(call *tree.Expr) {
 	}
 	if len(drifts) > 0 && l.rules.Mends(expr.Sampler050) {
 		end := l.endIn(drifts[0].end)
-		syntax.Refuse(syntax.Unsupported, call.Offset, "%s stores every later date, such as 9999-12-31, as %v, so this would count open spans until then: "+
+		syntax.Refuse(syntax.Unsupported, offset, "%s stores every later date, such as 9999-12-31, as %v, so this would count open spans until then: "+
 			"count only the days up to some date, as with LEAST(%[1]s, '%[3]v'), or only the spans with %[1]s < '%[2]v'", end.Name, day.Day(end.Max), l.days.Last)
 	}
 }
@@ -49,7 +55,11 @@ func (l *lowering) driftsOfCall(call *tree.Expr) []drift {
 	if call.Text == "count" || len(call.Args) == 0 {
 		return nil
 	}
-	drifts := l.driftsOfExpr(call.Args[0])
+	argument := call.Args[0]
+	if within := clausesOf(call).Within; within != nil {
+		argument = within.Expr
+	}
+	drifts := l.driftsOfExpr(argument)
 	if filter := clausesOf(call).Filter; filter != nil && len(drifts) > 0 {
 		return l.given(drifts, l.bind(filter), true)
 	}
@@ -69,7 +79,7 @@ func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
 	case known:
 	case c.Of.Op == tree.Table:
 		if _, end, lasts := c.Of.Table.Ends(); lasts && c.Position == tree.FirstDeclared+end {
-			drifts = []drift{{c, true}}
+			drifts = []drift{{end: c, rises: true}}
 		}
 	case c.Value == nil:
 		for _, arm := range c.Of.Arms {
@@ -90,6 +100,8 @@ func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
 		return nil
 	case n.Op == expr.Variable:
 		return l.driftsOfColumn(l.columns[n.Reads])
+	case l.readsOnlyAnEnd(n) && l.atEnd(n, l.endIn(l.columns[n.Reads]).Max) == l.atEnd(n, int64(expr.LastDay)): // as its month may be
+		return nil
 	case n.Op == expr.Case:
 		return l.driftsOfChoice(n.Args)
 	case n.Function == expr.Smaller || n.Function == expr.Larger:
@@ -102,13 +114,27 @@ func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
 	}
 	isNegative := func(arg *expr.Node) bool { return arg.Op == expr.Constant && arg.Value.Float() < 0 }
 	negates := (n.Function == expr.Times || n.Function == expr.Over) && slices.ContainsFunc(n.Args, isNegative)
+	varying := slices.DeleteFunc(slices.Clone(n.Args), func(arg *expr.Node) bool { return arg.Reads == expr.NoVariable })
 	for i, arg := range n.Args {
 		for _, d := range l.driftsOf(arg) {
+			d.isLength = d.isLength || n.Reads == expr.ManyVariables && len(varying) > 1 && n.Type != expr.Date && n.Type != expr.Text
 			d.rises = d.rises != (negates || n.Function == expr.Minus && i == 1)
 			drifts = together(drifts, []drift{d})
 		}
 	}
 	return drifts
+}
+
+// readsOnlyAnEnd reports whether an expression is of a stored end alone, so that atEnd can try it.
+func (l *lowering) readsOnlyAnEnd(n *expr.Node) bool {
+	return n.Reads >= 0 && l.columns[n.Reads].Of.Op == tree.Table && l.endIn(l.columns[n.Reads]) != nil
+}
+
+func (l *lowering) atEnd(n *expr.Node, date int64) expr.Value {
+	l.spend(n.Size)
+	point := make([]expr.Value, n.Reads+1)
+	point[n.Reads] = expr.Whole(date)
+	return n.Eval(point)
 }
 
 // isTest also knows a test that is cast to an integer.
@@ -180,9 +206,8 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 	var limited []drift
 	switch l.spend(1); {
 	case len(drifts) == 0:
-	case test.Reads >= 0 && l.columns[test.Reads].Of.Op == tree.Table && l.endIn(l.columns[test.Reads]) != nil: // so it can be tried
-		end, point := l.columns[test.Reads], make([]expr.Value, test.Reads+1)
-		if point[test.Reads] = expr.Whole(l.endIn(end).Max); test.Eval(point).IsTrue() != outcome {
+	case l.readsOnlyAnEnd(test):
+		if end := l.columns[test.Reads]; l.atEnd(test, l.endIn(end).Max).IsTrue() != outcome {
 			limited = l.driftsOfColumn(end)
 		}
 	case test.Op == expr.Variable && outcome:
