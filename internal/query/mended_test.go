@@ -236,14 +236,36 @@ func FuzzCohortQuery(f *testing.F) {
 	})
 }
 
-func TestKnownATinyTermBreaksNoTie(t *testing.T) {
-	statement := must(Parse("SELECT COUNT(*) FROM drugs a JOIN drugs b USING (patient_id) WHERE b.amount + EXP(-25 - a.amount::float) > 1"))
-	rows := cohort.Memory{1: {{Day: wardDays.First, Codes: []uint32{0, 0, 0}}}, 2: nil} // whose amount is 1
-	plan, err := Prepare(statement, ward, wardDays, hugeRho)
-	if err != nil || fmt.Sprint(runExactly(plan, ward, rows).Rows) != "[[0]]" {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
+func TestATinyTermBreaksATieOrIsRefused(t *testing.T) {
+	t.Parallel()
+	// The first weight is always tiny, and at last too small for a float to add. The second is 1 for an amount of 1.
+	const tiny, weight, pairs = "EXP(-25 - a.amount::float)", "EXP(30 - 30 * LEAST(a.amount, 2)::float)", " FROM drugs a JOIN labs b USING (patient_id) "
+	where := func(test string) string { return "SELECT COUNT(*)" + pairs + "WHERE " + test }
+	having := func(test string) string {
+		return "SELECT COUNT(*) FROM (SELECT 1" + pairs + "GROUP BY patient_id HAVING " + test + ") t"
 	}
-	t.Skip("KNOWN BUG: 1 + EXP(-26) is not over 1")
+	mended := []string{where("SIGN(b.amount) + " + tiny + " > 1"), where("SIGN(b.amount) - " + tiny + " >= 1"), where(tiny + " - SIGN(b.amount) BETWEEN -5 AND -1")}
+	refused := []string{
+		where("b.amount + " + tiny + " = 3"), where("b.amount + " + tiny + " > a.amount"), where("b.amount / (1 + " + tiny + ") >= 3"),
+		where("ROUND((b.amount / 2.0 - " + tiny + ")::numeric) = 2"), where("FLOOR(b.amount / (1 + " + tiny + ")) = 3"),
+		having("SUM(" + weight + ") > 1"), having("AVG(" + weight + ") <= 0.5"), having("MAX(b.amount + " + tiny + ") > 3"),
+		"SELECT COUNT(*) FROM (SELECT DISTINCT ON (patient_id) b.code" + pairs + "ORDER BY patient_id, 100 + b.amount + " + tiny + ") t WHERE code = 'a'",
+	}
+	sound := []string{
+		where("b.amount + " + tiny + " > 3.5"), where("b.amount + " + tiny + " >= a.amount"), where("SIGN(b.amount) / (1 + " + tiny + ") >= 0.5"),
+		where("b.amount + ROUND(EXP(-a.amount)::numeric, 8) > 3"), where("GREATEST(" + weight + ", 0.5) * b.amount > 3"),
+		having("SUM(" + weight + ") >= 1"), having("SUM(" + weight + ") > 0.5"), having("SUM(EXP(-a.amount::float)) > 1"), having("AVG(EXP(-a.amount::float)) > 0.01"),
+		having("SUM(ROUND(EXP(1 - a.amount)::numeric, 8)) > 1"),
+	}
+	queries := slices.Concat(mended, refused, sound)
+	for i, refusal := range compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 100, 1), queries) {
+		if slices.Contains(refused, queries[i]) != (refusal != nil) || refusal != nil && !strings.Contains(refusal.Message, "nine decimal places") {
+			t.Errorf("%s: got %v", queries[i], refusal)
+		}
+		if !slices.Contains(sound, queries[i]) {
+			wantOutdated(t, must(Parse(queries[i])), ward)
+		}
+	}
 }
 
 func TestASubqueryMayBeTiedToThePatientOfAFullJoin(t *testing.T) {

@@ -22,8 +22,8 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.ToNumeric: func(_ compiler, args []value) value { return args[0] },
 	expr.RoundDown: func(c compiler, args []value) value { return c.floorOf(args[0]) },
 	expr.RoundUp:   func(c compiler, args []value) value { return c.ceilingOf(args[0]) },
-	expr.ToWhole:   func(_ compiler, args []value) value { return rounded(args[0], 1) },
-	expr.RoundAt:   func(_ compiler, args []value) value { return roundedAt(args[0], args[1].number) },
+	expr.ToWhole:   func(c compiler, args []value) value { return c.roundedAt(args[0], cohort.Number(0)) },
+	expr.RoundAt:   func(c compiler, args []value) value { return c.roundedAt(args[0], args[1].number) },
 }
 
 // isArithmetic reports whether an expression of one column is better computed than looked up.
@@ -59,7 +59,7 @@ func multiply(a, b value) value {
 	if isNumber(a.number) {
 		a, b = b, a
 	}
-	result := encoding{scale: product(a.scale, b.scale), cut: a.cut || b.cut, grows: a.grows || b.grows}
+	result := encoding{scale: product(a.scale, b.scale), cut: a.cut || b.cut, grows: a.grows || b.grows, round: roundScaleOfProduct(a.roundScale(), b.roundScale())}
 	if !isNumber(b.number) {
 		return value{cohort.Apply(cohort.Multiply, a.number, b.number), result}
 	}
@@ -117,7 +117,7 @@ func (c compiler) sumOfTerms(n *expr.Node) (sum value, terms []value) {
 	left, leftTerms := c.sumOfTerms(n.Args[0])
 	right, rightTerms := c.sumOfTerms(n.Args[1])
 	sum = arithmetic[n.Function](c, []value{left, right})
-	sum.shifted = sum.loss > 0
+	sum.shifted, sum.vanished = sum.loss > 0, vanishedInSum(left, right, n.Function == expr.Minus)
 	return sum, append(leftTerms, rightTerms...)
 }
 
@@ -153,12 +153,12 @@ func rounded(v value, scale int64) value {
 	return units
 }
 
-func roundedAt(v value, places *cohort.Expr) value {
+func (c compiler) roundedAt(v value, places *cohort.Expr) value {
 	const most = 9
 	if !isNumber(places) || max(places.Value, -places.Value) > most {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery, ROUND takes a constant number of places from -%d to %[1]d", most)
 	}
-	if places.Value >= 0 {
+	if c.checkRounding(v, expr.PowerOfTen(int(max(0, places.Value)))); places.Value >= 0 {
 		return rounded(v, expr.PowerOfTen(int(places.Value)))
 	}
 	step := expr.PowerOfTen(int(-places.Value))

@@ -139,9 +139,8 @@ func (c compiler) unmeasured(n *expr.Node) value {
 		if !exact && n.Type != expr.Float {
 			refuseDigits(n.Offset)
 		} else if !exact { // it is cut as a quotient would be
-			if number = int64(n.Value.Float() * float64(e.scale)); max(number, -number) < clearOfLoss {
-				e.loss = 1 / float64(e.scale)
-			}
+			number = int64(n.Value.Float() * float64(e.scale))
+			e.noteResult(n.Value, number, false)
 		}
 		return value{cohort.Number(number), e}
 	case n.Op == expr.Variable:
@@ -170,13 +169,13 @@ func (c compiler) byOperation(n *expr.Node) value {
 	case n.Function == expr.Not:
 		return value{not(c.node(n.Args[0]).number), whole}
 	case n.Function == expr.Less:
-		return value{c.ofOrdered(cohort.Less, n.Args).number, whole}
+		return c.comparison(cohort.Less, n)
 	case n.Function == expr.AtMost:
-		return value{c.ofOrdered(cohort.AtMost, n.Args).number, whole}
+		return c.comparison(cohort.AtMost, n)
 	case n.Op == expr.Case:
 		return c.choice(n)
 	case n.Function == expr.Larger && n.Args[1].Function == expr.Minus && n.Args[1].Args[0].Op == expr.Constant && expr.Equal(n.Args[0], n.Args[1].Args[1]):
-		return c.ofOrdered(cohort.Greatest, n.Args) // ABS, whose two sides are NULL together
+		return c.ofOrdered(cohort.Greatest, n.Args[0].Offset, c.nodes(n.Args...)) // ABS, whose two sides are NULL together
 	case n.Function == expr.Plus || n.Function == expr.Minus:
 		sum, terms := c.sumOfTerms(n)
 		cut := slices.DeleteFunc(terms, func(term value) bool { return !term.cut && sum.scale%term.scale == 0 })
@@ -193,6 +192,7 @@ func (c compiler) byOperation(n *expr.Node) value {
 
 func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
 	c.checkComparable(sides[0], sides[1])
+	c.refuseTieIf(c.mayHideLess(sides[0], sides[1]) || c.mayHideLess(sides[1], sides[0]))
 	c.alike(sides, false, offset)
 	return equal(sides[0].number, sides[1].number)
 }
@@ -203,15 +203,22 @@ func isEquality(n *expr.Node) bool {
 		expr.Equal(n.Args[0].Args[0], n.Args[1].Args[1]) && expr.Equal(n.Args[0].Args[1], n.Args[1].Args[0])
 }
 
-// ofOrdered applies an operation that depends on the order of its arguments.
-func (c compiler) ofOrdered(kind cohort.Kind, args []*expr.Node) value {
-	values := c.nodes(args...)
-	if kind == cohort.Less || kind == cohort.AtMost {
-		c.checkComparable(values[0], values[1])
+func (c compiler) comparison(kind cohort.Kind, n *expr.Node) value {
+	sides := c.nodes(n.Args...)
+	c.checkComparable(sides[0], sides[1])
+	mayErr := kind == cohort.Less && c.mayHideLess(sides[0], sides[1]) || kind == cohort.AtMost && c.mayHideLess(sides[1], sides[0])
+	result := value{c.ofOrdered(kind, n.Args[0].Offset, sides).number, whole}
+	if mayErr && c.rules.Mends(expr.Sampler050) {
+		return c.tieBroken(n, result)
 	}
-	common := c.alike(values, true, args[0].Offset)
+	return result
+}
+
+// ofOrdered applies an operation that depends on the order of its arguments.
+func (c compiler) ofOrdered(kind cohort.Kind, offset int, values []value) value {
+	common := c.alike(values, true, offset)
 	if common.role != tree.Plain {
-		refuseIdentifier(args[0].Offset)
+		refuseIdentifier(offset)
 	}
 	return value{cohort.Apply(kind, numbersOf(values)...), common}
 }
@@ -222,7 +229,7 @@ func (c compiler) choice(n *expr.Node) value {
 	if kind, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(arms, 0) {
 		a, b := arms[1].Args[0], arms[1].Args[1]
 		if len(arms) == 3 && a.Op == expr.Constant && expr.Equal(arms[2], a) || len(arms) == 5 && isFallback(arms, 2) && expr.Equal(arms[3], a) && expr.Equal(arms[4], b) {
-			return c.ofOrdered(kind, arms[1].Args)
+			return c.ofOrdered(kind, a.Offset, c.nodes(a, b))
 		}
 	}
 	var results []value

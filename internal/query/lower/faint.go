@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"ration/internal/cohort"
 	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
@@ -29,11 +30,18 @@ func (c compiler) productOf(a, b value) value {
 		result.loss, result.shifted = float64(a.loss*c.size(b))+float64(b.loss*c.size(a)), a.shifted || b.shifted
 		c.refuseLossIf(result.loss > mostLoss)
 	}
+	result.vanished = c.vanishedTimes(a.vanished, b).or(c.vanishedTimes(b.vanished, a))
 	return result
 }
 
 func (c compiler) quotientOf(a, b value) value {
-	result := c.divide(a, c.told(b))
+	c.refuseLossIf(c.mayBeLost(b, b.loss))
+	result := c.divide(a, b)
+	if isNumber(b.number) && b.number.Value > 0 { // which cuts nothing
+		result.vanished = c.vanishedTimes(a.vanished, value{cohort.Number(b.scale), encoding{scale: b.number.Value}})
+	} else {
+		result.vanished, result.round = c.vanishedInQuotient(a, b)
+	}
 	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
 		result.loss, result.shifted = max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low))), a.shifted
 		c.refuseLossIf(result.loss > mostLoss)
@@ -44,6 +52,8 @@ func (c compiler) quotientOf(a, b value) value {
 // ceilingOf refuses any loss, since the least amount above a whole number counts as 1.
 func (c compiler) ceilingOf(v value) value {
 	c.refuseLossIf(v.loss > 0)
+	c.refuseTieIf(v.vanished.isGone && v.vanished.adds)
+	v.vanished = vanished{}
 	return floorAfterAdding(v, v.scale-1)
 }
 
@@ -53,7 +63,8 @@ func (c compiler) floorOf(v value) value {
 		low, high := c.domainOf(v).Ends()
 		c.refuseLossIf(v.shifted || low < 0 || high == 0)
 	}
-	v.loss = 0
+	c.refuseTieIf(v.vanished.isGone && v.vanished.subtracts)
+	v.loss, v.vanished = 0, vanished{}
 	return floorAfterAdding(v, 0)
 }
 
@@ -81,6 +92,7 @@ func (c compiler) checkComparable(a, b value) {
 // told returns a value by which rows are to be sorted or told apart, or of which a function is taken. It refuses one that can be lost.
 func (c compiler) told(v value) value {
 	c.refuseLossIf(c.mayBeLost(v, v.loss))
+	c.refuseTieIf(v.vanished.isGone && c.mayTie(v, v))
 	return v
 }
 

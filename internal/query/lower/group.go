@@ -82,7 +82,7 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 		case cohort.Count, cohort.CountDistinct, cohort.RowNumber, cohort.Rank, cohort.DenseRank:
 			v.encoding = encoding{scale: 1, grows: true}
 		case cohort.Sum:
-			v.grows = true
+			v.grows, v.vanished.isFixed, v.vanished.shrinks = true, false, false
 		}
 		isMean, drifts := column.Value.Text == "avg", function == cohort.Sum && argument.cut && l.rules.Mends(expr.Sampler050)
 		count := value{encoding: whole}

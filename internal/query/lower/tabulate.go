@@ -37,10 +37,11 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 	}
 	c.spend(2 * len(t.results))
 	result.encoding = encodingFor(n.Type, append(t.results, forNull))
+	result.round = onlyZero
 	for i := range t.steps {
 		number, exact := result.encode(t.results[i])
-		if t.steps[i].Value = number; result.cut && !exact && max(number, -number) < clearOfLoss {
-			result.loss = 1 / float64(result.scale)
+		if t.steps[i].Value = number; result.cut {
+			result.noteResult(t.results[i], number, exact)
 		}
 	}
 	result.number = mapped(variable.number, t.steps)

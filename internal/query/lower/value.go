@@ -32,6 +32,9 @@ type encoding struct {
 	loss float64
 	// shifted is set if such a result has been added to something, so that what it lost no longer lies next to 0.
 	shifted bool
+	// vanished and round follow such results to the ties that they could break. See vanished.go.
+	vanished vanished
+	round    int64
 	// grows is set for a count or a sum of a patient's rows, whose domain is far wider than its usual values.
 	grows bool
 }
@@ -160,6 +163,7 @@ func (l *lowering) unify(values []value, sorted bool, domainOf func(int) boundin
 		case v.role != common.role:
 			refuseIdentifier(offset)
 		}
+		common.round, common.vanished = roundScaleOfSum(common.roundScale(), v.roundScale()), common.vanished.or(v.vanished)
 		common.scale, common.cut, common.grows = leastMultiple(common.scale, v.scale), common.cut || v.cut, common.grows || v.grows
 		common.loss, common.shifted = max(common.loss, v.loss), common.shifted || v.shifted
 		merges = merges || v.texts != common.texts || sorted && v.texts != nil && !v.texts.isSorted
@@ -186,6 +190,7 @@ func cutAlike(values []value) {
 		if v := &values[i]; scale%v.scale != 0 {
 			common := expr.GCD(scale, v.scale)
 			v.number = cohort.Apply(cohort.Divide, times(v.number, scale/common), cohort.Number(v.scale/common))
+			v.round, v.vanished = v.roundScale(), v.vanished.cutAgain()
 			v.scale, v.cut = scale, true
 		}
 	}

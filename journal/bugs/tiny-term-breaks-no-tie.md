@@ -1,0 +1,15 @@
+# A term under a billionth broke no tie
+
+**Found by** a tester of [the refusal of lost digits](cohort-rounds-small-floats-to-zero.md).
+
+**How it showed.** In a cohort, `dose + EXP(-weeks) > 1` was false for a dose of 1 after 22 weeks.
+
+**Cause.** A function's result keeps nine places, so the term was 0.
+
+**An option that lost.** Rounding a tiny result up to one unit needs no refusal. But a float in PostgreSQL drops a term that is under 10⁻¹⁶ of the other, so after 37 weeks that would be wrong the other way.
+
+**Fix.** `lower/vanished.go` follows the sign of such terms, and the round values that the rest can have. If a sum of an exact term and a function of one column is compared with a constant, its tie is looked up in a table of that column, which follows the float's own rounding. Any other test, order, `FLOOR` or `ROUND` that the term could decide is refused. One that it can't decide, such as `>= 1` or `> 1.5`, runs as before and keeps its fingerprint.
+
+**Limit.** Results whose digits never end are taken not to cancel. So in `LN(a) - LN(b) + EXP(-weeks) + 1 > 1`, the tiny term can still be missed where `a = b`.
+
+**Test.** `TestATinyTermBreaksATieOrIsRefused`.
