@@ -12,10 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
 	"ration/internal/schema"
 )
 
@@ -97,7 +99,7 @@ func compareAnswers(dataset *schema.Dataset, days day.Range, rows cohort.Memory,
 		return err
 	}
 	plan, err := Prepare(statement, dataset, days, hugeRho)
-	if isImpossible(err) && !bearsOut(want, err) {
+	if isImpossible(err) && !bearsOut(want, statement, err) {
 		return errors.New("refused as having no rows")
 	} else if err != nil {
 		return err
@@ -110,16 +112,23 @@ func compareAnswers(dataset *schema.Dataset, days day.Range, rows cohort.Memory,
 	return sameRows(runExactly(charged, dataset, rows), want[1:])
 }
 
-// bearsOut reports whether PostgreSQL's answer agrees with a refusal for having no rows. If that is about one aggregate, any column may be the empty one.
-func bearsOut(answer [][]string, refusal error) bool {
-	for column := len(answer[0]) - 1; column >= 0; column-- {
-		if !slices.ContainsFunc(answer[1:], func(row []string) bool { return strings.Trim(row[column], "0.NUL") != "" }) {
-			return true
-		} else if !strings.Contains(refusal.Error(), "of this aggregate") {
-			break
+// bearsOut reports whether PostgreSQL's answer agrees with a refusal for having no rows. The column of the aggregate that it names
+// must be empty. If it names none, those of all aggregates must be.
+func bearsOut(answer [][]string, statement *Statement, err error) bool {
+	refusal, _ := errors.AsType[*Error](err)
+	isNamed := func(e *syntax.Expr) bool {
+		return tree.IsAggregate(e) && (!strings.Contains(refusal.Message, "of this aggregate") || utf8.RuneCountInString(statement.tree.SQL[:e.Offset])+1 == refusal.Position)
+	}
+	named := 0
+	for column, item := range statement.tree.Items {
+		if item.Expr.Find(isNamed) == nil {
+			continue
+		}
+		if named++; slices.ContainsFunc(answer[1:], func(row []string) bool { return row[column] != "NULL" && strings.Trim(row[column], "0.") != "" }) {
+			return false
 		}
 	}
-	return false
+	return named > 0
 }
 
 func sameRows(got answer, want [][]string) error {
@@ -174,5 +183,22 @@ func TestRandomCohortsAgreeWithPostgreSQL(t *testing.T) {
 	}
 	if t.Log(outcomes); outcomes["compared"] < len(queries)*9/10 {
 		t.Error("too few queries were compared")
+	}
+}
+
+func TestACohortThatIsRefusedForAMisspeltValueHasNoRowsInPostgreSQL(t *testing.T) {
+	t.Parallel()
+	var queries []string
+	for i := range *postgresQueries / 2 {
+		sql := strings.ReplaceAll(randomCohortQuery(*postgresSeed+i), "code = 'a'", "code = 'misspelt'")
+		if !strings.Contains(sql, "misspelt") {
+			continue
+		}
+		if _, err := Prepare(must(Parse(sql)), ward, wardDays, hugeRho); isImpossible(err) {
+			queries = append(queries, sql)
+		}
+	}
+	if compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 25, *postgresSeed), queries); len(queries) < int(*postgresQueries/100) {
+		t.Errorf("only %d queries were refused", len(queries))
 	}
 }

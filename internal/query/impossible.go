@@ -17,8 +17,14 @@ func (p *planner) refuseImpossible() {
 	misspelt := p.undeclared.Notes
 	if p.Program == nil {
 		misspelt = p.Notes
-	} else if p.undeclared.FailTest {
-		syntax.Refuse(syntax.NoRows, syntax.Nowhere, "no row can pass one of the conditions, so its count would be only noise: mend it, or leave it out. %s", strings.Join(misspelt, " "))
+	}
+	refuseAggregate := func(offset int) {
+		syntax.Refuse(syntax.NoRows, offset, "no row can pass the conditions of this aggregate, so it would be only noise: mend it, or leave it out. %s", strings.Join(misspelt, " "))
+	}
+	if p.undeclared.FindEmpty != nil {
+		if call := p.undeclared.FindEmpty(); call != nil {
+			refuseAggregate(call.Offset)
+		}
 	}
 	p.search(maxSteps/4, func() {
 		if p.tree.Where != nil && !p.mayPass(p.where) {
@@ -30,7 +36,7 @@ func (p *planner) refuseImpossible() {
 		}
 		for _, a := range p.aggregates {
 			if p.mayBeMisspelt(a) && (a.kind == averaged && a.low == 0 && a.high == 0 || !p.mayHaveRows(a)) {
-				syntax.Refuse(syntax.NoRows, a.offset, "no row can pass the conditions of this aggregate, so it would be only noise: mend it, or leave it out. %s", strings.Join(misspelt, " "))
+				refuseAggregate(a.offset)
 			}
 		}
 		if !slices.ContainsFunc(p.aggregates, p.mayHaveRows) {

@@ -92,10 +92,34 @@ func TestARefusedQueryWouldHaveCountedNothing(t *testing.T) {
 	}
 }
 
-func TestKnownAMisspeltValueWithinAPatientPays(t *testing.T) {
-	const sql = "SELECT COUNT(*) FILTER (WHERE f) FROM (SELECT BOOL_OR(sex = 'female') f FROM visits GROUP BY patient_id) t"
-	if _, err := Prepare(must(Parse(sql)), schema.Of(clinic), clinicDays, hugeRho); err != nil {
-		t.Fatal("the bug has gone, so take it out of the README's known issues:", err)
+func TestAMisspeltValueWithinAPatientIsRefusedIfItEmptiesAnAggregate(t *testing.T) {
+	const (
+		patients = " FROM (SELECT patient_id, BOOL_OR(sex = 'female') f, COUNT(*) FILTER (WHERE sex = 'female') n, MAX(CASE WHEN sex = 'female' THEN 1 ELSE 0 END) flag, " +
+			"MIN(age) FILTER (WHERE sex = 'female') youngest, COUNT(*) total FROM visits GROUP BY patient_id) t"
+		hers = " FROM visits v WHERE v.patient_id = t.patient_id AND sex = 'female')"
+	)
+	for tail, impossible := range map[string]bool{
+		"COUNT(*) FILTER (WHERE f)" + patients:                                       true,
+		"COUNT(*), AVG(f::int)" + patients:                                           true,
+		"COUNT(*), SUM(flag)" + patients:                                             true,
+		"AVG(LEAST(n, 5))" + patients:                                                true,
+		"MEDIAN(youngest)" + patients:                                                true,
+		"COUNT(DISTINCT patient_id) FILTER (WHERE f AND total > 1)" + patients:       true,
+		"COUNT(*)" + patients + " WHERE f":                                           true,
+		"COUNT(*)" + patients + " WHERE n >= 2 OR flag = 1 OR youngest IS NOT NULL":  true,
+		"COUNT(*), COUNT(*) FILTER (WHERE EXISTS (SELECT" + hers + ") FROM visits t": true,
+		"COUNT(*) FROM visits t WHERE (SELECT COUNT(*)" + hers + " > 1":              true,
+		"COUNT(*), COUNT(v.patient_id) FROM visits t LEFT JOIN visits v ON v.patient_id = t.patient_id AND v.sex = 'female'": true,
+
+		"COUNT(*) FILTER (WHERE NOT f), SUM(1 - flag), SUM(total - n)" + patients: false,
+		"COUNT(*)" + patients + " WHERE f OR total > 1":                           false,
+		"COUNT(*)" + patients + " WHERE n = 0 AND youngest IS NULL AND n < total": false,
+		"f, COUNT(*)" + patients + " GROUP BY 1":                                  false,
+		"COUNT(*) FROM visits t WHERE NOT EXISTS (SELECT" + hers:                  false,
+	} {
+		_, err := Prepare(must(Parse("SELECT "+tail)), schema.Of(clinic), clinicDays, hugeRho)
+		if isImpossible(err) != impossible || err != nil && (!impossible || !strings.Contains(err.Error(), `"female" is not a declared value`)) {
+			t.Errorf("%s: got %v", tail, err)
+		}
 	}
-	t.Skip("KNOWN BUG: a count that no patient can add to has a price")
 }

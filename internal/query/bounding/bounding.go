@@ -14,16 +14,19 @@ import (
 type Analysis struct {
 	// SplitsNulls narrows the values of a column that may also be NULL, as by day <= COALESCE(last, day). No price rests on that.
 	SplitsNulls bool
+	// FindsEmpty follows a test that no row passes through the aggregates above it. No price rests on that either. See empty.go.
+	FindsEmpty bool
 
 	dataset *schema.Dataset
 	spend   func(steps int)
 	domains map[*cohort.Node][]Domain
 	counts  map[asked]Count
+	empty   map[*cohort.Node]bool
 }
 
 // New returns an analysis of programs that read a dataset. It tells spend of its work, and spend may end it by a panic.
 func New(dataset *schema.Dataset, spend func(steps int)) *Analysis {
-	return &Analysis{dataset: dataset, spend: spend, domains: map[*cohort.Node][]Domain{}, counts: map[asked]Count{}}
+	return &Analysis{dataset: dataset, spend: spend, domains: map[*cohort.Node][]Domain{}, counts: map[asked]Count{}, empty: map[*cohort.Node]bool{}}
 }
 
 // Reads returns each Read under a node, once.

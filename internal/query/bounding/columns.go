@@ -42,6 +42,9 @@ func (a *Analysis) columns(node *cohort.Node) []Domain {
 	case cohort.Attach:
 		return slices.Concat(input, a.ofAggregates(node, a.matching(node), a.MostMatches(node)))
 	case cohort.LeftJoin:
+		if a.matchesNothing(node) {
+			return slices.Concat(input, padded(make([]Domain, len(a.Columns(node.Inputs[1])))))
+		}
 		return slices.Concat(input, padded(a.matching(node)[len(input):]))
 	case cohort.FullJoin:
 		return padded(slices.Concat(input, a.Columns(node.Inputs[1])))
@@ -154,6 +157,10 @@ func (a *Analysis) ofAggregates(node *cohort.Node, row []Domain, most float64) [
 		value := Between(1, 1)
 		if aggregate.Value != nil {
 			value = a.Of(aggregate.Value, row)
+		}
+		if a.FindsEmpty && !value.HasValues() || node.Op == cohort.Attach && a.matchesNothing(node) {
+			domains[i] = ofNoValues(aggregate.Function)
+			continue
 		}
 		if mayHaveNoRow := node.Op == cohort.Attach || node.Op == cohort.Window && (aggregate.Frame.From > 0 || aggregate.Frame.To < 0); mayHaveNoRow {
 			value.Null = DeclaredNull

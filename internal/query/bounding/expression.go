@@ -43,9 +43,9 @@ func (a *Analysis) of(e *cohort.Expr, row []Domain) Domain {
 	case cohort.Divide, cohort.FloorDivide, cohort.Remainder:
 		return ofDivision(e.Kind, args[0], args[1]).orNull(anyNull)
 	case cohort.Same, cohort.IsNull:
-		return Between(0, 1)
+		return a.ofTest(e, args)
 	case cohort.Equal, cohort.NotEqual, cohort.Less, cohort.AtMost, cohort.Not, cohort.And, cohort.Or, cohort.In:
-		return Between(0, 1).orNull(anyNull)
+		return a.ofTest(e, args).orNull(anyNull)
 	case cohort.Coalesce, cohort.Least, cohort.Greatest:
 		return ofChoice(e.Kind, args).withNull(allNull)
 	case cohort.Map:
@@ -65,7 +65,7 @@ func (a *Analysis) ofAll(exprs []*cohort.Expr, row []Domain) []Domain {
 // ofCase bounds each arm on the rows that reach it, so CASE WHEN n > 20 THEN 20 ELSE n END is at most 20.
 func (a *Analysis) ofCase(arms []*cohort.Expr, row []Domain) (result Domain) {
 	for ; len(arms) > 1; arms = arms[2:] {
-		if passing, possible := a.assuming(arms[0], isTrue, row); possible {
+		if passing, possible := a.assuming(arms[0], isTrue, row); possible && (!a.FindsEmpty || a.Of(arms[0], row).HasNonZero()) {
 			result = result.union(a.Of(arms[1], passing))
 		}
 		var possible bool

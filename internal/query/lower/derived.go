@@ -165,7 +165,6 @@ func (d *deriver) ofAggregate(call *tree.Expr) *tree.Expr {
 	d.noteUndeclared(call)
 	identifier, count := c.compile(call.Args[0]), &tree.Expr{Kind: syntax.Call, Offset: call.Offset, Text: "count", Clauses: &syntax.Clauses{Star: true}}
 	counts := all(c.test(clauses.Filter), not(isNull(identifier.number)))
-	d.noteIfNeverTrue(counts)
 	switch {
 	case !clauses.Distinct:
 	case identifier.role == tree.Patient:

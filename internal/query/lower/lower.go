@@ -57,8 +57,8 @@ type Derived struct {
 // Undeclared is about the values that a query names and the schema lacks.
 type Undeclared struct {
 	Notes []string
-	// FailTest says that there are some, and that no row can pass the condition of a count of IDs.
-	FailTest bool
+	// FindEmpty returns an aggregate that no row can add to, or nil. It is itself nil if there are no such values.
+	FindEmpty func() *tree.Expr
 }
 
 // lowering is the state of one translation.
@@ -118,6 +118,9 @@ func Lower(request Request) *Derived {
 	days := daysRead(root.node)
 	derived := l.derive(root, request.Aggregate.Select, counted)
 	derived.Days, derived.Notes, derived.Undeclared = days, l.notes, l.undeclared
+	if l.undeclared.Notes != nil {
+		derived.Undeclared.FindEmpty = func() *tree.Expr { return l.emptyAggregate(root) }
+	}
 	return derived
 }
 

@@ -162,13 +162,3 @@ func (l *lowering) noteUndeclared(condition *tree.Expr) {
 		}
 	})
 }
-
-// noteIfNeverTrue is for the whole condition of a count that is released.
-func (l *lowering) noteIfNeverTrue(test *cohort.Expr) {
-	l.undeclared.FailTest = l.undeclared.FailTest || l.undeclared.Notes != nil && listsNothing(test)
-}
-
-// listsNothing reports whether a test needs a value to be in an empty list.
-func listsNothing(test *cohort.Expr) bool {
-	return test.Kind == cohort.In && len(test.Spans) == 0 || test.Kind == cohort.And && slices.ContainsFunc(test.Args, listsNothing)
-}
