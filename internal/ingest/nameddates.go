@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"bytes"
+
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -43,8 +45,22 @@ func (c *coder) date(position int, text []byte, line int64) (uint32, Problem, er
 		return date, 0, nil
 	}
 	date, problem, err := c.writtenDate(position, text, line)
-	if problem == Unreadable && f.otherDate != nil && f.checkEncoding(text) == nil {
-		return *f.otherDate, Other, nil
+	switch {
+	case problem != Unreadable || f.otherDate == nil || f.checkEncoding(text) != nil:
+		return date, problem, err
+	case f.mayBeRealDate(text):
+		return *f.otherDate, OtherDate, nil
 	}
-	return date, problem, err
+	return *f.otherDate, Other, nil
+}
+
+// mayBeRealDate is false of the unreadable texts that stand for no date: words, 0000-00-00, 1900-01-01 and anything of the year 9999.
+func (f *field) mayBeRealDate(text []byte) bool {
+	_, err := f.readDate(plainText(text))
+	return err != nil && bytes.ContainsAny(text, "12345678") && len(text) > len("-999") && !bytes.Contains(text, []byte("9999"))
+}
+
+// otherIsNull reports whether unreadable texts become NULL by the schema's other. A category's are only undeclared, as all of a sound file's may be.
+func (f *field) otherIsNull() bool {
+	return f.otherDate != nil && *f.otherDate == noDate || f.other != nil && *f.other == f.column.Null() && f.column.Type != schema.Category
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"testing"
 
 	"ration/internal/day"
@@ -27,5 +28,25 @@ func TestSpansThatEndBeforeTheyStartAreReportedAndManyStopALoad(t *testing.T) {
 	_, report, err := readDays(declared.Tables[0], write(t, "id,began,ended\n98,1900-01-01,2026-02-28\n99,2026-03-01,2026-02-28\n"+repeated("%d,2026-03-01,2026-09-30")), options)
 	if found := spellFindings(report); err != nil || found != "/ends_before_start@3" {
 		t.Errorf("got %q, %v", found, err)
+	}
+}
+
+func TestOtherTakesWordsAndDirtButNoColumnInAnotherFormat(t *testing.T) {
+	s := testSchema(t, `columns: {left: {type: date, min: 1950-01-01, max: 2039-12-31, nullable: true, other: null}}`)
+	rows := func(count int, left string) (text string) {
+		for id := range count {
+			text += fmt.Sprintf("%d,2026-12-01,%s\n", id+1, left)
+		}
+		return text
+	}
+	for _, file := range []string{rows(9, "2026_06_30"), rows(5, "46203") + rows(900, "") + rows(900, "open"), rows(9, "30 juin 2026") + rows(9, "2026-06-30")} {
+		_, _, err := readDays(s, write(t, "id,date,left\n"+file), Options{Days: december})
+		expectError(t, err, "another format")
+	}
+	for _, left := range []string{"open", "0000-00-00", "9999_12_31"} {
+		file := repeated("%d,2026-12-01,"+left) + "98,2026-12-01,2026-06-31\n99,2026-12-01,2026-06-30\n"
+		if _, _, err := readDays(s, write(t, "id,date,left\n"+file), Options{Days: december}); err != nil {
+			t.Errorf("%s: %v", left, err)
+		}
 	}
 }

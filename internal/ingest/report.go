@@ -51,6 +51,7 @@ const (
 	Unreadable
 	Undeclared
 	Other
+	OtherDate
 	Respelled
 	BelowMin
 	AboveMax
@@ -79,6 +80,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	NoDay:          {"no_day", "no readable date: dropped"},
 	NoPatient:      {"no_patient", "no patient ID: dropped"},
 	Other:          {"other", "not a declared value: stored as the schema's other"},
+	OtherDate:      {"other_date", "unreadable, and perhaps a date in another format: stored as the schema's other"},
 	MissingCode:    {"missing_code", "out of bounds, and perhaps a code for no value: clamped"},
 	Unended:        {"no_line_end", "no line end after it: check that the file was not cut short"},
 	Backward:       {"ends_before_start", "the span ends before it starts: stored so, in the year of its start"},

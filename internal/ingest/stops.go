@@ -20,7 +20,7 @@ const confirmBadValues = "or give --allow-bad-values to load the file as it is"
 // checkValues refuses a file that would lose values or rows without the steward's having said so.
 // Of its rows, only those on the days being loaded had their IDs read, and those with an ID were selected.
 func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces bool) error {
-	nulls := map[int]int64{}
+	nulls, dateless := map[int]int64{}, map[int]int64{} // by field
 	for _, finding := range findings {
 		what, advice, among := "", "", selected
 		// Dates, and the columns that are derived from them, have no map or other.
@@ -46,7 +46,13 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			if l.fields[finding.subject].column == nil {
 				what, advice = what+", or a date that looks like a code for no value", advice+`, list that date in missing with "ration dataset update"`
 			}
+		case OtherDate:
+			what, among = "a "+finding.Column+" that is unreadable, and may be a date in another format", selected-dateless[finding.subject]
+			advice = `correct the file, give the column that format, or list that text in missing, with "ration dataset update"`
+		case Other:
+			dateless[finding.subject] += finding.Count
 		case Empty:
+			dateless[finding.subject] += finding.Count
 			if f := l.fields[finding.subject]; !f.nullable && fewRows <= finding.Count && finding.Count < selected && (f.column == nil || f.column.Type != schema.ID) {
 				what, advice = "an empty "+finding.Column+", and GROUP BY would leave them out", `give the column nullable: true with "ration dataset update"`
 			}
@@ -66,7 +72,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			return fmt.Errorf("%d of %d rows, such as %s, have %s; %s, %s",
 				finding.Count, among, finding.firstExample(), what, advice, confirmBadValues)
 		}
-		if finding.Problem.MakesNull() {
+		if finding.Problem.MakesNull() || finding.Problem == Other && l.fields[finding.subject].otherIsNull() {
 			nulls[finding.subject] += finding.Count
 		}
 	}

@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"ration/client/load"
@@ -58,4 +59,17 @@ func TestTheOldCommandLoadsNoDatesThatItMisreads(t *testing.T) {
 	c.editCommits(func(fields map[string]any) { delete(fields, "lacked_columns") })
 	_, err := c.load(t.Context(), 1, true, "2,2020-12-01,open")
 	c.stopsAsUnsure("this cluster's version", err)
+}
+
+func TestUnreadableNumbersWipeNoStoredOnesByWayOfOther(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date},
+		columns: {n: {type: integer, min: 0, max: 99, nullable: true, other: null}}}`)
+	rows := visits(first, 1, 5, 7)
+	c.loaded(c.loadDay(first, false, rows))
+	for i := range rows {
+		rows[i] += " kg"
+	}
+	_, err := c.loadDay(first, false, rows)
+	c.equal(strings.Contains(fmt.Sprint(err), "no value in any"), true)
 }
