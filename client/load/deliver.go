@@ -113,11 +113,11 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 // checkOtherDays refuses corrections or deletions that the load would skip, since their old rows would stay.
 func (l *loader) checkOtherDays() error {
 	o, skipped := l.options, l.rows.Report().OtherDays
-	if !o.Correct && !o.Delete || o.Repeats == SkipRepeats || skipped == 0 {
+	if !o.Correct && !o.Delete || o.AllowOtherDays || skipped == 0 {
 		return nil
 	}
 	return fmt.Errorf("%d of the file's rows are dated outside %s, so the stored rows with their keys would stay as they are; "+
-		"have --from and --to include them, or give --repeats skip to leave them out", skipped, l.days)
+		"have --from and --to include them, or give --allow-other-days to leave them out", skipped, l.days)
 }
 
 // checkLackedColumns stands in for the nodes' guard during an upgrade, when some can't tell whether a load removes stored values.

@@ -63,6 +63,8 @@ type Options struct {
 	MaxLossPercent int
 	// AllowEmptyDays lets the load create over 1,200 days before the file's first row.
 	AllowEmptyDays bool
+	// AllowOtherDays lets Correct and Delete skip the file's rows of other days, as every other load does.
+	AllowOtherDays bool
 	// Restore is needed, under days_per_year, to replace days that have lost every copy.
 	Restore Restore
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.

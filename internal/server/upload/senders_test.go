@@ -81,11 +81,11 @@ func TestACorrectionOutsideTheRangeIsNotSkippedUnasked(t *testing.T) {
 	c := newKeyedCluster(t)
 	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,A", "2,2020-12-01,2,B"))
 	rows := []string{"1,2020-12-02,3,A", "2,2020-12-01,4,B"}
-	for _, c.options = range []load.Options{{Correct: true}, {Delete: true}} {
+	for _, c.options = range []load.Options{{Correct: true}, {Delete: true}, {Correct: true, Repeats: load.SkipRepeats}} {
 		_, err := c.load(t.Context(), 1, false, rows...)
 		c.equal(strings.Contains(fmt.Sprint(err), "dated outside"), true)
 	}
-	c.options = load.Options{Correct: true, Repeats: load.SkipRepeats}
+	c.options = load.Options{Correct: true, AllowOtherDays: true}
 	c.loaded(c.load(t.Context(), 1, false, rows...))
 	c.expect("[[1 4]]")
 }
