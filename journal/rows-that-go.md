@@ -47,7 +47,7 @@ A table of patients kept the first row and dropped the other. When the first sou
 All but one lie on the day after the table's own, in the same segment, and no job reads that day. When the shown row goes, the reserve of the source that was named first takes over, in the same load.
 
 The table still shows one row of a patient, chosen from that patient's rows alone, and it changes only with a load of the table. So [its argument](patients-and-enrolment.md#a-table-of-patients) holds. An erasure clears both days.
-A replacement with no source empties the reserves. Each counts as removed, so that load stops without `--allow-fewer`. Keeping them [brought replaced rows back](bugs/deleted-patient-returns-with-replaced-values.md).
+A replacement with no source and `--allow-fewer` empties the reserves. Keeping them [brought replaced rows back](bugs/deleted-patient-returns-with-replaced-values.md).
 A note, or a stop that names the other source, would tell a token whom others have sent. Rows that 0.4.0 dropped come back only when their source sends them again.
 
 ## What a source's token is compared with
@@ -91,7 +91,7 @@ Each patient who was not erased costs the token one of its ten stops in a day, a
 
 A random model of keyed spans from three senders found nothing in 1,350 loads.
 
-**A feed with no source that shares a table with named ones stops at each replacement.** That stays. Such a load means all of the table's rows. If it replaced only those with no source, a steward's correction would wait unseen behind a source's row,
+**A feed with no source stops at each replacement while jobs see a named source's rows.** That stays, though [waiting rows no longer stop it](bugs/unnamed-feed-stops-at-waiting-rows.md). Such a load means all of the table's rows. If it replaced only those with no source, a steward's correction would wait unseen behind a source's row,
 and [replaced rows would come back](bugs/deleted-patient-returns-with-replaced-values.md). The feed can take a name, or give `--correct --repeats skip`.
 
 **A source that has left must still load its spans each year.** No code was tried. Whether its spans have all ended comes from the rows, so a free refusal that went by it would show one member's open span. The steward's word alone would leave open spans out of answers.

@@ -33,10 +33,13 @@ func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers
 	}
 	shown, _ := a.chooser.choose(before, sent, numbers, tally)
 	var waiting openDay
-	if a.load.Kind != ReplaceAll {
+	switch {
+	case a.load.Kind != ReplaceAll:
 		waiting = a.chooseReserves(reserved, others, numbers, shown.joined(), tally)
 		shown, waiting = promote(shown, waiting.joined())
-	} else {
+	case a.load.follows(SparesReserves):
+		shown, waiting = promote(shown, reserved.joined())
+	default:
 		countRemoved(reserved.joined(), tally)
 	}
 	e.set(Undated, before, shown)

@@ -27,13 +27,16 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 		for _, number := range random.Perm(8)[:random.IntN(8)] {
 			patients = append(patients, hashOf(number))
 		}
-		rows, removed := visitsOf(Undated, patients...), 0
+		rows, removed, spares := visitsOf(Undated, patients...), 0, Rules(step%2)*SparesReserves
 		if rows.Keys = patients; kind == ReplaceAll {
 			source = 0
 		}
 		maps.DeleteFunc(sent, func(o owner, _ uint32) bool {
 			isListed := slices.Contains(patients, o.patient)
-			goes := kind == ReplaceAll || o.source == source && (kind == Replace) != isListed && kind != Correct
+			goes := o.source == source && (kind == Replace) != isListed && kind != Correct
+			if kind == ReplaceAll {
+				goes = spares == 0 || shown[o.patient] == o.source
+			}
 			if hasSuccessor := kind == ReplaceAll && isListed && shown[o.patient] == o.source; goes && !hasSuccessor {
 				removed++
 			}
@@ -53,7 +56,7 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 		}
 
 		load := loadOf(table, kind, files, rows)
-		load.Source, load.Rules = source, UsualRules|KeepsApart
+		load.Source, load.Rules = source, UsualRules|KeepsApart|spares
 		tried, tallies := try(t, s, load, files)
 		s = restarted(must(s.Apply(load, files)), files)
 		got := storedRows(s, files, day.UndatedRange)

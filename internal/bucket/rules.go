@@ -16,6 +16,8 @@ const (
 	KeepsReserves
 	// RepeatsChoice takes a load that restores lost days for the very rows that they were given, so that the limits keep the same days again.
 	RepeatsChoice
+	// SparesReserves lets ReplaceAll replace only the rows that a table of patients shows.
+	SparesReserves
 
 	knownRules = 1<<iota - 1
 )

@@ -133,7 +133,7 @@ func (l *Load) replaces() bool { return l.Kind == bucket.Replace || l.Kind >= bu
 
 // touches reports whether a load can change a feed's rows.
 func (l *Load) touches(f *feed) bool {
-	return f.table == l.Table && (f.source == l.Source || l.Kind == bucket.ReplaceAll)
+	return f.table == l.Table && (f.source == l.Source || l.Kind == bucket.ReplaceAll && l.Rules&bucket.SparesReserves == 0)
 }
 
 // UndoesLoadAfter reports whether a load may remove rows that were loaded after a version, or add rows where a load after it has removed some.

@@ -35,7 +35,7 @@ func TestOtherTakesWordsAndDirtButNoColumnInAnotherFormat(t *testing.T) {
 	s := testSchema(t, `columns: {left: {type: date, min: 1950-01-01, max: 2039-12-31, nullable: true, other: null}}`)
 	rows := func(count int, left string) (text string) {
 		for id := range count {
-			text += fmt.Sprintf("%d,2026-12-01,%s\n", id+1, left)
+			text += fmt.Sprintf("%d,2026-12-01,%s\n", 1000*len(left)+id+1, left)
 		}
 		return text
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** Such a load empties the reserves, and counts each as removed. So it stops without `--allow-fewer`, and what it removes with that flag is gone.
 
-**Cost.** A feed with no source that shares patients with a named one stops when it replaces the table. It needs `--correct`, or a name of its own.
+**Cost.** A feed with no source that shares patients with a named one stopped when it replaced the table. [That is mended](unnamed-feed-stops-at-waiting-rows.md).
 
 **Tests.** `TestALoadWithNoSourceRemovesWaitingRowsOnlyIfAllowedAndForGood` and `TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne`.

@@ -131,7 +131,7 @@ func (t *trial) checkReplaced() error {
 		case t.Kind == bucket.ReplaceAll && tally.isUnread && t.request.Restore == "":
 			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
 		case t.Kind == bucket.ReplaceAll && t.load.IsUndated() && tally.goneOfNamed > 0:
-			return stop(apitypes.CodeFewerRows, "a load with no source replaces every source's rows, those that wait behind another's too, so %d stored rows would go; "+
+			return stop(apitypes.CodeFewerRows, "a load with no source replaces the rows of every source, so %d stored rows would go; "+
 				"give --source, or --correct --repeats skip, to keep the sources' rows, behind which this file's then wait, or --allow-fewer if the file has all that this table should hold", gone)
 		case t.Kind == bucket.ReplaceAll && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+

@@ -121,11 +121,13 @@ func TestALoadWithNoSourceRemovesWaitingRowsOnlyIfAllowedAndForGood(t *testing.T
 	}
 	c.loaded(send(load.Options{}, "1,1"))
 	c.loaded(send(load.Options{Source: "south"}, "1,1"))
-	c.wouldRemove(send(load.Options{}, "1,1"))
+	c.equal(c.loaded(send(load.Options{}, "1,4")).Removed, 0)
+	c.wouldRemove(send(load.Options{}, "2,1"))
 	c.loaded(send(load.Options{Correct: true}, "1,2"))
 	c.equal(c.loaded(send(load.Options{AllowFewer: true}, "1,2")).Removed, 1)
 	c.loaded(send(load.Options{Delete: true}, "1,2"))
 	c.equal(c.loaded(send(load.Options{Source: "north"}, "1,3")).Kept, int64(1))
+	c.wouldRemove(send(load.Options{}, "1,5")) // which no job would see behind north's
 }
 
 func TestAKeyNamesOneSpanWhateverItsYears(t *testing.T) {

@@ -67,6 +67,9 @@ func (c *candidate) follow(view *catalog.View) {
 		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) {
 			c.load.Rules |= bucket.KeepsApart
 		}
+		if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {
+			c.load.Rules |= bucket.SparesReserves
+		}
 	}
 }
 
@@ -85,8 +88,11 @@ func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidat
 func (s *Service) tryReadable(ctx context.Context, dataset *catalog.Dataset, c *candidate) (*trial, error) {
 	t, err := s.tryOnce(ctx, dataset, c)
 	if err == nil && c.load.Rules&bucket.KeepsPlaces != 0 && slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.isUnread }) {
-		c.load.Rules &^= bucket.KeepsPlaces // or else nobody could apply the load
+		c.load.Rules &^= bucket.KeepsPlaces | bucket.SparesReserves // or else nobody could apply the load
 		return s.tryOnce(ctx, dataset, c)
+	}
+	if err == nil && t.replacesLostDays() {
+		c.load.Rules &^= bucket.SparesReserves // which were lost too, so that every source's totals start afresh
 	}
 	return t, err
 }
