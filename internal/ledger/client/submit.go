@@ -89,8 +89,13 @@ func (c *Client) Unplanned(
 		homes = c.everyShard()
 	}
 	replies, err := c.askEach(ctx, homes, required, lookupRequest(user, request.ID, false))
+	barred := 0 // a cancellation that overtook the job binds only if every possible home has it
 	for _, reply := range replies {
-		if job := jobIn(reply, nil); job != nil && (bytes.Equal(job.Text, request.Text) || job.Unsent && len(homes) == 1) {
+		job := jobIn(reply, nil)
+		if job != nil && job.Unsent {
+			barred++
+		}
+		if job != nil && (bytes.Equal(job.Text, request.Text) || barred == len(homes)) {
 			return c.own(ctx, user, request, job)
 		}
 		if reply.GetCatalogVersion() > catalogVersion {

@@ -198,9 +198,12 @@ func TestAChargeIsComputedOnlyForItsOwnPlanAndLoads(t *testing.T) {
 
 func TestACancellationBindsBeforeItsJobArrives(t *testing.T) {
 	f := newFixture(t, 4, immediate())
+	refused := count()
+	refused.SQL = "SELECT COUNT(*) FROM absent" // any shard could be its home
 	for _, ask := range []func() (Outcome, error){
 		func() (Outcome, error) { return f.nodes[0].Cancel(t.Context(), f.user, "job") },
 		func() (Outcome, error) { return f.submit(1, "job", count()) },
+		func() (Outcome, error) { return f.submit(1, "job", refused) },
 		func() (Outcome, error) { return f.nodes[2].Get(t.Context(), f.user, "job", 0) },
 	} {
 		if outcome, err := ask(); outcome.State != apitypes.Cancelled {
