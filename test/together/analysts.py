@@ -14,6 +14,7 @@ from cluster import NODES
 from session import SETTLE_SECONDS, Session
 
 UNDECIDED = (0, 202, 429, 503)
+LEAST_ASKED = 0.0001
 
 
 class Analyst:
@@ -62,20 +63,22 @@ class Analyst:
     def ask_for_all_that_is_open(self, dataset: Any) -> None:
         """With no other job under way, one that costs just what its quote calls available must run.
 
-        The scheduler's step, or a purchase of shared tables, can come between the two. So a job may be
-        turned away once, and is then quoted anew. The checker lets only one with little patience fail.
+        The scheduler's step, or a purchase of shared tables, can come between the two. The next quote
+        must then show that there is less.
         """
         request = questions.draw(dataset.name, dataset.newest)[0] | {"reuse": False}
-        for patience in (2, SETTLE_SECONDS):
-            request["patience"] = patience
-            status, text = self.session.cluster.request(
-                "POST", "/v1/quote", self.token, request | {"rho": 0.0001}
-            )
-            if status != 200 or (available := json.loads(text)["available"]) < 0.0001:
+        available = self.available(request)
+        for patience in (20, SETTLE_SECONDS):
+            job = request | {"rho": available, "patience": patience}
+            if available < LEAST_ASKED or self.ask(dataset.name, job, may_cancel=False):
                 return
-            if self.ask(dataset.name, request | {"rho": available}, may_cancel=False):
-                return
-            self.session.note("quote_missed", analyst=self.name, request=request, available=available)
+            available = self.available(request)
+            self.session.note("quote_missed", analyst=self.name, request=job, available=available)
+
+    def available(self, request: dict[str, Any]) -> float:
+        body = request | {"rho": LEAST_ASKED}
+        status, text = self.session.cluster.request("POST", "/v1/quote", self.token, body)
+        return json.loads(text)["available"] if status == 200 else 0
 
     def step(self) -> None:
         dataset = random.choice(self.datasets)

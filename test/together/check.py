@@ -1,5 +1,6 @@
 """Checks the record of a round against the promises. It uses none of Ration's code."""
 
+import datetime
 import itertools
 import json
 import re
@@ -12,6 +13,7 @@ from typing import Any, NamedTuple
 import model
 import plant
 from analysts import UNDECIDED
+from cluster import SHARDS
 from faults import MAJOR
 from session import SETTLE_SECONDS
 from truth import Truth
@@ -43,6 +45,10 @@ def source_of(answer: dict[str, Any]) -> str:
     return "excerpt" if "whole_sha256" in release else "reused" if answer.get("reused") else "paid"
 
 
+def shard_of(day: str) -> int:
+    return (datetime.date.fromisoformat(day) - datetime.date(1970, 1, 1)).days // 28 % SHARDS
+
+
 class Outage(NamedTuple):
     """An outage of the vault that a restore followed."""
 
@@ -71,7 +77,8 @@ class Checker:
         self.tally: Counter[str] = Counter()
         self.answers: Events = []  # the first reply with each answer
         self.uncharged: set[tuple[str, str]] = set()
-        self.outages = outages_of(self.events["fault"])
+        # With no allowance, a restore forgets nothing that a client was told.
+        self.outages = outages_of(self.events["fault"]) if self.events["founded"][0]["allowance"] else []
         self.check_replies()
         self.check_the_rest()
         for dataset, export in exports.items():
@@ -136,7 +143,7 @@ class Checker:
                         nonces.add(nonce)
                 else:
                     self.check_ending(reply, body, replies)
-                    if not self.waits_again_from(reply):
+                    if body["state"] in ("cancelled", "expired") or not self.waits_again_from(reply):
                         self.uncharged.add(job)
                 waits_again_from = waits_again_from or self.waits_again_from(reply)
             if not is_resolved and job[0] != "guest":
@@ -179,10 +186,13 @@ class Checker:
             if knock["status"] in (200, 202):
                 self.broken("withdrawn_served", knock)
         self.tally["jobs turned away at their quoted cost"] = len(missed := self.events["quote_missed"])
-        if len(missed) > 1:
+        if len(missed) > 1 or any(miss["available"] >= miss["request"]["rho"] for miss in missed):
             self.broken("wrong_refusal", missed)
-        losses = [fault for fault in self.events["fault"] if re.search("restore|old_disk", fault["name"])]
         for status in self.events["status"]:
+            cause = (
+                "restore|empty_disk" if "waits for its disk" in status["problems"][0] else "restore|old_disk"
+            )
+            losses = [fault for fault in self.events["fault"] if re.search(cause, fault["name"])]
             alarm = re.search(
                 "frozen|decides nothing|restore|(?<!not )rolled back|lost|ERROR", str(status["problems"])
             )
@@ -286,21 +296,21 @@ class Checker:
 
     def check_spend(self, dataset: str, answers: Events, changes: Changes, lines: dict[str, Events]) -> None:
         paid = [reply for reply in answers if source_of(reply["answer"]) == "paid"]
-        # A restored shard may forget its newest holds, even of answered jobs. Its write-off pays for those.
+        # A restore writes off the newest holds, even of answered jobs. A job's home has no hold for it.
         restores = [fault for fault in self.events["fault"] if "restore" in fault["name"]]
-        kept = [
-            reply
-            for reply in paid
-            if not self.may_be_forgotten(reply)
-            and not any(
+
+        def is_charged(reply: dict[str, Any], shard: int) -> bool:
+            may_be_held = shard != shard_of(reply["answer"]["to"]) and any(
                 f["began"] - NEWEST_SECONDS < reply["time"] and reply["began"] < f["time"] for f in restores
             )
-        ]
+            return not (may_be_held or self.may_be_forgotten(reply))
+
+        def cost_of(replies: Events) -> Counter[str]:
+            return spend([reply["answer"]["receipt"]["release"] for reply in replies] + purchases, changes)
+
         purchases = [line for line in lines["charge"] if line["analyst"] == SHARED_TABLES]
-        of_all, of_kept = (
-            spend([reply["answer"]["receipt"]["release"] for reply in replies] + purchases, changes)
-            for replies in (paid, kept)
-        )
+        of_all = cost_of(paid)
+        charged = [cost_of([r for r in paid if is_charged(r, shard)]) for shard in range(SHARDS)]
         for day in of_all.keys() - {block["day"] for block in lines["block"]}:
             self.broken(
                 "released_uncharged", f"{dataset}: answers cost {of_all[day]} on {day}, an unlisted day"
@@ -314,7 +324,7 @@ class Checker:
             cost = of_all[block["day"]]
             if max(cost, spent + held) > cap:
                 self.broken("over_cap", f"{dataset}: answers cost {cost} on {block}")
-            elif max(cost, of_kept[block["day"]] + written_off) > spent + held:
+            elif max(cost, charged[shard_of(block["day"])][block["day"]] + written_off) > spent + held:
                 self.broken("released_uncharged", f"{dataset}: answers cost {cost} on {block}")
 
     def check_reclaims(self, dataset: str, answers: Events, log: Events) -> None:

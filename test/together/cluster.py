@@ -17,7 +17,6 @@ from disks import Disk
 from links import VAULT, Links
 
 NODES, SHARDS, REPLICAS, ZONES = 6, 4, 3, 3
-ALLOWANCE = "0.03"
 KEYS = {"AWS_ACCESS_KEY_ID": "together", "AWS_SECRET_ACCESS_KEY": "together-secret"}
 # Each status makes the nodes sync, so it takes a pause to end their slowness on a busy disk.
 REST_SECONDS = 1.5
@@ -51,7 +50,7 @@ class Cluster:
     def data(self, node: int) -> Path:
         return self.machine(node) / "data"
 
-    def found(self, power_cuts: bool, has_vault: bool) -> None:
+    def found(self, power_cuts: bool, has_vault: bool, allowance: str | None) -> None:
         self.has_vault = has_vault
         (self.folder / "minio/vault").mkdir(parents=True)
         address = f"127.0.0.1:{self.vault_port}"
@@ -71,7 +70,8 @@ class Cluster:
         vault = f"s3://vault/ration?endpoint=http://{address}&region=local"
         self.admin = self.must(
             *("init", "--dir", self.folder / "cluster", "--shards", SHARDS, "--replicas", REPLICAS),
-            *(("--vault", vault, "--allowance", ALLOWANCE) if has_vault else ()),
+            *(("--vault", vault) if has_vault else ()),
+            *(("--allowance", allowance) if allowance else ()),
             *hosts,
         )["admin_token"]
         for node in range(NODES):
@@ -80,6 +80,7 @@ class Cluster:
                 self.disks[node] = Disk(self.machine(node))
                 self.disks[node].prove()
             self._configure(node)
+            self.call_disk_new(node, "--found")
             self.start(node)
         if problems := self.await_health():
             raise RuntimeError(f"the cluster did not form: {problems}")
@@ -87,14 +88,14 @@ class Cluster:
     def _configure(self, node: int) -> None:
         shutil.move(self.folder / "cluster/config" / f"node{node + 1}", self.config(node))
         file = self.config(node) / "node.yaml"
-        kept = re.sub(r"(?m)^(data_dir|url|tls_\w+|memory_mib|disks):.*\n", "", file.read_text())
+        kept = re.sub(r"(?m)^(data_dir|url|tls_\w+|memory_mib):.*\n", "", file.read_text())
         peers = "".join(
             f"  {peer + 1}: 127.0.0.1:{self.links.ports[node, peer]}\n"
             for peer in range(NODES)
             if peer != node
         )
         file.write_text(
-            f"{kept}data_dir: {self.data(node)}\ndisks: temporary\nmemory_mib: 2048\n"
+            f"{kept}data_dir: {self.data(node)}\nmemory_mib: 2048\n"
             f"url: http://127.0.0.1:{self.http_port(node)}\n"
             f"postgres_listen: 127.0.0.1:{self.postgres_port(node)}\npeers:\n{peers}"
         )
@@ -114,6 +115,9 @@ class Cluster:
         if node in self.disks:
             self.disks[node].sync()  # what this program has put there
         self._spawn(node, [self.binary, "node", "--config", self.config(node)])
+
+    def call_disk_new(self, node: int, *flags: str) -> None:
+        self.must("disk", "new", "--config", self.config(node), *flags)
 
     def kill(self, nodes: list[Any]) -> None:
         ending = [self.processes.pop(node) for node in nodes]
@@ -182,9 +186,7 @@ class Cluster:
         return process.returncode, out, error
 
     def must(self, *words: Any) -> Any:
-        """A stall of the machine is an outage of the vault, which holds up every change."""
-        patience = [] if words[0] in ("init", "vault") else ["--retry-for", "5m"]
-        code, out, error = self.command(*words, *patience)
+        code, out, error = self.command(*words)
         if code:
             raise RuntimeError(f"ration {words} failed: {error}")
         return json.loads(out)

@@ -153,9 +153,15 @@ class Faults:
     def split(self) -> list[int]:
         return self._apart(self.chance.sample(EVERY_NODE, NODES // 2))
 
+    def _replace_disks(self, nodes: list[int]) -> list[int]:
+        for node in self._restart(nodes, self.cluster.empty):
+            self._last()  # the node waits for its operator
+            self.cluster.call_disk_new(node)
+        return nodes
+
     def empty_disk(self) -> list[int]:
         self.await_health()
-        nodes = self._restart([self.chance.randrange(NODES)], self.cluster.empty)
+        nodes = self._replace_disks([self.chance.randrange(NODES)])
         self.await_health()
         return nodes
 
@@ -210,7 +216,7 @@ class Faults:
         for number, shard in enumerate(shards):
             if lost <= set(shard["wanted"]):
                 groups += ["--shard", str(number)]
-        self._restart([node - 1 for node in lost], self.cluster.empty)
+        self._replace_disks([node - 1 for node in lost])
         self._restore(self.chance.randrange(NODES), *groups)
         return groups
 

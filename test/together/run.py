@@ -92,8 +92,9 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
     folder.mkdir(parents=True)
     chance = random.Random(seed)
     with contextlib.closing(Cluster(str(options.binary.resolve()), folder, options.port)) as cluster:
-        cluster.found(options.power_cuts, has_vault)
+        cluster.found(options.power_cuts, has_vault, options.allowance)
         session = Session(cluster, folder)
+        session.note("founded", allowance=options.allowance)
         datasets, analysts = start_traffic(session, chance)
         faults, end = Faults(session, chance, options.longest), time.time() + options.seconds
         session.repeat(faults.watch, 0.3)
@@ -108,7 +109,7 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
             session.end()
             faults.await_health(excused=())
             settle(session, datasets, analysts)
-            if options.seconds and has_vault:  # it fails unless the vault has all rows and answers
+            if has_vault:  # it fails unless the vault has all rows and answers
                 faults.await_health(excused=())
                 cluster.must("vault", "drill", "--config", cluster.config(0))
             faults.read_logs()
@@ -131,6 +132,7 @@ def main() -> int:
     parser.add_argument("--plant", action="store_true", help="also spoil the record, and expect that to show")
     parser.add_argument("--power-cuts", action="store_true", help="also drop unsynced writes, as root")
     parser.add_argument("--no-vault", action="store_true", help="so that none makes up for a lost write")
+    parser.add_argument("--allowance", help="the vault's, which lets a restore forget jobs")
     options = parser.parse_args()
     if options.power_cuts:
         disks.make_mounts_private()

@@ -94,6 +94,7 @@ func Start(options Options, log *record.Writer) (*Cluster, error) {
 	}
 	c.Token = made.Token
 	for _, node := range c.Others() {
+		c.callDiskNew(node, "--found")
 		c.Restart(node)
 	}
 	return c, nil
@@ -133,7 +134,6 @@ func (c *Cluster) configure(node int) error {
 		return err
 	}
 	settings["peers"], settings["url"], settings["data_dir"] = peers, c.URLs[node-1], filepath.Join("..", "..", "data", fmt.Sprint("node", node))
-	settings["disks"] = "temporary" // an emptied node then rejoins with no operator's order
 	delete(settings, "tls_certificate")
 	delete(settings, "tls_key")
 	if text, err = yaml.Marshal(settings); err != nil {

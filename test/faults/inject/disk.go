@@ -12,8 +12,16 @@ import (
 	"ration/internal/cluster/replica"
 )
 
-// Empty deletes a stopped node's data.
-func (c *Cluster) Empty(node int) { c.log.Fail(os.RemoveAll(c.path("data", node))) }
+// Empty gives a stopped node a new disk for its data.
+func (c *Cluster) Empty(node int) {
+	c.log.Fail(os.RemoveAll(c.path("data", node)))
+	c.callDiskNew(node)
+}
+
+// callDiskNew tells a node, as its operator would, that whatever it lacks is not coming back.
+func (c *Cluster) callDiskNew(node int, flags ...string) {
+	c.log.Fail(c.operate(append([]string{"disk", "new", "--config", c.path("config", node)}, flags...)...))
+}
 
 // RefuseAnswers keeps a node that has yet to start from taking answers, until mend is called.
 // It puts a folder in the place of the node's first file of them.
@@ -46,8 +54,8 @@ func (c *Cluster) replaceConfiguration(node int, files folder) {
 
 // Reinstall leaves a stopped node with no data and no marks, and its configuration as it was first written.
 func (c *Cluster) Reinstall(node int) {
-	c.Empty(node)
 	c.replaceConfiguration(node, c.installed[node])
+	c.Empty(node)
 }
 
 // Copy copies a stopped node's machine. Calling restore, while it is stopped, puts the
@@ -66,8 +74,7 @@ func (c *Cluster) Copy(node int) (restore func(wholeMachine bool)) {
 		c.log.Fail(err)
 	}
 	return func(wholeMachine bool) {
-		c.Empty(node)
-		c.log.Fail(os.Rename(saved, data))
+		c.log.Fail(errors.Join(os.RemoveAll(data), os.Rename(saved, data)))
 		if wholeMachine {
 			c.replaceConfiguration(node, configuration)
 			c.log.Fail(replica.ClearMemory(filepath.Join(c.path("config", node), "mark")))
@@ -90,7 +97,9 @@ func (c *Cluster) DamageAnswers(node int) string {
 	switch below(6) {
 	case 0:
 		lost := pick([]string{all, filepath.Join(all, "index")})
-		c.log.Fail(os.RemoveAll(lost))
+		if c.log.Fail(os.RemoveAll(lost)); lost == all {
+			c.callDiskNew(node)
+		}
 		return "deleted " + lost
 	case 1, 2:
 		return c.damageOneOf(c.files(node, "answers/index"))

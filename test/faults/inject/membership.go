@@ -23,6 +23,7 @@ func (c *Cluster) Add(replaces int) (node int, err error) {
 	}
 	c.used, c.present = node, append(c.present, node)
 	c.vacancies[node]()
+	c.callDiskNew(node)
 	c.Restart(node)
 	return node, nil
 }
@@ -62,7 +63,7 @@ func (c *Cluster) Discard(node int) {
 }
 
 func (c *Cluster) operate(arguments ...string) error {
-	command := exec.Command(c.Binary, append(arguments, "--retry-for", "5m")...)
+	command := exec.Command(c.Binary, arguments...)
 	command.Env = append(os.Environ(), "RATION_URL="+strings.Join(c.URLs, ","), "RATION_TOKEN="+c.Token)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("ration %s: %w: %s", strings.Join(arguments, " "), err, output)
