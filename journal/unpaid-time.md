@@ -1,8 +1,10 @@
 # Time that is still not paid for
 
-The manual listed four such cases under its limits, and the README none. They are now [known issues](../README.md#leaks-about-patients). None is mended, and this page says what was weighed.
+The manual listed four such cases under its limits, and the README none. They are now [known issues](../README.md#leaks-about-patients). This page says what was weighed.
 
 ## A scan that is repeated
+
+This has since been [mended](repeated-scans.md), by the first way below. The first scan's jitter changed, and no price.
 
 A node that loses a holder's reply asks another holder, and a home whose worker dies gives the job to another node. Each scan draws its own delay, so *j* scans lose *j* times the price of time, which is usually 1% of the charge.
 While answers cannot be stored, each retry scans again, so an analyst then chooses *j*.

@@ -370,7 +370,9 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 		l.give(e, a.submitter.node)
 		l.replyCharged(*a.submitter, e)
 	case r.Charged != nil:
-		l.rest(l.leaseCharged(r.Charged))
+		e := l.leaseCharged(r.Charged)
+		e.hasFirstNumber = true
+		l.rest(e)
 		l.announce(key)
 	case r.Record != nil:
 		l.noteFreeAnswer(key)

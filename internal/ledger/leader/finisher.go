@@ -13,7 +13,7 @@ import (
 
 // The finisher sees that every charged job gets its answer stored, even if its client and its
 // node have gone. Any node can compute an answer, and all get the same bytes. But a scan's time
-// tells a little about rows, and a charge pays for one. So each job is leased to one node at a
+// tells a little about rows, and each repeat needs a longer delay. So each job is leased to one node at a
 // time, everybody else waits for the stored answer, and only a fault moves the lease.
 //
 // A job that nobody waits for rests until a node has room. So a long queue that is unlocked
@@ -65,6 +65,8 @@ type lease struct {
 	// chargedAt is an index by which the job was charged. For covered, see leaseCharged.
 	chargedAt uint64
 	covered   bool
+	// hasFirstNumber says that this leader charged the job from its queue, and has numbered none of its computations.
+	hasFirstNumber bool
 }
 
 func (e *lease) patience() time.Duration { return leaseLife << min(e.failures, maxDoublings) }

@@ -161,7 +161,8 @@ func (l *leader) replyRecord(to caller, key pb.Key, brief bool) {
 		l.reply(to, &pb.Reply{CatalogVersion: l.CatalogVersion()})
 		return
 	}
-	reply, paid := &pb.Reply{Created: to.creating, CatalogVersion: l.CatalogVersion()}, record
+	// Only replyCharged may say that a call has made a charge, since the first computation's number goes with that.
+	reply, paid := &pb.Reply{Created: to.creating && record.State != pb.State_STATE_ANSWERED, CatalogVersion: l.CatalogVersion()}, record
 	if brief {
 		record.Draw, record.Job.Noise, record.Job.Derived = nil, nil, nil
 		if record.Original != nil && l.Record(record.Original.Key()).State == pb.State_STATE_ABANDONED {

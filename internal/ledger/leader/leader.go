@@ -178,6 +178,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.noteUnable(from, request.Unable.Key())
 	case *pb.Request_Abandon:
 		l.abandon(from, request.Abandon.Key())
+	case *pb.Request_NumberComputation:
+		l.numberComputation(from, request.NumberComputation)
 	case *pb.Request_Vaulted:
 		l.noteVaulted(from, request.Vaulted)
 	case *pb.Request_Find:

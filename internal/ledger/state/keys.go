@@ -45,6 +45,7 @@ const (
 	prefixArrivals   = 'n' // page → Listings, of this home's jobs
 	prefixUnvaulted  = 'z' // → Unvaulted, once there is a vault; 0, number → Record
 	prefixPurchases  = 't' // dataset, run → how many; dataset, run, place → the time and the ID of a job that bought a shared table
+	prefixRepeats    = 'g' // analyst, ID → the number of the job's next computation, unless that is 1
 	prefixForward    = 'f' // shard, term, sequence → Forward
 )
 

@@ -74,6 +74,7 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 		d.restores = append(d.restores, d.charges.length)
 	}
 	clear(s.holds)
+	s.startNextSeries()
 	// The other shards may have had later arrivals from the old group, and pass over any with a lower number.
 	s.arrivals.unlocked[s.index] = ledger.NumbersAfter(epoch.Restores())
 }

@@ -88,6 +88,7 @@ type Result struct {
 	Outcome pb.Outcome
 	Charged *UnfinishedJob // only if this command charged the job
 	Verdict *budget.Verdict
+	Number  uint64 // of a computation
 }
 
 // Open returns the state that the last savepoint left in store. Nothing that is
@@ -257,6 +258,8 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 		s.markForwarded(command.Forwarded)
 	case *pb.Command_Vaulted:
 		s.markVaulted(command.Vaulted)
+	case *pb.Command_NumberComputation:
+		r.Number = s.numberComputation(command.NumberComputation.Key())
 	case *pb.Command_Shipped:
 		s.markShipped(command.Shipped)
 	case *pb.Command_Crowding:

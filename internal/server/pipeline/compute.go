@@ -11,7 +11,6 @@ import (
 	"ration/internal/admission"
 	"ration/internal/bug"
 	"ration/internal/catalog"
-	"ration/internal/column"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 	"ration/internal/store/answerstore"
@@ -22,7 +21,9 @@ const stackBytes = 10 << 10
 
 // computeCharged starts on a job that this request was charged for, and ends its turn.
 // The work is put off only if the token is revoked.
-func (s *Service) computeCharged(draw *client.Draw, plan *query.Plan, t *turn) *client.Computation {
+func (s *Service) computeCharged(charged *client.Job, plan *query.Plan, t *turn) *client.Computation {
+	draw := charged.Draw
+	t.madeCharge = charged.Created
 	computation, started := s.Ledger.Finish(draw, func(publish func(client.Answer), end func(client.StoredAnswer, error)) {
 		growStack()
 		s.finish(draw, plan, t, publish, end)
@@ -75,6 +76,7 @@ func (s *Service) finish(draw *client.Draw, plan *query.Plan, t *turn, publish f
 	stored := func(kept answerstore.Stored, err error) {
 		t.end()
 		if err != nil {
+			s.unstored.keep(draw, answer)
 			end(client.StoredAnswer{}, s.failed(draw, err))
 			return
 		}
@@ -108,6 +110,9 @@ func growStack() {
 func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer client.Answer, err error) {
 	defer giveUpAtBug(&err)
 	defer bug.Catch(&err)
+	if kept, isKept := s.unstored.take(draw); isKept {
+		return kept, nil
+	}
 	dataset, err := s.pinnedData(t.ctx, draw)
 	if err != nil {
 		return answer, err
@@ -115,16 +120,9 @@ func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer 
 	if s.Ledger.HasGivenUp(draw) {
 		return answer, client.ErrFinishing
 	}
-	exact := make([]*column.Partial, len(plan.Parts()))
-	for i, part := range plan.Parts() {
-		if part.Program != nil {
-			exact[i], err = s.Rows.Run(t.ctx, dataset, part.Program)
-		} else {
-			exact[i], err = s.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, part.Scan)
-		}
-		if err != nil {
-			return answer, err
-		}
+	exact, err := s.scanParts(draw, dataset, plan, t)
+	if err != nil {
+		return answer, err
 	}
 	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(draw.Data.Version))
 	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, draw)...)

@@ -66,6 +66,9 @@ type Service struct {
 	plans   plans
 	stock   stock.Stock
 
+	firstScans firstScans
+	unstored   unstoredAnswers
+
 	// ctx ends at Close. Charged jobs are finished under it, not under their requests.
 	ctx  context.Context
 	stop context.CancelFunc

@@ -195,7 +195,7 @@ func (r *round) runPurchase(ctx context.Context, plan *query.Plan, request *clie
 	}
 	stored, err := r.Ledger.Submit(ctx, catalog.Buyer, request)
 	if err == nil && paysFor(stored, request) {
-		r.computeCharged(stored.Draw, plan, t)
+		r.computeCharged(stored, plan, t)
 	} else {
 		t.end()
 	}

@@ -109,7 +109,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if err != nil || !paysFor(stored, planned) {
 		return found(stored, err)
 	}
-	return job{Job: stored, computation: s.computeCharged(stored.Draw, p.Plan, t)}, nil
+	return job{Job: stored, computation: s.computeCharged(stored, p.Plan, t)}, nil
 }
 
 // paysFor reports whether this node is to finish a job whose charge is for exactly what it has planned.

@@ -15,6 +15,8 @@ type turn struct {
 	// ctx is for the work that follows the charge. leave ends it.
 	ctx   context.Context
 	leave func()
+	// madeCharge says that the turn's own submission was charged, so that its computation is the job's first.
+	madeCharge bool
 }
 
 func (s *Service) reserveMemory(ctx context.Context, t *turn, plan *query.Plan) (err error) {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A delay of up to privacy.BriefJitter is not worth sharing, nor one whose scan has over mostDelaysOfWork times as much work.
+	// A brief delay is not worth sharing, nor one whose scan has over mostDelaysOfWork times as much work.
 	mostDelaysOfWork = 4
 	// The jitters of one class differ by up to 2³ times.
 	classBits = 3
@@ -61,7 +61,7 @@ func drive(progress *Progress, turn *admission.Turn, passengers []passenger) {
 }
 
 func (s *Spread[Total]) suitsConvoy(work, delay time.Duration) bool {
-	return s.Convoys != nil && s.Jitter > privacy.BriefJitter && work <= mostDelaysOfWork*delay
+	return s.Convoys != nil && !privacy.IsBrief(s.Jitter) && work <= mostDelaysOfWork*delay
 }
 
 // ride is Run in a convoy. Once the scan has a seat it ignores its context, or an analyst could

@@ -16,6 +16,7 @@ import (
 	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	"ration/internal/column"
+	"ration/internal/privacy"
 	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
@@ -33,8 +34,8 @@ const (
 // gather collects the answer to one question from several nodes.
 //
 // A bucket is in one call at a time, and is asked for again only after that call has
-// failed. So it is counted once, a charge pays for the time of one scan, and slow
-// nodes never cause more work. The transport fails a call when its node falls silent.
+// failed. So it is counted once, and slow nodes never cause more work. The transport fails a call when its
+// node falls silent. If a failed call may have read rows, the next pass has a longer delay: see journal/repeated-scans.md.
 type gather struct {
 	*question
 	store                            *Store
@@ -44,6 +45,9 @@ type gather struct {
 	isLastResort bool
 	isServed     bool // for another node, so no job here has reserved its memory
 	isPatient    bool // see mostStuckCalls
+
+	first *question // as pass 0 asked it
+	pass  uint64
 
 	mutex  sync.Mutex
 	total  *column.Partial // nil until some bucket is answered
@@ -56,6 +60,8 @@ type batch struct {
 	buckets []bucketID
 	// substitutes are other holders of all those buckets. Only a long scan has any: see offer.
 	substitutes []transport.NodeID
+	// isUntouched says of a batch that was skipped that none of its rows was read.
+	isUntouched bool
 }
 
 // collect adds buckets to the total. It returns those that none of their holders has answered.
@@ -82,6 +88,9 @@ func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []
 			perCall = int(math.Sqrt(float64(len(batches))))
 		}
 		skipped, err := g.run(ctx, batches, perCall)
+		if err == nil && slices.ContainsFunc(skipped, func(left batch) bool { return !left.isUntouched }) {
+			err = g.beginNextPass(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -95,6 +104,21 @@ func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []
 		}
 	}
 	return unanswered, nil
+}
+
+// beginNextPass gives the question the jitter that the next share of its price pays for.
+func (g *gather) beginNextPass(ctx context.Context) (err error) {
+	g.pass++
+	scan := *g.first.scan
+	scan.Jitter = privacy.RepeatJitter(scan.Jitter, g.pass)
+	if g.first.program == nil {
+		g.question, err = plainQuestion(g.first.schema, g.first.table, &scan)
+		return err
+	}
+	program := *g.first.program
+	program.Scan = &scan
+	g.question, err = g.store.programQuestion(ctx, g.first.schema, &program)
+	return err
 }
 
 // assign picks a node for each bucket. This node takes what it can scan, unless it is spared and a holder that isn't can be asked.
@@ -251,14 +275,16 @@ func (s *Store) callForScan(ctx context.Context, node transport.NodeID, request 
 
 func encodeBatches(batches []batch) (encoded []*segmentstorepb.Batch) {
 	for _, one := range batches {
-		encoded = append(encoded, &segmentstorepb.Batch{Node: uint32(one.node), Buckets: convert[uint32](one.buckets), Substitutes: convert[uint32](one.substitutes)})
+		encoded = append(encoded, &segmentstorepb.Batch{
+			Node: uint32(one.node), Buckets: convert[uint32](one.buckets), Substitutes: convert[uint32](one.substitutes), IsUntouched: one.isUntouched,
+		})
 	}
 	return encoded
 }
 
 func decodeBatches(encoded []*segmentstorepb.Batch) (batches []batch) {
 	for _, message := range encoded {
-		batches = append(batches, batch{transport.NodeID(message.Node), convert[bucketID](message.Buckets), convert[transport.NodeID](message.Substitutes)})
+		batches = append(batches, batch{transport.NodeID(message.Node), convert[bucketID](message.Buckets), convert[transport.NodeID](message.Substitutes), message.IsUntouched})
 	}
 	return batches
 }

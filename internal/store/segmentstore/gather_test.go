@@ -2,34 +2,50 @@ package segmentstore
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/cluster/transport"
+	"ration/internal/privacy"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
 
-func TestKnownALostReplyHasABucketScannedTwiceForOneCharge(t *testing.T) {
+func TestABucketThatMayHaveBeenReadIsScannedAgainWithALongerDelay(t *testing.T) {
 	simulate(t, 6, 3, func(c *cluster) {
 		c.fill()
-		var scans atomic.Int64 // of the first bucket
+		const first = time.Millisecond
+		var jitters []time.Duration
+		asker := c.node(c.outsider(firstBucket))
 		for _, id := range c.ids() {
 			n := c.node(id)
-			n.Serve(transport.BucketScan, func(ctx context.Context, from transport.NodeID, payload []byte) ([]byte, error) {
+			n.Serve(transport.BucketScan, func(ctx context.Context, _ transport.NodeID, payload []byte) ([]byte, error) {
 				request := new(segmentstorepb.ScanRequest)
 				must(0, proto.Unmarshal(payload, request))
-				reply, err := n.store.serveScan(ctx, from, payload)
-				if bucketID(request.Batches[0].Buckets[0]) == firstBucket && scans.Add(1) == 1 {
+				switch jitters = append(jitters, must(n.store.gatherFor(ctx, request)).scan.Jitter); len(jitters) {
+				case 1:
+					request.Batches[0].IsUntouched = true
+					return proto.Marshal(&segmentstorepb.ScanReply{Skipped: request.Batches})
+				case 2:
 					return nil, transport.ErrUnreachable
 				}
-				return reply, err
+				return nil, nil
 			})
 		}
-		if c.must(c.scan(c.outsider(firstBucket), c.view(), oldDays)); scans.Load() < 2 {
-			c.t.Error("the bug has gone, so take it out of the README's known issues")
+		for _, q := range c.bothQuestions() {
+			jitters, q.scan = nil, new(*q.scan)
+			if q.scan.Jitter = first; q.program != nil {
+				q.program.Scan = q.scan
+			}
+			g := &gather{store: asker.store, question: q, first: q, dataset: 1, revision: c.dataset().Revision}
+			g.pinVersion = headOf(c.dataset()).version
+			g.pinHistory = c.dataset().History(g.pinVersion)
+			must(g.collect(asker.ctx, []bucketID{firstBucket}))
+			if !slices.Equal(jitters, []time.Duration{first, first, privacy.RepeatJitter(first, 1)}) {
+				c.t.Errorf("the holders were asked for the jitters %s", jitters)
+			}
 		}
 	})
-	t.Skip("KNOWN BUG: a repeated scan shows its time again, with the same jitter, and nobody pays for that")
 }

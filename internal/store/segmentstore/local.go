@@ -70,7 +70,7 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	if err != nil {
 		return nil, err
 	}
-	p, left := s.placementOf(view, dataset), batch{node: s.self}
+	p, left := s.placementOf(view, dataset), batch{node: s.self, isUntouched: true}
 	local := g.newLocalScan(at.base)
 	local.bucketRows = int64(s.limits.classRows(dataset.Schema, at.base.SizeClass)) / int64(len(at.base.Manifests))
 	scannables := s.scannables(ctx, dataset, at, those(own.buckets, func(b bucketID) bool {
@@ -90,13 +90,14 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	for _, b := range ready {
 		if local.addBucket(ctx, dataset, at, b, scannables[b]) != nil {
 			if local.kept != nil || local.building != nil { // a total has all of the ready buckets
-				return []batch{own}, nil
+				left.buckets = own.buckets
+				break
 			}
 			left.buckets = append(left.buckets, b)
 		}
 	}
 	if len(left.buckets) == len(own.buckets) {
-		return []batch{own}, nil
+		return []batch{left}, nil
 	}
 	partial, worked, err := local.run(ctx)
 	if errors.Is(err, errUnread) {

@@ -23,7 +23,7 @@ import (
 // A question is what a scan asks of each bucket: a plain scan of one table, or a program over each patient's rows.
 type question struct {
 	scan    *column.Scan
-	schema  *schema.Dataset  // that a plain scan was checked against
+	schema  *schema.Dataset  // that it was checked against
 	table   int              // of a plain scan
 	scanner *segment.Scanner // likewise
 	program *cohort.Program  // nil for a plain scan
@@ -54,7 +54,7 @@ func plainQuestion(revision *schema.Dataset, table int, scan *column.Scan) (q *q
 }
 
 func cohortQuestion(revision *schema.Dataset, program *cohort.Program) (q *question, err error) {
-	q = &question{scan: program.Scan, program: program, days: noDays, reads: slices.Repeat([]day.Range{noDays}, len(revision.Tables))}
+	q = &question{scan: program.Scan, schema: revision, program: program, days: noDays, reads: slices.Repeat([]day.Range{noDays}, len(revision.Tables))}
 	if q.cohort, err = cohort.Check(revision.Tables, program); err != nil {
 		return nil, err
 	}
@@ -92,15 +92,19 @@ func (s *Store) Scan(ctx context.Context, dataset *catalog.Dataset, table int, s
 
 // Run is Scan for a program.
 func (s *Store) Run(ctx context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
-	encoded, err := program.MarshalBinary()
-	if err != nil {
-		return nil, err
-	}
-	q, err := s.compile(ctx, dataset.Schema, program, len(encoded))
+	q, err := s.programQuestion(ctx, dataset.Schema, program)
 	if err != nil {
 		return nil, err
 	}
 	return s.answer(ctx, dataset, q)
+}
+
+func (s *Store) programQuestion(ctx context.Context, revision *schema.Dataset, program *cohort.Program) (*question, error) {
+	encoded, err := program.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	return s.compile(ctx, revision, program, len(encoded))
 }
 
 // compile is cohortQuestion in the time of the context's user. A program with long lists of codes takes milliseconds.
@@ -111,7 +115,7 @@ func (s *Store) compile(ctx context.Context, revision *schema.Dataset, program *
 }
 
 func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question) (*column.Partial, error) {
-	g := &gather{store: s, question: q, dataset: pinned.ID, revision: pinned.Revision}
+	g := &gather{store: s, question: q, first: q, dataset: pinned.ID, revision: pinned.Revision}
 	if last := pinned.LastLoad(q.days); last != nil {
 		g.pinVersion, g.pinHistory = last.Version, last.History
 	}

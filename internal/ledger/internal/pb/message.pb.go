@@ -363,6 +363,7 @@ type Request struct {
 	//	*Request_Working
 	//	*Request_Unable
 	//	*Request_Abandon
+	//	*Request_NumberComputation
 	//	*Request_Vaulted
 	//	*Request_Check
 	//	*Request_Find
@@ -522,6 +523,15 @@ func (x *Request) GetAbandon() *JobKey {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Abandon); ok {
 			return x.Abandon
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetNumberComputation() *JobKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_NumberComputation); ok {
+			return x.NumberComputation
 		}
 	}
 	return nil
@@ -739,6 +749,11 @@ type Request_Abandon struct {
 	Abandon *JobKey `protobuf:"bytes,24,opt,name=abandon,proto3,oneof"`
 }
 
+type Request_NumberComputation struct {
+	// The sender is about to scan for this job. Reply.next has the number of that computation.
+	NumberComputation *JobKey `protobuf:"bytes,97,opt,name=number_computation,json=numberComputation,proto3,oneof"`
+}
+
 type Request_Vaulted struct {
 	// As in Command. The reply has the next unvaulted jobs.
 	Vaulted uint64 `protobuf:"varint,60,opt,name=vaulted,proto3,oneof"`
@@ -838,6 +853,8 @@ func (*Request_Working) isRequest_Kind() {}
 func (*Request_Unable) isRequest_Kind() {}
 
 func (*Request_Abandon) isRequest_Kind() {}
+
+func (*Request_NumberComputation) isRequest_Kind() {}
 
 func (*Request_Vaulted) isRequest_Kind() {}
 
@@ -2927,7 +2944,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xaf\n" +
+	"\x06_shard\"\xf7\n" +
 	"\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
@@ -2941,7 +2958,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x06stored\x18\x14 \x01(\fH\x00R\x06stored\x121\n" +
 	"\aworking\x18\x15 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aworking\x12/\n" +
 	"\x06unable\x18\x17 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x06unable\x121\n" +
-	"\aabandon\x18\x18 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aabandon\x12\x1a\n" +
+	"\aabandon\x18\x18 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aabandon\x12F\n" +
+	"\x12number_computation\x18a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x11numberComputation\x12\x1a\n" +
 	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12+\n" +
 	"\x05check\x18\x19 \x01(\v2\x13.ration.ledger.DrawH\x00R\x05check\x12+\n" +
 	"\x04find\x18\a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x04find\x12)\n" +
@@ -3232,63 +3250,64 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	31, // 7: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
 	31, // 8: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
 	31, // 9: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	32, // 10: ration.ledger.Request.check:type_name -> ration.ledger.Draw
-	31, // 11: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
-	8,  // 12: ration.ledger.Request.page:type_name -> ration.ledger.Page
-	9,  // 13: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	33, // 14: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	33, // 15: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
-	12, // 16: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	19, // 17: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
-	15, // 18: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
-	17, // 19: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
-	22, // 20: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
-	20, // 21: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	34, // 22: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	21, // 23: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	35, // 24: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	36, // 25: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
-	11, // 26: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	37, // 27: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	38, // 28: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	39, // 29: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	33, // 30: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	36, // 31: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 32: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	40, // 33: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	13, // 34: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	24, // 35: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
-	41, // 36: ration.ledger.Read.columns:type_name -> ration.budget.Outline
-	28, // 37: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	29, // 38: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
-	30, // 39: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
-	1,  // 40: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	42, // 41: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	37, // 42: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 43: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	43, // 44: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	44, // 45: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	45, // 46: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	46, // 47: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	47, // 48: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 49: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 50: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	18, // 51: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
-	48, // 52: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
-	49, // 53: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	32, // 54: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
-	50, // 55: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
-	50, // 56: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
-	14, // 57: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	25, // 58: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
-	27, // 59: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
-	26, // 60: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
-	27, // 61: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	31, // 10: ration.ledger.Request.number_computation:type_name -> ration.ledger.JobKey
+	32, // 11: ration.ledger.Request.check:type_name -> ration.ledger.Draw
+	31, // 12: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	8,  // 13: ration.ledger.Request.page:type_name -> ration.ledger.Page
+	9,  // 14: ration.ledger.Request.round:type_name -> ration.ledger.Round
+	33, // 15: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	33, // 16: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	12, // 17: ration.ledger.Request.read:type_name -> ration.ledger.Read
+	19, // 18: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	15, // 19: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
+	17, // 20: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
+	22, // 21: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
+	20, // 22: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	34, // 23: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	21, // 24: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	35, // 25: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	36, // 26: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	11, // 27: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	37, // 28: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	38, // 29: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	39, // 30: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	33, // 31: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	36, // 32: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 33: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	40, // 34: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	13, // 35: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
+	24, // 36: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
+	41, // 37: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	28, // 38: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	29, // 39: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
+	30, // 40: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
+	1,  // 41: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	42, // 42: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	37, // 43: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 44: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	43, // 45: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	44, // 46: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	45, // 47: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	46, // 48: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	47, // 49: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 50: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 51: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	18, // 52: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
+	48, // 53: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
+	49, // 54: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	32, // 55: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
+	50, // 56: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
+	50, // 57: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
+	14, // 58: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	25, // 59: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
+	27, // 60: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
+	26, // 61: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
+	27, // 62: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -3310,6 +3329,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Working)(nil),
 		(*Request_Unable)(nil),
 		(*Request_Abandon)(nil),
+		(*Request_NumberComputation)(nil),
 		(*Request_Vaulted)(nil),
 		(*Request_Check)(nil),
 		(*Request_Find)(nil),

@@ -2456,6 +2456,7 @@ type Command struct {
 	//	*Command_Told
 	//	*Command_Shipped
 	//	*Command_Vaulted
+	//	*Command_NumberComputation
 	//	*Command_Crowding
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -2643,6 +2644,15 @@ func (x *Command) GetVaulted() uint64 {
 	return 0
 }
 
+func (x *Command) GetNumberComputation() *JobKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NumberComputation); ok {
+			return x.NumberComputation
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCrowding() budget.Crowding {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Crowding); ok {
@@ -2722,6 +2732,11 @@ type Command_Vaulted struct {
 	Vaulted uint64 `protobuf:"varint,60,opt,name=vaulted,proto3,oneof"`
 }
 
+type Command_NumberComputation struct {
+	// Gives the job's next computation its number. No node asks for it before release 5.
+	NumberComputation *JobKey `protobuf:"bytes,97,opt,name=number_computation,json=numberComputation,proto3,oneof"`
+}
+
 type Command_Crowding struct {
 	// It waits for a Configure that has meanings.
 	Crowding budget.Crowding `protobuf:"varint,85,opt,name=crowding,proto3,enum=ration.budget.Crowding,oneof"`
@@ -2758,6 +2773,8 @@ func (*Command_Told) isCommand_Kind() {}
 func (*Command_Shipped) isCommand_Kind() {}
 
 func (*Command_Vaulted) isCommand_Kind() {}
+
+func (*Command_NumberComputation) isCommand_Kind() {}
 
 func (*Command_Crowding) isCommand_Kind() {}
 
@@ -4408,7 +4425,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12!\n" +
 	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xab\x06\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xf3\x06\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -4426,7 +4443,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05learn\x18\r \x01(\fH\x00R\x05learn\x12)\n" +
 	"\x04told\x18\x0e \x01(\v2\x13.ration.ledger.ToldH\x00R\x04told\x122\n" +
 	"\ashipped\x182 \x01(\v2\x16.ration.ledger.ShippedH\x00R\ashipped\x12\x1a\n" +
-	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x125\n" +
+	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12F\n" +
+	"\x12number_computation\x18a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x11numberComputation\x125\n" +
 	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingH\x00R\bcrowdingB\x06\n" +
 	"\x04kind\"\xb9\x03\n" +
 	"\x06Decide\x12$\n" +
@@ -4667,34 +4685,35 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	33, // 46: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
 	20, // 47: ration.ledger.Command.told:type_name -> ration.ledger.Told
 	45, // 48: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	49, // 49: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
-	5,  // 50: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 51: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 52: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 53: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 54: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 55: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 56: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 57: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 58: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	34, // 59: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 60: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	32, // 61: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 62: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 63: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	39, // 64: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	38, // 65: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	37, // 66: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	42, // 67: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	40, // 68: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	50, // 69: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	44, // 70: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	46, // 71: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	4,  // 49: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
+	49, // 50: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	5,  // 51: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 52: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 53: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 54: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 55: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 56: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 57: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 58: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 59: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	34, // 60: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 61: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	32, // 62: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 63: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 64: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	39, // 65: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	38, // 66: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	37, // 67: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	42, // 68: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	40, // 69: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	50, // 70: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	44, // 71: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	46, // 72: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -4719,6 +4738,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		(*Command_Told)(nil),
 		(*Command_Shipped)(nil),
 		(*Command_Vaulted)(nil),
+		(*Command_NumberComputation)(nil),
 		(*Command_Crowding)(nil),
 	}
 	type x struct{}

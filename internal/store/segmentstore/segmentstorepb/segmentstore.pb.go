@@ -269,7 +269,9 @@ type Batch struct {
 	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Buckets []uint32               `protobuf:"varint,2,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
 	// Other holders of the buckets, to ask in turn if the node declines.
-	Substitutes   []uint32 `protobuf:"varint,3,rep,packed,name=substitutes,proto3" json:"substitutes,omitempty"`
+	Substitutes []uint32 `protobuf:"varint,3,rep,packed,name=substitutes,proto3" json:"substitutes,omitempty"`
+	// In a reply: the node has read no row of the buckets. Release 0.4.0 never says so.
+	IsUntouched   bool `protobuf:"varint,4,opt,name=is_untouched,json=isUntouched,proto3" json:"is_untouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *Batch) GetSubstitutes() []uint32 {
 		return x.Substitutes
 	}
 	return nil
+}
+
+func (x *Batch) GetIsUntouched() bool {
+	if x != nil {
+		return x.IsUntouched
+	}
+	return false
 }
 
 type ScanReply struct {
@@ -720,11 +729,12 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\vlast_resort\x18\v \x01(\bR\n" +
 	"lastResort\x12#\n" +
 	"\ronly_progress\x18\f \x01(\bR\fonlyProgress\x12\x19\n" +
-	"\bis_offer\x18\r \x01(\bR\aisOffer\"W\n" +
+	"\bis_offer\x18\r \x01(\bR\aisOffer\"z\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12 \n" +
-	"\vsubstitutes\x18\x03 \x03(\rR\vsubstitutes\"\x8f\x02\n" +
+	"\vsubstitutes\x18\x03 \x03(\rR\vsubstitutes\x12!\n" +
+	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\"\x8f\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\x124\n" +
 	"\askipped\x18\x02 \x03(\v2\x1a.ration.segmentstore.BatchR\askipped\x12#\n" +

@@ -1,0 +1,97 @@
+package pipeline
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+
+	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/ledger/client"
+	"ration/internal/privacy"
+	"ration/internal/query"
+)
+
+// scanParts returns the exact result of each part of a plan. Each computation of a charge has a number
+// of its own, which gives it its share of the price of time: see journal/repeated-scans.md.
+func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, t *turn) (exact []*column.Partial, err error) {
+	var number uint64
+	if !t.madeCharge {
+		if !s.Rows.ReachableByAny(dataset, draw.Request.Claim.Days) { // a scan that fails would still use up a number
+			return nil, client.ErrFinishing
+		}
+		if number, err = s.Ledger.NumberComputation(t.ctx, draw); err != nil {
+			return nil, err
+		}
+	}
+	exact = make([]*column.Partial, len(plan.Parts()))
+	for i, part := range plan.Parts() {
+		if part.Program != nil {
+			program := *part.Program
+			program.Scan = numbered(program.Scan, number)
+			exact[i], err = s.Rows.Run(t.ctx, dataset, &program)
+		} else {
+			exact[i], err = s.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, s.firstScans.of(part, number))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return exact, nil
+}
+
+// numbered returns a plan's scan as the computation with some number runs it.
+func numbered(planned *column.Scan, number uint64) *column.Scan {
+	scan := *planned
+	scan.Jitter = privacy.RepeatJitter(privacy.FirstJitter(planned.Jitter), number)
+	return &scan
+}
+
+// firstScans gives the jobs that share a plan the same first scan, since the store finds its compiled form by its address.
+type firstScans [256]atomic.Pointer[firstScan]
+
+type firstScan struct{ planned, first *column.Scan }
+
+// of is numbered for a plain plan.
+func (f *firstScans) of(plan *query.Plan, number uint64) *column.Scan {
+	if number > 0 || plan.Work.PlanBytes > mostKeptPlanBytes {
+		return numbered(plan.Scan, number)
+	}
+	slot := &f[maphash.Comparable(planSeed, plan.Scan)%uint64(len(f))]
+	kept := slot.Load()
+	if kept == nil || kept.planned != plan.Scan {
+		kept = &firstScan{plan.Scan, numbered(plan.Scan, 0)}
+		slot.Store(kept)
+	}
+	return kept.first
+}
+
+const mostUnstoredBytes = 32 << 20
+
+// unstoredAnswers keeps the answers that this node has failed to store. Otherwise each retry
+// would scan again while the disks are full, and each scan would have a longer delay.
+type unstoredAnswers struct {
+	mutex   sync.Mutex
+	byNonce map[string]client.Answer
+	bytes   int
+}
+
+// keep drops all other answers if there is no room. Other nodes may long since have stored those.
+func (u *unstoredAnswers) keep(draw *client.Draw, answer client.Answer) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.byNonce == nil || u.bytes+len(answer.JSON) > mostUnstoredBytes {
+		u.byNonce, u.bytes = map[string]client.Answer{}, 0
+	}
+	u.byNonce[string(draw.Nonce)] = answer
+	u.bytes += len(answer.JSON)
+}
+
+func (u *unstoredAnswers) take(draw *client.Draw) (answer client.Answer, isKept bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	answer, isKept = u.byNonce[string(draw.Nonce)]
+	delete(u.byNonce, string(draw.Nonce))
+	u.bytes -= len(answer.JSON)
+	return answer, isKept
+}

@@ -1,0 +1,94 @@
+package pipeline
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/column"
+	"ration/internal/store/answerstore"
+)
+
+// failingAtFirst fails so many scans and writes of answers, and notes the jitter of every scan.
+type failingAtFirst struct {
+	*fixture
+	mutex               sync.Mutex
+	badScans, badWrites int
+	jitters             []time.Duration
+}
+
+func newFailingAtFirst(t *testing.T, badScans, badWrites int) *failingAtFirst {
+	f := &failingAtFirst{fixture: newFixture(t, 1, immediate()), badScans: badScans, badWrites: badWrites}
+	for i, node := range f.nodes {
+		config := node.Config
+		config.Rows, config.Answers = f, f
+		f.nodes[i] = New(config)
+		t.Cleanup(f.nodes[i].Close)
+	}
+	return f
+}
+
+func (f *failingAtFirst) Scan(ctx context.Context, dataset *catalog.Dataset, table int, scan *column.Scan) (*column.Partial, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.jitters = append(f.jitters, scan.Jitter); len(f.jitters) <= f.badScans {
+		return nil, errors.New("a reply was lost")
+	}
+	return f.fixture.Scan(ctx, dataset, table, scan)
+}
+
+func (f *failingAtFirst) PutThen(ctx context.Context, millis int64, hash [sha256.Size]byte, answer []byte, then func(answerstore.Stored, error)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.badWrites--; f.badWrites >= 0 {
+		go then(answerstore.Stored{}, errors.New("the disks are full"))
+		return
+	}
+	f.fixture.PutThen(ctx, millis, hash, answer, then)
+}
+
+func TestAllComputationsOfAJobShareItsPriceOfTime(t *testing.T) {
+	t.Parallel()
+	f := newFailingAtFirst(t, 2, 0)
+	_, _ = f.submit(0, "job", count())
+	f.awaitStored("job")
+	lost := 0.0 // in units of what the first loses
+	for _, jitter := range f.jitters {
+		ratio := float64(f.jitters[0]) / float64(jitter)
+		lost += ratio * ratio
+	}
+	if len(f.jitters) < 3 || lost > 16.0/15 {
+		t.Errorf("the scans had the jitters %s", f.jitters)
+	}
+}
+
+func TestANodeScansOnceForAnAnswerThatItCannotStore(t *testing.T) {
+	t.Parallel()
+	f := newFailingAtFirst(t, 0, 6)
+	f.await("an answer", func() bool {
+		_, err := f.submit(0, "job", count())
+		return err == nil
+	})
+	if f.awaitStored("job"); len(f.jitters) > len(f.nodes) {
+		t.Errorf("there were %d scans", len(f.jitters))
+	}
+}
+
+func TestAJobThatHasWaitedGetsTheFirstNumber(t *testing.T) {
+	t.Parallel()
+	f := newFailingAtFirst(t, 0, 0)
+	f.answered(0, "prompt", count())
+	f.reachable.Store(0)
+	other := count()
+	other.To--
+	_, err := f.submit(0, "waiting", other)
+	f.must(err)
+	f.reachable.Store(1)
+	if f.awaitStored("waiting"); f.jitters[1] != f.jitters[0] {
+		t.Errorf("the scans had the jitters %s", f.jitters)
+	}
+}
