@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
+	"time"
 
 	"ration/internal/apitypes"
 )
@@ -22,6 +24,13 @@ type (
 // Status describes the nodes, the shards and the holds in doubt.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	return call[Status](ctx, c, request{method: http.MethodGet, path: "/v1/status"})
+}
+
+// StatusSince is Status for a caller who has waited for health since a moment, when the catalog had at most some version.
+// It overlooks the copying and merging of later loads and answers.
+func (c *Client) StatusSince(ctx context.Context, began time.Time, version uint64) (Status, error) {
+	query := url.Values{"since_version": {fmt.Sprint(version)}, "waited_ms": {fmt.Sprint(time.Since(began).Milliseconds())}}
+	return call[Status](ctx, c, request{method: http.MethodGet, path: "/v1/status", query: query})
 }
 
 // AddNode gives a new node its ID and its share of replicas and blocks.

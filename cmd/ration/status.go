@@ -52,14 +52,29 @@ func newStatusCommand() *cobra.Command {
 
 // awaitHealthy returns the first healthy status or refusal, or the first status or error after the deadline.
 func awaitHealthy(ctx context.Context, cluster *client.Client, deadline time.Time) (client.Status, error) {
-	for {
-		status, err := cluster.Status(ctx)
+	var version uint64
+	for began := time.Now(); ; {
+		status, err := cluster.StatusSince(ctx, began, version)
+		if version == 0 {
+			began, version = time.Now(), newestVersion(status)
+		}
 		refusal, replied := errors.AsType[*client.Error](err)
 		if status.Healthy || replied && !refusal.Retryable() || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, err
 		}
 		time.Sleep(pauseAfter(status.Problems...))
 	}
+}
+
+// newestVersion returns the catalog's version, or 0 if a silent node may know of a later one.
+func newestVersion(status client.Status) (version uint64) {
+	for _, node := range status.Nodes {
+		if status.Catalog.Leader == 0 || node.State == "active" && (!node.Up || node.NotReady != "") {
+			return 0
+		}
+		version = max(version, node.CatalogVersion)
+	}
+	return version
 }
 
 func printStatus(w io.Writer, status client.Status) {

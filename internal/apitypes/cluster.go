@@ -18,6 +18,13 @@ type Status struct {
 	InDoubt  []Hold        `json:"holds_in_doubt" doc:"Holds whose home shard has no majority."`
 }
 
+// A HealthWait says when a caller began to wait for health. The status then overlooks the copying and merging of
+// later loads and answers, which may never pause. The zero value overlooks nothing.
+type HealthWait struct {
+	SinceVersion uint64 // of the catalog, at that moment or later
+	Waited       time.Duration
+}
+
 // Survives says which failures a layout outlasts with all its data and majorities.
 type Survives struct {
 	Nodes    int  `json:"nodes" doc:"Any this many nodes or disks may fail at once, while the cluster is healthy."`

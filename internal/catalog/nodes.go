@@ -134,30 +134,37 @@ func (v *View) arrangement(nodes []Node) (*catalogpb.Arrange, error) {
 // edit gets a copy of View.Nodes, and may alter nodes or append new ones with
 // the next IDs. It is called again if another arrangement commits first.
 func (c *Catalog) Arrange(ctx context.Context, actor string, edit func([]Node) ([]Node, error)) (*View, error) {
-	return c.rearrange(ctx, actor, func(view *View) ([]Node, bool, error) {
+	return c.rearrange(ctx, actor, func(view *View) ([]Node, Removal, error) {
 		nodes, err := edit(slices.Clone(view.Nodes))
-		return nodes, false, err
+		return nodes, Removal{}, err
 	})
 }
 
-// Remove removes a node for good, if check allows that under the newest View. check says
-// whether the node may have the only copies of some answers.
-func (c *Catalog) Remove(ctx context.Context, actor string, id transport.NodeID, check func(*View) (losesAnswers bool, err error)) error {
-	_, err := c.rearrange(ctx, actor, func(view *View) ([]Node, bool, error) {
-		losesAnswers, err := check(view)
+// A Removal is what the check of a node's removal has found.
+type Removal struct {
+	// LosesAnswers says that the node may have the only copies of some answers.
+	LosesAnswers bool
+	// Examined is the last version whose rows are known not to need the node, or 0 if they may be lost.
+	Examined uint64
+}
+
+// Remove removes a node for good, if check allows that under the newest View.
+func (c *Catalog) Remove(ctx context.Context, actor string, id transport.NodeID, check func(*View) (Removal, error)) error {
+	_, err := c.rearrange(ctx, actor, func(view *View) ([]Node, Removal, error) {
+		removal, err := check(view)
 		if err != nil {
-			return nil, false, err
+			return nil, removal, err
 		}
 		nodes := slices.Clone(view.Nodes)
 		nodes[id-1].State = Removed
-		return nodes, losesAnswers, nil
+		return nodes, removal, nil
 	})
 	return err
 }
 
-func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) (_ []Node, losesAnswers bool, _ error)) (*View, error) {
+func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) ([]Node, Removal, error)) (*View, error) {
 	err := c.retryConflicts(ctx, func(view *View) error {
-		nodes, losesAnswers, err := edit(view)
+		nodes, removal, err := edit(view)
 		if err != nil {
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
@@ -165,10 +172,7 @@ func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) 
 		if err != nil || len(change.Nodes) == 0 && actor == ClusterActor {
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}
-		change.LosesAnswers = losesAnswers
-		if slices.ContainsFunc(change.Nodes, func(n *catalogpb.Node) bool { return NodeState(n.State) == Removed }) {
-			change.Examined = view.Version
-		}
+		change.LosesAnswers, change.Examined = removal.LosesAnswers, removal.Examined
 		if len(change.Nodes) == 0 {
 			// It is recorded all the same, so that an earlier order that is still on its way cannot undo it.
 			change = &catalogpb.Arrange{BaseVersion: view.Arranged}

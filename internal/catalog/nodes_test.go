@@ -43,10 +43,12 @@ func TestOfALoadAndARemovalThatMissedEachOtherOneIsRefused(t *testing.T) {
 		_, err := c.CommitLoad(t.Context(), "admin", "visits", catalog.Load{ID: id, Days: day.Range{First: 5, Last: 9}}, catalog.LoadBase{Counted: counted.Version})
 		return err
 	}
-	wantCode(t, c.Remove(t.Context(), "admin", 2, func(view *catalog.View) (bool, error) { return false, load(1, view) }), catalog.CodeNotDrained)
+	wantCode(t, c.Remove(t.Context(), "admin", 2, func(view *catalog.View) (catalog.Removal, error) {
+		return catalog.Removal{Examined: view.Version}, load(1, view)
+	}), catalog.CodeNotDrained)
 
 	before := c.View()
-	must(t, c.Remove(t.Context(), "admin", 2, func(*catalog.View) (bool, error) { return false, nil }))
+	must(t, c.Remove(t.Context(), "admin", 2, func(view *catalog.View) (catalog.Removal, error) { return catalog.Removal{Examined: view.Version}, nil }))
 	wantCode(t, load(2, before), catalog.CodeConflict)
 	must(t, load(3, c.View()))
 }

@@ -180,8 +180,16 @@ func TestAChargeOnLostRowsIsAbandonedAndHoldsNothingUp(t *testing.T) {
 		must(t, os.Mkdir(obstacle(id), 0o700))
 	}
 	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "0.01"}
-	_, err := cluster.Admin.SubmitRaw(t.Context(), "job", request, time.Minute)
-	must(t, err)
+	clustertest.Await(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = cluster.Admin.SubmitRaw(ctx, "job", request, 0) // no answer leaves before it is stored
+		budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
+		if err == nil && budget.Blocks[0].Spent == 0 {
+			err = errors.New("the job is not charged")
+		}
+		return err
+	})
 	for id := 1; id <= 4; id++ {
 		cluster.Kill(id)
 	}
@@ -195,17 +203,8 @@ func TestAChargeOnLostRowsIsAbandonedAndHoldsNothingUp(t *testing.T) {
 	cluster.Run("cluster", "remove", "1")
 
 	awaitProblem(t, cluster.Admin, "ration abandon")
-	clustertest.Await(t, func() error {
-		cluster.Run("abandon") // a node may have yet to find that the rows are lost
-		status, err := cluster.Admin.Status(t.Context())
-		if !clustertest.IsSound(status) {
-			return fmt.Errorf("the problems are %q, %w", status.Problems, err)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		_, err = cluster.Admin.SubmitRaw(ctx, "job", request, 0) // such a node also calls the cluster healthy
-		return err
-	})
+	cluster.Run("abandon")
+	cluster.AwaitHealthy()
 	if reply, err := cluster.Admin.SubmitRaw(t.Context(), "job", request, 0); reply.Status != http.StatusGone {
 		t.Errorf("the job gets %d %s, %v", reply.Status, reply.Body, err)
 	}

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
 	"strconv"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -15,7 +17,7 @@ import (
 type Cluster interface {
 	URLs(ctx context.Context) []string
 	Readiness() (apitypes.Readiness, error)
-	Status(ctx context.Context) apitypes.Status
+	Status(ctx context.Context, wait apitypes.HealthWait) apitypes.Status
 	AddNode(ctx context.Context, actor string, node apitypes.NewNode) (apitypes.NodeState, error)
 	SetNodeState(ctx context.Context, actor string, id uint32, change apitypes.NodeChange) (apitypes.NodeState, error)
 	RaiseReplicas(ctx context.Context, actor string, replicas int) error
@@ -44,7 +46,19 @@ func (s *Server) addClusterRoutes() {
 	handleJSON(s, route{
 		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor, witness: nobody,
 		summary: "Describe the nodes, shards, leaders, lag and holds in doubt",
-	}, func(c *call, _ none) (apitypes.Status, error) { return s.Cluster.Status(c.context()), nil })
+		query: []parameter{
+			{"since_version", "For a caller who waits for health: overlook the copying and merging of loads after this version of the catalog.", 0},
+			{"waited_ms", "With that, also overlook answers that were stored in the last so many milliseconds.", 0},
+		},
+	}, func(c *call, _ none) (apitypes.Status, error) {
+		query := c.request.URL.Query()
+		version, versionErr := strconv.ParseUint(cmp.Or(query.Get("since_version"), "0"), 10, 64)
+		millis, millisErr := strconv.ParseUint(cmp.Or(query.Get("waited_ms"), "0"), 10, 40)
+		if versionErr != nil || millisErr != nil {
+			return apitypes.Status{}, badRequest("bad_parameter", "since_version and waited_ms are whole numbers")
+		}
+		return s.Cluster.Status(c.context(), apitypes.HealthWait{SinceVersion: version, Waited: time.Duration(millis) * time.Millisecond}), nil
+	})
 
 	handleChange(s, route{
 		name: "addNode", method: http.MethodPost, path: "/v1/nodes", roles: catalog.Operator,

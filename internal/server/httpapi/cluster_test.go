@@ -15,8 +15,10 @@ type idleCluster struct{}
 
 func (idleCluster) URLs(context.Context) []string { return []string{} }
 
-func (idleCluster) Readiness() (apitypes.Readiness, error)          { return apitypes.Readiness{}, nil }
-func (idleCluster) Status(context.Context) apitypes.Status          { return apitypes.Status{} }
+func (idleCluster) Readiness() (apitypes.Readiness, error) { return apitypes.Readiness{}, nil }
+func (idleCluster) Status(context.Context, apitypes.HealthWait) apitypes.Status {
+	return apitypes.Status{}
+}
 func (idleCluster) ServeMetrics(http.ResponseWriter, *http.Request) {}
 
 func (idleCluster) AddNode(context.Context, string, apitypes.NewNode) (apitypes.NodeState, error) {

@@ -30,12 +30,17 @@ type answersReport struct {
 	Fault            string
 	Closed           bool   // by that fault, so that it cannot be read either
 	RefilledForLoss  string // see node.refilledFor
+	// SurplusAge is at least as long as the node has had any of its surplus, or 0 if that is unknown.
+	SurplusAge time.Duration
 }
 
 func (n *node) reportAnswers() answersReport {
 	status := n.answers.Status()
 	r := answersReport{Version: status.Version, Missing: status.Missing, Surplus: status.Surplus, Closed: status.Closed}
 	r.RefilledForLoss, _ = n.refilledFor.Load().(string)
+	if at := n.answers.HandedOver(); !at.IsZero() {
+		r.SurplusAge = time.Since(at)
+	}
 	if status.Fault != nil {
 		r.Fault = diskFault(status.Fault)
 	}

@@ -84,26 +84,45 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 	if err != nil {
 		return err
 	}
-	err = n.catalog.Remove(ctx, actor, transport.NodeID(id), func(view *catalog.View) (losesAnswers bool, err error) {
+	err = n.catalog.Remove(ctx, actor, transport.NodeID(id), func(view *catalog.View) (catalog.Removal, error) {
 		node := view.Node(transport.NodeID(id))
 		switch {
 		case node == nil:
-			return false, unknownNode(id)
+			return catalog.Removal{}, unknownNode(id)
 		case node.State == catalog.Removed:
-			return false, nil
+			return catalog.Removal{}, nil
 		case node.State == catalog.Active:
-			return false, apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
+			return catalog.Removal{}, apitypes.Errorf(http.StatusConflict, "node_active", `node %d is in service: run "ration cluster drain %[1]d" first`, id)
 		}
-		reports := n.gather(ctx, view)
-		_, found := summarize(view, n.peers(view), reports)
-		found = append(found, n.checkListWithout(ctx, view, reports, node.ID)...)
-		atStake, err := found.checkRemoval(id, accepted)
-		return atStake&answers != nothing, err
+		return n.examineRemoval(ctx, view, node.ID, accepted)
 	})
 	if err != nil {
 		return err
 	}
 	return n.retireExposedKeys(ctx)
+}
+
+// examineRemoval wants the rows from before the last change of nodes on all of their holders, and later ones on enough active nodes.
+func (n *node) examineRemoval(ctx context.Context, view *catalog.View, id transport.NodeID, accepted stakes) (removal catalog.Removal, err error) {
+	reports := n.gather(ctx, view)
+	overlookNewWork(view, reports, apitypes.HealthWait{SinceVersion: view.Arranged})
+	_, found := summarize(view, n.peers(view), reports)
+	found = append(found, n.checkListWithout(ctx, view, reports, id)...)
+	atStake, err := found.checkRemoval(uint32(id), accepted)
+	if removal.LosesAnswers = atStake&answers != nothing; err != nil || accepted&blocks != nothing {
+		return removal, err
+	}
+	// This comes last, since any load that ends between it and the commit refuses the removal.
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	if removal.Examined, err = n.segments.ConfirmOnActiveNodes(ctx); err != nil {
+		found.add(blocks, "the newest rows have yet to reach enough other nodes")
+		_, err = found.checkRemoval(uint32(id), accepted)
+	}
+	if slices.ContainsFunc(view.Datasets(), (*catalog.Dataset).KeepsBlocks) {
+		removal.Examined = view.Version // only the reports tell of day blocks
+	}
+	return removal, err
 }
 
 func unknownNode(id uint32) error {

@@ -94,6 +94,9 @@ func (n *node) rowsStatus() segmentstore.Status {
 	status, blocks := n.segments.Status(), n.store.Status()
 	status.Version, status.Missing = min(status.Version, blocks.Version), status.Missing+blocks.Missing
 	status.AwaitsMerge = status.AwaitsMerge && blocks.Missing == 0
+	if status.Whole = min(status.Whole, blocks.Version); blocks.Missing > 0 {
+		status.Whole = 0
+	}
 	status.Segments, status.Fetched = status.Segments+blocks.Blocks, status.Fetched+blocks.Fetched
 	status.Calls, status.Failures = status.Calls+blocks.Calls, status.Failures+blocks.Hedges
 	status.Lost = slices.DeleteFunc(slices.Clone(status.Lost), func(lost segmentstore.LostDays) bool {

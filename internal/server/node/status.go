@@ -42,9 +42,11 @@ type report struct {
 	AwaitsMerge bool
 	// BlocksVersion is the catalog version as of which Node.BlocksMissing was counted.
 	BlocksVersion uint64
-	Scrubbing     bool // it has just started, and not yet read all of its replicas' state
-	Outpaced      bool // it leaves the leading to quicker nodes, which a plainer disk can cause for good
-	HiddenFolder  bool // it works in another folder than data_dir now names
+	RowsWhole     uint64 // see segmentstore.Status.Whole
+	OnlyLate      bool   // it is slow, but no disk of rows hangs
+	Scrubbing     bool   // it has just started, and not yet read all of its replicas' state
+	Outpaced      bool   // it leaves the leading to quicker nodes, which a plainer disk can cause for good
+	HiddenFolder  bool   // it works in another folder than data_dir now names
 	// Rollbacks are the groups that have lost committed entries which this node has kept.
 	Rollbacks []replica.GroupID
 	Exposed   []replica.NodeID // which it has yet to report
@@ -66,7 +68,8 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	}}
 	r.Rollbacks, r.Node.Release = n.host.Rollbacks(), uint32(catalog.ThisRelease)
 	slow, outpaced := n.host.Slowness()
-	r.Node.Slow, r.Outpaced = slow || n.store.DiskHangs() || n.segments.DiskHangs(), outpaced
+	hangs := n.store.DiskHangs() || n.segments.DiskHangs()
+	r.Node.Slow, r.OnlyLate, r.Outpaced = slow || hangs, slow && !hangs, outpaced
 	r.Node.Checking = r.Scrubbing || !n.answers.Scrubbed()
 	r.Scrubbing = r.Scrubbing && time.Since(n.started) < scrubWait
 	if certificate := n.certificate(); certificate != nil {
@@ -75,7 +78,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	}
 	r.Disk, r.CatalogEpoch = n.host.Disk(), view.EpochOf(catalog.Group)
 	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
-	r.Answers, r.LostDays = n.reportAnswers(), blocks.Lost
+	r.Answers, r.LostDays, r.RowsWhole = n.reportAnswers(), blocks.Lost, blocks.Whole
 	if r.AwaitsMerge = blocks.AwaitsMerge; blocks.Fault != nil {
 		r.RowsFault = diskFault(blocks.Fault)
 	}
@@ -107,7 +110,7 @@ func (n *node) gather(ctx context.Context, view *catalog.View) []report {
 }
 
 // Status describes the cluster as its nodes do right now.
-func (n *node) Status(ctx context.Context) apitypes.Status {
+func (n *node) Status(ctx context.Context, wait apitypes.HealthWait) apitypes.Status {
 	var holds apitypes.Holds
 	var holdsErr error
 	var asking sync.WaitGroup
@@ -116,14 +119,14 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 		defer cancel()
 		holds, holdsErr = n.accounts.Holds(ctx)
 	})
-	var stranded apitypes.StrandedJobs
+	var stranded, unsure int
 	asking.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
-		stranded, _ = n.jobs.Stranded(ctx) // a shard that is silent is named for that
+		stranded, unsure = n.jobs.CountStranded(ctx) // a shard that is silent is named for that
 	})
 	view := n.catalog.View()
-	status, found := n.examine(ctx, view)
+	status, found := n.examine(ctx, view, wait)
 	// A node that has just come back may not know of the loads whose blocks it lacks.
 	newest := view.Version
 	for _, node := range status.Nodes {
@@ -134,7 +137,7 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 		defer cancel()
 		_ = n.catalog.Await(catchingUp, newest) // the version shows a failure
 		view = n.catalog.View()
-		status, found = n.examine(ctx, view)
+		status, found = n.examine(ctx, view, wait)
 	}
 	if newest > view.Version {
 		found.add(nothing, "node %d, which made this report, has yet to hear of the last changes", n.transport.Self())
@@ -146,8 +149,11 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 	case holdsErr != nil || len(holds.Unreachable) > 0:
 		found.add(nothing, "some shards could not be asked for their holds in doubt")
 	}
-	if len(stranded.Jobs) > 0 {
-		found.add(nothing, `%d charged jobs can never be answered, as their rows are lost: a steward can give them up with "ration abandon"`, len(stranded.Jobs))
+	if stranded > 0 {
+		found.add(nothing, `%d charged jobs can never be answered, as their rows are lost: a steward can give them up with "ration abandon"`, stranded)
+	}
+	if unsure > 0 {
+		found.add(nothing, "%d charged jobs wait for rows that node %d has yet to find", unsure, n.transport.Self())
 	}
 	status.Cluster, status.InDoubt = n.clusterID, append([]apitypes.Hold{}, holds.Holds...)
 	status.Problems, status.Healthy = found.texts(), len(found) == 0
@@ -155,11 +161,25 @@ func (n *node) Status(ctx context.Context) apitypes.Status {
 }
 
 // examine asks the nodes.
-func (n *node) examine(ctx context.Context, view *catalog.View) (apitypes.Status, problems) {
+func (n *node) examine(ctx context.Context, view *catalog.View, wait apitypes.HealthWait) (apitypes.Status, problems) {
 	reports := n.gather(ctx, view)
+	overlookNewWork(view, reports, wait)
 	status, found := summarize(view, n.peers(view), reports)
 	found = append(found, n.checkList(ctx, view, reports, &status)...)
 	return status, found
+}
+
+// overlookNewWork takes out of the reports the copying and merging of what came after a wait began.
+func overlookNewWork(view *catalog.View, reports []report, wait apitypes.HealthWait) {
+	for i := range reports {
+		r := &reports[i]
+		if wait.SinceVersion > 0 && r.RowsWhole >= max(view.Arranged, wait.SinceVersion) {
+			r.AwaitsMerge, r.Node.BlocksMissing, r.BlocksVersion = false, 0, view.Version
+		}
+		if age := r.Answers.SurplusAge; age > 0 && age < wait.Waited && wait.SinceVersion >= view.Arranged {
+			r.Answers.Surplus = 0
+		}
+	}
 }
 
 // summarize joins the reports, of which reports[i] is from node i+1.
@@ -233,18 +253,33 @@ func checkNode(view *catalog.View, node catalog.Node, r report) (found problems)
 		found.add(blocks|replicas, "node %d is not ready: %s", node.ID, r.Node.NotReady)
 	case r.OutOfTouch && r.Node.CatalogVersion < view.Version:
 		found.add(blocks|replicas, "node %d is behind on the catalog", node.ID)
-	case r.RowsFault != "":
-		found.add(blocks, "node %d cannot store rows: %s", node.ID, r.RowsFault)
+	default:
+		found = append(found, checkWork(view, node.ID, r)...)
+	}
+	return found
+}
+
+// checkWork names all that is amiss on a node that is ready.
+func checkWork(view *catalog.View, id transport.NodeID, r report) (found problems) {
+	switch {
+	case r.RowsFault != "": // the rest follows from that
+		found.add(blocks, "node %d cannot store rows: %s", id, r.RowsFault)
 	case r.AwaitsMerge:
-		found.add(blocks, "node %d is waiting for a large load to be merged, or for buckets to be cut", node.ID)
+		found.add(blocks, "node %d is waiting for a large load to be merged, or for buckets to be cut", id)
 	case r.Node.BlocksMissing > 0:
-		found.add(blocks, "node %d is fetching %d files of rows", node.ID, r.Node.BlocksMissing)
-	case r.BlocksVersion < max(view.Arranged, newestLoad(view)):
-		found.add(blocks, "node %d has yet to check its rows since the last load or change of nodes", node.ID)
-	case r.Scrubbing:
-		found.add(replicas, "node %d is checking its ledger's files", node.ID)
-	case r.Node.Slow:
-		found.add(replicas, "node %d is slow: it is losing much of its time to pauses or to its disk", node.ID)
+		found.add(blocks, "node %d is fetching %d files of rows", id, r.Node.BlocksMissing)
+	}
+	if r.BlocksVersion < max(view.Arranged, newestLoad(view)) {
+		found.add(blocks, "node %d has yet to check its rows since the last load or change of nodes", id)
+	}
+	if r.Scrubbing {
+		found.add(replicas, "node %d is checking its ledger's files", id)
+	}
+	const slow = "node %d is slow: it is losing much of its time to pauses or to its disk"
+	if r.OnlyLate { // a replica that lags is named for that
+		found.add(nothing, slow, id)
+	} else if r.Node.Slow {
+		found.add(replicas, slow, id)
 	}
 	return found
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -60,6 +61,27 @@ func TestAMovedNodeCountsOnItsNewMachine(t *testing.T) {
 		addresses[3] = moved
 		if status, _ := summarize(view, addresses, make([]report, 3)); status.Survives.Machines != want {
 			t.Errorf("with node 3 at %s: %+v", moved, status.Survives)
+		}
+	}
+}
+
+func TestOneProblemOfANodeHidesNoOther(t *testing.T) {
+	r := report{Node: apitypes.NodeStatus{Up: true, Slow: true}, AwaitsMerge: true, Scrubbing: true}
+	if found := checkNode(&catalog.View{Arranged: 1}, catalog.Node{ID: 1}, r); len(found) != 4 {
+		t.Errorf("got only %q", found.texts())
+	}
+}
+
+func TestAWaitOverlooksOnlyLaterWork(t *testing.T) {
+	view, wait := &catalog.View{Version: 30, Arranged: 5}, apitypes.HealthWait{SinceVersion: 20, Waited: time.Minute}
+	behind := func(whole uint64, age time.Duration) report {
+		return report{Node: apitypes.NodeStatus{BlocksMissing: 1}, RowsWhole: whole, Answers: answersReport{Surplus: 1, SurplusAge: age}}
+	}
+	reports := []report{behind(20, time.Second), behind(19, time.Hour), behind(0, 0)}
+	overlookNewWork(view, reports, wait)
+	for i, want := range []int{0, 1, 1} {
+		if r := reports[i]; r.Node.BlocksMissing != want || r.Answers.Surplus != want {
+			t.Errorf("report %d is left with %d files and %d answers", i, r.Node.BlocksMissing, r.Answers.Surplus)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package pipeline
 import (
 	"context"
 	"net/http"
-	"slices"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
@@ -12,41 +11,61 @@ import (
 
 // Stranded lists the charged jobs whose data is known to be lost. With an error there may be more.
 func (s *Service) Stranded(ctx context.Context) (apitypes.StrandedJobs, error) {
-	jobs, _, err := s.stranded(ctx)
-	return s.describe(jobs), err
+	found, err := s.sortStuck(ctx)
+	return s.describe(found.stranded), err
+}
+
+// CountStranded counts those jobs, and the ones that may turn out to be such, on the shards that answer.
+func (s *Service) CountStranded(ctx context.Context) (stranded, unsure int) {
+	found, _ := s.sortStuck(ctx)
+	return len(found.stranded), found.unsure
 }
 
 // Abandon gives those jobs up, and lists them.
 func (s *Service) Abandon(ctx context.Context, steward *catalog.User) (apitypes.StrandedJobs, error) {
-	jobs, stuck, err := s.stranded(ctx)
-	if err == nil && len(jobs) == 0 && stuck > 0 { // another node may have found the loss first
+	found, err := s.sortStuck(ctx)
+	if err == nil && (found.unsure > 0 || len(found.stranded) == 0 && found.others > 0) { // another node may have found the loss first
 		err = apitypes.Errorf(http.StatusServiceUnavailable, "data_unavailable",
-			`nothing was abandoned: %d charged jobs are unfinished, but this node does not know their rows to be lost; see "ration status"`, stuck)
+			`nothing was abandoned: %d charged jobs are unfinished, but this node does not know their rows to be lost; see "ration status"`, found.unsure+found.others)
 	}
 	if err != nil {
 		return apitypes.StrandedJobs{}, err
 	}
-	abandoned, err := s.Ledger.Abandon(ctx, steward, jobs)
+	abandoned, err := s.Ledger.Abandon(ctx, steward, found.stranded)
 	if len(abandoned) > 0 {
 		s.Logger.Warn("charged jobs whose data is lost were abandoned", "actor", steward.Name, "jobs", len(abandoned))
 	}
 	return s.describe(abandoned), err
 }
 
-// stranded also counts all the jobs that are stuck.
-func (s *Service) stranded(ctx context.Context) ([]client.Stuck, int, error) {
+// stuckJobs sorts the charged jobs that no node has finished, by what this node knows of their rows.
+type stuckJobs struct {
+	stranded []client.Stuck // their rows are lost
+	unsure   int            // their rows are neither in reach nor known to be lost
+	others   int
+}
+
+func (s *Service) sortStuck(ctx context.Context) (found stuckJobs, _ error) {
 	stuck, err := s.Ledger.Stuck(ctx)
 	if len(stuck) > 0 {
 		s.Catalog.Refresh(ctx)
 	}
 	view := s.Catalog.View()
-	return slices.DeleteFunc(stuck, func(job client.Stuck) bool {
+	for _, job := range stuck {
 		if view.Version < job.Data.Version {
-			return true // this node is behind, and cannot tell
+			found.unsure++
+			continue
 		}
-		dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data)
-		return err == nil && !s.Rows.Lost(dataset, job.Claim.Days)
-	}), len(stuck), err
+		switch dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data); {
+		case err != nil || s.Rows.Lost(dataset, job.Claim.Days):
+			found.stranded = append(found.stranded, job)
+		case !s.Rows.ReachableByAny(dataset, job.Claim.Days):
+			found.unsure++
+		default:
+			found.others++
+		}
+	}
+	return found, err
 }
 
 func (s *Service) describe(jobs []client.Stuck) apitypes.StrandedJobs {

@@ -136,6 +136,11 @@ func TestAChargeWhoseDataIsLostCanBeAbandoned(t *testing.T) {
 	if none, err := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin")); codeOf(err) != "data_unavailable" {
 		t.Errorf("a node that has yet to find the loss abandons %v, with %v", none, err)
 	}
+	reachable := f.reachable.Swap(0)
+	if stranded, unsure := f.nodes[1].CountStranded(t.Context()); stranded != 0 || unsure != 1 {
+		t.Errorf("while it searches, that node's status counts %d stranded jobs, and %d that may be", stranded, unsure)
+	}
+	f.reachable.Store(reachable)
 	f.unaware.Store(false)
 	abandoned, err := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin"))
 	if err != nil || len(abandoned.Jobs) != 1 {

@@ -20,19 +20,20 @@ func (r *round) handOver(chosen selection, level int) {
 		held := r.tallies(allTime(everyStripe).within(p), level)[p].Count
 		if level > 0 && held > pageKeys && held > stripes*tallies[p].Count {
 			r.handOver(chosen.within(p), level-1)
-		} else {
-			r.handOverListed(chosen.within(p))
+		} else if !r.handOverListed(chosen.within(p)) {
+			r.keptSurplus = true
 		}
 	}
 }
 
-func (r *round) handOverListed(chosen selection) {
+func (r *round) handOverListed(chosen selection) (droppedAll bool) {
+	droppedAll = true
 	var page []recordKey
 	for r.interrupted(0) == nil {
 		var err error
 		page, _, err = r.shelf.index.page(chosen, page)
 		if r.shelf.checked(err) != nil {
-			return
+			return false
 		}
 		offers := map[transport.NodeID][]recordKey{}
 		for _, key := range page {
@@ -44,11 +45,15 @@ func (r *round) handOverListed(chosen selection) {
 		for node, keys := range offers {
 			safe = without(safe, r.offer(node, keys))
 		}
-		if r.shelf.remove(safe) != nil || len(page) < pageKeys || len(safe) == 0 {
-			return
+		if r.shelf.remove(safe) != nil {
+			return false
+		}
+		if droppedAll = droppedAll && len(safe) == len(page); len(page) < pageKeys || len(safe) == 0 {
+			return droppedAll
 		}
 		r.status.Surplus = max(1, r.status.Surplus-len(safe))
 	}
+	return false
 }
 
 // offer sends a keeper the answers that it lacks, and returns those that it does not vouch for.

@@ -80,6 +80,8 @@ type round struct {
 	layout *layout.Layout
 	began  time.Time
 	status Status
+	// keptSurplus says that some answer could not be handed over.
+	keptSurplus bool
 }
 
 // A comparison is when this node last found that it had all of another keeper's answers.
@@ -151,6 +153,9 @@ func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison)
 		r.handOver(allTime(deliverable), tally.TopLevel)
 		standIns = s.standIns.Load()
 		r.status.Surplus = r.count(others)
+	}
+	if others == deliverable && r.layout.MayHandOver(s.self) && !r.keptSurplus && shelf.ctx.Err() == nil {
+		s.handedOver.Store(r.began)
 	}
 	r.noteFault(shelf.reclaim())
 	r.status.Answers = r.count(kept) + r.status.Surplus

@@ -104,6 +104,8 @@ type Store struct {
 	readWarning   rate.Sometimes
 	vaultReaders  *semaphore.Weighted // bounds the memory of the packs that Get reads
 
+	handedOver atomic.Value // a time.Time
+
 	relieving sync.Mutex
 	relieved  uint64 // the last View.Arranged under which the node, draining, saw enough others up
 
@@ -244,6 +246,12 @@ func (s *Store) Status() Status {
 		status.Fault = stall.ErrHung
 	}
 	return status
+}
+
+// HandedOver returns a moment whose whole surplus has since reached its keepers, or the zero time. Under load there may always be a newer surplus.
+func (s *Store) HandedOver() time.Time {
+	at, _ := s.handedOver.Load().(time.Time)
+	return at
 }
 
 // Scrubbed reports whether every copy has been read since the node started, and Status shows what that found.

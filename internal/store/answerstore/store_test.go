@@ -424,6 +424,16 @@ func TestAStandInReportsItsCopyOnceItHasConfirmedIt(t *testing.T) {
 	if status := c.stores[4].Status(); status.Surplus == 0 {
 		t.Errorf("the node with the only copy reports %+v", status)
 	}
+	stored := time.Now()
+	for range 2 {
+		last := c.stores[4].report.Load()
+		c.eventually("another round", func() bool { return c.stores[4].report.Load() != last })
+	}
+	if c.stores[4].HandedOver().After(stored) {
+		t.Error("that copy counts as handed over")
+	}
+	c.isolate(4, false)
+	c.eventually("it is handed over", func() bool { return c.stores[4].HandedOver().After(stored) })
 }
 
 func TestAReadThatFindsNoCopyIsCountedAndLogged(t *testing.T) {

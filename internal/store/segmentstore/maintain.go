@@ -67,6 +67,7 @@ func (s *Store) maintain() (pause time.Duration) {
 	last := s.report.Load()
 	status.Fault = last.Fault
 	status.Missing, status.AwaitsMerge = s.countMissing(view, surveys, last.Missing > 0 || last.Version < view.Arranged)
+	status.Whole = s.wholeVersion(view, surveys, wanted, false)
 	s.report.Store(new(status))
 
 	isDone := true
@@ -95,6 +96,7 @@ func (s *Store) maintain() (pause time.Duration) {
 		}
 	}
 	status.Missing, status.AwaitsMerge = s.countMissing(view, surveys, status.Missing > 0)
+	status.Whole = s.wholeVersion(view, surveys, wanted, status.Fault == nil)
 	s.report.Store(&status)
 	if sleep(s.ctx, rest) != nil || isDone && status.Missing+status.Surplus+condemned == 0 {
 		return s.limits.round

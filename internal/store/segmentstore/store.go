@@ -137,6 +137,7 @@ type Store struct {
 
 	steering    atomic.Pointer[steering]
 	report      atomic.Pointer[Status] // what maintenance last counted
+	whole       wholeness              // only maintenance uses it
 	fetched     atomic.Uint64
 	lackedRoom  atomic.Bool    // for the last merge
 	cannotStore rate.Sometimes // limits the log lines about a full disk
@@ -280,6 +281,8 @@ type Status struct {
 	Missing int
 	// AwaitsMerge says that none of those can be fetched yet, since a large merge or a cut has to make them.
 	AwaitsMerge bool
+	// Whole is a version of the catalog whose large loads are merged, and whose rows the node has all had. Whatever is Missing came later.
+	Whole uint64
 	// Fault is why the disk did not take the files that were last fetched, or those of that merge.
 	Fault error
 	// Surplus counts the files that belong elsewhere, and are not yet safe there.

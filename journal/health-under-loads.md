@@ -1,0 +1,36 @@
+# Health and removals under steady loads
+
+## The problem
+
+`ration status --wait` and `ration cluster remove` needed one moment at which every node had checked the newest load, no large load was unmerged, and no answer was on its way to a keeper.
+Under steady traffic there may be none. The fault tests had been made to overlook those problems.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Overlook work that is under some seconds old | `ration load` and then `ration status --wait` would no longer show that the load has all its copies. |
+| Pause loads during a removal | A removal can wait for an hour. |
+| A new state of a node, in which no load counts its copies | It is exact, but needs a new kind of entry, and so would not work during an upgrade. |
+| **Fix what is waited for when the wait begins** | It needs no stored format, and a plain status stays as strict as it was. |
+
+## The design
+
+Each node reports a version of the catalog up to which it is *whole*: a round of maintenance at that version or later lacked no file, and the large loads up to it are merged. If a file of that round goes missing, the node is whole up to nothing.
+It also reports when it last began a round that handed over every answer which it held for others.
+
+A wait names the newest version that it saw once every active node was ready. For a node that is whole up to that version, and up to the last change of nodes, the status overlooks later copying and merging. It never overlooks a fault of a disk.
+
+## Why a removal loses no rows
+
+1. Every active node is whole up to the last change of nodes, so it has its share of all that the leaving node had by then.
+2. Each live file of a later version V is then found on enough active nodes to confirm a write. The leaving node is not active.
+3. The catalog refuses the removal if a load or a merge was committed after V, and refuses a later one whose copies were counted before the removal. Both rules are older than this change.
+
+Step 2 comes last, and is repeated for the files that arrive during it. So only a load that ends during the removal's own commit makes the command try again. With `--lose blocks`, steps 2 and 3 hold nothing up.
+
+## What is left
+
+- A plain `ration status` under steady large loads still says that one is to be merged, which is true.
+- A node that is slow keeps the cluster unhealthy. It holds up a removal only if its disk of rows hangs.
+- A node of 0.4.0 reports no such version, and is judged as before.
