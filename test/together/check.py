@@ -171,8 +171,28 @@ class Checker:
         )
         # An answer over PostgreSQL's protocol is read again with a GET.
         forgotten = code == "unknown_job" and self.may_be_forgotten(reply | {"sent": reply["began"]})
-        if not (asked or retired or ran_out or forgotten):
+        if not (asked or retired or ran_out or forgotten or self.would_miss_rows(reply)):
             self.broken("wrong_refusal", reply)
+
+    def would_miss_rows(self, reply: dict[str, Any]) -> bool:
+        """Whether a job was cancelled because, while it waited, a facility was added and its days loaded."""
+        request = reply["request"]
+
+        def meanwhile(event: str) -> Events:
+            return [
+                e
+                for e in self.events[event]
+                if e["dataset"] == reply["dataset"]
+                and reply["began"] < e["time"]
+                and e["began"] < reply["time"]
+            ]
+
+        is_loaded = any(
+            c.get("table") == "visits" and c["from"] <= request["to"] and request["from"] <= c["to"]
+            for c in meanwhile("change")
+        )
+        is_about_facilities = "gained values" in reply["text"] and "facility" in request["sql"]
+        return is_about_facilities and is_loaded and bool(meanwhile("update"))
 
     def check_the_rest(self) -> None:
         for problem in self.events["problem"]:

@@ -210,9 +210,10 @@ class Keeper(Steward):
         elif kind == "update":
             facilities = list(self.dataset.facilities)
             facilities.insert(random.randrange(len(facilities)), f"N{len(facilities)}")
+            began = time.time()
             self.insist("dataset", "update", self.dataset.schema_file(self.session, facilities))
             self.dataset.facilities = facilities
-            self.session.note("update", dataset=name)
+            self.session.note("update", dataset=name, began=began)
 
 
 class Misdater(Steward):
