@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"ration/internal/day"
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/schema"
@@ -171,4 +172,63 @@ func TestAZonedLiteralBetweenADateAndAnInstantHasPostgreSQLsType(t *testing.T) {
 		t.Errorf("the first two days have %d, and not %d", want, got)
 	}
 	f.expect(c, count+"AND "+zoned+" BETWEEN visit_date AND "+month+" + INTERVAL '1 month'", "0A000")
+}
+
+func TestAFailedTransactionUndoesItsSettings(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	const set, wrong = "SET ration.rho = 5", "SELECT COUNT(*) FROM nowhere"
+	c := f.connect(1, "")
+	var savepoints string
+	for number := range 100 {
+		savepoints += "; SAVEPOINT s" + strconv.Itoa(number)
+	}
+	for _, test := range []struct {
+		steps [][2]string
+		cost  string
+	}{
+		{[][2]string{{"BEGIN;" + set}, {wrong, "42P01"}, {count, "25P02"}, {"COMMIT"}}, "1"},
+		{[][2]string{{set + ";" + wrong, "42P01"}}, "1"},
+		{[][2]string{{set + "; BEGIN"}, {"ROLLBACK"}}, "1"},
+		{[][2]string{{set + "; COMMIT; SET ration.rho = 7;" + wrong, "42P01"}}, "5"},
+		{[][2]string{{"BEGIN;" + set + "; SAVEPOINT a; SET ration.rho = 7;" + wrong, "42P01"}, {"RELEASE a", "25P02"}, {"ROLLBACK TO a; COMMIT"}}, "5"},
+		{[][2]string{{"BEGIN;" + wrong, "42P01"}, {set + "; COMMIT"}}, "5"},
+		{[][2]string{{"BEGIN; SAVEPOINT a; SAVEPOINT a;" + set + savepoints + "; RELEASE a; ROLLBACK TO a; RELEASE a"}, {"RELEASE a", "3B001"}, {"COMMIT"}}, "1"},
+	} {
+		f.expect(c, "SET ration.rho = 1", "")
+		for _, step := range test.steps {
+			f.expect(c, step[0], step[1])
+			if status := c.PgConn().TxStatus(); step[1] == "25P02" && status != 'E' {
+				t.Errorf("%v: the status is %c", test.steps, status)
+			}
+		}
+		var cost string
+		if err := c.QueryRow(t.Context(), "SHOW ration.rho").Scan(&cost); err != nil || cost != test.cost {
+			t.Errorf("%v: the cost is %s, %v", test.steps, cost, err)
+		}
+	}
+	f.expectSpent("0")
+}
+
+func TestNoIntervalIsAddedToADayThatHasNoMidnight(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.LoadMore("visits", synth.Spec{From: day.Date(2024, 9, 8), Days: 1, Rows: 100, Seed: 2}) // which starts at 01:00 in Santiago
+	const late, next = "SELECT COUNT(*) FROM visits WHERE visit_date = '2024-09-08' ", "AND date_trunc('day', visit_date) + interval '1 day' <= '2024-09-09'"
+	c := f.connect(1, "SET ration.rho = 1; SET timezone = 'America/Sao_Paulo';"+late+next+"; SET timezone = 'America/Santiago'")
+	for sql, state := range map[string]string{
+		late + next: "0A000",
+		late + "AND visit_date + 1 >= '2024-09-08'::timestamptz + interval '1 day'":                                                                             "0A000",
+		late + "AND visit_date + 1 IN (SELECT * FROM generate_series(DATE '2024-09-01', DATE '2024-09-30', '1 day'))":                                           "0A000",
+		"SELECT COUNT(*) FROM (SELECT visit_date::timestamptz AS at FROM visits WHERE visit_date = '2024-09-08') t WHERE at - interval '1 week' = '2024-09-01'": "0A000",
+
+		count + next: "",
+		late + "AND visit_date + interval '1 day' = '2024-09-09'":                                                                                 "",
+		late + "AND visit_date <= date_trunc('month', visit_date) + interval '1 month' - interval '1 day'":                                        "",
+		late + "AND date_trunc('month', visit_date) IN (SELECT * FROM generate_series(DATE '2024-01-01', DATE '2024-12-01', interval '1 month'))": "",
+	} {
+		if _, err := f.exec(c, sql); stateOf(err) != state || err != nil && !strings.Contains(err.Error(), "2024-09-08 has no midnight") {
+			t.Errorf("%s: got %v", sql, err)
+		}
+	}
 }

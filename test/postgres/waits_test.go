@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -88,4 +89,23 @@ func TestAQueryNeedsOnlyItsOwnShards(t *testing.T) {
 	f.Kill(int(others[0]))
 	f.Kill(int(others[1]))
 	f.expect(c, "SELECT COUNT(*)"+oneDay+"; SELECT age, COUNT(*)"+oneDay+"GROUP BY 1 ORDER BY 2", "")
+}
+
+func TestClosingAConnectionCancelsItsWaitingJob(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
+	c := f.connect(1, "SET ration.rho = 8000").PgConn()
+	c.Frontend().Send(&pgproto3.Query{String: count})
+	clustertest.Must(t, c.Frontend().Flush())
+	_, err := c.Frontend().Receive() // the notice that it waits
+	clustertest.Must(t, err)
+	clustertest.Must(t, c.Conn().Close())
+	clustertest.Await(t, func() error {
+		jobs := f.Command("jobs")
+		jobs.Env = append(jobs.Env, "RATION_TOKEN="+f.token)
+		if listed, err := jobs.Output(); !strings.Contains(string(listed), "cancelled") {
+			return errors.Join(errors.New(string(listed)), err)
+		}
+		return nil
+	})
 }

@@ -325,7 +325,7 @@ func (b Binder) shiftByMultiple(e *syntax.Expr) *Node {
 
 // shift adds an interval to a date, or subtracts it. It does so several times, unless times is nil.
 func shift(n *Node, interval *syntax.Expr, times *Node, backwards bool) *Node {
-	months, days, ok := parseInterval(interval.Text)
+	months, days, ok := ParseInterval(interval.Text)
 	if !ok || interval.Kind != syntax.String {
 		syntax.Refuse(syntax.WrongType, interval.Offset, "write an interval in whole days, weeks, months or years, as INTERVAL '3 months'")
 	}

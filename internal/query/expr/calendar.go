@@ -120,8 +120,8 @@ func parseDate(v Value) Value {
 	return Null
 }
 
-// parseInterval reads such as "1 year 2 months 3 days".
-func parseInterval(text string) (months, days int64, ok bool) {
+// ParseInterval reads such as "1 year 2 months 3 days".
+func ParseInterval(text string) (months, days int64, ok bool) {
 	words := strings.Fields(strings.ToLower(text))
 	for ok = len(words) > 0 && len(words) <= 8; ok && len(words) > 1; words = words[2:] {
 		count, err := strconv.ParseInt(words[0], 10, 20)

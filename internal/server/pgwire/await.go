@@ -26,12 +26,14 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 		if isPaid {
 			wanted = context.WithoutCancel(wanted)
 		}
-		if err := s.carryOn(); err != nil && (wanted.Err() == nil || !errors.Is(err, errGone)) {
+		err = s.carryOn()
+		isGone := errors.Is(err, errGone)
+		if err != nil && (isPaid || !isGone) {
 			return pipeline.Outcome{}, err
 		}
 		isCut := false
 		switch {
-		case wanted.Err() == nil:
+		case wanted.Err() == nil && !isGone:
 			outcome, isCut, err = s.waitOnce(wanted, id)
 		case leave() > 0 || s.isAwaitedElsewhere(job):
 			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)

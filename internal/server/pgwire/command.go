@@ -35,7 +35,7 @@ func (s *session) commandOf(sql tokens) (command, error) {
 	case "savepoint":
 		return s.savepointCommand(rest), nil
 	case "release":
-		return s.toSavepoint("RELEASE", rest, func(at int) { s.savepoints = s.savepoints[:at] }), nil
+		return s.releaseCommand(rest), nil
 	case "set":
 		return s.setCommand(rest)
 	case "explain":

@@ -16,27 +16,30 @@ import (
 
 // PostgreSQL's codes of errors, which it calls SQLSTATEs.
 const (
-	stateProtocol      = "08P01"
-	stateUnsupported   = "0A000"
-	stateNoSavepoint   = "3B001"
-	stateOutOfRange    = "22003"
-	stateBadValue      = "22023"
-	stateNoStatement   = "26000"
-	stateNotAuthorized = "28000"
-	stateBadPassword   = "28P01"
-	stateNoPortal      = "34000"
-	stateDenied        = "42501"
-	stateSyntax        = "42601"
-	stateNoObject      = "42704"
-	stateNoTable       = "42P01"
-	stateNoParameter   = "42P02"
-	statePortalExists  = "42P03"
-	stateNameTaken     = "42P05"
-	stateNoBudget      = "53400"
-	stateTooLarge      = "54000"
-	stateNotReady      = "55000"
-	stateCancelled     = "57014"
-	stateStopping      = "57P01"
+	stateProtocol          = "08P01"
+	stateUnsupported       = "0A000"
+	stateNoSavepoint       = "3B001"
+	stateOutOfRange        = "22003"
+	stateBadValue          = "22023"
+	stateFailedTransaction = "25P02"
+	stateNoStatement       = "26000"
+	stateNotAuthorized     = "28000"
+	stateBadPassword       = "28P01"
+	stateNoPortal          = "34000"
+	stateDenied            = "42501"
+	stateSyntax            = "42601"
+	stateNoObject          = "42704"
+	stateNoTable           = "42P01"
+	stateNoParameter       = "42P02"
+	statePortalExists      = "42P03"
+	stateNameTaken         = "42P05"
+	stateBusy              = "53000"
+	stateNoBudget          = "53400"
+	stateTooLarge          = "54000"
+	stateNotReady          = "55000"
+	stateCancelled         = "57014"
+	stateStopping          = "57P01"
+	stateOutOfReach        = "58000"
 )
 
 var (
@@ -47,7 +50,7 @@ var (
 	}
 	statesByClass = map[int]string{
 		http.StatusBadRequest: "42000", http.StatusUnauthorized: stateBadPassword, http.StatusForbidden: stateNotAuthorized,
-		http.StatusTooManyRequests: "53000", http.StatusServiceUnavailable: "58000",
+		http.StatusTooManyRequests: stateBusy, http.StatusServiceUnavailable: stateOutOfReach,
 	}
 )
 

@@ -125,7 +125,7 @@ func (s *session) typesOf(q parsedQuery, parameters map[int]*uint32) (found typi
 	columnsOf := func(table string) []typing.Column {
 		if known[table] == nil && holds(visible, table) {
 			for _, c := range query.ColumnsOf(visible, table) {
-				known[table] = append(known[table], typing.Column{Name: c.Name, Type: oids[c.Type]})
+				known[table] = append(known[table], typing.Column{Name: c.Name, Type: oids[c.Type], Dates: datesOf(visible, table, c)})
 			}
 		}
 		return known[table]

@@ -70,6 +70,9 @@ func (s *session) answer(q question, columns []query.Column, meanings uint64) ([
 	var c cut
 	var outcome pipeline.Outcome
 	request, err := s.requestOf(q.sql)
+	if err == nil && q.moves.from != nil {
+		err = s.checkMoves(q.moves, request)
+	}
 	if err == nil {
 		c, err = s.cutFor(request, q)
 	}

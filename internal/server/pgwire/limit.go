@@ -20,6 +20,7 @@ type question struct {
 	limit int
 
 	implied                 implied
+	moves                   moves
 	isSorted, withIntervals bool
 }
 

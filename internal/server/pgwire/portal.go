@@ -229,6 +229,8 @@ func (s *session) checkReader(p *portal) error {
 func (s *session) fill(p *portal) error {
 	if s.broken {
 		return errGone
+	} else if s.hasFailed && !mayFollowFailure(p.command) {
+		return errFailedTransaction
 	}
 	rows, err := p.run()
 	if s.request != nil {

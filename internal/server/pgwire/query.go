@@ -51,14 +51,15 @@ func (s *session) parseQuery(sql tokens) (parsedQuery, error) {
 // questionIn returns what a query asks in this session.
 func (s *session) questionIn(sql tokens) (question, error) {
 	parsed, err := s.parseQuery(forPlanner(sql))
-	if err == nil {
-		sql, err = s.inLocalTime(parsed)
+	if err != nil {
+		return question{}, err
 	}
+	sql, moved, err := s.inLocalTime(parsed)
 	if err != nil {
 		return question{}, err
 	}
 	q := questionOf(withNamespaces(sql, parsed.namespaces))
-	q.implied = parsed.implied
+	q.implied, q.moves = parsed.implied, moved
 	err = s.compute(sql, func() {
 		if parsed.tree.Limit == 0 || query.DropsEveryRow(parsed.tree) {
 			q.limit = 0

@@ -83,7 +83,9 @@ func (s *session) serveMessage() error {
 		return err
 	}
 	if s.skipping = err != nil; s.skipping {
-		s.report(err, "ERROR")
+		told := s.explain(err)
+		s.report(told, "ERROR")
+		s.fail(told)
 	}
 	if kind == 'Q' || kind == 'S' {
 		s.ready()
@@ -214,8 +216,10 @@ func (s *session) ready() {
 	status := byte('T')
 	if s.skipping, s.wanted = false, nil; !s.inTransaction {
 		status = 'I'
-		s.settings.local = nil
+		s.commit()
 		dropAll(s.portals)
+	} else if s.hasFailed {
+		status = 'E'
 	}
 	s.reportSettings()
 	s.send(&pgproto3.ReadyForQuery{TxStatus: status})
@@ -227,4 +231,5 @@ func (s *session) close() {
 	s.sessions.CompareAndDelete(s.key, s)
 	dropAll(s.portals)
 	dropAll(s.statements)
+	s.keepSavepoints(0)
 }

@@ -1,48 +1,75 @@
 package pgwire
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
 
 // A charge is final, so all that a transaction can undo is a change of settings.
 
-// mostSavepoints are kept. Some drivers make one for each statement and release none, so the oldest are forgotten.
-const mostSavepoints = 32
-
-type savepoint struct {
-	name     string
-	settings settings
-}
-
-// transaction is a session's, from BEGIN on. Drivers need to be told whether they are in one.
+// transaction is a session's. Outside BEGIN and COMMIT it is implicit, and lasts until the session is next ready for a query.
 type transaction struct {
 	inTransaction bool
-	atBegin       settings
-	savepoints    []savepoint
+	// hasFailed is set by an error once settings have changed, and bars all but the transaction's end. PostgreSQL sets it after
+	// any error, but a transaction that has nothing to undo may as well go on.
+	hasFailed  bool
+	atBegin    settings
+	savepoints []*savepoint
 }
 
-func (s *session) begin() {
+type savepoint struct {
+	kept
+	name     string
+	settings settings
+	// repeats counts the equal ones that followed it. Some drivers make one for each statement, and release none.
+	repeats int
+}
+
+var errFailedTransaction = refuse(stateFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+
+func (s *settings) equal(other settings) bool {
+	return maps.Equal(s.lasting, other.lasting) && maps.Equal(s.local, other.local)
+}
+
+// mayFollowFailure reports whether a statement runs in a transaction that has failed.
+func mayFollowFailure(c command) bool { return c.tag == "COMMIT" || c.tag == "ROLLBACK" }
+
+func (s *session) begin() { s.inTransaction = true }
+
+// fail is called for each error that the client is told of. One that tells it to send its statement again leaves it free to.
+func (s *session) fail(told *refusal) {
 	if !s.inTransaction {
-		s.transaction = transaction{inTransaction: true, atBegin: s.settings}
+		s.settings = s.atBegin
+	} else if told.state != stateBusy && told.state != stateOutOfReach {
+		s.hasFailed = !s.settings.equal(s.atBegin)
 	}
+}
+
+// commit also starts the next implicit transaction.
+func (s *session) commit() {
+	s.keepSavepoints(0)
+	s.settings.local = nil
+	s.transaction = transaction{atBegin: s.settings}
 }
 
 func (s *session) endTransaction(tag string, rest tokens) command {
 	rest, _ = rest.cut("work")
 	rest, _ = rest.cut("transaction")
 	if name, isPartial := rest.cut("to"); isPartial {
-		return s.toSavepoint(tag, name, func(at int) { s.settings, s.savepoints = s.savepoints[at].settings, s.savepoints[:at+1] })
+		return s.toSavepoint(tag, name, func(point *savepoint) { s.settings, s.hasFailed = point.settings, false })
 	}
 	_, chained := rest.cut("and", "chain")
+	if s.hasFailed {
+		tag = "ROLLBACK"
+	}
 	return action(tag, func() {
-		wasOpen := s.inTransaction
-		if wasOpen && tag == "ROLLBACK" {
+		goesOn := s.inTransaction && chained
+		if s.hasFailed || tag == "ROLLBACK" {
 			s.settings = s.atBegin
 		}
-		if s.transaction, s.settings.local = (transaction{}), nil; wasOpen && chained {
-			s.begin()
-		}
+		s.commit()
+		s.inTransaction = goesOn
 	})
 }
 
@@ -54,23 +81,51 @@ func savepointName(sql tokens) string {
 
 func (s *session) savepointCommand(rest tokens) command {
 	name := savepointName(rest)
-	return action("SAVEPOINT", func() {
-		if s.inTransaction {
-			s.savepoints = append(slices.Delete(s.savepoints, 0, max(0, len(s.savepoints)+1-mostSavepoints)), savepoint{name, s.settings})
+	return command{tag: "SAVEPOINT", run: func() ([]row, error) {
+		if !s.inTransaction {
+			return nil, nil
+		}
+		point, bytes := &savepoint{name: name, settings: s.settings}, 0
+		if last := len(s.savepoints) - 1; last < 0 || !s.settings.equal(s.savepoints[last].settings) {
+			bytes = (len(s.settings.lasting) + len(s.settings.local)) * maxValueBytes
+		} else if s.savepoints[last].name == name {
+			s.savepoints[last].repeats++
+			return nil, nil
+		}
+		err := point.add(s, bytes)
+		if err == nil {
+			s.savepoints = append(s.savepoints, point)
+		}
+		return nil, err
+	}}
+}
+
+func (s *session) releaseCommand(rest tokens) command {
+	return s.toSavepoint("RELEASE", rest, func(point *savepoint) {
+		if point.repeats--; point.repeats < 0 {
+			s.keepSavepoints(len(s.savepoints) - 1)
 		}
 	})
 }
 
-// toSavepoint returns a command that acts on the position of the newest savepoint with a name.
-func (s *session) toSavepoint(tag string, rest tokens, act func(at int)) command {
+// toSavepoint returns a command that acts on the newest savepoint with a name, once it has dropped all later ones.
+func (s *session) toSavepoint(tag string, rest tokens, act func(*savepoint)) command {
 	name := savepointName(rest)
 	return command{tag: tag, run: func() ([]row, error) {
 		for at, point := range slices.Backward(s.savepoints) {
 			if point.name == name {
-				act(at)
+				s.keepSavepoints(at + 1)
+				act(point)
 				return nil, nil
 			}
 		}
 		return nil, refuse(stateNoSavepoint, "savepoint %q does not exist", name)
 	}}
+}
+
+func (s *session) keepSavepoints(count int) {
+	for _, point := range s.savepoints[count:] {
+		point.release()
+	}
+	s.savepoints = slices.Delete(s.savepoints, count, len(s.savepoints))
 }

@@ -62,22 +62,27 @@ func zoneOf(name string) (*time.Location, error) {
 }
 
 // inLocalTime writes each time with a zone as the local one that PostgreSQL takes it for. The planner refuses any but a midnight.
-func (s *session) inLocalTime(q parsedQuery) (tokens, error) {
+func (s *session) inLocalTime(q parsedQuery) (_ tokens, m moves, _ error) {
 	name := s.settings.get("timezone")
 	isZoned := func(token syntax.Token) bool {
 		return token.Kind == syntax.TextToken && zonedTime.MatchString(token.Text)
 	}
 	takesPart := func(token syntax.Token) bool { return token.Text == "extract" || token.Text == "date_part" }
+	makesInstant := func(token syntax.Token) bool {
+		return slices.Contains([]string{"date_trunc", "timestamptz", "zone", "generate_series"}, token.Text)
+	}
 	hasShifts := fixedZone(name) == nil
-	if !slices.ContainsFunc(q.tokens, func(token syntax.Token) bool { return isZoned(token) || hasShifts && takesPart(token) }) {
-		return q.tokens, nil
+	if !slices.ContainsFunc(q.tokens, func(token syntax.Token) bool {
+		return isZoned(token) || hasShifts && (takesPart(token) || makesInstant(token))
+	}) {
+		return q.tokens, m, nil
 	}
 	found, err := s.typesOf(q, nil)
 	if err != nil {
-		return nil, err
+		return nil, m, err
 	}
-	if found.SubtractsInstants && hasShifts {
-		return nil, refuse(stateUnsupported, "in the time zone %.80q, days may differ in length: cast both timestamps to date and subtract those, or SET timezone = 'UTC'", name)
+	if found.SubtractsInstants && hasShifts && slices.ContainsFunc(q.tokens, takesPart) {
+		return nil, m, refuse(stateUnsupported, "in the time zone %.80q, days may differ in length: cast both timestamps to date and subtract those, or SET timezone = 'UTC'", name)
 	}
 	sql := slices.Clone(q.tokens)
 	for i, offset := range q.offsets() {
@@ -93,14 +98,15 @@ func (s *session) inLocalTime(q parsedQuery) (tokens, error) {
 		if hasTwoTypes := found.Places[offset].HasTwoTypes; kind == pgtype.TimestamptzOID || hasTwoTypes { // the other types ignore a zone
 			zone, err := zoneOf(name)
 			if err != nil {
-				return nil, err
+				return nil, m, err
 			}
 			if hasTwoTypes && moment.In(zone).Format(time.DateTime) != moment.Format(time.DateTime) {
-				return nil, refuse(stateUnsupported, "'%s' would be a date in one comparison and an instant in another: cast it to date or to timestamptz", sql[i].Text)
+				return nil, m, refuse(stateUnsupported, "'%s' would be a date in one comparison and an instant in another: cast it to date or to timestamptz", sql[i].Text)
 			}
 			moment = moment.In(zone)
 		}
 		sql[i].Text = strings.TrimSuffix(moment.Format(time.DateTime+".999999999"), " 00:00:00")
 	}
-	return sql, nil
+	m, err = movesIn(name, found.Moved)
+	return sql, m, err
 }

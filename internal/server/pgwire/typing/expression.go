@@ -36,6 +36,7 @@ func (t *typer) value(e *syntax.Expr, in *scope) value {
 	if !isTyped {
 		kind = t.typeOf(e, in)
 		t.typed[e] = kind
+		t.noteMove(e)
 	}
 	return value{e, kind}
 }
@@ -47,7 +48,9 @@ func (t *typer) typeOf(e *syntax.Expr, in *scope) uint32 {
 	case syntax.Boolean:
 		return boolean
 	case syntax.Column:
-		return in.find(e)
+		column := in.find(e)
+		t.dates[e] = column.Dates
+		return column.Type
 	case syntax.Cast:
 		return t.settleAll(t.values(e.Args[:1], in), typesByName[e.Text])
 	case syntax.Case:
@@ -71,6 +74,7 @@ func (t *typer) typeOf(e *syntax.Expr, in *scope) uint32 {
 	case syntax.Nested:
 		columns := t.subquery(e.Query, in)
 		if e.Text == "" && len(columns) > 0 {
+			t.dates[e] = columns[0].Dates
 			return columns[0].Type
 		}
 		for _, tested := range e.Args {

@@ -34,15 +34,15 @@ func (s *scope) of(alias string) []Column {
 	return nil
 }
 
-func (s *scope) find(name *syntax.Expr) uint32 {
+func (s *scope) find(name *syntax.Expr) Column {
 	for ; s != nil; s = s.outer {
 		for _, c := range s.of(name.Table) {
 			if strings.EqualFold(c.Name, name.Text) {
-				return c.Type
+				return c
 			}
 		}
 	}
-	return unknown
+	return Column{}
 }
 
 // query returns a query's columns. One that is a bare parameter has no type yet.
@@ -58,7 +58,7 @@ func (t *typer) query(q *syntax.Select, outer *scope) (columns []Column) {
 		rows := make([][]Column, len(q.Values))
 		for i, row := range q.Values {
 			for _, v := range t.values(row, in) {
-				rows[i] = append(rows[i], Column{"column" + strconv.Itoa(len(rows[i])+1), v.kind, v.Expr})
+				rows[i] = append(rows[i], Column{"column" + strconv.Itoa(len(rows[i])+1), v.kind, t.datesOf(v.Expr), v.Expr})
 			}
 		}
 		columns = t.stacked(rows...)
@@ -67,7 +67,7 @@ func (t *typer) query(q *syntax.Select, outer *scope) (columns []Column) {
 	}
 	for _, item := range q.Items {
 		if item.Expr.Kind != syntax.Star {
-			columns = append(columns, Column{item.Name, t.value(item.Expr, in).kind, item.Expr})
+			columns = append(columns, Column{item.Name, t.value(item.Expr, in).kind, t.datesOf(item.Expr), item.Expr})
 		} else if len(columns) < mostColumns {
 			columns = append(columns, in.of(item.Expr.Table)...)
 		}
@@ -91,13 +91,14 @@ func (t *typer) subquery(q *syntax.Select, outer *scope) []Column {
 func (t *typer) stacked(rows ...[]Column) (columns []Column) {
 	for i, first := range rows[0] {
 		var values []value
+		var dates Dates
 		for _, row := range rows {
 			if i >= len(row) {
 				break
 			}
-			values = append(values, value{row[i].value, row[i].Type})
+			values, dates = append(values, value{row[i].value, row[i].Type}), dates.Or(row[i].Dates)
 		}
-		columns = append(columns, Column{Name: first.Name, Type: t.unify(values...)})
+		columns = append(columns, Column{Name: first.Name, Type: t.unify(values...), Dates: dates})
 	}
 	return columns
 }
@@ -137,20 +138,21 @@ func (t *typer) join(source *syntax.FromItem, outer *scope) *scope {
 		seen = left
 	}
 	right := t.from(source.Right, seen)
-	types, shared := map[string]uint32{}, slices.Clone(source.Using)
+	merged, shared := map[string]Column{}, slices.Clone(source.Using)
 	for _, c := range right.columns {
-		types[c.Name] = c.Type
+		merged[c.Name] = c
 	}
 	for _, c := range left.columns {
-		if other, ok := types[c.Name]; ok {
-			if types[c.Name] = widest(text, value{kind: c.Type}, value{kind: other}); source.Natural {
+		if other, ok := merged[c.Name]; ok {
+			merged[c.Name] = Column{Name: c.Name, Type: widest(text, value{kind: c.Type}, value{kind: other.Type}), Dates: c.Dates.Or(other.Dates)}
+			if source.Natural {
 				shared = append(shared, c.Name)
 			}
 		}
 	}
 	in, isShared := &scope{tables: append(left.tables, right.tables...), outer: outer}, map[string]bool{}
 	for _, name := range shared {
-		in.columns, isShared[name] = append(in.columns, Column{Name: name, Type: types[name]}), true
+		in.columns, isShared[name] = append(in.columns, merged[name]), true
 	}
 	for _, c := range slices.Concat(left.columns, right.columns) {
 		if !isShared[c.Name] && len(in.columns) < mostColumns {

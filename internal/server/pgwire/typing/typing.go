@@ -38,8 +38,9 @@ var (
 
 // Column is a column of a table or of a query.
 type Column struct {
-	Name string
-	Type uint32
+	Name  string
+	Type  uint32
+	Dates Dates
 
 	value *syntax.Expr // of a query's column, whose type may still be open
 }
@@ -62,6 +63,8 @@ type Types struct {
 	Places map[int]Place
 	// SubtractsInstants says that the statement takes a difference of timestamps with a time zone.
 	SubtractsInstants bool
+	// Moved has the dates of each such timestamp to which it adds an interval, as each step of a series does.
+	Moved []Dates
 }
 
 type typer struct {
@@ -72,6 +75,7 @@ type typer struct {
 	commons    map[*syntax.Common][]Column
 	overlaps   map[*syntax.Expr][]*syntax.Expr
 	reading    map[*syntax.Expr]bool // see readsColumn
+	dates      map[*syntax.Expr]Dates
 }
 
 // StandIn is the text of a quoted literal that takes a parameter's place. The parser takes it even as a range's bounds.
@@ -80,7 +84,10 @@ const StandIn = "[]"
 // Of types a statement that has a StandIn for each parameter. For the offset of each of those,
 // parameters points to the parameter's type, which Of sets if it is 0.
 func Of(statement *syntax.Select, columnsOf func(table string) []Column, parameters map[int]*uint32) Types {
-	t := typer{Types{Places: map[int]Place{}}, columnsOf, parameters, map[*syntax.Expr]uint32{}, map[*syntax.Common][]Column{}, statement.Overlaps, map[*syntax.Expr]bool{}}
+	t := typer{
+		Types: Types{Places: map[int]Place{}}, columnsOf: columnsOf, parameters: parameters, overlaps: statement.Overlaps,
+		typed: map[*syntax.Expr]uint32{}, commons: map[*syntax.Common][]Column{}, reading: map[*syntax.Expr]bool{}, dates: map[*syntax.Expr]Dates{},
+	}
 	t.query(statement, nil)
 	return t.Types
 }
