@@ -114,12 +114,13 @@ func planRestore(command *cobra.Command, restorer restore.Restorer, groups []rep
 }
 
 func carryOutRestore(ctx context.Context, restorer restore.Restorer, groups []replica.GroupID, wait time.Duration) error {
-	if err := restorer.Order(ctx, groups); err != nil {
+	orders, err := restorer.Order(ctx, groups)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	return restorer.Await(ctx, groups)
+	return restorer.Await(ctx, orders)
 }
 
 // restoreLocal is "ration up --restore", once the nodes have started.

@@ -3,6 +3,7 @@ package shipping
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,27 +30,55 @@ func Order(files Files, r Reading, random func() uint64) (Reading, error) {
 	next := proto.CloneOf(r.Record)
 	next.Epoch, next.Stage, next.Refusal = uint64(epoch), Stage_STAGE_ORDERED, ""
 	next.Tail, next.Head = append(next.Tail, restore), r.Head.then(restore)
+	if !r.canUndo() {
+		next.Undo = &Undo{Epoch: r.Epoch, Head: r.Head}
+	}
+	next.Undo.Order = next.Epoch
 	return r.replace(files, next, random())
 }
 
-// Claim gives its caller the sole right to found the Raft group of an ordered epoch, once.
-func Claim(files Files, r Reading, nonce uint64) (Reading, error) {
-	return r.answerOrder(files, Stage_STAGE_CLAIMED, "", nonce)
+// canUndo reports whether a record is an order that nobody has answered, and that can be taken back.
+func (r *Record) canUndo() bool {
+	return r.GetStage() == Stage_STAGE_ORDERED && r.Undo.GetOrder() == r.Epoch
 }
 
-// Refuse tells the operator why an ordered epoch gets no Raft group.
+var errNoOrder = errors.New("no restore is ordered")
+
+// Claim gives its caller the sole right to found the Raft group of an ordered epoch, once.
+func Claim(files Files, r Reading, nonce uint64) (Reading, error) {
+	if r.GetStage() != Stage_STAGE_ORDERED {
+		return Reading{}, errNoOrder
+	}
+	next := proto.CloneOf(r.Record)
+	next.Stage, next.Undo = Stage_STAGE_CLAIMED, nil
+	return r.replace(files, next, nonce)
+}
+
+// Refuse tells the operator why an ordered epoch gets no Raft group. It takes the order back if it can, which ends the
+// old group's fence. The swap shows that nobody has claimed the epoch, and after it nobody can.
 func Refuse(files Files, r Reading, reason string, nonce uint64) error {
-	_, err := r.answerOrder(files, Stage_STAGE_REFUSED, reason, nonce)
+	if r.GetStage() != Stage_STAGE_ORDERED {
+		return errNoOrder
+	}
+	next := proto.CloneOf(r.Record)
+	next.Stage, next.Refusal, next.Undo = Stage_STAGE_REFUSED, reason, nil
+	if r.canUndo() {
+		next.Epoch, next.Head = r.Undo.Epoch, r.Undo.Head
+		next.Tail = slices.DeleteFunc(next.Tail, func(entry *Entry) bool { return entry.Index > next.Head.Index })
+	}
+	_, err := r.replace(files, next, nonce)
 	return err
 }
 
-func (r Reading) answerOrder(files Files, stage Stage, refusal string, nonce uint64) (Reading, error) {
-	if r.GetStage() != Stage_STAGE_ORDERED {
-		return Reading{}, errors.New("no restore is ordered")
+// Tries counts the orders since the group last ran.
+func (r *Record) Tries() (count int) {
+	for _, entry := range slices.Backward(r.GetTail()) {
+		if entry.Epoch == 0 {
+			break
+		}
+		count++
 	}
-	next := proto.CloneOf(r.Record)
-	next.Stage, next.Refusal = stage, refusal
-	return r.replace(files, next, nonce)
+	return count
 }
 
 // Replay fills an empty store with a record's snapshot, opens a machine on it, and applies the rest of

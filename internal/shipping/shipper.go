@@ -74,6 +74,7 @@ type Status struct {
 	CatchingUp bool   // the vault may lack entries that were acted on in an outage
 	Checking   bool   // it will soon know whether it is fenced
 	Fenced     bool   // the vault has a history that this group lacks, so the group decides nothing
+	SeesOrder  bool   // for a restore, which has not fenced it
 	LacksFiles bool   // that its record names, so the group could not be restored until its next snapshot
 	Fault      string // why the group is fenced, or the last call failed
 }
@@ -277,6 +278,8 @@ func (l *leader) read() {
 	})
 }
 
+const orderedInOldVault = "the vault has gone back to an older record, and a restore from that is ordered"
+
 // judge says why this leader may not replace a record, if it may not. A record that proves another
 // history fences the group. A vault that has merely lost records counts as silent.
 func (l *leader) judge(record *Record) (fenced bool, fault string) {
@@ -286,6 +289,8 @@ func (l *leader) judge(record *Record) (fenced bool, fault string) {
 		return false, ""
 	case record == nil:
 		return false, "its record is missing from the vault"
+	case record.Serial < noted && record.canUndo() && record.Undo.Epoch == l.history.Epoch: // a fence would outlast the refusal
+		return false, orderedInOldVault
 	case record.Epoch > l.history.Epoch:
 		return true, "a restore has replaced it"
 	case record.Serial < noted:
@@ -361,6 +366,7 @@ func (l *leader) status() Status {
 	// A leader that was deposed also finds entries that it lacks, but it cannot log that.
 	status.Fenced = l.Fenced() && status.FenceLogged
 	status.LacksFiles, status.CatchingUp = l.lacksFiles(), last.GetHead().GetIndex() < l.unguarded
+	status.SeesOrder = l.fault == orderedInOldVault
 	status.Checking = l.unchecked || l.Fenced() && !status.Fenced
 	return status
 }

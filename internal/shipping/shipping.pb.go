@@ -31,7 +31,7 @@ const (
 	Stage_STAGE_ORDERED Stage = 1
 	// One node has undertaken to found that group.
 	Stage_STAGE_CLAIMED Stage = 2
-	// A node has found that the vault must not be restored from.
+	// A node has found that the vault must not be restored from. The epoch is the order's, unless that was taken back.
 	Stage_STAGE_REFUSED Stage = 3
 	// The record was lost, and an operator has asked the leader for a new one. This one has no log.
 	Stage_STAGE_WANTED Stage = 4
@@ -106,6 +106,7 @@ type Record struct {
 	UnixMillis int64 `protobuf:"varint,13,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
 	// The node that may claim an order. It is named by its machine, since old machines have the same node IDs.
 	Claimant      []byte `protobuf:"bytes,14,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	Undo          *Undo  `protobuf:"bytes,15,opt,name=undo,proto3" json:"undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +239,76 @@ func (x *Record) GetClaimant() []byte {
 	return nil
 }
 
+func (x *Record) GetUndo() *Undo {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+// Undo has what a refusal needs to take an order back.
+type Undo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The order's epoch. Release 0.4.0 copies this message into a later order, of which it says nothing.
+	Order uint64 `protobuf:"fixed64,1,opt,name=order,proto3" json:"order,omitempty"`
+	// Those of the last record before the order that was not itself an unanswered one.
+	Epoch         uint64    `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Head          *Position `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undo) Reset() {
+	*x = Undo{}
+	mi := &file_internal_shipping_shipping_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undo) ProtoMessage() {}
+
+func (x *Undo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shipping_shipping_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undo.ProtoReflect.Descriptor instead.
+func (*Undo) Descriptor() ([]byte, []int) {
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Undo) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Undo) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Undo) GetHead() *Position {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
 // Position names an entry and, by a chain of hashes, all that came before it.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -250,7 +321,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[1]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +333,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[1]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +346,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{1}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -314,7 +385,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[2]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +397,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[2]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +410,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{2}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -380,7 +451,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[3]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +463,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[3]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +476,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{3}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Chunk) GetEntries() []*Entry {
@@ -429,7 +500,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[4]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +512,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[4]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +525,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{4}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetAt() *Position {
@@ -503,7 +574,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[5]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +586,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[5]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +599,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{5}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetKeys() [][]byte {
@@ -558,7 +629,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[6]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +641,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[6]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +654,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{6}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Note) GetSerial() uint64 {
@@ -623,7 +694,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +706,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +719,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{7}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetEpoch() uint64 {
@@ -683,7 +754,7 @@ var File_internal_shipping_shipping_proto protoreflect.FileDescriptor
 
 const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\n" +
-	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\xeb\x03\n" +
+	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\x96\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x14\n" +
@@ -701,7 +772,12 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"chunkBytes\x12\x1f\n" +
 	"\vunix_millis\x18\r \x01(\x03R\n" +
 	"unixMillis\x12\x1a\n" +
-	"\bclaimant\x18\x0e \x01(\fR\bclaimant\"H\n" +
+	"\bclaimant\x18\x0e \x01(\fR\bclaimant\x12)\n" +
+	"\x04undo\x18\x0f \x01(\v2\x15.ration.shipping.UndoR\x04undo\"a\n" +
+	"\x04Undo\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12-\n" +
+	"\x04head\x18\x03 \x01(\v2\x19.ration.shipping.PositionR\x04head\"H\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -752,34 +828,37 @@ func file_internal_shipping_shipping_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_shipping_shipping_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_shipping_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_shipping_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_shipping_shipping_proto_goTypes = []any{
 	(Stage)(0),       // 0: ration.shipping.Stage
 	(*Record)(nil),   // 1: ration.shipping.Record
-	(*Position)(nil), // 2: ration.shipping.Position
-	(*Entry)(nil),    // 3: ration.shipping.Entry
-	(*Chunk)(nil),    // 4: ration.shipping.Chunk
-	(*Snapshot)(nil), // 5: ration.shipping.Snapshot
-	(*Part)(nil),     // 6: ration.shipping.Part
-	(*Note)(nil),     // 7: ration.shipping.Note
-	(*Progress)(nil), // 8: ration.shipping.Progress
+	(*Undo)(nil),     // 2: ration.shipping.Undo
+	(*Position)(nil), // 3: ration.shipping.Position
+	(*Entry)(nil),    // 4: ration.shipping.Entry
+	(*Chunk)(nil),    // 5: ration.shipping.Chunk
+	(*Snapshot)(nil), // 6: ration.shipping.Snapshot
+	(*Part)(nil),     // 7: ration.shipping.Part
+	(*Note)(nil),     // 8: ration.shipping.Note
+	(*Progress)(nil), // 9: ration.shipping.Progress
 }
 var file_internal_shipping_shipping_proto_depIdxs = []int32{
 	0,  // 0: ration.shipping.Record.stage:type_name -> ration.shipping.Stage
-	2,  // 1: ration.shipping.Record.head:type_name -> ration.shipping.Position
-	5,  // 2: ration.shipping.Record.snapshot:type_name -> ration.shipping.Snapshot
-	2,  // 3: ration.shipping.Record.sealed:type_name -> ration.shipping.Position
-	3,  // 4: ration.shipping.Record.tail:type_name -> ration.shipping.Entry
-	3,  // 5: ration.shipping.Chunk.entries:type_name -> ration.shipping.Entry
-	2,  // 6: ration.shipping.Snapshot.at:type_name -> ration.shipping.Position
-	2,  // 7: ration.shipping.Note.head:type_name -> ration.shipping.Position
-	2,  // 8: ration.shipping.Progress.applied:type_name -> ration.shipping.Position
-	7,  // 9: ration.shipping.Progress.noted:type_name -> ration.shipping.Note
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 1: ration.shipping.Record.head:type_name -> ration.shipping.Position
+	6,  // 2: ration.shipping.Record.snapshot:type_name -> ration.shipping.Snapshot
+	3,  // 3: ration.shipping.Record.sealed:type_name -> ration.shipping.Position
+	4,  // 4: ration.shipping.Record.tail:type_name -> ration.shipping.Entry
+	2,  // 5: ration.shipping.Record.undo:type_name -> ration.shipping.Undo
+	3,  // 6: ration.shipping.Undo.head:type_name -> ration.shipping.Position
+	4,  // 7: ration.shipping.Chunk.entries:type_name -> ration.shipping.Entry
+	3,  // 8: ration.shipping.Snapshot.at:type_name -> ration.shipping.Position
+	3,  // 9: ration.shipping.Note.head:type_name -> ration.shipping.Position
+	3,  // 10: ration.shipping.Progress.applied:type_name -> ration.shipping.Position
+	8,  // 11: ration.shipping.Progress.noted:type_name -> ration.shipping.Note
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_shipping_shipping_proto_init() }
@@ -793,7 +872,7 @@ func file_internal_shipping_shipping_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shipping_shipping_proto_rawDesc), len(file_internal_shipping_shipping_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

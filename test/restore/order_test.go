@@ -1,12 +1,16 @@
 package restore
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"ration/internal/catalog"
 	"ration/internal/server/node"
+	restores "ration/internal/server/restore"
+	"ration/internal/shipping"
 	"ration/internal/testing/clustertest"
 )
 
@@ -80,4 +84,30 @@ func TestADamagedShardAndASilentNodeDoNotBarTheRestoreOfTheRest(t *testing.T) {
 	}
 	refused(t, cluster, "shard 1 cannot be restored", "restore", "--config", cluster.ConfigDir(2), "--all", "--yes")
 	restore(cluster, "--catalog", "--shard", "0")
+}
+
+func TestARestoreOutlivesARestartOfItsNode(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Nodes: 1, Vault: "file://" + t.TempDir()})
+	w.mustAnswer(cluster, loaded, largeCost)
+	cluster.Kill(1)
+
+	// The vault is left like this by a node that dies just after its claim.
+	restorer, err := node.OpenRestorer(cluster.ConfigDir(1))
+	must(t, err)
+	orders, err := restorer.Order(t.Context(), restorer.Groups())
+	must(t, err)
+	record, err := restorer.Read(t.Context(), catalog.Group)
+	must(t, err)
+	_, err = shipping.Claim(restores.Files(t.Context(), restorer.Store), record, 1)
+	must(t, err)
+
+	must(t, os.RemoveAll(cluster.Node(1).Dir))
+	cluster.Restart(1)
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Patience)
+	defer cancel()
+	must(t, restorer.Await(ctx, orders))
+	w.checkOldIDs(cluster.Admin)
+	w.spendAll(cluster)
+	w.checkCaps(cluster, 0.99)
 }

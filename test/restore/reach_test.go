@@ -75,7 +75,6 @@ func TestARestoreEndsOverAVaultSoSlowThatEachWriteIsAnOutage(t *testing.T) {
 	proxy := vaulttest.NewProxy(t, vaulttest.MinIO(t))
 	cluster, w := start(t, clustertest.Options{Nodes: 1, Vault: vaulttest.URL(proxy.Address, "")})
 	w.mustAnswer(cluster, loaded, smallCost)
-	awaitShipped(t, cluster)
 	loseDisks(t, cluster, 1)
 	proxy.Set(vaulttest.Conditions{WriteDelay: shipping.SilentAfter + shipping.OutageAfter/2})
 	cluster.Run("restore", "--config", cluster.ConfigDir(1), "--all", "--yes", "--wait", clustertest.Patience.String())
@@ -129,7 +128,6 @@ func TestUpFillsANewVaultAndRestoresAFolderFromBeforeIt(t *testing.T) {
 		t.Errorf("the vault is %+v, %v", status.Vault, err)
 	}
 	w.mustAnswer(cluster, loaded, largeCost)
-	awaitShipped(t, cluster)
 	stop()
 
 	must(t, errors.Join(os.RemoveAll(cluster.Node(1).Dir), os.Remove(filepath.Join(cluster.ConfigDir(1), node.VaultFile))))
@@ -155,7 +153,6 @@ func TestUpOnABackupSaysThatItNeedsARestore(t *testing.T) {
 			}
 			stop := runUp(t, cluster, "--vault", url)
 			w.mustAnswer(cluster, loaded, largeCost)
-			awaitShipped(t, cluster)
 			if said := stop(); strings.Contains(said, "--restore") {
 				t.Errorf("on sound disks, up said %q", said)
 			}

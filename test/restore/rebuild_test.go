@@ -188,11 +188,17 @@ func TestAClusterThatHasRefusedAnOldVaultIsFreedByARebuild(t *testing.T) {
 	stored.checkOldIDs(cluster.Admin)
 
 	// The command would go on like this if the nodes had been silent just then.
-	must(t, restorer.Order(t.Context(), restorer.Groups()))
-	if err := restorer.Await(t.Context(), restorer.Groups()); err == nil || !strings.Contains(err.Error(), "rebuild --lost --config") {
+	orders, err := restorer.Order(t.Context(), restorer.Groups())
+	must(t, err)
+	if err := restorer.Await(t.Context(), orders); err == nil || !strings.Contains(err.Error(), "rebuild --lost --config") {
 		t.Fatalf("the order ended with %v", err)
 	}
-	await(t, func() error { return logged(cluster, "has fenced a group") })
+	for _, group := range restorer.Groups() {
+		if record, err := restorer.Read(t.Context(), group); err != nil || record.Epoch != 0 {
+			t.Fatalf("the refusal has left the order for group %d: %v", group, err)
+		}
+	}
+	stored.checkOldIDs(cluster.Admin)
 
 	each(nodes, cluster.Kill)
 	unmount(t, folder)

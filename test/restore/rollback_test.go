@@ -35,7 +35,6 @@ func TestRolledBackMachinesSpendNothingTwice(t *testing.T) {
 			}
 			each(nodes, cluster.Restart)
 			w.spendAll(cluster)
-			awaitShipped(t, cluster)
 			each(nodes, cluster.Kill)
 			for _, step := range putBack {
 				step()
@@ -218,7 +217,6 @@ func TestOneRolledBackMachineSpendsNothingTwice(t *testing.T) {
 			cluster.Restart(2)
 			cluster.Run("user", "add", "newcomer", "--role", "analyst")
 			w.spendAll(cluster)
-			awaitShipped(t, cluster)
 			each([]int{1, 2}, cluster.Kill)
 			data()
 			config()
@@ -236,9 +234,7 @@ func TestOneRolledBackMachineSpendsNothingTwice(t *testing.T) {
 				awaitProblem(t, cluster.Admin, "the vault has entries that its disks lack")
 			}
 			if cluster.Restart(1); withMemory {
-				// Node 1 exposes node 2, which would drop a restore that it had begun, and the command would ask to be repeated.
-				await(t, func() error { return logged(cluster, "setting this node's replicas aside") })
-				restore(cluster, "--all")
+				restore(cluster, "--all") // node 1 exposes node 2, which may have begun it by then
 			}
 			w.checkOldIDs(cluster.Admin)
 			w.spendAll(cluster)

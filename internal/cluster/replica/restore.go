@@ -84,6 +84,12 @@ func (h *Host) Found(restoration Restoration) (err error) {
 	return context.Cause(s.ctx)
 }
 
+// Lacks reports whether the node's replicas are running, and none is of a group's epoch.
+func (h *Host) Lacks(group GroupID, epoch shipping.Epoch) bool {
+	s := h.session.Load()
+	return s != nil && !slices.ContainsFunc(s.node.Status(), func(status Status) bool { return status.Group == group.In(epoch) })
+}
+
 // fillBytes of a replay's writes are committed together. Every Range looks through those that are not.
 const fillBytes = 1 << 20
 

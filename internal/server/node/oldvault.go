@@ -16,9 +16,6 @@ import (
 	"ration/internal/vault"
 )
 
-const oldVaultAdvice = ", so this vault is a copy or was rolled back, and restoring from it would give spent budget back. " +
-	`Put the true vault back. If that is gone and the nodes' disks are sound, empty this one, and run "ration vault rebuild --lost --config DIR"`
-
 // findLaterRecord names a node that had seen more of some group than the vault has now.
 func findLaterRecord(ctx context.Context, restorer restore.Restorer, reports []report) (string, error) {
 	serials := map[shipping.Group]uint64{} // as read after the reports were made
@@ -37,7 +34,7 @@ func findLaterRecord(ctx context.Context, restorer restore.Restorer, reports []r
 }
 
 // CheckVaultIsCurrent fails if a node that a command can reach knows the vault of a configuration folder to be old.
-// The nodes would refuse a restore from that, but only after its order had stopped them.
+// The nodes would refuse a restore from that, but only after its order had stopped them for a while.
 func CheckVaultIsCurrent(ctx context.Context, dir string, restorer restore.Restorer, view *catalog.View) error {
 	identity, err := readIdentity(dir)
 	if err != nil {
@@ -59,7 +56,7 @@ func CheckVaultIsCurrent(ctx context.Context, dir string, restorer restore.Resto
 	restorer.Store = vault.Patient(restorer.Store)
 	refusal, err := findLaterRecord(ctx, restorer, reports)
 	if err == nil && refusal != "" {
-		err = errors.New("nothing was changed: " + refusal + oldVaultAdvice)
+		err = errors.New("nothing was changed: " + refusal + restore.OldVaultAdvice)
 	}
 	return err
 }

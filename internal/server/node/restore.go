@@ -28,6 +28,8 @@ const (
 	restoreInterval = 500 * time.Millisecond
 	// survivorWait is how long an order waits for silent nodes, which might know the vault to be out of date.
 	survivorWait = 10 * time.Second
+	// A node orders a restore again once it has lacked the group that it claimed for lostClaimWait, up to mostTries in all.
+	lostClaimWait, mostTries = 3 * time.Second, 4
 )
 
 // siteRestoreIsOrdered reports whether an operator has just ordered a restore of every group, and so said that empty disks are lost ones.
@@ -89,11 +91,12 @@ type restorer struct {
 
 	nonce   uint64            // of this node's claim to that order, until it is known to have won
 	claimed *shipping.Reading // set from when this node wins the claim until it has founded the group
+	lostAt  time.Time         // since when it has had nothing to show for its claim
 }
 
 func (r *restorer) step(ctx context.Context) {
 	var err error
-	if r.claimed == nil && (!r.host.Reachable(r.group) || r.isFenced() || time.Since(*r.hinted.Load()) < survivorWait) {
+	if r.claimed == nil && (!r.host.Reachable(r.group) || r.isStopped() || time.Since(*r.hinted.Load()) < survivorWait) {
 		err = r.look(ctx)
 	}
 	if r.claimed != nil {
@@ -104,9 +107,10 @@ func (r *restorer) step(ctx context.Context) {
 	}
 }
 
-func (r *restorer) isFenced() bool {
+// isStopped reports whether this node leads the group, and an order may be what keeps it from shipping.
+func (r *restorer) isStopped() bool {
 	return slices.ContainsFunc(r.host.Shipping(), func(status shipping.Status) bool {
-		return status.Fenced && status.Group == shipping.Group(r.group)
+		return (status.Fenced || status.SeesOrder) && status.Group == shipping.Group(r.group)
 	})
 }
 
@@ -119,21 +123,36 @@ func (n *node) shardIsFenced(shard int) bool {
 
 func (r *restorer) look(ctx context.Context) (err error) {
 	record, _ := r.restores.Read(ctx, r.group) // the status reports an outage
-	if stage := record.GetStage(); r.isFenced() && (stage == shipping.Stage_STAGE_ORDERED || stage == shipping.Stage_STAGE_CLAIMED) {
+	if stage := record.GetStage(); r.isStopped() && (stage == shipping.Stage_STAGE_ORDERED || stage == shipping.Stage_STAGE_CLAIMED) {
 		for _, peer := range r.transport.Peers() {
 			r.transport.Send(peer, transport.Vault, []byte("restore"))
 		}
+	}
+	if !r.hasLostClaim(record) {
+		r.lostAt = time.Time{}
+	} else if r.lostAt.IsZero() {
+		r.lostAt = time.Now()
 	}
 	switch epoch := shipping.Epoch(record.GetEpoch()); {
 	case record.GetStage() == shipping.Stage_STAGE_ORDERED:
 		return r.considerOrder(ctx, record)
 	case record.GetStage() == shipping.Stage_STAGE_CLAIMED && record.Nonce == r.nonce: // the claim's reply was lost
 		r.claimed, r.nonce = &record, 0
+	case !r.lostAt.IsZero() && time.Since(r.lostAt) > lostClaimWait && record.Tries() < mostTries:
+		r.logger.Warn("a restore was interrupted, so it begins again", "group", r.group)
+		_, err = shipping.Order(restore.Files(ctx, r.vault), record, rand.Uint64)
 	case record.GetStage() == shipping.Stage_STAGE_RUNNING && r.group != catalog.Group && epoch > r.catalog.View().EpochOf(r.group):
 		// The new group runs, so the nodes can turn to it and delete what is left of the old one.
 		_, err = r.catalog.RecordRestore(ctx, catalog.ClusterActor, catalog.ShardOf(r.group), epoch, false)
 	}
 	return err
+}
+
+// hasLostClaim reports whether this node claimed an epoch, and then restarted or set its replicas aside before the epoch ran.
+// It must not found that epoch again. A new order is as safe as a repeat of the command, and writes off nothing more.
+func (r *restorer) hasLostClaim(record shipping.Reading) bool {
+	return record.GetStage() == shipping.Stage_STAGE_CLAIMED && bytes.Equal(record.Claimant, r.restores.Claimant) &&
+		r.host.Lacks(r.group, shipping.Epoch(record.Epoch))
 }
 
 // considerOrder claims an order or refuses it, once the other nodes have had their say.
@@ -179,7 +198,8 @@ func (r *restorer) considerOrder(ctx context.Context, record shipping.Reading) e
 	switch files := restore.Files(ctx, r.vault); {
 	case err != nil:
 	case refusal != "":
-		err = shipping.Refuse(files, record, refusal+oldVaultAdvice, rand.Uint64())
+		r.logger.Warn("refusing a restore", "group", r.group, "why", refusal)
+		err = r.restores.Refuse(ctx, refusal+restore.OldVaultAdvice)
 	default:
 		if record, err = shipping.Claim(files, record, r.nonce); err == nil {
 			r.claimed, r.nonce = &record, 0

@@ -3,11 +3,13 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"ration/internal/catalog"
@@ -56,26 +58,33 @@ func (r Restorer) Catalog(ctx context.Context, record shipping.Reading) (_ catal
 	return shipping.Replay(Files(ctx, vault.Patient(r.Store)), record, kv.Memory{}, open, func() {})
 }
 
-// Order starts a new epoch of each group. From then on the old ones can ship nothing.
-func (r Restorer) Order(ctx context.Context, groups []replica.GroupID) error {
-	for _, group := range groups {
-		if err := r.order(ctx, group); err != nil {
-			return fmt.Errorf("ordering the restore of %s: %w", catalog.GroupName(group), err)
-		}
-	}
-	return nil
+// An Order names the epoch that was ordered for a group.
+type Order struct {
+	Group replica.GroupID
+	Epoch shipping.Epoch
 }
 
-func (r Restorer) order(ctx context.Context, group replica.GroupID) error {
-	var ordered shipping.Epoch
+// Order starts a new epoch of each group. From then on the old ones can ship nothing.
+func (r Restorer) Order(ctx context.Context, groups []replica.GroupID) (orders []Order, _ error) {
+	for _, group := range groups {
+		epoch, err := r.order(ctx, group)
+		if err != nil {
+			return nil, fmt.Errorf("ordering the restore of %s: %w", catalog.GroupName(group), err)
+		}
+		orders = append(orders, Order{group, epoch})
+	}
+	return orders, nil
+}
+
+func (r Restorer) order(ctx context.Context, group replica.GroupID) (ordered shipping.Epoch, _ error) {
 	random, writes := rand.Uint64(), 0 // every try names the same epoch
 	for began := time.Now(); time.Since(began) < orderPatience; {
 		record, err := r.Read(ctx, group)
 		if err != nil || record.Record == nil {
-			return cmp.Or(err, shipping.ErrNoLog)
+			return 0, cmp.Or(err, shipping.ErrNoLog)
 		}
 		if ordered != 0 && shipping.Epoch(record.Epoch) == ordered {
-			return nil // the last try's reply was lost, and a node may have claimed the order since
+			return ordered, nil // the last try's reply was lost, and a node may have claimed the order since
 		}
 		record.Claimant = r.Claimant                           // the order copies the record
 		ordered, _ = shipping.Epoch(record.Epoch).Next(random) // Order fails too
@@ -83,28 +92,50 @@ func (r Restorer) order(ctx context.Context, group replica.GroupID) error {
 			continue
 		}
 		if writes++; err == nil || writes == mostOrderWrites {
+			return ordered, err
+		}
+	}
+	return 0, errors.New("its old leader is alive, and keeps changing the record: stop the old nodes or their jobs, or take their access to the vault away, and repeat this command")
+}
+
+// Refuse takes back each of the claimant's orders that is still unanswered. The catalog's
+// goes last, since a shard's is carried out only while the catalog has none.
+func (r Restorer) Refuse(ctx context.Context, reason string) error {
+	for _, group := range slices.Backward(r.Groups()) {
+		record, err := r.Read(ctx, group)
+		if record.GetStage() == shipping.Stage_STAGE_ORDERED && bytes.Equal(record.Claimant, r.Claimant) {
+			err = shipping.Refuse(Files(ctx, r.Store), record, reason, rand.Uint64())
+		}
+		if err != nil && !errors.Is(err, vault.ErrChanged) {
 			return err
 		}
 	}
-	return errors.New("its old leader is alive, and keeps changing the record: stop the old nodes or their jobs, or take their access to the vault away, and repeat this command")
+	return nil
 }
 
+// OldVaultAdvice follows the name of whatever shows that a vault is old.
+const OldVaultAdvice = ", so this vault is a copy or was rolled back, and restoring from it would give spent budget back. " +
+	`Put the true vault back. If that is gone and the nodes' disks are sound, empty this one, and run "ration vault rebuild --lost --config DIR"`
+
 // Await returns once the new leader of each group that was ordered has written to the vault.
-func (r Restorer) Await(ctx context.Context, groups []replica.GroupID) error {
-	for len(groups) > 0 {
-		record, err := r.Read(ctx, groups[0])
+func (r Restorer) Await(ctx context.Context, orders []Order) error {
+	for len(orders) > 0 {
+		record, err := r.Read(ctx, orders[0].Group)
+		name := catalog.GroupName(orders[0].Group)
 		switch {
-		case record.GetStage() == shipping.Stage_STAGE_REFUSED:
-			return fmt.Errorf("the nodes refuse to restore %s: %s", catalog.GroupName(groups[0]), record.Refusal)
+		case record.GetStage() == shipping.Stage_STAGE_REFUSED, record.Record != nil && shipping.Epoch(record.Epoch).Restores() < orders[0].Epoch.Restores():
+			// The old leader may have replaced the refusal by now. And the node may have missed the orders that were given last.
+			reason := cmp.Or(record.Refusal, "a node has seen more than the vault has"+OldVaultAdvice)
+			return errors.Join(fmt.Errorf("the nodes refuse to restore %s: %s", name, reason), r.Refuse(ctx, reason))
 		case record.Record != nil && record.Stage == shipping.Stage_STAGE_RUNNING:
-			groups = groups[1:]
+			orders = orders[1:]
 			continue
 		}
 		select {
 		case <-time.After(awaitInterval):
 		case <-ctx.Done():
 			return errors.Join(fmt.Errorf("the restore of %s is ordered, and no node has finished it: start the nodes, give any new disks to them, and read their logs. "+
-				"If a node stopped in the middle of it, repeat this command for the groups that have no leader", catalog.GroupName(groups[0])), err)
+				"If a node stopped in the middle of it, repeat this command for the groups that have no leader", name), err)
 		}
 	}
 	return nil

@@ -36,7 +36,7 @@ func TestAnOrderThatCannotWinSaysWhyWithinAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		err := Restorer{Store: contested{}}.Order(ctx, []replica.GroupID{1})
+		_, err := Restorer{Store: contested{}}.Order(ctx, []replica.GroupID{1})
 		if err == nil || !strings.Contains(err.Error(), "its old leader is alive") {
 			t.Errorf("the order ended with %v", err)
 		}
@@ -74,7 +74,7 @@ func TestAnOrderWithNoReplySucceedsOnlyIfItHasLandedOnce(t *testing.T) {
 	}
 	for restores, through := range []vault.Store{&dropping{store, mostOrderWrites}, claimedUnheard{store}, &dropping{store, 1}} {
 		r := Restorer{Store: through}
-		err := r.Order(t.Context(), []replica.GroupID{1})
+		_, err := r.Order(t.Context(), []replica.GroupID{1})
 		if now, _ := r.Read(t.Context(), 1); (err == nil) != (restores > 0) || shipping.Epoch(now.GetEpoch()).Restores() != restores {
 			t.Errorf("through store %d, the order gave %v and left %v", restores, err, now.Record)
 		}
