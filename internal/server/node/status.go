@@ -219,7 +219,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 			status.Warnings = append(status.Warnings, fmt.Sprintf(
 				"the data_dir of node %d was moved or mounted over, so its next restart is like losing a disk: restart such nodes one at a time", node.ID))
 		}
-		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports[node.ID-1]))
+		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports, groups))
 	}
 	found = slices.Concat(found, checkLostDays(reports), checkMigrations(view, reports), checkFenced(reports), checkAnswers(view, reports))
 	for i, group := range groups {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,28 @@ func TestAWaitOverlooksOnlyLaterWork(t *testing.T) {
 	for i, want := range []int{0, 1, 1} {
 		if r := reports[i]; r.Node.BlocksMissing != want || r.Answers.Surplus != want {
 			t.Errorf("report %d is left with %d files and %d answers", i, r.Node.BlocksMissing, r.Answers.Surplus)
+		}
+	}
+}
+
+func TestABootedNodeAdvisesARestoreOnlyIfNoMemberHasTheVaultsEntries(t *testing.T) {
+	member := func(id uint64, isBehind bool) report {
+		return report{Disk: id, Replicas: []replica.Status{{Replica: id, BehindVault: isBehind, Members: []replica.Member{{Node: 1, Replica: 1}, {Node: 2, Replica: 2}}}}}
+	}
+	for why, c := range map[string]struct {
+		peer             report
+		leader           uint32
+		isNamed, advises bool
+	}{
+		"the peer leads":       {member(2, false), 2, false, false},
+		"the peer could lead":  {member(2, false), 0, true, false},
+		"the peer is silent":   {report{}, 0, true, false},
+		"the peer is behind":   {member(2, true), 0, true, true},
+		"the peer was emptied": {report{Disk: 3}, 0, true, true},
+	} {
+		said := strings.Join(checkConfirmed(catalog.Node{ID: 1}, []report{member(1, true), c.peer}, []apitypes.GroupStatus{{Leader: c.leader}}).texts(), "")
+		if (said != "") != c.isNamed || strings.Contains(said, "ration restore") != c.advises {
+			t.Errorf("if %s, the status says %q", why, said)
 		}
 	}
 }
