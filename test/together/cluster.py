@@ -196,12 +196,16 @@ class Cluster:
         return request(self.http_port(random.randrange(NODES)), method, path, token, body)
 
     def await_health(self, seconds: float = 300, excused: tuple[str, ...] = ()) -> list[str]:
-        """Returns the problems that are left, but for those with some excused words."""
+        """Waits as `ration status --wait` does. Returns the problems that are left, and not excused."""
         deadline, problems = time.time() + seconds, ["no node gave a status"]
+        version, ready = 0, 0.0  # as of the first status in which every node was ready
         while time.time() < deadline:
-            status, text = self.request("GET", "/v1/status", self.admin)
+            since = f"?since_version={version}&waited_ms={int(1000 * (time.time() - ready))}" if ready else ""
+            status, text = self.request("GET", "/v1/status" + since, self.admin)
             if status == 200:
                 self.status = json.loads(text)
+                if not ready and all(n["up"] and not n.get("not_ready") for n in self.status["nodes"]):
+                    version, ready = max(n["catalog_version"] for n in self.status["nodes"]), time.time()
                 checking = [f"node {n['id']} is checking" for n in self.status["nodes"] if n.get("checking")]
                 checking += [w for w in self.status.get("warnings") or [] if "has yet to compare" in w]
                 problems = [p for p in self.status["problems"] if not any(words in p for words in excused)]

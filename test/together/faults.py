@@ -15,10 +15,8 @@ from session import SETTLE_SECONDS, Session
 
 EVERY_NODE = list(range(NODES))
 TO_VAULT = [(node, VAULT) for node in EVERY_NODE]
-# While loads keep coming, some are always yet to be merged, and a busy disk keeps the nodes slow.
-BUSY = ("to be merged", " is slow: ")
-# Some new answer may always be on its way to its last keeper, which matters only before a disk is lost.
-ANSWERING = (*BUSY, "is handing over")
+# A busy machine keeps the nodes slow, and the status is right to say so.
+BUSY = (" is slow: ",)
 # Each group keeps a majority through these, since it has one replica in each zone.
 MINOR = [
     "kill",
@@ -205,7 +203,7 @@ class Faults:
 
     def _restore(self, node: int, *groups: str) -> None:
         self._insist("restore", "--config", self.cluster.config(node), *groups, "--yes", "--wait", "2m")
-        self.await_health(ANSWERING)
+        self.await_health()
 
     def restore_some(self) -> list[str]:
         """Two members of a group lose their disks, and each group that this freezes is restored."""
@@ -226,7 +224,7 @@ class Faults:
 
     def restore_in_outage(self, split_first: bool = False) -> dict[str, float]:
         """Every disk is lost during an outage of the vault."""
-        self.await_health(ANSWERING)  # so that no earlier outage lasts, as on a busy machine
+        self.await_health()  # so that no earlier outage lasts, as on a busy machine
         split = []
         if split_first:
             self.cluster.links.cut(split := between(self.chance.sample(EVERY_NODE, NODES // 2)))
