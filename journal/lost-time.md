@@ -22,8 +22,8 @@ Either way the node counts as booted, so its replicas are [unconfirmed](rollback
 1. If B had compared clocks with this boot of C by t₀, the snapshot has that bound. B's old connections are dead: C either hung them up, or used them
    with the lost B, which TLS notices. So B hears C only after a new greeting, in which C's lead has grown by t₁ − t₀. The replicas are shut off before the greeting returns.
 2. If not, C has booted or joined since t₀. At first we relied on C being unconfirmed, but a tester had other voters confirm it, and sold a cap twice. So B now guesses C's lead from the
-   dates: C's now, and C's before its boot, or for a new node the slowest that B remembers. If that shows a loss, B does not hear C until most of the machines that it knows have shown their clocks, which settles it. If they don't in 3 seconds, B counts as booted.
-   One peer is not enough: the same tester put two machines back together.
+   dates: C's now, and C's before its boot, or for a new node the slowest that B remembers. If that shows a loss, B does not hear C until most voters of each of its groups have shown their clocks, which settles it. If they don't in 3 seconds, B counts as booted.
+   One peer is not enough: the same tester put two machines back together. [Nor are most machines](bugs/outsiders-overrule-a-shards-dates.md).
 
 **Why a known peer never shows a false loss.** A peer reads its clock between two readings of ours, so a sample gives an interval for the lead. A loss counts only if the new
 interval lies wholly above the old bound. Delay, overload and `SIGSTOP` only widen intervals. Setting the date moves neither clock. Drift gets 500 parts in a
@@ -41,7 +41,7 @@ million, and members of a group compare clocks each minute, so that this allowan
 ## What it costs
 
 A new connection takes one more round trip. Fellow members exchange four small frames a minute. A machine that was really paused for over a second, as in a slow live
-migration, restarts its replicas once. If a peer is dead just then, its groups wait as after a boot. A node whose only peers in reach have booted with fast dates counts as booted too. `never_rolled_back` turns the comparison of clocks off.
+migration, restarts its replicas once. If a peer is dead just then, its groups wait as after a boot. A node that meets a new boot with a fast date counts as booted too, if one of its groups has no other majority. `never_rolled_back` turns the comparison of clocks off.
 
 ## What is left
 
@@ -53,6 +53,22 @@ These still look like a pause of the process, and the proof applies to them:
 - Most of a group, put back together by the same time.
 - A snapshot or a peer of release 0.4.0.
 
-One more case has no proof, and no fix has been tried. Most *machines* can overrule a rebooted peer's date, so a tester sold a cap twice by restoring one replica together with two machines outside its shard. Counting most of each group should end that.
+### Why no wait closes the first of these
+
+Take replicas A, B and C, and a hypervisor that leaves no trace. Kill C, and then kill B and copy its machine.
+
+1. *Plain kills.* Kill A, and start B and C.
+2. *A rollback.* Start B, and sell the cap. Kill A and B, restore B, and start B and C.
+
+B and C start with the same bytes and clocks in both, and hear only each other. So a rule that keeps the cap in the second stops the first until A returns or an operator speaks. That is a cluster
+in which every process was killed, as by a bad deployment, and one stays down. The same pair of runs exists with C cut off instead of killed, or with A dead for days, since C cannot see A return behind a cut. Then the one restart of B stops the group.
+
+| Way to wait less | What is left of it |
+|---|---|
+| Wait only if every replica in reach has restarted | It passes the test's script, and sells the cap twice if C was only cut off. |
+| B and C log that B will not serve with A alone for a time T, so that an absence of under T needs no wait | It spares only a quick restart beside a node that was already dead. Two kills at once, or a restart that takes over T, still need an operator. And a failover to A takes T. |
+| Tell a stopped process, by `SIGCONT`, from a stopped machine | It says nothing of a snapshot that was taken while the node was down, and a frozen container would count as booted. |
+
+None was built. A vault closes the case with no wait.
 
 The tests move the clock with a time namespace. No real hypervisor was tried.

@@ -15,14 +15,17 @@ its own lost changes back. And a replica that has heard a confession keeps its s
 
 **Test.** `TestAMachineThatRanAfterARollbackIsReportedWhenItIsExposed` and `TestEntriesLostToARollbackAreKeptThoughTheLogWasTrimmed`. The simulation no longer keeps its logs from being trimmed during a fork.
 
-**Still open.** What the returning node gave up before the exposure is reported, and not put back. If the restored disk is never exposed, because it is erased first or no peer saved a later mark, there is no report either.
-`test/known/cases/rollback-loss-unreported.py` shows that, and is expected to fail.
+**The last entries.** Since 0.5.0 an answer leaves only once [a later entry than its charge](answered-job-is-abandoned.md) is committed. That entry is proposed after the charge has committed, and every
+replica saves the leader's commit index with it. So a majority of the home's disks show the charge as committed, and one of them puts it back and reports it, whatever became of the restored disk.
+The script that showed this bug lost the charge in silence in 4 runs of 4 on 0.4.0, and in none of 8 since. It is now `TestAChargeThatARollbackLostIsPutBackThoughItsHoldersDiedAtTheReply`.
+
+**Still open.** There is no report if the restored disk is never exposed, and the other holders lose their disks or return behind a trimmed log.
+`test/known/cases/rollback-loss-unreported.py` now shows the first, and is expected to fail.
 
 No fix is possible if every other holder of the charge is gone too: the nodes that are left are then as in the first run of [the proof](../rollback-or-reboot.md#beyond-the-wait-no-fix-is-possible), for ever. For the rest these were weighed, and not built:
 
 | Way | Why not |
 |---|---|
 | Keep every entry that is overwritten | Without a second write, a leader's disk is the same whether its follower died before the entry, or acknowledged it and was rolled back. So ordinary crashes would charge unanswered jobs, and their retries again. |
-| Reply only once a majority has saved that the entry is committed | It would close the case of the last entries. It takes a second round of syncs for every entry of every job, and changes when a leader applies them. |
 | Let two peers compare the marks that they remember of a third | It finds a copy that is not recent, and needs each boot's first frame in the ancestries, on disk and on the wire. |
 | Keep the state at every snapshot, and compare the charge logs | It would close the case of the trimmed log. Each ordinary catch-up would read the shard's whole history. |

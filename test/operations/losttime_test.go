@@ -3,12 +3,14 @@ package operations
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"ration/client"
+	"ration/internal/privacy"
 	"ration/internal/testing/clustertest"
 )
 
@@ -78,6 +80,35 @@ func acknowledgeThatNode2Ran(t *testing.T, cluster *clustertest.Cluster) {
 		}
 		return fmt.Errorf("the problems are %q, %w", status.Problems, err)
 	})
+}
+
+// Node 2 hides its rollback, and its disk is erased before node 1 can expose it. So only node 1's log shows the loss.
+func TestAChargeThatARollbackLostIsPutBackThoughItsHoldersDiedAtTheReply(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	days := loadVisits(t, cluster)
+	cluster.AwaitHealthy()
+	cluster.Kill(3)
+	restore := copyMachine(t, cluster, 2)
+	_, err := count(t.Context(), cluster.Through(1), days)
+	cluster.Kill(1)
+	must(t, err)
+	restore()
+	cluster.Restart(3)
+	_, err = count(t.Context(), cluster.Through(3), days)
+	must(t, err)
+	cluster.Kill(2)
+	must(t, os.RemoveAll(cluster.Node(2).Dir))
+	cluster.Restart(1)
+	cluster.Restart(2)
+	clustertest.Await(t, func() error {
+		budget, err := cluster.Through(3).Budget(t.Context(), "visits", days)
+		if err == nil && budget.Blocks[0].Spent != 2*privacy.One {
+			err = fmt.Errorf("two jobs paid 1 each, and %s is spent", budget.Blocks[0].Spent)
+		}
+		return err
+	})
+	awaitProblem(t, cluster.Through(3), "shard 0 lost committed entries")
 }
 
 func TestAPausedOrRestartedProcessNeedsNoWordThoughAPeerIsDead(t *testing.T) {

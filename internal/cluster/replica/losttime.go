@@ -20,7 +20,7 @@ var errLostTime = errors.New("this machine was paused, or resumed from a snapsho
 // leadsName ends the name of the file in the machine's memory whose tail is a list of peerLead.
 const leadsName = "leads"
 
-// A loss that only dates suggest counts unless most known machines show their clocks within doubtWait.
+// A loss that only dates suggest counts unless most of each group show their clocks within doubtWait.
 // What they have shown settles it for doubtLife.
 const doubtWait, doubtLife = 3 * time.Second, 10 * time.Second
 
@@ -32,7 +32,54 @@ type peerLead struct {
 // compareClock returns only once the replicas can no longer hear the peer, if the machine has lost time.
 func (h *Host) compareClock(peer NodeID, sample uptime.Sample) (mayHear bool) {
 	defer h.stopIfTimeWasLost()
-	return h.ctx.Err() != nil || h.memory.compareClock(peer, sample)
+	return h.ctx.Err() != nil || h.memory.compareClock(peer, sample, h.mostOfEachGroup)
+}
+
+// mostOfEachGroup reports whether this node and the peers that agree are a majority of each of its groups.
+// Fewer could have been put back together.
+func (h *Host) mostOfEachGroup(agrees func(NodeID) bool) bool {
+	s := h.session.Load()
+	if s == nil {
+		return false // the voters are on the disk
+	}
+	h.mutex.Lock()
+	placement := h.placement
+	h.mutex.Unlock()
+	self := h.config.Transport.Self()
+	return mostOfEach(votersOf(s.node.Status(), placement), self, agrees)
+}
+
+func votersOf(replicas []Status, placement Placement) (groups [][]NodeID) {
+	for _, replica := range replicas {
+		var voters []NodeID
+		for _, member := range replica.Members {
+			if !member.Learner {
+				voters = append(voters, member.Node)
+			}
+		}
+		if len(voters) == 0 { // it has yet to get its group's state
+			voters = placement[replica.Group]
+		}
+		if len(voters) > 0 {
+			groups = append(groups, voters)
+		}
+	}
+	return groups
+}
+
+func mostOfEach(groups [][]NodeID, self NodeID, agrees func(NodeID) bool) bool {
+	for _, nodes := range groups {
+		agreeing := 0
+		for _, node := range nodes {
+			if node == self || agrees(node) {
+				agreeing++
+			}
+		}
+		if 2*agreeing <= len(nodes) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *Host) stopIfTimeWasLost() {
@@ -43,7 +90,7 @@ func (h *Host) stopIfTimeWasLost() {
 
 func (s *session) isFromBeforeLostTime() bool { return s.losses != s.host.memory.losses.Load() }
 
-func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) (mayHear bool) {
+func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample, enough func(agrees func(NodeID) bool) bool) (mayHear bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.leads == nil {
@@ -61,7 +108,7 @@ func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) (mayHear
 	case m.doubtedAt == 0 || waited > doubtLife:
 		m.doubtedAt = sample.Answered
 		return false
-	case m.mostKeptTime(): // so it is a date that is wrong
+	case enough(m.keptTimeWith): // so it is a date that is wrong
 		lost = 0
 	case waited < doubtWait:
 		return false
@@ -87,17 +134,8 @@ func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample) (mayHear
 	return true
 }
 
-// mostKeptTime reports whether most known machines, with this one, have shown since the doubt that they agree.
-// Fewer could have been put back together.
-func (m *machineMemory) mostKeptTime() bool {
-	agreeing := 1
-	for _, at := range m.checkedAt {
-		if at > m.doubtedAt {
-			agreeing++
-		}
-	}
-	return 2*agreeing > len(m.leads)+1
-}
+// keptTimeWith reports whether a known peer has shown since the doubt that its clock agrees with this machine's.
+func (m *machineMemory) keptTimeWith(peer NodeID) bool { return m.checkedAt[peer] > m.doubtedAt }
 
 // expectedLead returns the lead at a position, which is -1 for a new peer. For a boot that this machine has not met, it is a guess.
 func (m *machineMemory) expectedLead(at int, sample uptime.Sample) (lead uptime.Lead, isKnown bool) {
