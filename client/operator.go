@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
 
 	"ration/internal/apitypes"
 )
@@ -17,5 +18,14 @@ func (c *Client) Stranded(ctx context.Context) (StrandedJobs, error) {
 
 // Abandon gives those jobs up for good, and lists them. Their spend stays.
 func (c *Client) Abandon(ctx context.Context) (StrandedJobs, error) {
-	return call[StrandedJobs](ctx, c, request{method: http.MethodDelete, path: "/v1/stranded-jobs"})
+	for {
+		list, err := c.Stranded(ctx)
+		if err != nil {
+			return StrandedJobs{}, unsent{err}
+		}
+		list, err = call[StrandedJobs](ctx, c, request{method: http.MethodDelete, path: "/v1/stranded-jobs", query: url.Values{"digest": {list.Digest}}})
+		if !apitypes.HasCode(err, "concurrent_change") {
+			return list, err
+		}
+	}
 }

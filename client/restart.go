@@ -15,5 +15,5 @@ type Restart = apitypes.Restart
 // is then spent to the cap, for good. A dry run only says which those are.
 func (c *Client) RestartShard(ctx context.Context, shard int, dryRun bool) (Restart, error) {
 	path := fmt.Sprintf("/v1/shards/%d/restart", shard)
-	return call[Restart](ctx, c, request{method: http.MethodPost, path: path, body: apitypes.RestartRequest{DryRun: dryRun}})
+	return order[Restart](ctx, c, request{method: http.MethodPost, path: path, body: apitypes.RestartRequest{DryRun: dryRun}})
 }

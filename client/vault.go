@@ -29,10 +29,10 @@ func (c *Client) SetAllowance(ctx context.Context, allowance string) (Vault, err
 // RebuildVault starts to fill a vault that has lost its files for good. Status shows when that is done.
 // It refuses a new folder on a node's own disk, which may be a mount point whose storage is only away.
 func (c *Client) RebuildVault(ctx context.Context) (Vault, error) {
-	return call[Vault](ctx, c, request{method: http.MethodPost, path: "/v1/vault/rebuilds", timeout: probingTimeout})
+	return order[Vault](ctx, c, request{method: http.MethodPost, path: "/v1/vault/rebuilds", timeout: probingTimeout})
 }
 
 // RebuildVaultOnOwnDisk is RebuildVault for a vault whose folder always was on such a disk.
 func (c *Client) RebuildVaultOnOwnDisk(ctx context.Context) (Vault, error) {
-	return call[Vault](ctx, c, request{method: http.MethodPost, path: "/v1/vault/rebuilds", body: apitypes.Rebuild{OnOwnDisk: true}, timeout: probingTimeout})
+	return order[Vault](ctx, c, request{method: http.MethodPost, path: "/v1/vault/rebuilds", body: apitypes.Rebuild{OnOwnDisk: true}, timeout: probingTimeout})
 }

@@ -17,5 +17,6 @@ type StrandedJob struct {
 
 // StrandedJobs lists such jobs.
 type StrandedJobs struct {
-	Jobs []StrandedJob `json:"jobs"`
+	Jobs   []StrandedJob `json:"jobs"`
+	Digest string        `json:"digest,omitempty" doc:"Names this list in the request that abandons its jobs."`
 }

@@ -12,7 +12,8 @@ import (
 // RenewCertificate records a node's new certificate for clients, and the authority that signed
 // it. Both are DER, and public. The node decides for itself whether to use it.
 func (c *Catalog) RenewCertificate(ctx context.Context, actor string, renewal *catalogpb.RenewCertificate) error {
-	return c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_RenewCertificate{RenewCertificate: renewal}})
+	entry := &catalogpb.Entry{Change: &catalogpb.Entry_RenewCertificate{RenewCertificate: renewal}}
+	return c.order(Setting(ctx, subjectOf(entry)), actor, entry)
 }
 
 // Renewals returns a node's renewals, oldest first.

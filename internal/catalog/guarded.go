@@ -21,6 +21,18 @@ func Setting(ctx context.Context, names ...string) context.Context {
 	return context.WithValue(ctx, settingsKey{}, names)
 }
 
+// CheckMadeSince refuses a request that may be older than a version, which is 0 if its subject has never changed. It is for those
+// that act outside the catalog before they change it, such as by giving up what is lost. A late one would meet a second loss.
+func (v *View) CheckMadeSince(ctx context.Context, version uint64, subject string) error {
+	switch order, guarded := ctx.Value(orderKey{}).(Order); {
+	case guarded && (order.Seen < version || order.Seen > v.Version):
+		return errOvertaken(subject)
+	case !guarded && version != 0:
+		return errGuardNeeded(subject)
+	}
+	return nil
+}
+
 // A firmness says what a change has done to a setting.
 type firmness uint8
 
@@ -57,9 +69,13 @@ func (g guardedSettings) check(proposal *catalogpb.Entry, view *View) error {
 	}
 	for _, name := range proposal.Sets {
 		if both := max(g[name], firmnessOf(proposal)); g[name] == setGuarded || g[name] != 0 && both > addedTo && view.Allows(Release050) {
-			return refuse(CodeGuardNeeded, "this request may be older than the last change to %s, so it changed nothing: if it is still wanted, "+
-				"send it with ?change=ID&seen=VERSION, where ID is any new name and VERSION is from GET /v1/catalog", name)
+			return errGuardNeeded(name)
 		}
 	}
 	return nil
+}
+
+func errGuardNeeded(setting string) error {
+	return refuse(CodeGuardNeeded, "this request may be older than the last change to %s, so it changed nothing: if it is still wanted, "+
+		"send it with ?change=ID&seen=VERSION, where ID is any new name and VERSION is from GET /v1/catalog", setting)
 }

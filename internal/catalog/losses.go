@@ -61,7 +61,7 @@ func RolledBack(losses []string) []int {
 func (c *Catalog) AcknowledgeLosses(ctx context.Context, actor string, found ...string) (losses []string, err error) {
 	err = c.retryConflicts(ctx, func(view *View) error {
 		change := &catalogpb.AcknowledgeLosses{Losses: slices.Concat(view.Losses, found), UnixMillis: time.Now().UnixMilli()}
-		version, err := c.obey(ctx, actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_AcknowledgeLosses{AcknowledgeLosses: change}})
+		version, err := c.obey(Setting(ctx, "the reported losses"), actor, view, &catalogpb.Entry{Change: &catalogpb.Entry_AcknowledgeLosses{AcknowledgeLosses: change}})
 		if err != nil {
 			return err
 		}

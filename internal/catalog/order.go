@@ -108,6 +108,10 @@ func (s subjects) check(proposal *catalogpb.Entry, newest uint64) error {
 	if subject == "" || proposal.Seen == nil || s[subject] <= *proposal.Seen && *proposal.Seen <= newest {
 		return nil
 	}
+	return errOvertaken(subject)
+}
+
+func errOvertaken(subject string) error {
 	return refuse(CodeConflict, "%s changed after this request was made, so it changed nothing: make it anew if it is still wanted", subject)
 }
 

@@ -8,8 +8,12 @@
 
 **Fix.** A plain change may set a setting only for the first time. Giving a user one more token may be repeated, until a token is revoked or replaced. Shared tables are a setting too, and the console guards its changes to them.
 
-**Limit.** Four routes take no guard, and act on what they find when they arrive: reclaiming days, abandoning stranded jobs, rebuilding the vault and restarting a shard. A copy of one of the last three that is late enough to meet a second loss would give that up too.
+**Routes that give up what is lost** took no guard at first, so a late copy would have given up a second loss too. Rebuilding the vault and restarting a shard now take `change` and `seen`, and are refused
+if one has happened since. Abandoning stranded jobs changes nothing in the catalog, so it names the list that its caller saw. Their test then showed that a plain acknowledgement hid a later loss. That, and a renewal of a certificate, are now settings.
+
+**Limit.** A rebuild or a restart that never arrived, and that nobody repeated, is still a first request whenever it comes. A reclaim takes no guard, since it removes no row and checks on arrival that no job has read its days.
 
 **Cost.** A program that changes one setting twice over HTTP must send the two parameters. The rule starts once every node is upgraded.
 
-**Test.** `TestAPlainChangeOverwritesNothing`. `TestEveryRouteThatChangesSomethingIsGuardedOrSaysWhyNot` reads the table of routes, but replays none.
+**Tests.** `TestAPlainChangeOverwritesNothing`, `TestALateRequestGivesUpNoSecondLoss` and `TestALateAcknowledgementHidesNoSecondLoss`.
+`TestNoRouteUndoesAnythingIfItsRequestsArriveLate` runs the commands through a proxy, makes the opposite changes, and then delivers every request again, with first copies that it held back. It fails for a route in the node's table that it has not sent.

@@ -56,14 +56,7 @@ func (s *Server) addJobRoutes() {
 		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst, witness: nobody,
 		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
 	}, s.dryRunJob)
-	handleJSON(s, route{
-		name: "listStrandedJobs", method: http.MethodGet, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
-		summary: "List the charged jobs whose data is lost",
-	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Stranded(c.context()) })
-	handleJSON(s, route{
-		name: "abandonStrandedJobs", method: http.MethodDelete, path: "/v1/stranded-jobs", roles: catalog.Steward, witness: anyShard,
-		summary: "Give up the charged jobs whose data is lost. Their spend stays.",
-	}, func(c *call, _ none) (apitypes.StrandedJobs, error) { return s.Jobs.Abandon(c.context(), c.user) })
+	s.addStrandedRoutes()
 }
 
 func (s *Server) submitJob(c *call) error {

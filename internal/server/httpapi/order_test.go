@@ -154,21 +154,84 @@ func TestAPlainChangeOverwritesNothing(t *testing.T) {
 	f.refuse("operator", "POST "+tokens, "{}", http.StatusConflict, "guard_needed")
 }
 
-func TestEveryRouteThatChangesSomethingIsGuardedOrSaysWhyNot(t *testing.T) {
-	const byTicket, once = "its ticket names the dataset, and the version that it began at", "it can be done once, and nothing undoes it"
-	const ifLost = "it gives up only what it finds lost on arrival"
-	safeOtherwise := map[string]string{
-		"submitJob": "an ID names one job for good", "cancelJob": "an ID names one job for good",
-		"quoteJob": "it changes nothing", "dryRunJob": "it changes nothing", "finishSignOn": "it changes nothing", "beginLoad": "it only gives a ticket",
-		"uploadDays": byTicket, "tryLoad": byTicket, "commitLoad": byTicket, "abandonLoad": byTicket, "erasePatients": byTicket,
-		"addUser": once, "attachVault": once, "rotateReceiptKey": "a later key undoes no rotation",
-		"reclaimDays":         "it removes no row, and checks on arrival that no job has read the days",
-		"abandonStrandedJobs": ifLost, "rebuildVault": ifLost, "restartShard": ifLost,
+// losing is a cluster that has always just lost something, and counts how often it gives that up.
+type losing struct {
+	idleCluster
+	Jobs
+	catalog *catalog.Catalog
+	givenUp int
+}
+
+func (l *losing) RestartShard(ctx context.Context, actor string, shard int, _ bool) (apitypes.Restart, error) {
+	l.givenUp++
+	epoch, err := l.catalog.View().Epoch(shard).Next(1)
+	if err == nil {
+		_, err = l.catalog.RecordRestore(ctx, actor, shard, epoch, true)
 	}
-	for _, r := range newFixture(t).routes {
-		isGuarded := slices.ContainsFunc(r.query, func(p parameter) bool { return p.name == "seen" || p.name == "existed_at" })
-		if r.method != http.MethodGet && !isGuarded && safeOtherwise[r.name] == "" {
-			t.Errorf("nothing says that a late %s undoes nothing", r.name)
+	return apitypes.Restart{}, err
+}
+
+func (l *losing) RebuildVault(ctx context.Context, actor string, _ apitypes.Rebuild) error {
+	l.givenUp++
+	return l.catalog.StartBackfill(ctx, actor)
+}
+
+func (l *losing) Stranded(context.Context) (apitypes.StrandedJobs, error) {
+	return apitypes.StrandedJobs{Jobs: []apitypes.StrandedJob{{ID: fmt.Sprint(l.givenUp)}}}, nil
+}
+
+func (l *losing) Abandon(context.Context, *catalog.User) (apitypes.StrandedJobs, error) {
+	l.givenUp++
+	return apitypes.StrandedJobs{}, nil
+}
+
+func TestALateRequestGivesUpNoSecondLoss(t *testing.T) {
+	for route, plainRefusal := range map[string]string{
+		"POST /v1/shards/0/restart": "guard_needed", "POST /v1/vault/rebuilds": "guard_needed", "DELETE /v1/stranded-jobs": "concurrent_change",
+	} {
+		f := newFixture(t)
+		cluster := &losing{catalog: f.Catalog}
+		f.Cluster, f.Jobs = cluster, cluster
+		if err := f.Catalog.AttachVault(t.Context(), "admin", catalog.Attachment("file:///vault", "id", catalog.Allowance{})); err != nil {
+			t.Fatal(err)
+		}
+		guarded := func() string {
+			if strings.HasPrefix(route, "DELETE") {
+				return route + "?digest=" + succeed[apitypes.StrandedJobs](f, "admin", "GET /v1/stranded-jobs", "").Digest
+			}
+			return f.ordered(route, "a")
+		}
+		late := guarded()
+		succeed[struct{}](f, "admin", late, "{}")
+		f.refuse("admin", late, "{}", http.StatusConflict, "concurrent_change")
+		f.refuse("admin", route, "{}", http.StatusConflict, plainRefusal)
+		if succeed[struct{}](f, "admin", guarded(), "{}"); cluster.givenUp != 2 {
+			t.Errorf("%s was meant twice, and gave up %d losses", route, cluster.givenUp)
 		}
 	}
+}
+
+func TestALateAcknowledgementHidesNoSecondLoss(t *testing.T) {
+	f := newFixture(t)
+	report := func(loss string) {
+		if err := f.Catalog.ReportLoss(t.Context(), loss); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const plain = "DELETE /v1/rollbacks"
+	report("first")
+	repeated, overtaken := f.ordered(plain, "a"), f.ordered(plain, "b")
+	f.Cluster = &losing{catalog: f.Catalog}
+	succeed[struct{}](f, "steward", repeated, "")
+	report("second")
+	for _, late := range []string{repeated, overtaken, plain} {
+		if f.ask("steward", late, ""); !slices.Equal(f.Catalog.View().Losses, []string{"second"}) {
+			t.Fatalf("%s has acknowledged a later loss", late)
+		}
+	}
+}
+
+func (l *losing) AcknowledgeRollbacks(ctx context.Context, actor string) (apitypes.Acknowledged, error) {
+	_, err := l.catalog.AcknowledgeLosses(ctx, actor)
+	return apitypes.Acknowledged{}, err
 }

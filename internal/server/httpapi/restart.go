@@ -9,13 +9,18 @@ import (
 )
 
 func (s *Server) addRestartRoute() {
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "restartShard", method: http.MethodPost, path: "/v1/shards/{shard}/restart", roles: catalog.Operator,
 		summary: "Start a frozen shard again without a vault, with its loaded days spent",
 	}, func(c *call, request apitypes.RestartRequest) (apitypes.Restart, error) {
 		shard, err := strconv.Atoi(c.request.PathValue("shard"))
 		if err != nil {
 			return apitypes.Restart{}, badRequest("bad_field", `a shard is named by its number, as "ration status" shows it`)
+		}
+		if view := s.Catalog.View(); !request.DryRun && shard >= 0 && view.Epoch(shard) != 0 {
+			if err := view.CheckMadeSince(c.context(), view.Restored, "the ledger's shards"); err != nil {
+				return apitypes.Restart{}, err
+			}
 		}
 		return s.Cluster.RestartShard(c.context(), c.user.Name, shard, request.DryRun)
 	})

@@ -19,10 +19,15 @@ func (s *Server) addVaultRoutes() {
 		return s.vaultInForce(c, err)
 	})
 
-	handleJSON(s, route{
+	handleChange(s, route{
 		name: "rebuildVault", method: http.MethodPost, path: "/v1/vault/rebuilds", roles: catalog.Operator, bodyIsOptional: true,
 		summary: "Fill a vault that has lost its files from the running cluster",
 	}, func(c *call, order apitypes.Rebuild) (apitypes.Vault, error) {
+		if view := s.Catalog.View(); view.Vault != nil && view.Vault.BackfillStarted > view.Vault.Attached {
+			if err := view.CheckMadeSince(c.context(), view.Vault.BackfillStarted, "the vault"); err != nil {
+				return apitypes.Vault{}, err
+			}
+		}
 		return s.vaultInForce(c, s.Cluster.RebuildVault(c.context(), c.user.Name, order))
 	})
 
