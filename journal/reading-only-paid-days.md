@@ -1,6 +1,6 @@
 # Reading only the days that a job pays for
 
-**This is not built.** The leak is still [a known issue](../README.md#leaks-about-patients). This page has what it tells, why the plain fix would make it worse, and what a sound one needs.
+**This is not built.** The leak has since been narrowed by [a wait](waiting-for-cold-work.md) and [other noise](sizes-that-prove-nothing.md), and is still [a known issue](../README.md#leaks-about-patients). This page has what it tells, why the plain fix would make it worse, and what a sound one needs.
 
 ## What the leak tells
 

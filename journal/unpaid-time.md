@@ -19,7 +19,7 @@ While answers cannot be stored, each retry scans again, so an analyst then choos
 
 The first job on a node to read such a column makes it into an array, at a few nanoseconds for each patient who has a row. That work pauses like rows, and the job's delay follows it. With 5 ns and a jitter of 64 µs, one such job loses ρ = 3 × 10⁻⁹.
 A patient with no kept day in the job's range has no day that could pay for it. The reserve cannot either, since each load of the table and each restart allows one more such job.
-[A tick](waiting-for-a-tick.md) would hide it. The arrays would have to be made outside the scan's turn, and shown only at the tick. That was not reached.
+[A tick](waiting-for-a-tick.md) would hide it. The arrays would have to be made outside the scan's turn, and shown only at the tick. That has since been [built](waiting-for-cold-work.md).
 
 ## Prices that are too low
 

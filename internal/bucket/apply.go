@@ -91,7 +91,7 @@ func (s *State) noteLoad(load Load) {
 	if _, found := s.firstNulls[load.Table.Position]; !found {
 		s.firstNulls[load.Table.Position] = nullCodes(load.Table)
 	}
-	s.seed = cmp.Or(s.seed, load.Seed)
+	s.seed, s.drawsRoom = cmp.Or(s.seed, load.Seed), s.drawsRoom || load.follows(DrawsRoom)
 }
 
 func (a *applier) apply(before *State) error {

@@ -65,6 +65,13 @@ func EncodeErasure(patients []uint64, hashes Range, salt [saltBytes]byte) []byte
 
 // withdraw applies a load whose Kind withdraws.
 func (s *State) withdraw(load Load, files Files) (*State, error) {
+	if load.follows(DrawsRoom) && !s.drawsRoom {
+		var err error
+		if s, err = s.readPatients(files); err != nil {
+			return nil, err
+		}
+		s.drawsRoom = true
+	}
 	switch load.Kind {
 	case Retire:
 		return s.Retire(load.Revisions[0], load.Days.Last+1, load.Stamp, files)

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -13,12 +14,17 @@ import (
 // Five lists follow, each after its length: the areas of numbers, the runs of kept days, the unrecorded days,
 // each table's first codes of NULL, and the segments. A file is its name and its size.
 // Only while some tables are prepared for a restore, a list of those comes last.
-const ManifestFormat = 1
+// Format 2 is that of a bucket that follows the rule DrawsRoom, and is otherwise firstManifestFormat.
+const ManifestFormat, firstManifestFormat = 2, 1
 
 // Encode returns the manifest of a State that Merge, Split or Decode returned. It is secret.
 func (s *State) Encode() ([]byte, error) {
 	merged := len(s.erased.patients) == 0 || s.erased.file.exists()
-	data := appendUint64s(appendUint32s(nil, ManifestFormat), s.hashes.First, s.hashes.Last)
+	format := uint32(firstManifestFormat)
+	if s.drawsRoom {
+		format = ManifestFormat
+	}
+	data := appendUint64s(appendUint32s(nil, format), s.hashes.First, s.hashes.Last)
 	data = s.erased.file.appendTo(append(appendUint32s(data, uint32(s.begins)), s.seed[:]...))
 	var isPartial uint32
 	if s.erased.isPartial {
@@ -62,12 +68,16 @@ func (s *State) Encode() ([]byte, error) {
 
 // Decode returns the State of a manifest. It reads no other file.
 func Decode(manifest []byte) (*State, error) {
-	d, err := newDecoder("a bucket's manifest", manifest, ManifestFormat)
+	format := uint32(ManifestFormat)
+	if bytes.HasPrefix(manifest, appendUint32s(nil, firstManifestFormat)) {
+		format = firstManifestFormat
+	}
+	d, err := newDecoder("a bucket's manifest", manifest, format)
 	if err != nil {
 		return nil, err
 	}
 	s := Empty(Range{d.uint64(), d.uint64()})
-	s.begins = day.Day(d.uint32())
+	s.begins, s.drawsRoom = day.Day(d.uint32()), format == ManifestFormat
 	copy(s.seed[:], d.bytes(len(s.seed)))
 	s.erased = erasedPatients{file: d.stored(), isPartial: d.uint32() != 0}
 	for range d.count {

@@ -18,11 +18,13 @@ const (
 	RepeatsChoice
 	// SparesReserves lets ReplaceAll replace only the rows that a table of patients shows.
 	SparesReserves
+	// DrawsRoom has the bucket write segments of format 7, from this load on.
+	DrawsRoom
 
 	knownRules = 1<<iota - 1
 )
 
 // UsualRules are those of a new load.
-const UsualRules = KeepsPlaces | KeepsSpansWhole | KeepsReserves
+const UsualRules = DrawsRoom | KeepsPlaces | KeepsSpansWhole | KeepsReserves
 
 func (l *Load) follows(rule Rules) bool { return l.Rules&rule != 0 }

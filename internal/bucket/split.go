@@ -56,7 +56,7 @@ const inOtherHalf = math.MaxUint32
 func (s *State) newHalf(dataset *schema.Dataset, hashes Range) *half {
 	h := &half{State: Empty(hashes), renumbered: slices.Repeat([]uint32{inOtherHalf}, int(s.Numbers()))}
 	h.begins, h.seed, h.firstNulls, h.unrecorded, h.erased = s.begins, s.seed, s.firstNulls, s.unrecorded, s.erased.with(nil, hashes)
-	h.prepared = s.prepared
+	h.prepared, h.drawsRoom = s.prepared, s.drawsRoom
 	if s.Numbers() == 0 { // no load has brought a seed yet, so any noise would be known
 		return h
 	}

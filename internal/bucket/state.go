@@ -26,12 +26,13 @@ type State struct {
 	hashes Range
 	// begins is the first day of any load. Patients start to earn days soon after it: see dayLimit.staggered.
 	begins day.Day
-	// seed is the first load's. Split draws from it, and so does each segment's spare room. If that
-	// were drawn again whenever a segment is written, the mean of its sizes would show its number of rows.
-	seed    Seed
-	numbers numbering
-	kept    map[day.Run]*keptRun
-	parts   map[partKey]*Part
+	// seed is the first load's. Split draws from it, and so does each segment's spare room.
+	seed Seed
+	// drawsRoom says that some load has had the rule DrawsRoom.
+	drawsRoom bool
+	numbers   numbering
+	kept      map[day.Run]*keptRun
+	parts     map[partKey]*Part
 	// unrecorded has the days of which kept may lack some patients, since files were lost. It has no empty mask.
 	unrecorded map[day.Run]dayMask
 	// prepared has, in order, the tables whose patients on all unrecorded days have been counted.

@@ -45,8 +45,8 @@ func (p *Pass) prepare(s *segment.Segment, proceed func() bool) error {
 	}
 	for _, r := range p.readings {
 		for _, position := range append([]int{segment.Presence}, r.Columns...) {
-			if _, err := s.ByPatient(r.Table, position, proceed); err != nil {
-				return column.UnlessNoRoom(err)
+			if err := s.PrepareByPatient(r.Table, position, proceed); err != nil {
+				return err
 			}
 		}
 	}

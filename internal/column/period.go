@@ -43,7 +43,7 @@ type PlaneSections interface {
 // ErrStopped says that the caller's function ended a scan early.
 var ErrStopped = errors.New("the scan was stopped")
 
-// ErrNoRoom is how Sections decline to fetch one ahead of its scan, because they could not keep it.
+// ErrNoRoom is how Sections decline to fetch one ahead of its scan, because they could not keep it, or will fetch it later.
 var ErrNoRoom = errors.New("there is no room to keep the section")
 
 // UnlessNoRoom returns any error but ErrNoRoom.

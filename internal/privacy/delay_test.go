@@ -130,3 +130,11 @@ func TestDelaysHaveTheGammaDistribution(t *testing.T) {
 		t.Error("no jitter gave a delay")
 	}
 }
+
+// journal/sizes-that-prove-nothing.md quotes these figures.
+func TestEachPartOfASegmentsSpareRoomLosesLittle(t *testing.T) {
+	const drawMean, patientRows = 1000, 240
+	if loss, chance := lossOfDelay(mustCap(t, 10, 1e-7).Order, []time.Duration{3 * drawMean}, patientRows); loss > 0.0035 || chance > 4e-12 {
+		t.Errorf("it loses %g, but for a chance of %g", loss, chance)
+	}
+}

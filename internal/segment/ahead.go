@@ -1,6 +1,10 @@
 package segment
 
-import "slices"
+import (
+	"slices"
+
+	"ration/internal/column"
+)
 
 // Counterpart returns the place of the section that holds, in this segment, what another of the same table holds at
 // an offset. The length is 0 if there is none, or if the table has changed between the two.
@@ -10,4 +14,17 @@ func (s *Segment) Counterpart(other *Segment, otherOffset int) (offset, length i
 		return 0, 0
 	}
 	return s.sections[at].offset, s.sections[at].length
+}
+
+// LengthWith returns about the length that the section at an offset would have with so many rows. It does not depend on the segment's own.
+func (s *Segment) LengthWith(rows, offset int) int {
+	at := slices.IndexFunc(s.sections, func(one *section) bool { return one.offset == offset && one.length > 0 })
+	switch found, stride := s.sections[at], column.ScanStride(rows+2*int(s.spareRange)); {
+	case found.runs > 0:
+		return found.length
+	case found == s.index:
+		return s.period.Index.Bytes(stride)
+	default:
+		return found.planes * stride
+	}
 }

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"sync/atomic"
+
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/schema"
@@ -10,16 +12,15 @@ import (
 const Presence = -1
 
 // ByPatient returns a column of a table of patients, with one value for each number below Header.Patients. A value is as in a Batch,
-// and is 0 where there is no row. The segment keeps the result, so that only the first job takes a time that depends on the rows.
+// and is 0 where there is no row. The segment keeps the result, and only making it takes a time that depends on the rows.
 func (s *Segment) ByPatient(table *schema.Schema, position int, proceed func() bool) ([]uint32, error) {
-	var size uint32 // which differs between revisions
-	var choice column.Choice
-	if position != Presence {
-		size, choice.Columns = table.Columns[position].Size(), []int{position}
-	}
-	key := [2]int{position, int(size)}
+	key := keyOfArray(table, position)
 	if kept, found := s.spread.Load(key); found {
 		return kept.([]uint32), nil
+	}
+	var choice column.Choice
+	if position != Presence {
+		choice.Columns = []int{position}
 	}
 	reader, err := NewReader(table, day.UndatedRange, choice)
 	if err != nil {
@@ -41,6 +42,39 @@ func (s *Segment) ByPatient(table *schema.Schema, position int, proceed func() b
 		}
 	}
 	return values, err
+}
+
+type arrayKey struct {
+	position int
+	size     uint32 // which differs between revisions
+}
+
+func keyOfArray(table *schema.Schema, position int) arrayKey {
+	if position == Presence {
+		return arrayKey{position: Presence}
+	}
+	return arrayKey{position, table.Columns[position].Size()}
+}
+
+// An Array is a result of ByPatient that a scan will need.
+type Array struct {
+	// IsWarm is for the caller's use. All scans of the array share it.
+	IsWarm *atomic.Bool
+	Make   func(proceed func() bool) error
+}
+
+// PrepareByPatient makes an array, or leaves that to NeedArray.
+func (s *Segment) PrepareByPatient(table *schema.Schema, position int, proceed func() bool) error {
+	makeArray := func(proceed func() bool) error {
+		_, err := s.ByPatient(table, position, proceed)
+		return err
+	}
+	if s.NeedArray == nil {
+		return makeArray(proceed)
+	}
+	isWarm, _ := s.warmth.LoadOrStore(keyOfArray(table, position), new(atomic.Bool))
+	s.NeedArray(Array{isWarm.(*atomic.Bool), makeArray})
+	return nil
 }
 
 // OnSpread sets a function to be told of each array that ByPatient keeps. Call it before the segment is shared.

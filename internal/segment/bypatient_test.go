@@ -22,27 +22,3 @@ func TestEachArrayOfPatientsIsToldOfOnce(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownAnArrayOfPatientsTakesWorkThatNoDayPaysFor(t *testing.T) {
-	t.Parallel()
-	const numbers = 1 << 18
-	table := &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 100, Burst: 14}, OnSegments: true}
-	steps := func(patients uint32) (count int) {
-		var rows Rows
-		for patient := range patients {
-			rows.Patients = append(rows.Patients, patient)
-		}
-		built, err := Build(table, Header{Days: day.UndatedRange, Patients: numbers}, map[day.Day]Rows{day.Undated: rows})
-		if err == nil {
-			_, err = built.ByPatient(table, Presence, func() bool { count++; return true })
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		return count
-	}
-	if steps(numbers) < 2*steps(1) {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: the first job to read a table of patients does work for each of its rows")
-}

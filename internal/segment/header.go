@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,7 +18,16 @@ import (
 // The header is little-endian: the fields of fixedHeader, and then uint32s. Those are each column's
 // size and whether it is a category, each day's first row, the number of rows, and each section's
 // checksum. Zeros fill its last page, which ends in the header's own checksum.
-const Format = 6
+//
+// Format 7 differs from formatWithOneDraw only in its spare room.
+const Format, formatWithOneDraw = 7, 6
+
+func (h *Header) format() uint32 {
+	if h.DrawsRoomAfresh {
+		return Format
+	}
+	return formatWithOneDraw
+}
 
 // Limits on one segment.
 const (
@@ -58,29 +66,10 @@ func (h *Header) check() error {
 	return nil
 }
 
-// spareRange returns the range of the draws of spareRows: a hundred times the rows that the protected unit can have in a segment.
-func spareRange(unit schema.Unit, days day.Range) uint16 {
-	const forEachRow = 100
-	rows := unit.RowsPerDay
-	if unit.ProtectsPatient() {
-		rows *= unit.MostDays(days.Len())
-	}
-	return uint16(min(forEachRow*rows, math.MaxUint16))
-}
-
-// spareRows returns how many more rows the planes have room for. It is the sum of two uniform
-// draws, so one row changes the chance of any stride by at most 1 in their range.
-func (h *Header) spareRows(spareRange uint16) int {
-	const leastRange = 3072
-	mostOfEach := uint32(max(leastRange, spareRange))
-	drawn := sha256.Sum256(fmt.Append(h.Seed[:], h.Table, h.Bucket.First, int32(h.Days.First)))
-	return int(binary.LittleEndian.Uint32(drawn[:])%mostOfEach + binary.LittleEndian.Uint32(drawn[4:])%mostOfEach)
-}
-
 // seal writes the checksums and the header, once the sections are complete.
 func (s *Segment) seal() error {
 	fixed := fixedHeader{
-		Format: Format, HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Stamp: s.Stamp, Seed: s.Seed, Days: s.Days,
+		Format: s.format(), HeaderBytes: uint32(s.headerBytes()), Bucket: s.Bucket, Stamp: s.Stamp, Seed: s.Seed, Days: s.Days,
 		Table: uint16(s.Table), SpareRange: s.spareRange, Patients: s.Patients, Columns: uint32(len(s.period.Shape)),
 	}
 	for label, width := range s.widths {
@@ -149,8 +138,8 @@ func parseHeader(data []byte) (*Segment, error) {
 	if fixed.Format > Format {
 		return nil, format.Newer("a segment", uint64(fixed.Format), Format)
 	}
-	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Stamp, fixed.Patients, fixed.Seed}
-	if errors.Join(fixedErr, numbersErr, h.check()) != nil || fixed.Format != Format || slices.Max(fixed.Widths[:]) > 32 ||
+	h := Header{int(fixed.Table), fixed.Bucket, fixed.Days, fixed.Stamp, fixed.Patients, fixed.Seed, fixed.Format == Format}
+	if errors.Join(fixedErr, numbersErr, h.check()) != nil || fixed.Format != h.format() || slices.Max(fixed.Widths[:]) > 32 ||
 		fixed.Columns > schema.MaxColumns || 2*int(fixed.Columns)+h.Days.Len()+1 > len(numbers) {
 		return nil, errHeader
 	}

@@ -26,6 +26,7 @@ type contents struct {
 	size      int // of the file
 
 	spread   sync.Map              // see ByPatient
+	warmth   sync.Map              // see Array
 	onSpread func(values []uint32) // may be nil
 }
 

@@ -28,6 +28,8 @@ type Header struct {
 	// Seed is secret randomness, such as that of the last load. It decides how much spare room the planes
 	// have, so that nobody knows which row makes them grow by a page.
 	Seed [16]byte
+	// DrawsRoomAfresh has the Stamp decide half of that room. Release 0.4.0 cannot read such a segment.
+	DrawsRoomAfresh bool
 }
 
 // Segment is an open file. It is immutable and safe for concurrent use.
@@ -38,6 +40,8 @@ type Segment struct {
 	read ReadFunc // otherwise
 	// BeforeLongStep, if set, is called by scans: see [column.Sections].
 	BeforeLongStep func()
+	// NeedArray, if set, is called by PrepareByPatient.
+	NeedArray func(Array)
 }
 
 // ReadFunc returns length bytes of a segment's file, from an offset on. It must call check on bytes

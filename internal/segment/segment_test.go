@@ -237,7 +237,7 @@ func resealed(file []byte) []byte {
 
 func TestALaterFormatIsNotTakenForDamage(t *testing.T) {
 	file := must(Build(visits(40), week, nil)).Bytes()
-	file[0]++
+	file[0] = Format + 1
 	if _, err := Open(resealed(file)); !errors.Is(err, format.ErrNewer) {
 		t.Error(err)
 	}

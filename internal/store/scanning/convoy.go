@@ -79,12 +79,13 @@ func (s *Spread[Total]) ride(ctx context.Context, work, delay time.Duration) (_ 
 
 // passenger returns the scan as a convoy runs it. That sets total, or else failure if the scan panics.
 func (s *Spread[Total]) passenger(work time.Duration, total *Total, failure *error) passenger {
+	var isReady bool
 	prepare := func(proceed func() bool) {
 		defer bug.Catch(failure)
-		*total = s.prepare(proceed, OnOneCore(proceed))
+		*total, isReady = s.prepare(proceed)
 	}
 	do := func(proceed func() bool, delay func()) {
-		if *failure == nil {
+		if isReady {
 			defer bug.Catch(failure)
 			s.takePieces(*total, proceed, delay)
 		}

@@ -53,7 +53,7 @@ func TestEveryScanOfAConvoyIsReadyBeforeAnyReadsARow(t *testing.T) {
 	for range 2 {
 		note := func(step string) int { steps = append(steps, step); return 0 }
 		work := Spread[int]{
-			Pieces: 1, NewTotal: func() int { return note("total") }, Prepare: func(int, func() bool, Widen) { note("prepare") },
+			Pieces: 1, NewTotal: func() int { return note("total") }, Prepare: func(int, func() bool) bool { note("prepare"); return true },
 			Do: func(int, int, func() bool) { note("rows") }, Rest: func(int) {},
 		}
 		passengers = append(passengers, work.passenger(0, new(int), new(error)))
@@ -109,11 +109,7 @@ func TestAPanicOnAnyCoreFailsItsScanAndFreesEveryCore(t *testing.T) {
 			work := Spread[int]{
 				Cores: cores, Progress: new(Progress), Pieces: 100, Typical: time.Second, MostTotals: 4,
 				NewTotal: func() int { plant("total"); return 0 }, Rest: func(int) { plant("rest") }, Do: func(int, int, func() bool) { plant("do") },
-				Prepare: func(_ int, _ func() bool, widen Widen) {
-					if err := widen(func(func() bool) error { plant("prepare"); return nil }); err != nil {
-						panic(err)
-					}
-				},
+				Prepare: func(int, func() bool) bool { plant("prepare"); return true },
 			}
 			if _, err := work.Run(t.Context()); bug.In(err) != (calls.Load() > culprit) || cores.Usage().Used != 0 {
 				t.Errorf("with a panic in %s, the scan ended with %v, and left the cores with %+v", step, err, cores.Usage())

@@ -38,7 +38,8 @@ type Spread[Total any] struct {
 	Rest      func(Total)  // is called when a core stops adding to its total
 	// Prepare, if set, is called with the first total, before this scan or any other of its convoy reads
 	// a row. It does all steps that cannot pause, since those would show when the rows before them had ended.
-	Prepare func(total Total, proceed func() bool, widen Widen)
+	// Unless it returns true, no piece is done.
+	Prepare func(total Total, proceed func() bool) (isReady bool)
 	// Begin, if set, is called on each core before its first piece. Do must call delay before any step that cannot pause.
 	Begin func(total Total, delay func())
 	// Overtaken, if set, is called after each delay that a later scan of its convoy asks for.
@@ -48,14 +49,6 @@ type Spread[Total any] struct {
 
 	Worked time.Duration // by the caller's goroutine, leaving out its waits for a core, or its part of a convoy's time
 	next   atomic.Int64  // the first piece that no core has taken
-}
-
-// Widen calls do on a scan's own core and on any that it may borrow, and returns once all have ended.
-type Widen func(do func(proceed func() bool) error) error
-
-// OnOneCore is the Widen that borrows no core.
-func OnOneCore(proceed func() bool) Widen {
-	return func(do func(func() bool) error) error { return do(proceed) }
 }
 
 // Run returns at least one total, or else the context's cause or a *bug.Error. Each piece is in exactly one.
@@ -75,7 +68,10 @@ func (s *Spread[Total]) Run(ctx context.Context) (_ []Total, err error) {
 	}
 	defer turns[0].End()
 	own, mostHelpers := s.pace(ctx, turns[0], work+delay), min(int(work/(workPerCore+delay)), s.Pieces, s.MostTotals)-1
-	first := s.prepare(own.proceed, s.widening(ctx, turns[0], own, mostHelpers))
+	first, isReady := s.prepare(own.proceed)
+	if !isReady {
+		return []Total{first}, context.Cause(ctx)
+	}
 	turns = append(turns, s.borrow(ctx, mostHelpers)...)
 
 	totals, expected := make([]Total, len(turns)), work/time.Duration(len(turns))+delay
@@ -114,27 +110,6 @@ func (s *Spread[Total]) borrow(ctx context.Context, most int) (turns []*admissio
 	return turns
 }
 
-func (s *Spread[Total]) widening(ctx context.Context, first *admission.Turn, own *pace, mostHelpers int) Widen {
-	return func(do func(func() bool) error) error {
-		turns := s.borrow(ctx, mostHelpers)
-		if len(turns) == 0 {
-			return do(own.proceed)
-		}
-		var helpers errgroup.Group
-		for _, turn := range turns {
-			helpers.Go(bug.Contained(func() error {
-				defer turn.End()
-				return do(s.pace(ctx, turn, own.expected).proceed)
-			}))
-		}
-		err := bug.Contained(func() error { return do(own.proceed) })()
-		first.End() // since a helper that has given way may need this core
-		err = cmp.Or(err, helpers.Wait())
-		own.err, own.start = first.Yield(own.expected), time.Now()
-		return cmp.Or(err, own.err)
-	}
-}
-
 func (s *Spread[Total]) pace(ctx context.Context, turn *admission.Turn, expected time.Duration) *pace {
 	pause := turn.Yield
 	if s.KeepsCore {
@@ -144,12 +119,9 @@ func (s *Spread[Total]) pace(ctx context.Context, turn *admission.Turn, expected
 }
 
 // prepare returns the first total.
-func (s *Spread[Total]) prepare(proceed func() bool, widen Widen) Total {
+func (s *Spread[Total]) prepare(proceed func() bool) (_ Total, isReady bool) {
 	total := s.NewTotal()
-	if proceed() && s.Prepare != nil {
-		s.Prepare(total, proceed, widen)
-	}
-	return total
+	return total, !proceed() || s.Prepare == nil || s.Prepare(total, proceed)
 }
 
 // runCore takes pieces, adds the delay, and ends the turn. It returns the time of all the core's slices.

@@ -3,7 +3,6 @@ package scanning
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,7 +70,7 @@ func TestAScanAloneIsPreparedOnceBeforeAnyCoreReadsARow(t *testing.T) {
 	preparations := 0
 	work := Spread[int]{
 		Progress: new(Progress), Cores: admission.NewCores(count), Pieces: count, Typical: time.Second, MostTotals: count,
-		NewTotal: func() int { return 0 }, Rest: func(int) {}, Prepare: func(int, func() bool, Widen) { preparations++ },
+		NewTotal: func() int { return 0 }, Rest: func(int) {}, Prepare: func(int, func() bool) bool { preparations++; return true },
 		Do: func(int, int, func() bool) {
 			if preparations != 1 {
 				t.Errorf("a piece came after %d preparations", preparations)
@@ -83,32 +82,15 @@ func TestAScanAloneIsPreparedOnceBeforeAnyCoreReadsARow(t *testing.T) {
 	}
 }
 
-func TestAWidePreparationEndsOnAllCoresBeforeTheFirstRowAndWaitsOnNone(t *testing.T) {
-	const count = 4
-	for late := range int64(count) {
-		cores, errUnread := admission.NewCores(count), errors.New("unread")
-		var begun, ended atomic.Int64
-		read := func(func() bool) error {
-			defer ended.Add(1)
-			if begun.Add(1)-1 != late {
-				return nil
-			}
-			for cores.Usage().Used > 1 {
-				time.Sleep(admission.Quantum)
-			}
-			return errUnread
-		}
+func TestAScanThatIsNotReadyReadsNoRow(t *testing.T) {
+	cores, progress := admission.NewCores(2), new(Progress)
+	for _, convoys := range []*Convoys{nil, NewConvoys(cores, progress)} {
 		work := Spread[int]{
-			Progress: new(Progress), Cores: cores, Pieces: count, Typical: time.Second, MostTotals: count,
-			NewTotal: func() int { return 0 }, Rest: func(int) {}, Do: func(int, int, func() bool) {},
-			Prepare: func(_ int, _ func() bool, widen Widen) {
-				if err := widen(read); !errors.Is(err, errUnread) || ended.Load() != count || cores.Usage().Used != 1 {
-					t.Errorf("%d cores have ended, with %v and %+v", ended.Load(), err, cores.Usage())
-				}
-			},
+			Cores: cores, Progress: progress, Convoys: convoys, Pieces: 2, Jitter: time.Millisecond, MostTotals: 2, NewTotal: func() int { return 0 },
+			Prepare: func(int, func() bool) bool { return false }, Do: func(int, int, func() bool) { t.Error("a piece was done") }, Rest: func(int) {},
 		}
-		if _, err := work.Run(t.Context()); err != nil || cores.Usage().Used != 0 {
-			t.Errorf("the work ended with %v and %+v", err, cores.Usage())
+		if totals, err := work.Run(t.Context()); err != nil || len(totals) != 1 {
+			t.Errorf("the work ended with %d totals and %v", len(totals), err)
 		}
 	}
 }

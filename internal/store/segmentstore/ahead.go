@@ -1,6 +1,9 @@
 package segmentstore
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // A scan that reads a section from the disk will soon want the same section of its next segments. It has the system fetch
 // those meanwhile, so that the disk and the core work at once. journal/scans-at-scale.md argues why that shows nothing of the rows.
@@ -20,10 +23,26 @@ type stop struct {
 	next     *stop
 	asked    sync.Map        // has each span that was prefetched
 	prepared []listedSection // that the scan has held since before its first row
+	fullRows int
+}
+
+func (s *stop) hold(at span, read *section) {
+	s.prepared = append(s.prepared, listedSection{at.offset, at.length, read})
+}
+
+// held returns nil unless hold was called for the span.
+func (s *stop) held(wanted span) *section {
+	if at := slices.IndexFunc(s.prepared, func(one listedSection) bool { return one.offset == wanted.offset }); at >= 0 {
+		return s.prepared[at].section
+	}
+	return nil
 }
 
 // A route links the stops of one table and bucket.
-type route struct{ last *stop }
+type route struct {
+	last     *stop
+	fullRows int // see localScan.fullRows
+}
 
 func (r *route) add(next *stop) {
 	if r.last != nil {

@@ -9,7 +9,6 @@ import (
 
 	"ration/internal/bucket"
 	"ration/internal/column"
-	"ration/internal/day"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
 )
@@ -34,23 +33,23 @@ func pieceOf(length int) int { return wholeFile - 1 - length }
 
 // A section is a span's checked bytes. They are valid only while the section itself is reachable.
 type section struct {
-	data []byte
-	used atomic.Int64 // shelf.clock when a scan last asked for it
+	data   []byte
+	used   atomic.Int64 // shelf.clock when a scan last asked for it
+	isWarm atomic.Bool  // whether a scan has waited for it: see cold.go
 }
 
 // A reading holds the sections that one piece of a scan is using. It is for one goroutine at a time, which reads one segment at a time.
 type reading struct {
 	shelf      *shelf
 	mostChecks int64 // see scanning.Reader.Read
-	isEarly    bool  // whether the scan is only preparing, and so reads nothing that the cache won't keep
-	isLooking  bool  // whether it is early, and fails with errCold in place of a read
+	isEarly    bool  // whether the scan is only preparing, and so reads nothing
+	hasWaited  bool  // for cold work, which it does only once
+	cold       coldWork
 	late       []lateSection
 	leg        *leg // is set once the scan may have read a row
 	current    *fileCopy
 	held       []*section // of the current file
 }
-
-var errCold = errors.New("a section is not in memory yet")
 
 // openFile returns one of a bucket's segments, and first fetches it if the node lacks it. It becomes the route's last stop.
 func (r *reading) openFile(files *bucketFiles, file bucket.File, route *route) (*segment.Segment, error) {
@@ -63,7 +62,7 @@ func (r *reading) openFile(files *bucketFiles, file bucket.File, route *route) (
 			return nil, errAbsent
 		}
 	}
-	here := &stop{file: c, files: files}
+	here := &stop{file: c, files: files, fullRows: route.fullRows}
 	opened, err := r.open(here)
 	// A scan checks only the sections that it reads, against the header. So the header must be that of this very segment.
 	if err == nil && (c.sizeBytes != file.SizeBytes || opened.Table != file.Table || opened.Days != file.Days || bucket.Range(opened.Bucket) != files.bucket.hashes()) {
@@ -110,36 +109,26 @@ func (r *reading) open(here *stop) (*segment.Segment, error) {
 func (r *reading) delay() { r.leg.delay() }
 
 // section returns what a segment asks for. A scan holds on to all that it finds or reads while it prepares, whatever the cache then drops.
-func (r *reading) section(wanted lateSection) (read *section, err error) {
-	here := wanted.stop
-	if at := slices.IndexFunc(here.prepared, func(one listedSection) bool { return one.offset == wanted.offset }); at >= 0 {
-		return here.prepared[at].section, nil
+func (r *reading) section(wanted lateSection) (*section, error) {
+	if read := wanted.stop.held(wanted.span); read != nil {
+		return read, nil
 	}
 	if r.leg != nil {
 		return r.leg.section(r, wanted)
 	}
-	if !r.isEarly { // the header
+	if !r.isEarly { // the header, or a table of patients
 		return r.fetch(wanted)
 	}
-	read = r.shelf.keptSection(wanted.span)
-	// A table of patients is made into arrays at once, and those stay whatever the room.
-	isOfPatients := wanted.file.header.Load().Days.Contains(day.Undated)
-	switch {
-	case read != nil:
-	case !isOfPatients && !r.shelf.memory.HasRoom(wanted.length):
-		if !slices.ContainsFunc(r.late, func(one lateSection) bool { return one.span == wanted.span }) {
-			r.late = append(r.late, wanted)
-		}
-		return nil, column.ErrNoRoom
-	case r.isLooking:
-		return nil, errCold
-	default:
-		if read, err = r.fetch(wanted); err != nil || isOfPatients {
-			return read, err
-		}
+	switch read := r.shelf.keptSection(wanted.span); {
+	case read != nil && read.isWarm.Load():
+		wanted.stop.hold(wanted.span, read)
+		return read, nil
+	case !r.hasWaited && (read != nil || r.shelf.memory.HasRoom(wanted.length)):
+		r.needSection(wanted)
+	case !slices.ContainsFunc(r.late, wanted.isSame):
+		r.late = append(r.late, wanted)
 	}
-	here.prepared = append(here.prepared, listedSection{wanted.offset, wanted.length, read})
-	return read, nil
+	return nil, column.ErrNoRoom
 }
 
 // fetch returns a section from the cache, or else from the disk.

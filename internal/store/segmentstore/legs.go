@@ -28,6 +28,8 @@ type lateSection struct {
 	check func([]byte) error
 }
 
+func (s lateSection) isSame(other lateSection) bool { return s.span == other.span }
+
 // A leg is one core's sections from its last delay to its next.
 type leg struct {
 	delay     func()

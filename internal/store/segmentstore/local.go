@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"ration/internal/catalog"
@@ -173,7 +172,7 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 		if err != nil {
 			return err
 		}
-		var stops route
+		stops := route{fullRows: l.fullRows(dataset, state.Numbers())}
 		for _, part := range parts {
 			list, first := &pieces, part.Days().First
 			if l.keeps(first) {
@@ -198,11 +197,20 @@ func (l *localScan) addBucket(ctx context.Context, dataset *catalog.Dataset, at 
 				opened = new(*opened) // since scans share it
 			}
 			opened.BeforeLongStep = last.reading.delay
+			if first.Run() == day.Undated.Run() {
+				opened.NeedArray = func(array segment.Array) { last.reading.needArray(array, opened.Patients) }
+			}
 			last.tables[table] = append(last.tables[table], opened)
 		}
 	}
 	l.pieces, l.time = pieces, l.time+l.bucketTime(state.Numbers())
 	return nil
+}
+
+// fullRows estimates generously the rows of a bucket's segment, from public and noisy numbers alone.
+func (l *localScan) fullRows(dataset *catalog.Dataset, patientNumbers uint32) int {
+	byClass := int(l.bucketRows) * day.RunDays / max(day.RunDays, dataset.LoadedDays().Len())
+	return min(byClass, int(patientNumbers)*dataset.Schema.Unit.MostDays(day.RunDays))
 }
 
 func (l *localScan) newPiece() piece {
@@ -275,7 +283,7 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 		}
 		defer memory.Release()
 	}
-	workers, err := work.Run(ctx)
+	workers, err := l.runWarm(ctx, &work, l.pieces)
 	for i := 0; i < len(workers) && err == nil; i++ {
 		if workers[i].err != nil {
 			err = errors.Join(errUnread, workers[i].err)
@@ -289,29 +297,18 @@ func (l *localScan) run(ctx context.Context) (*column.Partial, time.Duration, er
 	return workers[0].partial, work.Worked, nil
 }
 
-// prepare wakes other cores only if there is something to read.
-func (l *localScan) prepare(w *worker, proceed func() bool, widen scanning.Widen) {
+func (l *localScan) prepare(w *worker, proceed func() bool) (isReady bool) {
+	if !w.prepare(l.pieces, func(tables cohort.Segments) error { return l.ask(tables, proceed) }) {
+		return false
+	}
 	if len(l.kept) > 0 {
 		l.addTotals(w.partial, proceed)
-	}
-	var next atomic.Int64
-	takePieces := func(isLooking bool, proceed func() bool) error {
-		for i := next.Add(1) - 1; i < int64(len(l.pieces)); i = next.Add(1) - 1 {
-			if err := l.pieces[i].prepare(isLooking, func(tables cohort.Segments) error { return l.ask(tables, proceed) }); err != nil {
-				next.Store(int64(len(l.pieces)))
-				return err
-			}
-		}
-		return nil
-	}
-	if w.err = takePieces(true, proceed); errors.Is(w.err, errCold) {
-		next.Store(0)
-		w.err = widen(func(proceed func() bool) error { return takePieces(false, proceed) })
 	}
 	l.hasLate = slices.ContainsFunc(l.pieces, func(p piece) bool { return len(p.reading.late) > 0 })
 	if l.hasLate {
 		l.store.shelf.lastShortage.Store(new(time.Now()))
 	}
+	return true
 }
 
 func (l *localScan) ask(tables cohort.Segments, proceed func() bool) error {
@@ -321,14 +318,18 @@ func (l *localScan) ask(tables cohort.Segments, proceed func() bool) error {
 	return segment.Each(tables[l.table], l.scanner.Prepare, proceed)
 }
 
-// prepare brings into memory the sections that ask wants, as far as there is room to keep them.
-func (p piece) prepare(isLooking bool, ask func(cohort.Segments) error) error {
-	r := p.reading
-	r.isEarly, r.isLooking, r.late = true, isLooking, nil
-	err := ask(p.tables)
-	r.isEarly, r.isLooking = false, false
-	r.release()
-	return err
+// prepare holds on to the warm sections that ask wants of some pieces, and notes each other one as cold or late.
+func (w *worker) prepare(pieces []piece, ask func(cohort.Segments) error) (isReady bool) {
+	for _, p := range pieces {
+		r := p.reading
+		r.isEarly, r.late = true, nil
+		w.err = ask(p.tables)
+		r.isEarly = false
+		if r.release(); w.err != nil {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(pieces, piece.isCold)
 }
 
 func (l *localScan) do(w *worker, index int, proceed func() bool) {

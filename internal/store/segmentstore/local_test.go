@@ -5,11 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ration/internal/cohort"
 	"ration/internal/column"
-	"ration/internal/store/scanning"
 )
 
 var sumOfAllDays = &column.Scan{Days: allDays, Measures: []column.Measure{{Kind: column.Sum}}}
@@ -21,21 +18,16 @@ func (c *cluster) bytesRead(q *question, meanwhile func()) (early int64, late []
 	l, w := (&gather{store: n.store, question: q}).newLocalScan(at.base), &worker{partial: q.result.NewPartial()}
 	c.must(l.addBucket(n.ctx, dataset, at, firstBucket, n.store.scannables(n.ctx, dataset, at, []bucketID{firstBucket}, q.reads)[firstBucket]))
 
-	opened, widenings := n.readBytes.Load(), int64(0)
-	for range 2 {
-		l.prepare(w, always, func(do func(func() bool) error) error {
-			widenings++
-			var cores errgroup.Group
-			for range 3 {
-				cores.Go(func() error { return do(always) })
-			}
-			return cores.Wait()
-		})
+	opened := n.readBytes.Load()
+	if !l.prepare(w, always) {
+		if n.readBytes.Load() != opened {
+			c.t.Error("the disk was read in the scan's turn")
+		}
+		if c.must(n.store.warm(n.ctx, l.pieces)); !l.prepare(w, always) {
+			c.t.Fatal("the scan is not ready after its wait")
+		}
 	}
 	prepared := n.readBytes.Load()
-	if widenings != min(1, prepared-opened) {
-		c.t.Errorf("other cores were woken %d times for %d bytes", widenings, prepared-opened)
-	}
 	meanwhile()
 	counted := prepared
 	note := func() {
@@ -100,7 +92,7 @@ func TestLegsThatSpanBucketsCountEachPatientOnce(t *testing.T) {
 		for b, rows := range n.store.scannables(n.ctx, dataset, at, bucketsOf(dataset), q.reads) {
 			c.must(l.addBucket(n.ctx, dataset, at, b, rows))
 		}
-		l.prepare(w, always, scanning.OnOneCore(always))
+		l.prepare(w, always)
 		l.beginLegs(w, func() { delays++ })
 		for piece := range l.pieces {
 			l.do(w, piece, always)

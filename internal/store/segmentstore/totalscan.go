@@ -25,11 +25,11 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 		Cores: s.config.Admission.Cores, Progress: &s.progress, Pieces: 1, MostTotals: 1, KeepsCore: s.config.Admission.Cores.Count() > 1,
 		Typical: d.plan.BuildTime(d.building.days.Len()), Jitter: d.buildJitter(l.question, d.building.days),
 		NewTotal: func() *worker { return new(worker) }, Begin: l.beginLegs, Rest: func(*worker) {},
-		Do: func(w *worker, _ int, proceed func() bool) {
+		Prepare: func(w *worker, proceed func() bool) (isReady bool) {
 			w.pass = &segment.Pass{Pass: d.plan.StartBuilding(d.building.days, words, proceed)}
-			for i := 0; i < len(l.toBuild) && w.err == nil; i++ {
-				w.err = l.toBuild[i].prepare(false, func(tables cohort.Segments) error { return segment.Each(tables[l.table], w.pass.Prepare, proceed) })
-			}
+			return w.prepare(l.toBuild, func(tables cohort.Segments) error { return segment.Each(tables[l.table], w.pass.Prepare, proceed) })
+		},
+		Do: func(w *worker, _ int, proceed func() bool) {
 			w.leg.take(l.toBuild)
 			for _, p := range l.toBuild {
 				if w.err == nil {
@@ -41,7 +41,7 @@ func (l *localScan) buildTotal(ctx context.Context) error {
 			w.err = errors.Join(w.err, d.plan.Accumulate(words, proceed))
 		},
 	}
-	workers, err := work.Run(ctx)
+	workers, err := l.runWarm(ctx, &work, l.toBuild)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,7 @@ func TestTheMomentOfAJobDoesNotChooseWhatIsSeenOfLongWork(t *testing.T) {
 func TestOnlyTheFirstScanOfALoadWaits(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		c.fill()
+		c.must(c.scan(1, c.view(), allDays)) // so that the old days are warm
 		c.must(c.load(1, newDays, bucket.Replace))
 		c.must(c.scan(1, c.view(), newDays))
 		began := time.Now()

@@ -1,0 +1,135 @@
+package segmentstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ration/internal/bug"
+	"ration/internal/segment"
+	"ration/internal/store/scanning"
+)
+
+// Reading a section takes a time that follows the segment's size, and making an array one that follows the rows of a table
+// of patients. No day pays for either. So a scan leaves its core for such work, and comes back after an allowance that
+// follows from public and paid numbers alone. journal/waiting-for-cold-work.md has the argument.
+const (
+	leastAllowance, mostAllowance = 5 * time.Millisecond, time.Second
+
+	allowedPerSection = 250 * time.Microsecond
+	allowedPerByte    = 2 * time.Nanosecond
+	allowedPerPatient = 40 * time.Nanosecond
+)
+
+// coldWork is what one piece of a scan has found cold.
+type coldWork struct {
+	sections  []lateSection
+	arrays    []segment.Array
+	allowance time.Duration
+}
+
+func (r *reading) needSection(wanted lateSection) {
+	if !slices.ContainsFunc(r.cold.sections, wanted.isSame) {
+		fullBytes := wanted.file.header.Load().LengthWith(wanted.stop.fullRows, wanted.offset)
+		r.cold.sections = append(r.cold.sections, wanted)
+		r.cold.allowance += allowedPerSection + time.Duration(fullBytes)*allowedPerByte
+	}
+}
+
+func (r *reading) needArray(array segment.Array, patients uint32) {
+	if !array.IsWarm.Load() && !slices.ContainsFunc(r.cold.arrays, func(other segment.Array) bool { return other.IsWarm == array.IsWarm }) {
+		r.cold.arrays = append(r.cold.arrays, array)
+		r.cold.allowance += allowedPerSection + time.Duration(patients)*allowedPerPatient
+	}
+}
+
+func (p piece) isCold() bool { return p.reading.cold.allowance > 0 }
+
+// runWarm runs work whose Prepare is not ready if it finds any of some pieces cold.
+func (l *localScan) runWarm(ctx context.Context, work *scanning.Spread[*worker], pieces []piece) ([]*worker, error) {
+	workers, err := work.Run(ctx)
+	if err != nil || workers[0].err != nil || !slices.ContainsFunc(pieces, piece.isCold) {
+		return workers, err
+	}
+	if err := l.store.warm(ctx, pieces); bug.In(err) || ctx.Err() != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	} else if err != nil {
+		return nil, errors.Join(errUnread, err)
+	}
+	if workers, err = work.Run(ctx); slices.ContainsFunc(pieces, piece.isCold) {
+		panic("segmentstore: a scan is cold after its wait, and has read no row")
+	}
+	return workers, err
+}
+
+// warm does some pieces' cold work. It returns after their allowance, or else after the first of 2, 4, 8 and so on times as long.
+func (s *Store) warm(ctx context.Context, pieces []piece) error {
+	began, allowance := time.Now(), leastAllowance
+	workers, working := errgroup.WithContext(ctx)
+	workers.SetLimit(cap(s.shelf.warming))
+	for _, p := range those(pieces, piece.isCold) {
+		allowance = min(allowance+p.reading.cold.allowance, mostAllowance)
+		workers.Go(bug.Contained(func() error { return s.doColdWork(working, p.reading) }))
+	}
+	err := workers.Wait()
+	if errors.Is(err, scanning.ErrDiskHangs) {
+		return err
+	}
+	for allowance < time.Since(began) {
+		allowance *= 2
+	}
+	for end := began.Add(allowance); time.Until(end) > 0 && sleep(ctx, min(time.Until(end), mostAllowance)) == nil; {
+		s.progress.Note() // or else a long wait would pass for a stall
+	}
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	for _, p := range pieces {
+		p.reading.declareWarm()
+	}
+	return nil
+}
+
+func (s *Store) doColdWork(ctx context.Context, r *reading) error {
+	release, err := hold(ctx, s.shelf.warming)
+	if err != nil {
+		return err
+	}
+	defer release()
+	defer r.release()
+	for _, wanted := range r.cold.sections {
+		if ctx.Err() != nil || s.shelf.keptSection(wanted.span) == nil && !s.shelf.memory.HasRoom(wanted.length) {
+			continue
+		}
+		read, err := r.fetch(wanted)
+		if err != nil {
+			return err
+		}
+		wanted.stop.hold(wanted.span, read)
+		s.progress.Note()
+	}
+	for _, array := range r.cold.arrays { // which stay whatever the room
+		if err := array.Make(func() bool { return ctx.Err() == nil }); err != nil {
+			return err
+		}
+		s.progress.Note()
+	}
+	return nil
+}
+
+// declareWarm lets all scans use what the cold work has made.
+func (r *reading) declareWarm() {
+	for _, wanted := range r.cold.sections {
+		if read := wanted.stop.held(wanted.span); read != nil {
+			read.isWarm.Store(true)
+		}
+	}
+	for _, array := range r.cold.arrays {
+		array.IsWarm.Store(true)
+	}
+	r.cold, r.hasWaited = coldWork{}, true
+}

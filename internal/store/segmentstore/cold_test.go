@@ -1,0 +1,85 @@
+package segmentstore
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"ration/internal/day"
+	"ration/internal/schema"
+	"ration/internal/segment"
+)
+
+// timeOfSum returns how long a scan of all days takes on the first node.
+func (c *cluster) timeOfSum() time.Duration {
+	began := time.Now()
+	must(c.node(1).store.Scan(c.t.Context(), c.dataset(), 0, sumOfAllDays))
+	return time.Since(began)
+}
+
+// makeCold empties the first node's cache, and gives each of its reads a time.
+func (c *cluster) makeCold(eachRead time.Duration) {
+	for _, held := range c.node(1).store.shelf.list() {
+		held.sections.list.Store(nil)
+	}
+	c.node(1).readNanoseconds.Store(int64(eachRead))
+}
+
+func TestAColdScanTakesAsLongWhateverItsReadsTake(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		quick := c.timeOfSum()
+		c.makeCold(200 * time.Microsecond)
+		var first sync.WaitGroup
+		first.Go(func() {
+			if slow := c.timeOfSum(); slow != quick {
+				c.t.Errorf("the scan took %s with quick reads, and %s with slow ones", quick, slow)
+			}
+		})
+		time.Sleep(quick * 9 / 10)
+		if probe := c.timeOfSum(); probe != quick {
+			c.t.Errorf("a second scan took %s, and so saw that the first one's reads had ended", probe)
+		}
+		if first.Wait(); c.timeOfSum() != 0 {
+			c.t.Error("a warm scan waited")
+		}
+	})
+}
+
+func TestArraysOfPatientsTakeAsLongWhateverTheirRows(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		const numbers = 1 << 18
+		s, table := c.node(1).store, &schema.Schema{Unit: schema.Unit{RowsPerDay: 1, DaysPerYear: 100, Burst: 14}, OnSegments: true}
+		timeOf := func(patients uint32) time.Duration {
+			var rows segment.Rows
+			for patient := range patients {
+				rows.Patients = append(rows.Patients, patient)
+			}
+			built := must(segment.Build(table, segment.Header{Days: day.UndatedRange, Patients: numbers}, map[day.Day]segment.Rows{day.Undated: rows}))
+			r, began := &reading{shelf: s.shelf}, time.Now()
+			built.NeedArray = func(array segment.Array) {
+				r.needArray(segment.Array{IsWarm: array.IsWarm, Make: func(func() bool) error {
+					return array.Make(func() bool { time.Sleep(40 * time.Microsecond); return !array.IsWarm.Load() }) // for each tile of rows
+				}}, numbers)
+			}
+			c.must(built.PrepareByPatient(table, segment.Presence, nil))
+			c.must(s.warm(c.t.Context(), []piece{{reading: r}}))
+			return time.Since(began)
+		}
+		if few, many := timeOf(1), timeOf(numbers); few != many {
+			c.t.Errorf("one row took %s, and many %s", few, many)
+		}
+	})
+}
+
+func TestKnownColdWorkThatOutlastsItsAllowanceShows(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		quick := c.timeOfSum()
+		c.makeCold(quick)
+		if slow := c.timeOfSum(); slow == quick || slow%quick != 0 {
+			c.t.Errorf("the scan took %s and %s; if the bug has gone, take it out of the README's known issues", quick, slow)
+		}
+	})
+	t.Skip("KNOWN BUG: a job shows within a factor of two how long such work took")
+}

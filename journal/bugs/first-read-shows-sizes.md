@@ -1,0 +1,15 @@
+# A first read showed a segment's size, and the rows of a table of patients
+
+**Found by** second readers of the privacy argument, and listed as two known issues.
+
+**How it showed.** A job took longer if days that it did not pay for had filled another page, or if more patients had a row. One size, or a change of size, could prove that a patient was there.
+
+**Cause.** A scan read columns and made arrays in its own turn. A segment's spare room came from a noise with ends, which was drawn once.
+
+**Fix.** [Such work is done within a wait of a public length](../waiting-for-cold-work.md), and [the room is drawn otherwise](../sizes-that-prove-nothing.md).
+
+**Cost.** A cold job waits for 5 ms to a second. Segments and manifests have new formats.
+
+**What is left.** A node that lacks memory still shows sizes, and nobody pays for them. Work can outlast its wait.
+
+**Tests.** `TestAColdScanTakesAsLongWhateverItsReadsTake`, `TestArraysOfPatientsTakeAsLongWhateverTheirRows`, `TestASizeChangesAsOftenInALoadOfNoRowsAsInOneOfAPatient` and `TestSpareRoomIsNeverNearZeroAndManyLoadsDoNotAverageItAway`.
