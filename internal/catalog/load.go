@@ -81,6 +81,24 @@ func (c *Catalog) CommitLoad(ctx context.Context, actor, dataset string, load Lo
 	})
 }
 
+// AnyDays stands for the days of a load in the refusal of a node that knows only its ID. Every node must have release 0.5.0.
+// That refusal is returned even if the load was committed before.
+var AnyDays = day.Range{First: 1, Last: 0}
+
+// checkNotRefused repeats a refusal with AnyDays to each later proposal about its load.
+func (m *machine) checkNotRefused(entry *catalogpb.Entry) error {
+	change := entry.GetCommitLoad()
+	if change == nil {
+		return nil
+	}
+	stored := m.store.Get(outcomeKey(proposalID(change.Dataset, Load{ID: change.LoadId, Days: AnyDays})))
+	if stored == nil {
+		return nil
+	}
+	refusal := decode(stored, new(catalogpb.Outcome))
+	return &Error{refusal.Code, refusal.Message}
+}
+
 // RefuseLoad makes sure that a load is never committed, and returns the refusal. If the load
 // was decided before, it returns that outcome instead.
 func (c *Catalog) RefuseLoad(ctx context.Context, actor, dataset string, load Load, why *Error) (version uint64, err error) {
@@ -93,8 +111,11 @@ func (c *Catalog) decideLoad(ctx context.Context, actor, dataset string, load Lo
 
 func loadEntry(dataset string, load Load, change *catalogpb.CommitLoad) *catalogpb.Entry {
 	change.Dataset, change.LoadId, change.FirstDay, change.LastDay = dataset, load.ID, int32(load.Days.First), int32(load.Days.Last)
-	id := fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
-	return &catalogpb.Entry{Id: id, Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}}
+	return &catalogpb.Entry{Id: proposalID(dataset, load), Change: &catalogpb.Entry_CommitLoad{CommitLoad: change}}
+}
+
+func proposalID(dataset string, load Load) []byte {
+	return fmt.Appendf(nil, "load %s %d %s", dataset, load.ID, load.Days)
 }
 
 func (v *View) commitLoad(entry *catalogpb.Entry) error {

@@ -21,6 +21,7 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	if err != nil {
 		return reply, err
 	}
+	defer s.store.BeginStep(t.Dataset, t.loadID())()
 	if reply.Version = published(dataset, t); reply.Version == 0 {
 		reply, err = s.decide(ctx, &candidate{ticket: t, user: user, request: request})
 	}
@@ -197,6 +198,7 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 	if err != nil {
 		return reply, err
 	}
+	defer s.store.BeginStep(t.Dataset, t.loadID())()
 	c := &candidate{ticket: t, user: steward, request: request}
 	if err := s.assemble(c); err != nil {
 		return reply, err

@@ -49,6 +49,7 @@ func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catal
 	if err != nil {
 		return reply, err
 	}
+	defer s.store.BeginStep(t.Dataset, t.loadID())()
 	memory, err := s.bodies.Take(ctx, min(uploadCopies*part.SizeBytes, s.bodies.LargestTake()))
 	if err != nil {
 		return reply, err

@@ -25,6 +25,8 @@ import (
 
 // Store is what loading needs of the segment store.
 type Store interface {
+	// BeginStep keeps an erasure from taking the load for a killed one, until some time after end is called.
+	BeginStep(dataset uint32, load uint64) (end func())
 	// Put returns the parcel with its name, once enough copies of it are synced.
 	Put(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, parcel catalog.Parcel, data []byte) (catalog.Parcel, error)
 	// Confirm fails with segmentstore.ErrIncomplete unless each of the load's parcels still has enough copies.

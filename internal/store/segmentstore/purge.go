@@ -28,6 +28,7 @@ type leftovers struct {
 	lastTasks sync.Map
 	// draftsCleared has each withdrawal for which the vault's drafts were deleted after every node had confirmed it.
 	draftsCleared sync.Map
+	unfinished
 }
 
 type leftoverKey struct {
@@ -35,8 +36,8 @@ type leftoverKey struct {
 	isVault    bool
 }
 
-// remain takes the files that are in a place now and are not live, and reports whether any is a leftover.
-func (l *leftovers) remain(k leftoverKey, present map[string]bool) bool {
+// remain takes the files that are in a place now and are not live, and returns the leftovers among them.
+func (l *leftovers) remain(k leftoverKey, present map[string]bool) map[string]bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.names == nil {
@@ -49,7 +50,7 @@ func (l *leftovers) remain(k leftoverKey, present map[string]bool) bool {
 			l.names[k][name] = true
 		}
 	}
-	return len(l.names[k]) > 0
+	return l.names[k]
 }
 
 func (l *leftovers) forget(k leftoverKey) {
@@ -150,5 +151,7 @@ func (s *Store) hasLeftovers(dataset *catalog.Dataset, k leftoverKey, names map[
 			delete(names, nameOf(file))
 		}
 	}
-	return s.leftovers.remain(k, names)
+	left := s.leftovers.remain(k, names)
+	s.watchLoads(left)
+	return len(left) > 0
 }

@@ -194,6 +194,7 @@ func open(config Config, limits limits) (*Store, error) {
 	s.repeat(s.searching, s.search)
 	s.repeat(s.checkpointing, newCheckpointer(s).step)
 	s.repeat(nil, s.scrub)
+	s.repeat(nil, s.endIdleLoads)
 	s.repeat(nil, func() time.Duration {
 		s.totals.sweep(s.view())
 		return sweepInterval

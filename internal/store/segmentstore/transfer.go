@@ -177,6 +177,8 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 		err = s.confirmPurge(request.Dataset, request.CatalogVersion)
 	case verb == segmentstorepb.FileRequest_CONFIRM_LOSS:
 		err = s.confirmLoss(ctx, request.Dataset)
+	case verb == segmentstorepb.FileRequest_CONFIRM_IDLE:
+		err = s.confirmIdle(ctx, loadKey{request.Dataset, request.Load})
 	default:
 		err = fmt.Errorf("node %d does not know the request: upgrade it", s.self)
 	}

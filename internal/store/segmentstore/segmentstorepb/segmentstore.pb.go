@@ -51,6 +51,8 @@ const (
 	FileRequest_CONFIRM_PURGE FileRequest_Verb = 20
 	// Fail if you may yet regain the dataset's rows from a history that the catalog has lost.
 	FileRequest_CONFIRM_LOSS FileRequest_Verb = 21
+	// Fail if you have lately taken a step of the load, or if CONFIRM_LOSS would.
+	FileRequest_CONFIRM_IDLE FileRequest_Verb = 30
 )
 
 // Enum value maps for FileRequest_Verb.
@@ -70,6 +72,7 @@ var (
 		11: "SHIP",
 		20: "CONFIRM_PURGE",
 		21: "CONFIRM_LOSS",
+		30: "CONFIRM_IDLE",
 	}
 	FileRequest_Verb_value = map[string]int32{
 		"UNSPECIFIED":   0,
@@ -86,6 +89,7 @@ var (
 		"SHIP":          11,
 		"CONFIRM_PURGE": 20,
 		"CONFIRM_LOSS":  21,
+		"CONFIRM_IDLE":  30,
 	}
 )
 
@@ -446,7 +450,7 @@ type FileRequest struct {
 	// For SEAL: the number of the new checkpoint, and whether it cuts the bucket in two.
 	Checkpoint uint64 `protobuf:"varint,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Cut        bool   `protobuf:"varint,10,opt,name=cut,proto3" json:"cut,omitempty"`
-	// For DISCARD.
+	// For DISCARD and CONFIRM_IDLE.
 	Load uint64 `protobuf:"fixed64,11,opt,name=load,proto3" json:"load,omitempty"`
 	// For FETCH: send only a piece, from this offset. Release 0.4.0 neither asks for one nor heeds this.
 	Offset        int64 `protobuf:"varint,12,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -744,7 +748,7 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"is_waiting\x18\x06 \x01(\bR\tisWaiting\x12$\n" +
-	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\xd3\x04\n" +
+	"\x0escans_per_core\x18\a \x01(\x03R\fscansPerCore\"\xe5\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +
@@ -762,7 +766,7 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x04load\x18\v \x01(\x06R\x04load\x12\x16\n" +
 	"\x06offset\x18\f \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"most_bytes\x18\r \x01(\x03R\tmostBytes\"\xba\x01\n" +
+	"most_bytes\x18\r \x01(\x03R\tmostBytes\"\xcc\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\t\n" +
@@ -778,7 +782,8 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\x12\b\n" +
 	"\x04SHIP\x10\v\x12\x11\n" +
 	"\rCONFIRM_PURGE\x10\x14\x12\x10\n" +
-	"\fCONFIRM_LOSS\x10\x15\"C\n" +
+	"\fCONFIRM_LOSS\x10\x15\x12\x10\n" +
+	"\fCONFIRM_IDLE\x10\x1e\"C\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x12\n" +
