@@ -221,7 +221,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports, groups))
 	}
-	found = slices.Concat(found, checkLostDays(reports), checkMigrations(view, reports), checkFenced(reports), checkAnswers(view, reports))
+	found = slices.Concat(found, checkLostDays(view, reports), checkMigrations(view, reports), checkFenced(reports), checkAnswers(view, reports))
 	for i, group := range groups {
 		id, fault := replica.GroupID(i), groupFault(group)
 		switch {
@@ -295,15 +295,18 @@ func newestLoad(view *catalog.View) (version uint64) {
 }
 
 // checkLostDays has nothing at stake, since no node has a copy to lose.
-func checkLostDays(reports []report) (found problems) {
+func checkLostDays(view *catalog.View, reports []report) (found problems) {
 	var known []segmentstore.LostDays
 	for _, r := range reports {
 		for _, lost := range r.LostDays {
-			switch {
+			switch dataset := view.Dataset(lost.Dataset); {
 			case slices.Contains(known, lost):
 				continue
 			case lost.Days == day.UndatedRange:
 				found.add(nothing, "every copy of a table of patients in %s is lost: mount any disk that is late, or else load that table again", lost.Dataset)
+			case dataset != nil && dataset.IsRetired(lost.Days.Last):
+				found.add(nothing, "every copy of the record of who was kept on the retired days of %s is lost, and loads need it: "+
+					"mount any disk that is late, or else load any day with --restore all and no source", lost.Dataset)
 			default:
 				found.add(nothing, "every copy of %s from %s to %s is lost: mount any disk that is late, or else load those days again", lost.Dataset, lost.Days.First, lost.Days.Last)
 			}

@@ -114,9 +114,17 @@ func (s *Store) allNeeds(dataset *catalog.Dataset, b bucketID, at point) []liveF
 	return absent
 }
 
-// lostDays returns the loaded days on which a new job could never be answered.
+// lacksRetiredRecord reports whether the record of who was kept on retired days is lost. No job reads it, but loads do.
+func (s *Store) lacksRetiredRecord(dataset *catalog.Dataset) bool {
+	return dataset.Retired != nil && s.needsLostFile(dataset, day.Range{First: dataset.Oldest, Last: *dataset.Retired})
+}
+
+// lostDays returns the loaded days on which a new job could never be answered, and the retired ones if they stop loads.
 func (s *Store) lostDays() (lost []LostDays) {
 	for _, dataset := range datasetsOf(s.view()) {
+		if s.lacksRetiredRecord(dataset) {
+			lost = append(lost, LostDays{dataset.Schema.Name, day.Range{First: dataset.Oldest, Last: *dataset.Retired}})
+		}
 		var days []day.Range
 		for _, span := range dataset.Stored() {
 			days = s.appendLost(days, dataset, day.Range{First: span.From, Last: span.To})
@@ -167,7 +175,7 @@ func (s *Store) replacesLostFiles(dataset *catalog.Dataset, load catalog.Load) b
 	if load.Kind != bucket.ReplaceAll && load.Kind != bucket.Prepare {
 		return false
 	}
-	if load.Restore != "" && dataset.Retired != nil && s.needsLostFile(dataset, day.Range{First: dataset.Oldest, Last: *dataset.Retired}) {
+	if load.Restore != "" && s.lacksRetiredRecord(dataset) {
 		return true // no load can name those days
 	}
 	return slices.ContainsFunc(dataset.Stored(), func(span apitypes.Span) bool {

@@ -180,18 +180,12 @@ func (c *cluster) loseRecordOfRetiredDays() *Store {
 	return s
 }
 
-func TestKnownTheStatusOmitsTheLostRecordOfRetiredDays(t *testing.T) {
-	simulate(t, 3, 3, func(c *cluster) {
-		if len(c.loseRecordOfRetiredDays().Status().Lost) > 0 {
-			c.t.Error("the bug has gone, so take it out of the README's known issues")
-		}
-	}, func(c *cluster) { c.dayLimit = ", days_per_year: 100, burst: 50" })
-	t.Skip("KNOWN BUG: loads stop, and the status names no loss")
-}
-
 func TestAnyRestoreGivesUpTheLostRecordOfRetiredDays(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		s := c.loseRecordOfRetiredDays()
+		if lost := s.Status().Lost; len(lost) != 1 || lost[0].Days != oldDays {
+			c.t.Errorf("loads stop, and the status names %v", lost)
+		}
 		load := must(c.put(1, day.Range{First: oldDays.Last + 1, Last: oldDays.Last + 1}, bucket.ReplaceAll))
 		if err := c.finish(1, load); !errors.Is(err, bucket.ErrLostDays) {
 			c.t.Errorf("a load that needs the record gave %v", err)
@@ -201,5 +195,8 @@ func TestAnyRestoreGivesUpTheLostRecordOfRetiredDays(t *testing.T) {
 		c.settle()
 		c.must(c.finish(1, load))
 		c.settle()
+		if lost := s.Status().Lost; lost != nil {
+			c.t.Errorf("after the restore, the status names %v", lost)
+		}
 	}, func(c *cluster) { c.dayLimit = ", days_per_year: 100, burst: 50" })
 }
