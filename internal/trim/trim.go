@@ -68,9 +68,6 @@ type Total struct {
 // Stored returns the number of rows that the day holds.
 func (t Total) Stored() int64 { return t.stored }
 
-// Dropped returns the number of the day's rows that the limits dropped.
-func (t Total) Dropped() int64 { return t.dropped }
-
 // countedRows describes one of a Total's files that lost something.
 type countedRows struct {
 	hash                   uint64

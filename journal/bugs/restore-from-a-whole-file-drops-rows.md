@@ -1,6 +1,6 @@
 # A restore from the very file that was first loaded drops frequent patients
 
-**Fixed for days that had one load each.** For other histories no fix was found that keeps the limit on a patient.
+**Fixed where the limits keep the same days from the whole file.** For other histories no fix was found that keeps the limit on a patient.
 
 **Found by** a tester of the defaults.
 
@@ -14,17 +14,20 @@
 
 **Fix.** A restore with `all` doubts no day, and lets the limits choose afresh, if these hold (`upload/restore.go`):
 
-1. Each of its days had exactly one load, of this table, and they came oldest first.
-2. No load began before the dataset's first day, which would move each patient's delay. None erased, retired, reclaimed, restored or migrated anything. The catalog must still remember them all, as it does up to 1,280.
-3. On each day its trial stores and drops as many rows as that load did.
+1. Only this table was loaded on its days.
+2. No load erased, retired, reclaimed, restored or migrated anything, or repeated the rows of another feed. The catalog must still remember them all, as it does up to 1,280. Its count of each day's rows is then at most what was stored.
+3. On each day its trial stores as many rows as the catalog counts.
 
-The steward says that the file has every row that was given, and the limit has always rested on that word. By 3 it then has no other row. The days that were kept, with all that are kept elsewhere, fit the limit, and by 2 it is the same limit. Go through a patient's days in order.
-A day that was kept passes again, since what counts so far is a part of that set. A day that was dropped fails again, since by 1 all that counted against it then does now. So the record is rebuilt exactly.
+The steward says that the file has every row that was given, and the limit has always rested on that word. Let *K* be the patient-days that were kept. They fit the limit, in whatever order they came. A load before the dataset's first day moves each patient's delay earlier, which only loosens the limit on the days that were there.
+
+Go through the days in order, and suppose that the restore has so far kept just those of *K*. A patient-day of *K* passes, since all that counts against it is a part of *K*. It gets at least as many rows as it had. So if any other patient passed on that day, the day would have more rows than before, against 3. The record is thus rebuilt exactly.
+
+The first version of this fix also asked for one load of each day, the oldest first, and for equal numbers of dropped rows. The argument needs none of those, and a nightly feed with overlaps or late rows met none.
 
 Which of a patient's rows win a crowded day is drawn afresh. The load folds its days, as any replacement does.
 
 **Cost.** One patient's late row decides whether 3 holds, and so whether all frequent patients get their days back. That is one more [outcome of a load](../stops-that-leak.md) that one patient can decide, and it was first rejected for that reason. But it leaks one bit as a stop does, and lost rows can't be had back. A restore that fails 3 is tried twice.
 
-**What stays open.** With several loads of a day, the file doesn't say which row came in which, so the four histories remain. A vault has the record.
+**What stays open.** If a day came late and found its patient's room used by later ones, the whole file keeps that day, and 3 fails. The file doesn't say which rows came late, so the four histories remain. Counts can't tell them apart: with four such patients, each of whom lacks another day, every assignment gives the same counts. A file with rows that were since deleted fails 3 too. A vault has the record.
 
 **Test.** `TestARestoreFromTheSameRowsKeepsTheSameDays`.

@@ -129,14 +129,16 @@ func TestARestoreFromTheSameRowsKeepsTheSameDays(t *testing.T) {
 		restored string
 	}{
 		"the same":      {rows, []day.Day{0, 1, 2}, "[[1 9] [2 9] [9]]"},
+		"days twice":    {rows, []day.Day{0, 1, 0, 2, 1}, "[[1 9] [2 9] [9]]"},
+		"a late day":    {rows, []day.Day{1, 0, 2}, "[[1 9] [2 9] [9]]"},
 		"a late row":    {rows[1:], []day.Day{0, 1, 2}, "[[9] [9] [9]]"},
 		"another order": {rows, []day.Day{0, 2, 1}, "[[9] [9] [9]]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newClusterWith(t, "days_per_year: 2, burst: 2")
-			for _, night := range history.nights {
-				c.loaded(c.loadDay(first+night, false, history.rows, []string{fmt.Sprintf("b%d,%s,9", night, first+night)}))
+			for i, night := range history.nights {
+				c.loaded(c.loadDay(first+night, i == 4, history.rows, []string{fmt.Sprintf("b%d,%s,9", night, first+night)}))
 			}
 			c.loseEveryDisk()
 			c.options.Restore = load.RestoreAll

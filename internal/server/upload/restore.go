@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"math"
 	"slices"
 
 	"ration/internal/bucket"
@@ -9,10 +8,10 @@ import (
 	"ration/internal/day"
 )
 
-// Lost days have no record of who was kept. But the limits choose alike from the same rows in the same order, so a restore
-// that is known to have just those needs no record. See journal/bugs/restore-from-a-whole-file-drops-rows.md.
+// Lost days have no record of who was kept. But a restore that stores as many rows on each day as that day had
+// has kept the same days again, and needs no record. See journal/bugs/restore-from-a-whole-file-drops-rows.md.
 
-// mayRepeatChoice reports whether the load restores days that were each loaded once, the oldest first, and under the limit that holds now.
+// mayRepeatChoice reports whether all that was kept on the load's days is of its table, and the catalog counts no more rows there than were stored.
 func (c *candidate) mayRepeatChoice(dataset *catalog.Dataset) bool {
 	if table := c.table(dataset); c.load.Restore != bucket.RestoreAll || c.load.Rules == 0 || !table.HasEvents() || !table.Unit.ProtectsPatient() {
 		return false
@@ -20,36 +19,30 @@ func (c *candidate) mayRepeatChoice(dataset *catalog.Dataset) bool {
 	if len(slices.Collect(dataset.CommittedIDs)) > len(dataset.Loads) { // the oldest loads are forgotten
 		return false
 	}
-	begins, next := day.Day(math.MaxInt32), c.Days.First
 	for i := range dataset.Loads {
-		earlier := &dataset.Loads[i]
-		common := earlier.Days.Intersect(c.Days)
-		switch {
+		switch earlier := &dataset.Loads[i]; {
 		case earlier.Kind > bucket.ReplaceAll || earlier.Restore != "" || earlier.Digests != "":
 			return false
-		case earlier.IsUndated():
-			continue
-		case earlier.Days.First < begins && begins != math.MaxInt32: // which moves the day from which each patient earns days back
+		case earlier.Days.Intersect(c.Days).Len() > 0 && (earlier.Table != c.load.Table || mayRepeatAnothers(dataset, earlier)):
 			return false
-		case common.Len() == 0:
-		case earlier.Table != c.load.Table || common.First != next:
-			return false
-		default:
-			next = common.Last + 1
 		}
-		begins = min(begins, earlier.Days.First)
 	}
-	return next > c.Days.Last
+	return true
 }
 
-// repeatsCounts reports whether the load stores and drops, on each day, as many rows as that day's only load did.
-// The steward has said that the file has all of that load's rows, so it then has no other.
+// mayRepeatAnothers reports whether a load may have repeated another feed's rows, which the totals of both then count.
+// Only rows with no source are compared with a source's.
+func mayRepeatAnothers(dataset *catalog.Dataset, load *catalog.Load) bool {
+	return load.Counts.Repeated > 0 && slices.ContainsFunc(dataset.Loads, func(other catalog.Load) bool {
+		return (other.Source == 0) != (load.Source == 0) && other.Days.Intersect(load.Days).Len() > 0
+	})
+}
+
+// repeatsCounts reports whether the load stores as many rows on each day as that day had.
 func (t *trial) repeatsCounts() bool {
-	for source := range uint32(len(t.dataset.Sources) + 1) {
-		for of, stored := range t.dataset.FeedDays(t.load.Table, source, t.Days) {
-			if now := t.tallies[of-t.Days.First]; now.Stored != stored.Total.Stored() || now.Dropped != stored.Total.Dropped() {
-				return false
-			}
+	for i, tally := range t.tallies {
+		if tally.Stored != t.dataset.StoredRows(t.load.Table, t.Days.First+day.Day(i)) {
+			return false
 		}
 	}
 	return true

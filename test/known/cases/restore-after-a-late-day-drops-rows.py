@@ -1,5 +1,5 @@
 # known: slow
-"""Lost days that had several loads are restored without their frequent patients.
+"""Lost days are restored without their frequent patients, if the limit dropped a day that came late.
 
 Promise: loading a day again rebuilds its rows (docs/recovery.md; V35, D35).
 
@@ -23,8 +23,8 @@ rows = [(n + 101, day(n % 20), "checkup") for n in range(1000)] + [
     (n + 1, day(5 + d), "stay") for n in range(40) for d in range(3 if CONTROL else 4)
 ]
 file, month = csv("patient_id,visit_date,kind", rows), (day(0), day(19))
-load(c, "visits", file, *days(*month))
-load(c, "visits", file, *days(*month), "--append")
+load(c, "visits", file, *days(day(6), day(19)))
+load(c, "visits", file, *days(day(0), day(5)))
 STAYS = "SELECT COUNT(*) FROM visits WHERE kind = 'stay'"
 before = count(c, STAYS, *month)
 healthy(c)
