@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -165,6 +166,9 @@ func (p *parser) column(name, node *yaml.Node) Column {
 	}
 	if other := fields["other"]; other != nil {
 		column.Other = new(p.valueOrNull(other))
+	}
+	if fields["nullable"] == nil { // GROUP BY would otherwise leave out the rows that the schema itself makes NULL
+		column.Nullable = len(column.Missing) > 0 || column.Other != nil && *column.Other == "" || slices.Contains(slices.Collect(maps.Values(column.Map)), "")
 	}
 	if err := column.validateDomain(); err != nil {
 		p.fail(name, "%s: %v", what, err)
