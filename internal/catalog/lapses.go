@@ -10,7 +10,7 @@ import (
 	"ration/internal/day"
 )
 
-// Unless a steward has said otherwise, a named source that loads a table of events for one day is taken to owe the next lateDays.
+// Unless a steward has said otherwise, a named source that loads a table for one day is taken to owe the next lateDays.
 // An answer may quote only what its pin fixes. That is who has loaded its own days, and who had loaded those before when each table first got each day.
 
 // recentFeeds returns the feeds that have loaded one of the lateDays before a day.
@@ -74,7 +74,7 @@ func (d *Dataset) lapses(days day.Range, stated feedSet) (gaps []Gap) {
 		}
 		owing := slices.AppendSeq(slices.Collect(maps.Keys(lastSeen)), owed.without(loaded.arrived))
 		for _, feed := range slices.Compact(slices.Sorted(slices.Values(owing))) {
-			if f := d.feeds[feed]; f.source != 0 && !stated.has(feed) && f.table < len(d.Schema.Tables) && d.Schema.Tables[f.table].HasEvents() {
+			if f := d.feeds[feed]; f.source != 0 && !stated.has(feed) && f.table < len(d.Schema.Tables) {
 				if byFeed[feed] == nil {
 					byFeed[feed] = new(Gap)
 				}

@@ -37,3 +37,12 @@ func TestASourceIsMissedOnDaysThatAnotherTableCreated(t *testing.T) {
 	gaps := c.catalogs.Catalog(1).View().Dataset("members").Gaps(day.Range{First: first + 2, Last: first + 2})
 	c.equal(fmt.Sprint(gaps), "[south has not loaded members for 2020-12-03]")
 }
+
+func TestAPayerThatLoadedRecentMonthsIsMissed(t *testing.T) {
+	t.Parallel()
+	c, february := newMembers(t, monthsTable, "id,month"), day.Date(2018, 2, 1)
+	c.loaded(c.loadMembers(load.Options{Source: "south"}, february-1))
+	c.loaded(c.loadMembers(load.Options{Source: "north"}, february))
+	gaps := c.catalogs.Catalog(1).View().Dataset("members").Gaps(day.Range{First: february.NewYear(0), Last: february})
+	c.equal(fmt.Sprint(gaps), "[south has not loaded members for 2018-02-01]")
+}
