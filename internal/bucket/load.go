@@ -134,7 +134,7 @@ type Tally struct {
 	Removed int `json:"removed,omitempty"`
 	// Unplaced counts the removed rows whose keys the load has on another day, where the limits drop them.
 	Unplaced int `json:"unplaced,omitempty"`
-	// Blanked has the positions of the columns that a file may lack, in which some patient's rows have fewer values than before.
+	// Blanked has the positions of the columns that a file may lack, or a correction leave empty, in which some patient's rows have fewer values than before.
 	Blanked RowSet `json:"blanked,omitempty"`
 	// Replaced counts all stored rows that the load takes away, also if it brings them again. ReplacedOfNamed counts those of named sources.
 	Replaced        int `json:"replaced,omitempty"`

@@ -118,7 +118,7 @@ func (c *chooser) noteBlanked(winners []row, tally *Tally) {
 			}
 			return count
 		}
-		if c.load.Table.Columns[column].Optional && values(c.leaving) > values(winners) {
+		if (c.load.Table.Columns[column].Optional || c.load.Kind == Correct) && values(c.leaving) > values(winners) {
 			tally.Blanked.Add(column)
 		}
 	}

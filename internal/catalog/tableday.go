@@ -42,6 +42,12 @@ func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) 
 	return numbers
 }
 
+// PlacesRowsAsAt reports whether a table's files give each row the same day and patient as they did at a version.
+func (d *Dataset) PlacesRowsAsAt(table int, version uint64) bool {
+	then, now := d.SchemaAsOf(version).Tables[table], d.Schema.Tables[table]
+	return then.Day == now.Day && then.Unit.Source == now.Unit.Source
+}
+
 // RereadColumns returns the positions of a table's columns that an update or a release has had read in another way since a day was first loaded.
 func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {

@@ -20,7 +20,7 @@ const confirmBadValues = "or give --allow-bad-values to load the file as it is"
 // checkValues refuses a file that would lose values or rows without the steward's having said so.
 // Of its rows, only those on the days being loaded had their IDs read, and those with an ID were selected.
 func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces bool) error {
-	nulls, dateless := map[int]int64{}, map[int]int64{} // by field
+	dateless := map[int]int64{} // by field
 	for _, finding := range findings {
 		what, advice, among := "", "", selected
 		// Dates, and the columns that are derived from them, have no map or other.
@@ -72,17 +72,25 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 			return fmt.Errorf("%d of %d rows, such as %s, have %s; %s, %s",
 				finding.Count, among, finding.firstExample(), what, advice, confirmBadValues)
 		}
-		if finding.Problem.MakesNull() || finding.Problem == Other && l.fields[finding.subject].otherIsNull() {
-			nulls[finding.subject] += finding.Count
-		}
 	}
 	// A column may be empty in a few new rows, or wherever the schema expects NULL in it.
 	for i, f := range l.fields {
-		if nulls[i] >= selected && selected >= fewRows && (replaces || !f.nullable) {
+		if l.hasNoValue(i, findings, selected) && (replaces || !f.nullable) {
 			return fmt.Errorf("%s has no value in any of the %d rows; check the export, %s", f.header, selected, confirmBadValues)
 		}
 	}
 	return nil
+}
+
+// hasNoValue reports whether a field is NULL in all of the selected rows, and those are not few.
+func (l *layout) hasNoValue(field int, findings []Finding, selected int64) bool {
+	var nulls int64
+	for _, finding := range findings {
+		if finding.subject == field && (finding.Problem.MakesNull() || finding.Problem == Other && l.fields[field].otherIsNull()) {
+			nulls += finding.Count
+		}
+	}
+	return nulls >= selected && selected >= fewRows
 }
 
 func (f Finding) firstExample() string {

@@ -140,7 +140,7 @@ func (t *trial) checkReplaced() error {
 			return stop(apitypes.CodeFewerRows, "a load with no source would take %d of the rows on %s from their sources, which could then no longer correct them; "+
 				"give --append or --source to leave them theirs, or --allow-fewer if they are to have no source", tally.replacedOfNamed, t.quoteDay(of))
 		case tally.losesLacked && t.Kind != bucket.Delete:
-			return stop(apitypes.CodeFewerRows, "the file lacks a column that an update added, or values in it, and would remove the stored ones on %s; "+
+			return stop(apitypes.CodeFewerRows, "the file lacks a column, or values in it, and would remove the stored ones on %s; "+
 				"export that column too, or give --allow-fewer", t.quoteDay(of))
 		}
 	}
@@ -227,11 +227,28 @@ func (t *trial) checkRepeats() error {
 				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
 		}
 	}
+	if of, found := t.mayRepeatElsewhere(); found {
+		return stop(apitypes.CodeUnsureRepeats, "the file lacks rows that were stored on %s before an update changed how days or patients are read, so it may have them "+
+			"under others; load those days whole, without --append, or append only further visits, with --repeats keep", t.quoteDay(of))
+	}
 	if counts := t.load.Counts; counts.MaybeFurther > 0 && t.addsRows && !t.request.SkipRepeats {
 		return stop(apitypes.CodeUnsureRepeats, "beside %s new rows, the file has %s that equal stored ones in patient, day and every declared column of this file; "+
 			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", t.quote(counts.Stored), t.quote(counts.MaybeFurther))
 	}
 	return nil
+}
+
+// mayRepeatElsewhere finds a day whose stored rows an append may bring again under another day or patient. With a key, checkReach can tell.
+func (t *trial) mayRepeatElsewhere() (_ day.Day, found bool) {
+	if !t.addsRows || t.table(t.dataset).HasKey() {
+		return 0, false
+	}
+	for of, stored := range t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days) {
+		if t.tallies[of-t.Days.First].Repeated < stored.Total.Stored() && !t.dataset.PlacesRowsAsAt(t.load.Table, stored.Version) {
+			return of, true
+		}
+	}
+	return 0, false
 }
 
 // quote spells a count of rows, for a user who may see it.

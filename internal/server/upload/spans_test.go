@@ -174,3 +174,20 @@ func TestSpansCanBeLoadedForTheRestOfAYearThatIsPartlyRetired(t *testing.T) {
 		c.equal(c.loaded(load.File(t.Context(), c.client, "members", spans, load.Options{Table: "members", From: through + 1, To: to, DryRun: true})).Kept, kept)
 	}
 }
+
+func TestACorrectionWithNoEndAtAllAddsSpansAndReopensNone(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, keyedSpans, "id,began,ended,plan")
+	correct := func(options load.Options, end string) (*load.Report, error) {
+		var rows []string
+		for patient := range 5 {
+			rows = append(rows, fmt.Sprintf("%d,2018-01-01,%s,P%[1]d", patient, end))
+		}
+		options.Correct = true
+		return c.loadMembers(options, endOf2020, rows...)
+	}
+	c.loaded(correct(load.Options{}, ""))
+	c.loaded(correct(load.Options{}, "2018-06-30"))
+	c.wouldRemove(correct(load.Options{}, ""))
+	c.loaded(correct(load.Options{AllowFewer: true}, ""))
+}

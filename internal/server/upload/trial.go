@@ -119,11 +119,16 @@ func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *cand
 }
 
 // mayLack goes by the loader's word. If that says nothing, some of its files may lack any column that an update added.
-func (c *candidate) mayLack(columns bucket.RowSet) bool {
-	if c.request.LackedColumns == nil {
-		return columns.Len() > 0
+func (t *trial) mayLack(columns bucket.RowSet) bool {
+	if columns.Len() == 0 {
+		return false
 	}
-	return slices.ContainsFunc(c.request.LackedColumns, func(column int) bool { return column >= 0 && columns.Has(column) })
+	for position, column := range t.table(t.dataset).Columns {
+		if columns.Has(position) && (slices.Contains(t.request.LackedColumns, position) || t.request.LackedColumns == nil && column.Optional) {
+			return true
+		}
+	}
+	return false
 }
 
 // add includes one bucket's tally of the day at an index.

@@ -1,6 +1,7 @@
 package upload_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,4 +37,25 @@ func TestAnAppendAfterACorrectedPatientDateStops(t *testing.T) {
 		}
 	}
 	c.check(appendWith("2020-11-02", load.KeepRepeats))
+}
+
+func TestAnAppendStopsIfAnUpdateMayHaveMovedItsStoredRows(t *testing.T) {
+	t.Parallel()
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date, source: %s}, columns: {n: {type: integer, min: 0, max: 9}}}"
+	c := newClusterOf(t, fmt.Sprintf(declared, "booked"))
+	c.options.Repeats = load.SkipRepeats
+	appendBy := func(header, source string, rows ...string) error {
+		updated, err := schema.ParseDataset(fmt.Appendf(nil, declared, source))
+		c.check(err)
+		_, _, err = c.catalogs.Catalog(1).UpdateDataset(t.Context(), "admin", updated)
+		c.check(err)
+		c.header = header
+		_, err = c.load(t.Context(), 2, true, rows...)
+		return err
+	}
+	rows := []string{"1,2020-12-01,2020-12-02,1", "2,2020-12-02,2020-12-02,2"}
+	c.check(appendBy("id,booked,seen,n", "booked", rows[0]))
+	c.stopsAsUnsure("before an update", appendBy("id,booked,seen,n", "seen", rows...))
+	c.check(appendBy("id,renamed,seen,n", "renamed", rows...))
+	c.expect("[[1] [2]]")
 }

@@ -1,0 +1,13 @@
+# An append doubled visits after the day's header changed
+
+**Found by** a tester of loads. Release 0.4.0 has it.
+
+**How it showed.** An update took the day from another header. The next file overlapped the last, and each visit was stored again under its new day, with exit 0. The table had no key.
+
+**Cause.** Rows that an update may have changed were looked for only under the same patient and day.
+
+**Fix.** Without a key, an append that adds rows stops if it covers a day that its source last loaded under another reading of days or patients, unless it repeats all of that day's rows. So a header that was only renamed stops no overlapping file.
+
+**Cost.** Late rows for such a day need `--repeats keep` once. A row whose old day is outside the load's range still counts twice, as any moved row without a key does.
+
+**Test.** `TestAnAppendStopsIfAnUpdateMayHaveMovedItsStoredRows`.
