@@ -198,7 +198,6 @@ func (s *Service) Try(ctx context.Context, steward *catalog.User, dataset *catal
 	if err != nil {
 		return reply, err
 	}
-	defer s.store.BeginStep(t.Dataset, t.loadID())()
 	c := &candidate{ticket: t, user: steward, request: request}
 	if err := s.assemble(c); err != nil {
 		return reply, err

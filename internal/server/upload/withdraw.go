@@ -134,7 +134,6 @@ func (s *Service) attempt(ctx context.Context, w withdrawal) (load catalog.Load,
 	var id [8]byte
 	rand.Read(id[:])
 	load = catalog.Load{ID: binary.LittleEndian.Uint64(id[:]), Days: w.days(dataset), Appends: true, Delivery: catalog.Delivery{Kind: w.kind, Restore: w.restore}}
-	defer s.store.BeginStep(dataset.ID, load.ID)()
 	if w.kind == bucket.Erase {
 		if view.Allows(catalog.Release050) {
 			load.Rules = bucket.DrawsRoom

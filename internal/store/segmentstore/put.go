@@ -29,6 +29,7 @@ const (
 // reads only the ID and the days. It returns once the parcel is in the vault, if there is one, and is synced on
 // enough nodes to survive what the ledger survives. It may be repeated, through any node.
 func (s *Store) Put(ctx context.Context, dataset *catalog.Dataset, load catalog.Load, parcel catalog.Parcel, data []byte) (catalog.Parcel, error) {
+	defer s.BeginStep(dataset.ID, load.ID)()
 	parcel.Name, parcel.SizeBytes = sha256.Sum256(data), int64(len(data))
 	file, b := parcelFileOf(dataset.ID, &load, parcel), bucketWith(dataset, parcel.FirstHash)
 	request := about(segmentstorepb.FileRequest_STORE, b, file.key)

@@ -52,6 +52,7 @@ type trialReply struct {
 // Try has a keeper of each bucket apply a load after the loads of this Dataset value, and changes nothing.
 // The load's parcels must have been Put. The trials are in order of hash.
 func (s *Store) Try(ctx context.Context, dataset *catalog.Dataset, load catalog.Load) ([]Trial, error) {
+	defer s.BeginStep(dataset.ID, load.ID)()
 	base := newestOf(s.view().DatasetByID(dataset.ID))
 	trials, err := s.tryBuckets(ctx, dataset, load)
 	// A checkpoint discards a trial's state. An erasure would then rewrite every segment after its commit, while all jobs wait.
