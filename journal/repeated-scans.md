@@ -27,6 +27,13 @@ Pass *p* of computation *c* gets the jitter that *w*(*c*)·*w*(*p*) of the price
 
 Two more rules only keep the numbers small. A node begins no later computation while it knows that the rows are out of reach. And it remembers the answers that it failed to store, up to 32 MiB, and stores those at the next try.
 
+## A longer delay causes no further try
+
+Otherwise each try could fail for its length, and the next be longer still. But nothing ends a scan for its age. Charged work has no deadline, a scan's call has none, and no scan is hedged.
+A lease and a call last while their node's scans make progress, and a delay notes progress after each quantum, as rows do. `TestANodeKeepsAJobOnlyWhileItsScansAdvance` keeps a lease for an hour, `TestASlowCallIsRepeatedOnlyIfItsNodeMakesNoProgress` a call, and `TestADelayCountsAsProgress` covers the delay.
+
+So only a new fault takes a new number. Faults that come faster than a scan ends do raise it, and the job then ends one scan after the last of them. The longest first delay that is admitted is about 4 s, so that job's second computation spins for 27 s, and its eleventh for four minutes.
+
 ## What it costs
 
 - A first scan's jitter is 16/15 of what it was, unless the proof's least jitter is longer still. No price, noise or stored answer changes.

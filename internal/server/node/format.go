@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,6 +11,7 @@ import (
 	"ration/internal/cluster/replica"
 	"ration/internal/format"
 	"ration/internal/ledger/state"
+	"ration/internal/stall"
 	"ration/internal/store/answerstore"
 	"ration/internal/store/blockstore"
 	"ration/internal/store/segmentstore"
@@ -29,8 +31,7 @@ const (
 func checkFormats(dataDir string) error {
 	for _, err := range []error{
 		catalog.CheckFormat(filepath.Join(dataDir, catalogFolder)),
-		blockstore.CheckFormat(filepath.Join(dataDir, blocksFolder)),
-		segmentstore.CheckFormat(filepath.Join(dataDir, blocksFolder)),
+		checkFormatOfRows(filepath.Join(dataDir, blocksFolder), rowsPatience),
 		answerstore.CheckFormat(vfs.Default, filepath.Join(dataDir, answersFolder)),
 		replica.CheckFormat(vfs.Default, filepath.Join(dataDir, replicaFolder), replica.FormatChecks{
 			Entry: checkEntry, State: state.CheckState, // the catalog's state has no key of the ledger's header
@@ -41,6 +42,21 @@ func checkFormats(dataDir string) error {
 		}
 	}
 	return nil
+}
+
+const rowsPatience = 10 * time.Second
+
+// checkFormatOfRows gives up on a disk that hangs, since the node can serve without it. A later release
+// writes rows in a new format only once the catalog allows that, and such a catalog stops this one too.
+func checkFormatOfRows(dir string, patience time.Duration) error {
+	checked := make(chan error, 1)
+	go func() { checked <- errors.Join(blockstore.CheckFormat(dir), segmentstore.CheckFormat(dir)) }()
+	select {
+	case err := <-checked:
+		return err
+	case <-time.After(patience):
+		return stall.ErrHung
+	}
 }
 
 // checkEntry leaves the catalog's entries to the catalog, whose copy of them is read first.

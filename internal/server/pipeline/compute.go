@@ -14,6 +14,7 @@ import (
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 	"ration/internal/store/answerstore"
+	"ration/internal/store/scanning"
 )
 
 // stackBytes is a frame that makes the runtime choose a stack of 16 KiB.
@@ -54,6 +55,9 @@ func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, 
 	t.place, err = s.Admission.Background(t.ctx)
 	if err == nil {
 		plan, err = s.replan(t.ctx, draw)
+	}
+	if err == nil && plan.Cells > scanning.MostCells(s.Admission) {
+		err = errors.New("the job was taken by a node with more memory, and needs such a one")
 	}
 	if err == nil {
 		err = s.reserveMemory(t.ctx, t, plan)

@@ -6,13 +6,16 @@ import (
 	"testing"
 
 	"ration/internal/admission"
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/ledger/client"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
 )
 
-func TestANodeRefusesForFreeAProductThatItHasNoMemoryFor(t *testing.T) {
-	f := newFixture(t, 1, immediate())
+// giantRequest returns a top ten of 14.8 million totals.
+func (f *fixture) giantRequest() apitypes.JobRequest {
+	t := f.t
 	const keys = "  facility: {type: integer, min: 1, max: 200}\n  diagnosis: {type: integer, min: 1, max: 74000}\n"
 	table, err := schema.Parse([]byte(strings.Replace(visits, "visits", "wide", 1) + keys))
 	f.must(err)
@@ -22,10 +25,30 @@ func TestANodeRefusesForFreeAProductThatItHasNoMemoryFor(t *testing.T) {
 	f.must(err)
 	request := count()
 	request.SQL = "SELECT facility, diagnosis, COUNT(*) FROM wide GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"
+	return request
+}
+
+func TestANodeRefusesForFreeAProductThatItHasNoMemoryFor(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	request := f.giantRequest()
 	for gibibytes, want := range map[int64]string{4: syntax.TooLarge, 8: ""} {
 		size := admission.Config{Cores: 2, Processors: 2, MemoryBytes: gibibytes << 30, Descriptors: 1 << 16}
 		node := &Service{Config: Config{Admission: admission.New(size), Catalog: f.catalog, Logger: slog.New(slog.DiscardHandler)}}
 		if _, err := node.prepare(t.Context(), f.user, request); codeOf(err) != want || (err == nil) != (want == "") {
+			t.Errorf("a node of %d GiB says %v", gibibytes, err)
+		}
+	}
+}
+
+func TestANodeLeavesAChargedProductThatItHasNoMemoryForToOthers(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest())
+	f.must(err)
+	request := p.request(f.user, "job")
+	for gibibytes, isTaken := range map[int64]bool{4: false, 8: true} {
+		node, own := &Service{Config: f.nodes[1].Config}, &turn{ctx: t.Context()}
+		node.Admission = admission.New(admission.Config{Cores: 2, Processors: 2, MemoryBytes: gibibytes << 30, Descriptors: 1 << 16})
+		if _, err := node.prepareCharged(&client.Draw{Request: *request, Data: request.Data}, own); (err == nil) != isTaken {
 			t.Errorf("a node of %d GiB says %v", gibibytes, err)
 		}
 	}

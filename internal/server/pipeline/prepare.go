@@ -16,13 +16,13 @@ import (
 	"ration/internal/bug"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
-	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/query/syntax"
+	"ration/internal/store/scanning"
 )
 
 // prepared is a resolved request whose days are loaded.
@@ -128,7 +128,7 @@ func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error
 	if r.dataset.KeepsBlocks() && runsProgram(r.Plan) {
 		return p, errMigrating
 	}
-	if most := max(column.MaxCells030, s.Admission.MostCells()); r.Cells > most {
+	if most := scanning.MostCells(s.Admission); r.Cells > most {
 		return p, apitypes.Errorf(http.StatusBadRequest, syntax.TooLarge, "this query has %d totals, and this node's memory allows %d: "+
 			"keep fewer of a key's values with WHERE, or ask the operator for nodes with more memory", r.Cells, most)
 	}

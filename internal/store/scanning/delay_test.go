@@ -1,6 +1,7 @@
 package scanning
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -18,5 +19,19 @@ func TestADelayDoesNotPassWhileItsThreadHasNoProcessor(t *testing.T) {
 	}, func() bool { return true })
 	if worked < delay*99/100 || worked > delay {
 		t.Errorf("a delay of %v had the processor for %v", delay, worked)
+	}
+}
+
+func TestADelayCountsAsProgress(t *testing.T) {
+	progress, noted := new(Progress), 0
+	startPace(progress, 0, func(time.Duration) error {
+		if !progress.Advanced() || noted == 10 {
+			return context.Canceled
+		}
+		noted++
+		return nil
+	}).delay(time.Hour)
+	if noted != 10 {
+		t.Errorf("progress was noted before %d of 10 pauses", noted)
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"ration/internal/admission"
+	"ration/internal/column"
 )
 
 const (
@@ -88,3 +91,6 @@ func unmap(pages []byte) {
 		_ = unix.MunmapPtr(unsafe.Pointer(&pages[0]), uintptr(len(pages))) // a failure only leaks them
 	}
 }
+
+// MostCells returns the size of the largest result that a node may work on, for a job of its own or for another node's.
+func MostCells(node *admission.Controller) int { return max(column.MaxCells030, node.MostCells()) }

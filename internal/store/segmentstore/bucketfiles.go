@@ -35,7 +35,7 @@ func (f *bucketFiles) Read(name bucket.Name) ([]byte, error) {
 			return f.store.obtain(f.ctx, f.dataset, f.bucket, files[i])
 		}
 	}
-	data, err := f.store.shelf.read(key{name: name, dataset: f.dataset.ID})
+	data, err := f.store.readOrBorrowFile(f.ctx, f.dataset, f.bucket, key{name: name, dataset: f.dataset.ID})
 	if err != nil {
 		f.store.states.forget(bucketKey{f.dataset.ID, f.bucket})
 	}
@@ -55,10 +55,11 @@ func (f anyParcels) Read(name bucket.Name) ([]byte, error) {
 	}
 	defer f.store.progress.Note()
 	file := parcelFileOf(f.dataset.ID, f.load, f.load.Parcels[i])
-	if data, err := f.store.shelf.read(file.key); err == nil {
+	b := bucketWith(f.dataset, f.load.Parcels[i].FirstHash)
+	if data, err := f.store.readOrBorrowFile(f.ctx, f.dataset, b, file.key); err == nil {
 		return data, nil
 	}
-	return f.store.download(f.ctx, f.dataset, bucketWith(f.dataset, f.load.Parcels[i].FirstHash), file)
+	return f.store.download(f.ctx, f.dataset, b, file)
 }
 
 func withAllParcels(applied bucket.Load, load catalog.Load) bucket.Load {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ration/internal/admission"
 	"ration/internal/admission/admissiontest"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
@@ -36,6 +37,7 @@ type cluster struct {
 	t           *testing.T
 	limits      limits
 	memoryBytes int64
+	onlyLarge   transport.NodeID // if set, all other nodes have 1 GiB
 	vault       *vault.Memory
 	vaultIsAway atomic.Bool // as the nodes' checks of it say
 	logger      *slog.Logger
@@ -45,6 +47,7 @@ type cluster struct {
 	regaining   atomic.Uint32 // a node that has a lost history with all of its files
 	scanCalls   atomic.Int64
 	running     sync.WaitGroup
+	cutLinks    sync.Map // has pairs of nodes, the lower first
 
 	mutex   sync.Mutex
 	random  *rand.Rand
@@ -199,11 +202,15 @@ func (c *cluster) start(id transport.NodeID, disk *vfs.MemFS, view *catalog.View
 	n := &simulatedNode{MemFS: disk, cluster: c, id: id}
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.view.Store(view)
+	shared := admissiontest.New(2)
+	if c.onlyLarge != 0 && id != c.onlyLarge {
+		shared = admission.New(admission.Config{Cores: 2, Processors: 2, MemoryBytes: 1 << 30, Descriptors: 1 << 16})
+	}
 	n.store = must(open(Config{
 		Disk: n, Dir: "/blocks", Network: n, Catalog: n, Vault: vaultLink{c.vault, &c.vaultIsAway}, Logger: cmp.Or(c.logger, slog.New(slog.DiscardHandler)), OldestPin: c.oldestPin,
 		Leads:     func() bool { return slices.IndexFunc(c.ids(), n.Up) == int(id)-1 },
 		Spared:    func(node transport.NodeID) bool { return uint32(node) == c.spared.Load() },
-		Admission: admissiontest.New(2), Memory: scanning.NewMemory(c.memoryBytes),
+		Admission: shared, Memory: scanning.NewMemory(c.memoryBytes),
 	}, c.limits))
 	c.mutex.Lock()
 	c.nodes[id] = n
@@ -294,7 +301,15 @@ func (n *simulatedNode) isConnected() bool {
 func (n *simulatedNode) Self() transport.NodeID { return n.id }
 
 func (n *simulatedNode) Up(other transport.NodeID) bool {
-	return other == n.id || n.isConnected() && n.cluster.node(other).isConnected()
+	return other == n.id || n.reaches(n.cluster.node(other))
+}
+
+func (n *simulatedNode) reaches(peer *simulatedNode) bool {
+	if !n.isConnected() || !peer.isConnected() {
+		return false
+	}
+	_, isCut := n.cluster.cutLinks.Load([2]transport.NodeID{min(n.id, peer.id), max(n.id, peer.id)})
+	return !isCut
 }
 
 func (n *simulatedNode) OnChange(watcher func(transport.NodeID, bool)) { n.onChange.Store(&watcher) }
@@ -316,7 +331,7 @@ func (n *simulatedNode) Call(ctx context.Context, to transport.NodeID, kind tran
 		peer = c.node(to)
 	}
 	travels := func() bool {
-		return sleep(ctx, time.Duration(1+c.draw(20))*time.Millisecond) == nil && n.ctx.Err() == nil && (peer == n || n.isConnected() && peer.isConnected())
+		return sleep(ctx, time.Duration(1+c.draw(20))*time.Millisecond) == nil && n.ctx.Err() == nil && (peer == n || n.reaches(peer))
 	}
 	if kind == transport.BucketScan {
 		c.scanCalls.Add(1)

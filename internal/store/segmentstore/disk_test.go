@@ -161,7 +161,16 @@ func TestADiscardedErasureLeavesNoFiles(t *testing.T) {
 	})
 }
 
-func TestKnownALongScanWaitsIfEveryKeeperFillsAfterACommit(t *testing.T) {
+func TestALongScanGoesOnInMemoryIfEveryKeeperFillsAfterACommit(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		year := day.Range{Last: 363}
+		c.must(c.load(1, year, bucket.Replace)) // its merge waits for a quiet moment
+		c.node(1).diskIsNearlyFull.Store(true)
+		c.must(c.scan(1, c.view(), year))
+	})
+}
+
+func TestKnownALongScanWaitsIfEveryKeeperLacksDiskAndMemoryAfterACommit(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		days, n := day.Range{Last: (mostBuiltSegments+1)*day.RunDays - 1}, c.node(1)
 		c.must(c.load(1, days, bucket.Replace)) // its merge waits for a quiet moment
@@ -172,8 +181,8 @@ func TestKnownALongScanWaitsIfEveryKeeperFillsAfterACommit(t *testing.T) {
 		}
 		n.diskIsNearlyFull.Store(false)
 		c.must(c.scan(1, c.view(), days))
-	})
-	t.Skip("KNOWN BUG: a scan of many unmerged segments writes them first, so its job waits for room")
+	}, func(c *cluster) { c.memoryBytes = 1 << 20 })
+	t.Skip("KNOWN BUG: a scan of more unmerged segments than fit memory writes them first, so its job waits for room")
 }
 
 func TestAFileThatFitsNoMessageIsCopied(t *testing.T) {

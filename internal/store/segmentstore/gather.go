@@ -88,8 +88,8 @@ func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []
 			perCall = int(math.Sqrt(float64(len(batches))))
 		}
 		skipped, err := g.run(ctx, batches, perCall)
-		if err == nil && slices.ContainsFunc(skipped, func(left batch) bool { return !left.isUntouched }) {
-			err = g.beginNextPass(ctx)
+		if err == nil {
+			err = g.beginPassAfter(ctx, skipped)
 		}
 		if err != nil {
 			return nil, err
@@ -106,8 +106,36 @@ func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []
 	return unanswered, nil
 }
 
-// beginNextPass gives the question the jitter that the next share of its price pays for.
-func (g *gather) beginNextPass(ctx context.Context) (err error) {
+// collectThroughOthers is collect for buckets whose keepers only other nodes can reach. No one node need reach all of a job's buckets.
+func (g *gather) collectThroughOthers(ctx context.Context, buckets []bucketID) (unanswered []bucketID, err error) {
+	s := g.store
+	for _, b := range buckets {
+		view, via, isLeft := s.view(), s.doubts.of(bucketKey{g.dataset, b}).via, true
+		for _, keeper := range s.placementOf(view, view.DatasetByID(g.dataset)).keepers(b) {
+			if !isLeft || via == 0 || via == keeper || !s.config.Network.Up(via) {
+				continue
+			}
+			skipped, err := g.run(ctx, []batch{{node: via}, {node: keeper, buckets: []bucketID{b}}}, 2)
+			if err == nil {
+				err = g.beginPassAfter(ctx, skipped)
+			}
+			if err != nil {
+				return nil, err
+			}
+			isLeft = len(skipped) > 0
+		}
+		if isLeft {
+			unanswered = append(unanswered, b)
+		}
+	}
+	return unanswered, nil
+}
+
+// beginPassAfter gives the question the jitter that the next share of its price pays for, if rows of any skipped batch may have been read.
+func (g *gather) beginPassAfter(ctx context.Context, skipped []batch) (err error) {
+	if !slices.ContainsFunc(skipped, func(left batch) bool { return !left.isUntouched }) {
+		return nil
+	}
 	g.pass++
 	scan := *g.first.scan
 	scan.Jitter = privacy.RepeatJitter(scan.Jitter, g.pass)

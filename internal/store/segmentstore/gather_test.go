@@ -49,3 +49,19 @@ func TestABucketThatMayHaveBeenReadIsScannedAgainWithALongerDelay(t *testing.T) 
 		}
 	})
 }
+
+func TestAScanEndsThoughNoNodeReachesAllOfItsBuckets(t *testing.T) {
+	simulate(t, 4, 1, func(c *cluster) {
+		c.fill()
+		c.cutLinks.Store([2]transport.NodeID{1, 2}, nil)
+		c.cutLinks.Store([2]transport.NodeID{3, 4}, nil)
+		c.announce(1)
+		time.Sleep(time.Minute)
+		for _, id := range c.ids() {
+			if s := c.node(id).store; s.Reachable(c.dataset(), allDays) || !s.ReachableByAny(c.dataset(), allDays) {
+				c.t.Fatalf("node %d reaches all buckets, or would have no job charged", id)
+			}
+			c.must(c.scan(id, c.view(), allDays))
+		}
+	})
+}

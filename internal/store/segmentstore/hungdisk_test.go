@@ -45,3 +45,21 @@ func TestLoadsLeaveOnlySoManyThreadsOnAFolderThatHangs(t *testing.T) {
 		}
 	})
 }
+
+func TestOneNodesHungReadsHoldUpNoLoad(t *testing.T) {
+	simulate(t, 4, 3, func(c *cluster) {
+		c.fill()
+		c.node(2).diskHangs.Store(true)
+		for _, kind := range []bucket.Kind{bucket.AppendRepeats, bucket.Erase} {
+			for _, through := range c.ids() {
+				began := time.Now()
+				c.must(c.load(through, allDays, kind))
+				loaded := time.Since(began)
+				if c.must(c.scan(through, c.view(), allDays)); time.Since(began) > 15*time.Second {
+					c.t.Errorf("through node %d a load took %s, and with a scan %s", through, loaded, time.Since(began))
+				}
+				time.Sleep(6 * time.Second) // so that the next one meets a new checkpoint
+			}
+		}
+	})
+}

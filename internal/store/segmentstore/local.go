@@ -72,7 +72,9 @@ func (g *gather) scanHere(ctx context.Context, own batch) (skipped []batch, err 
 	p, left := s.placementOf(view, dataset), batch{node: s.self, isUntouched: true}
 	local := g.newLocalScan(at.base)
 	local.bucketRows = int64(s.limits.classRows(dataset.Schema, at.base.SizeClass)) / int64(len(at.base.Manifests))
-	scannables := s.scannables(ctx, dataset, at, those(own.buckets, func(b bucketID) bool {
+	deriving, end := g.untilOvertaken(ctx, at)
+	defer end()
+	scannables := s.scannables(deriving, dataset, at, those(own.buckets, func(b bucketID) bool {
 		// For a job of its own, the node has just found the bucket ready.
 		return b.isOf(dataset) && (g.isLastResort || !g.isServed || g.isReady(dataset, p, at, b))
 	}), g.reads)

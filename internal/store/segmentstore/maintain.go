@@ -191,10 +191,10 @@ func (s *Store) fetch(view *catalog.View, v *survey) (isDone bool, _ error) {
 			}
 			data := s.remembered(file.key)
 			if data == nil {
-				data = s.downloadFromPeers(ctx, peers, v.bucket, file.key)
+				data = s.downloadFromPeers(ctx, peers, v.bucket, file)
 			}
 			if data == nil {
-				data = s.downloadFrom(ctx, nodes[file.key], v.bucket, file.key)
+				data = s.downloadFrom(ctx, nodes[file.key], v.bucket, file)
 			}
 			if data == nil {
 				data = s.downloadFromVault(ctx, view, file)

@@ -23,14 +23,14 @@ func (s *Store) peersToAsk(p *placement, b bucketID) []transport.NodeID {
 }
 
 // downloadFromPeers returns nil if none of a few random peers sends the file.
-func (s *Store) downloadFromPeers(ctx context.Context, peers []transport.NodeID, b bucketID, k key) []byte {
+func (s *Store) downloadFromPeers(ctx context.Context, peers []transport.NodeID, b bucketID, file liveFile) []byte {
 	if len(peers) == 0 {
 		return nil
 	}
 	asked := slices.Clone(peers)
 	rand.Shuffle(len(asked), func(i, j int) { asked[i], asked[j] = asked[j], asked[i] })
 	for _, node := range asked[:min(peersAsked, len(asked))] {
-		if data := s.downloadFrom(ctx, []transport.NodeID{node}, b, k); data != nil {
+		if data := s.downloadFrom(ctx, []transport.NodeID{node}, b, file); data != nil {
 			return data
 		}
 	}

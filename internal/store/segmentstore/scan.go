@@ -17,6 +17,7 @@ import (
 	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/segment"
+	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
 
@@ -120,6 +121,9 @@ func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question
 		g.pinVersion, g.pinHistory = last.Version, last.History
 	}
 	unanswered, err := g.collect(ctx, bucketsOf(pinned))
+	if err == nil {
+		unanswered, err = g.collectThroughOthers(ctx, unanswered)
+	}
 	if err == nil && len(unanswered) > 0 {
 		g.isLastResort = true
 		unanswered, err = g.collect(ctx, unanswered)
@@ -152,6 +156,15 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	g, err := s.gatherFor(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	if g.cost.Cells > scanning.MostCells(s.config.Admission) { // the caller has more memory, and as a last resort fetches the files
+		batches := decodeBatches(request.Batches)
+		for i := range batches {
+			if batches[i].isUntouched = true; i > 0 {
+				batches[i].node = 0 // which was never asked
+			}
+		}
+		return proto.Marshal(&segmentstorepb.ScanReply{Skipped: encodeBatches(batches)})
 	}
 	role := admission.Scanning
 	if len(request.Batches) > 1 {

@@ -5,75 +5,143 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
+	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore/segmentstorepb"
 )
 
-// A disk that takes a second for each read never counts as stalled. So a scan takes an overdue section from another
-// keeper, and asks there first until its own read has ended. Only bytes travel, so no scan is repeated.
+// A disk that takes a second for each read never counts as stalled. So a node asks another keeper for the bytes
+// of a read that is overdue, and asks there first until its own read has ended. Only bytes travel, so no scan is repeated.
 const (
 	overdueAfter = 250 * time.Millisecond
+	// After a read that took this long, the next is asked of another keeper at once. Many such reads add up.
+	slowAfter    = 25 * time.Millisecond
 	peerPatience = time.Second
-	// A section has this much longer for each of its bytes, both here and there.
+	// A read has this much longer for each of its bytes, both here and there.
 	patiencePerByte = 50 * time.Nanosecond
 )
 
-// readOrBorrow returns a section from the disk, or from another node if that is sooner.
-func (r *reading) readOrBorrow(wanted lateSection) (*section, error) {
-	s, extra := r.shelf, time.Duration(wanted.length)*patiencePerByte
+// A race gets some of a bucket's bytes from the node's disk, or from another keeper if that is sooner.
+type race[Value any] struct {
+	store     *Store
+	dataset   *catalog.Dataset
+	bucket    bucketID
+	sizeBytes int64
+	read      func() (Value, error)
+	// borrow must check what it gets.
+	borrow func(ctx context.Context, from transport.NodeID) (Value, error)
+}
+
+func (r race[Value]) run(ctx context.Context) (Value, error) {
+	s := r.store.shelf
 	if s.overtakenReads.Load() > 0 {
-		if borrowed := s.borrowSection(wanted.stop.files.ctx, wanted, peerPatience+extra); borrowed != nil {
+		if borrowed, isSound := r.borrowFromAny(ctx); isSound {
 			return borrowed, nil
 		}
-		return s.readSection(wanted.span, r.mostChecks, wanted.check)
+		return r.read()
 	}
-	var read *section
+	var read Value
 	var err error
-	ended, mostChecks := make(chan struct{}), r.mostChecks
-	unread, cancel := context.WithCancel(wanted.stop.files.ctx)
+	began, ended, headStart := time.Now(), make(chan struct{}), r.allowing(overdueAfter)
+	if s.lastReadWasSlow.Load() {
+		headStart = time.Millisecond
+	}
+	unread, cancel := context.WithCancel(ctx)
 	go func() {
 		defer close(ended)
 		defer cancel()
-		read, err = s.readSection(wanted.span, mostChecks, wanted.check)
+		read, err = r.read()
+		s.lastReadWasSlow.Store(time.Since(began) > r.allowing(slowAfter))
 	}()
 	select {
 	case <-ended:
 		return read, err
-	case <-time.After(overdueAfter + extra):
+	case <-time.After(headStart):
 	}
-	borrowed := s.borrowSection(unread, wanted, peerPatience+extra)
-	if borrowed == nil {
+	borrowed, isSound := r.borrowFromAny(unread)
+	if !isSound {
 		<-ended
 		return read, err
 	}
 	s.overtakenReads.Add(1)
-	go func() {
-		<-ended
-		s.overtakenReads.Add(-1)
-	}()
+	go s.awaitOvertaken(ended, r.allowing(overdueAfter)-time.Since(began))
 	return borrowed, nil
 }
 
-// borrowSection returns nil unless a random other keeper sends a sound section in time.
-func (s *shelf) borrowSection(ctx context.Context, wanted lateSection, patience time.Duration) *section {
-	files, store := wanted.stop.files, wanted.stop.files.store
-	others := those(store.placementOf(store.view(), files.dataset).keepers(files.bucket), func(node transport.NodeID) bool {
-		return node != store.self && store.config.Network.Up(node)
-	})
-	if len(others) == 0 || int64(wanted.length) > store.limits.pieceBytes {
-		return nil
+func (r race[Value]) allowing(patience time.Duration) time.Duration {
+	return patience + time.Duration(r.sizeBytes)*patiencePerByte
+}
+
+// borrowFromAny asks the other keepers in a random order.
+func (r race[Value]) borrowFromAny(ctx context.Context) (_ Value, isSound bool) {
+	s := r.store
+	others := those(s.placementOf(s.view(), r.dataset).keepers(r.bucket), func(node transport.NodeID) bool { return node != s.self })
+	for _, i := range rand.Perm(len(others)) {
+		asking, cancel := context.WithTimeout(ctx, r.allowing(peerPatience))
+		borrowed, err := r.borrow(asking, others[i])
+		if cancel(); err == nil || ctx.Err() != nil {
+			return borrowed, err == nil
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	request := about(segmentstorepb.FileRequest_FETCH, files.bucket, wanted.file.key)
-	request.Offset, request.MostBytes = int64(wanted.offset), int64(wanted.length)
-	reply, err := store.ask(ctx, others[rand.IntN(len(others))], request)
-	if err != nil || len(reply.Data) != wanted.length || wanted.check(reply.Data) != nil { // release 0.4.0 sends the whole file
-		return nil
+	return *new(Value), false
+}
+
+// awaitOvertaken counts a read as overtaken until it has ended, and as overdue too once it is.
+func (s *shelf) awaitOvertaken(ended <-chan struct{}, dueIn time.Duration) {
+	defer s.overtakenReads.Add(-1)
+	select {
+	case <-ended:
+	case <-time.After(dueIn):
+		s.overdueReads.Add(1)
+		<-ended
+		s.overdueReads.Add(-1)
 	}
-	borrowed, _ := s.newSection(wanted.span, func(data []byte) error {
-		copy(data, reply.Data)
-		return nil
+}
+
+// readOrBorrow returns a checked section.
+func (r *reading) readOrBorrow(wanted lateSection) (*section, error) {
+	files, s, mostChecks := wanted.stop.files, wanted.stop.files.store, r.mostChecks
+	read := func() (*section, error) { return s.shelf.readSection(wanted.span, mostChecks, wanted.check) }
+	if int64(wanted.length) > s.limits.pieceBytes {
+		return read()
+	}
+	borrow := func(ctx context.Context, from transport.NodeID) (*section, error) {
+		request := about(segmentstorepb.FileRequest_FETCH, files.bucket, wanted.file.key)
+		request.Offset, request.MostBytes = int64(wanted.offset), int64(wanted.length)
+		reply, err := s.ask(ctx, from, request)
+		if err != nil || len(reply.Data) != wanted.length || wanted.check(reply.Data) != nil { // release 0.4.0 sends the whole file
+			return nil, errAbsent
+		}
+		return s.shelf.newSection(wanted.span, func(data []byte) error {
+			copy(data, reply.Data)
+			return nil
+		})
+	}
+	return race[*section]{s, files.dataset, files.bucket, int64(wanted.length), read, borrow}.run(files.ctx)
+}
+
+// readOrBorrowFile returns a whole file of which this node has a copy.
+func (s *Store) readOrBorrowFile(ctx context.Context, dataset *catalog.Dataset, b bucketID, k key) ([]byte, error) {
+	own := s.shelf.find(k)
+	if own == nil {
+		return nil, errAbsent
+	}
+	borrow := func(ctx context.Context, from transport.NodeID) ([]byte, error) {
+		return s.fetchFile(ctx, from, b, k)
+	}
+	return race[[]byte]{s, dataset, b, own.sizeBytes, func() ([]byte, error) { return s.shelf.readCopy(own) }, borrow}.run(ctx)
+}
+
+// untilOvertaken returns a context for deriving the states at a point. It ends if the disk is slow and a later checkpoint
+// can serve the scan. The other keepers then delete the files that this node would borrow, and can scan at once.
+func (g *gather) untilOvertaken(ctx context.Context, at point) (_ context.Context, end func()) {
+	if !at.isDerived() || g.isLastResort {
+		return ctx, func() {}
+	}
+	return scanning.WhileAdvancing(ctx, staleCheckInterval, func(context.Context) bool {
+		now, err := pointFor(g.store.view().DatasetByID(g.dataset), g.days, g.pinVersion)
+		isSlow := g.store.shelf.lastReadWasSlow.Load() || g.store.DiskHangs()
+		return !isSlow || err == nil && now.base.Number == at.base.Number
 	})
-	return borrowed
 }

@@ -3,6 +3,8 @@ package segmentstore
 import (
 	"testing"
 	"time"
+
+	"ration/internal/bucket"
 )
 
 func TestASlowDiskHoldsUpNoScanWhileAnotherNodeHasItsFiles(t *testing.T) {
@@ -25,14 +27,41 @@ func TestASlowDiskHoldsUpNoScanWhileAnotherNodeHasItsFiles(t *testing.T) {
 	}, func(c *cluster) { c.memoryBytes = 0 })
 }
 
-func TestKnownADiskThatIsNeverOverdueHoldsUpScans(t *testing.T) {
+func TestADiskThatIsNeverOverdueHoldsUpNoScan(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		c.fill()
 		c.node(1).readNanoseconds.Store(int64(overdueAfter * 4 / 5))
 		began := time.Now()
-		if c.must(c.scan(1, c.view(), allDays)); time.Since(began) < 3*time.Second {
+		if c.must(c.scan(1, c.view(), allDays)); time.Since(began) >= 3*time.Second {
+			c.t.Errorf("a scan took %s", time.Since(began))
+		}
+	})
+}
+
+func TestASlowDiskHoldsUpNoScanOfANewLoad(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.node(1).readNanoseconds.Store(int64(3 * time.Second))
+		defer c.node(1).readNanoseconds.Store(0)
+		for _, kind := range []bucket.Kind{bucket.AppendRepeats, bucket.Erase} {
+			c.must(c.load(2, allDays, kind))
+			pinned, finish := c.charge()
+			began := time.Now()
+			if c.must(c.scan(1, pinned, allDays)); time.Since(began) > 15*time.Second {
+				c.t.Errorf("after a load of kind %d a scan took %s", kind, time.Since(began))
+			}
+			finish()
+		}
+	})
+}
+
+func TestKnownADiskThatIsNeverSlowHoldsUpAColdScan(t *testing.T) {
+	simulate(t, 3, 3, func(c *cluster) {
+		c.fill()
+		c.makeCold(slowAfter * 4 / 5)
+		if c.timeOfSum() < 10*slowAfter {
 			c.t.Error("the bug has gone, so take it out of the README's known issues")
 		}
 	})
-	t.Skip("KNOWN BUG: only a column that is 250 ms late is taken from another node")
+	t.Skip("KNOWN BUG: a node turns to other copies only after a read of over 25 ms")
 }

@@ -315,9 +315,9 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// DiskHangs reports whether a read has stalled, and none has ended since, or another node has overtaken one, or a write hangs.
+// DiskHangs reports whether a read has stalled, and none has ended since, or another node has overtaken an overdue one, or a write hangs.
 func (s *Store) DiskHangs() bool {
-	return s.shelf.reader.Hangs() || s.shelf.overtakenReads.Load() > 0 || s.shelf.hungWrites.Load() > 0
+	return s.shelf.reader.Hangs() || s.shelf.overdueReads.Load() > 0 || s.shelf.hungWrites.Load() > 0
 }
 
 // Advanced reports whether any scan has made progress since the last call. A scan that

@@ -208,7 +208,7 @@ func (s *Store) subjectOf(ctx context.Context, request *fileRequest) (*catalog.D
 
 // obtain returns a live file of a bucket, and fetches it if this node has no sound copy.
 func (s *Store) obtain(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
-	data, err := s.shelf.read(file.key)
+	data, err := s.readOrBorrowFile(ctx, dataset, b, file.key)
 	if err == nil || errors.Is(err, scanning.ErrDiskHangs) {
 		return data, err
 	}
@@ -233,11 +233,11 @@ func (unfoundError) Unwrap() error { return errNoCopy }
 func (s *Store) download(ctx context.Context, dataset *catalog.Dataset, b bucketID, file liveFile) ([]byte, error) {
 	view := s.view()
 	p := s.placementOf(view, dataset)
-	if data := s.downloadFrom(ctx, p.keepers(b), b, file.key); data != nil {
+	if data := s.downloadFrom(ctx, p.keepers(b), b, file); data != nil {
 		return data, nil
 	}
 	others := s.askEach(ctx, p.ranking(b)[p.Durable:], about(segmentstorepb.FileRequest_SEEK, b, file.key))
-	if data := s.downloadFrom(ctx, namedBy(dataset.ID, others)[file.key], b, file.key); data != nil {
+	if data := s.downloadFrom(ctx, namedBy(dataset.ID, others)[file.key], b, file); data != nil {
 		return data, nil
 	}
 	if data := s.downloadFromVault(ctx, view, file); data != nil {
@@ -251,14 +251,53 @@ func (s *Store) download(ctx context.Context, dataset *catalog.Dataset, b bucket
 }
 
 // downloadFrom returns nil if none of the nodes sends the file. Each caller starts at another of them, to spread the work.
-func (s *Store) downloadFrom(ctx context.Context, nodes []transport.NodeID, b bucketID, k key) []byte {
-	first := int(s.self) % max(1, len(nodes))
-	for _, node := range slices.Concat(nodes[first:], nodes[:first]) {
-		if data, err := s.fetchPieces(ctx, node, b, k); err == nil && k.matches(data) {
-			return data
+// It asks the next node as soon as one fails or is slow, since that one's disk may hang.
+func (s *Store) downloadFrom(ctx context.Context, nodes []transport.NodeID, b bucketID, file liveFile) []byte {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first, patience := int(s.self)%max(1, len(nodes)), stragglerTime+time.Duration(file.sizeBytes/leastBytesPerSecond)*time.Second
+	data, _ := firstResult(ctx, slices.Concat(nodes[first:], nodes[:first]), patience, func(node transport.NodeID) ([]byte, error) {
+		return s.fetchFile(ctx, node, b, file.key)
+	})
+	return data
+}
+
+// firstResult asks nodes in turn, the next as soon as one fails or has taken some time. It leaves the other calls running.
+func firstResult[Result any](
+	ctx context.Context, unasked []transport.NodeID, patience time.Duration, ask func(transport.NodeID) (Result, error),
+) (_ Result, isFound bool) {
+	results := make(chan *Result, len(unasked)) // has nil for a failure
+	for left := len(unasked); left > 0 && ctx.Err() == nil; {
+		var isSlow <-chan time.Time
+		if len(unasked) > 0 {
+			go func(node transport.NodeID) {
+				if result, err := ask(node); err == nil {
+					results <- &result
+				} else {
+					results <- nil
+				}
+			}(unasked[0])
+			unasked, isSlow = unasked[1:], time.After(patience)
+		}
+		select {
+		case result := <-results:
+			if left--; result != nil {
+				return *result, true
+			}
+		case <-isSlow:
+		case <-ctx.Done():
 		}
 	}
-	return nil
+	return *new(Result), false
+}
+
+// fetchFile returns a file from one node, once it has matched its name.
+func (s *Store) fetchFile(ctx context.Context, node transport.NodeID, b bucketID, k key) ([]byte, error) {
+	data, err := s.fetchPieces(ctx, node, b, k)
+	if err == nil && !k.matches(data) {
+		return nil, errDamaged
+	}
+	return data, err
 }
 
 // fetchPieces gets a file from one node in as many calls as it takes, so neither its size nor a slow link is a limit.

@@ -143,29 +143,12 @@ func (s *Store) tryBucket(ctx context.Context, keepers []transport.NodeID, reque
 	if isLarge {
 		asking, patience = s.ctx, 0
 	}
-	unasked := those(keepers, s.config.Network.Up)
-	replies := make(chan *fileReply, len(unasked)) // has nil for a failure
-	for left := len(unasked); left > 0; {
-		var isSlow <-chan time.Time
-		if len(unasked) > 0 {
-			go func(node transport.NodeID) {
-				reply, err := s.ask(asking, node, request)
-				if err != nil {
-					reply = nil
-				}
-				replies <- reply
-			}(unasked[0])
-			unasked, isSlow = unasked[1:], time.After(patience)
-		}
-		select {
-		case reply := <-replies:
-			if left--; reply != nil {
-				return reply, nil
-			}
-		case <-isSlow:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	ask := func(node transport.NodeID) (*fileReply, error) { return s.ask(asking, node, request) }
+	if reply, isFound := firstResult(ctx, those(keepers, s.config.Network.Up), patience, ask); isFound {
+		return reply, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	// Any node can fetch what a trial needs, so this one tries if no keeper can. But calls that fail at this node's end fail
 	// for all buckets, and no node has the memory to try a large load in each. So such a load stays with keepers that are up.

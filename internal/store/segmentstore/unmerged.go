@@ -2,8 +2,10 @@ package segmentstore
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"ration/internal/bucket"
@@ -21,6 +23,8 @@ const (
 
 	// Scans have at most so many segments of a bucket's table built in memory, which is as many as a routine load can change.
 	mostBuiltSegments = routineDays/day.RunDays + 2
+	// If the disk has no room for more, a dataset's may take one of so many parts of the memory for columns, beside that.
+	builtParts = 8
 )
 
 func (s *Store) awaitTick(ctx context.Context, tick time.Duration) error {
@@ -112,17 +116,27 @@ func (s *Store) makeScannable(files *bucketFiles, at point, reads []day.Range) (
 		changed[table] = changedParts(files.base.state, state, table, days)
 		most = max(most, len(changed[table]))
 	}
+	var unwritten error // is set if the scan needs more segments than are usually built
 	if s.states.askToBuild(s.states.line(files.dataset.ID, files.bucket, at.base), changed) > mostBuiltSegments {
 		merged, err := s.mergedStateAt(files, at)
-		if err == nil || most > mostBuiltSegments { // a short scan goes on even if the disk is full
-			return &scannable{state: merged, isWritten: true}, err
+		if err == nil {
+			return &scannable{state: merged, isWritten: true}, nil
+		}
+		if most > mostBuiltSegments {
+			if unwritten = err; !errors.Is(err, syscall.ENOSPC) {
+				return nil, err
+			}
 		}
 	}
+	roomBytes := int(s.config.Memory.Limit()) / builtParts / max(1, s.countKeptBuckets(files.dataset))
 	made := &scannable{state: state, built: map[segmentID]*segment.Segment{}}
 	for table, parts := range changed {
 		for _, part := range parts {
 			if made.built[segmentID{table, part.Days().First}], err = s.build(files, at.base, part); err != nil {
 				return nil, err
+			}
+			if roomBytes -= made.built[segmentID{table, part.Days().First}].MemoryBytes(); roomBytes < 0 && unwritten != nil {
+				return nil, unwritten
 			}
 		}
 	}
