@@ -2,14 +2,17 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
@@ -155,12 +158,30 @@ func (d *dataset) plan(t testing.TB, sql string, ask privacy.Ask) *Plan {
 }
 
 func (d *dataset) scan(plan *Plan) *column.Partial {
+	if plan.Program != nil {
+		return run(plan, withLookups(d.table), d.byPatient())
+	}
 	program := must(column.Compile(d.table, plan.Scan))
 	partial := program.NewPartial()
 	for today := plan.Days.First; today <= plan.Days.Last; today++ {
 		program.Add(partial, today, d.blocks[today-d.days.First])
 	}
 	return partial
+}
+
+func (d *dataset) byPatient() cohort.Memory {
+	var all []cohort.Row
+	for offset, rows := range d.rows {
+		for i, patient := range rows.Patients {
+			row := cohort.Row{Patient: uint32(patient), Day: d.days.First + day.Day(offset)}
+			for _, codes := range rows.Codes {
+				row.Codes = append(row.Codes, codes[i])
+			}
+			all = append(all, row)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b cohort.Row) int { return cmp.Compare(a.Patient, b.Patient) })
+	return cohort.Memory{all}
 }
 
 func (d *dataset) scanParts(plan *Plan) (results []*column.Partial) {

@@ -330,6 +330,21 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"SUM((end_day > '2026-01-01')::int), COUNT(end_day) FROM enrolment":                                    false,
 		"AVG(LEAST(n, 365))" + totals: false,
 
+		// The job's last day is 479 days before max.
+		"AVG(LEAST(" + length + ", 730)) FROM enrolment":                                                                                true,
+		"SUM(LEAST(end_day, '2099-12-31') - start_day) FROM enrolment":                                                                  true,
+		"SUM(LEAST(end_day, start_day + 730) - start_day) FROM enrolment":                                                               true,
+		"LEAST((end_day - start_day) / 365, 5), COUNT(*) FROM enrolment GROUP BY 1":                                                     true,
+		"COUNT(*)" + totals + " WHERE n > 730":                                                                                          true,
+		"COUNT(*) FROM enrolment WHERE start_day - end_day > -730":                                                                      true,
+		"COUNT(*) FROM enrolment WHERE start_day + 30 * amount <= end_day":                                                              true,
+		"COUNT(*) FROM (SELECT MAX(EXTRACT(year FROM end_day)) y FROM enrolment GROUP BY patient_id) t WHERE y = 9999":                  true,
+		"COUNT(*) FROM enrolment JOIN generate_series(2027, 2029) y ON make_date(y, 1, 1) BETWEEN start_day AND end_day":                true,
+		"COUNT(*) FROM enrolment JOIN generate_series(2027, 2029) y ON make_date(y, 1, 1) BETWEEN start_day AND end_day WHERE y < 2029": false,
+		"COUNT(*) FROM enrolment WHERE start_day + 7 * amount <= end_day AND ABS(start_day - end_day) > 30":                             false,
+		"COUNT(*) FROM enrolment WHERE " + length + " > 730 AND end_day < '2028-06-30'":                                                 false,
+		"COUNT(*)" + totals + " WHERE n > 365":                                                                                          false,
+
 		"end_day, COUNT(*) FROM enrolment GROUP BY 1":                                                            true,
 		"to_char(end_day, 'YYYY-MM'), COUNT(*) FROM enrolment GROUP BY 1":                                        true,
 		"code, EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment GROUP BY ROLLUP (1, 2)":                       true,

@@ -64,12 +64,13 @@ func (l *lowering) daysOfSpans(read *cohort.Node, wanted []bounding.Domain) day.
 }
 
 // checkOpenEnds refuses a test that tells apart the dates after the last that a span's end can have, since all of them are stored as that one.
+// It takes only tests of an end alone, and leaves the others for checkOpenTests.
 func (l *lowering) checkOpenEnds(n *expr.Node) {
 	n.Find(func(test *expr.Node) bool {
-		if test.Type != expr.Boolean || test.Reads == expr.NoVariable || test.Op == expr.Variable || test.Op == expr.Constant {
-			return false
-		} else if test.Reads == expr.ManyVariables {
-			l.checkOpenLengths(test)
+		if l.readsSpans && (test.Op == expr.In || test.Function == expr.Less || test.Function == expr.AtMost) {
+			l.comparisons = append(l.comparisons, test)
+		}
+		if test.Type != expr.Boolean || test.Reads < 0 || test.Op == expr.Variable || test.Op == expr.Constant {
 			return false
 		}
 		end := l.endIn(l.columns[test.Reads])
@@ -95,36 +96,6 @@ func (l *lowering) checkOpenEnds(n *expr.Node) {
 		}
 		return false
 	})
-}
-
-// checkOpenLengths is checkOpenEnds for a test of several dates, such as one of a span's length. No span starts after
-// the job's last day, so with the other dates on that day, the stored end of an open span is as near to them as it gets.
-func (l *lowering) checkOpenLengths(test *expr.Node) {
-	var dates []int
-	if test.Find(func(part *expr.Node) bool {
-		if part.Op == expr.Variable && !slices.Contains(dates, part.Reads) {
-			dates = append(dates, part.Reads)
-		}
-		return part.Op == expr.Variable && part.Type != expr.Date
-	}) != nil {
-		return
-	}
-	for _, variable := range dates {
-		end := l.endIn(l.columns[variable])
-		if end == nil {
-			continue
-		}
-		l.spend(2 * test.Size)
-		point := make([]expr.Value, slices.Max(dates)+1)
-		for _, other := range dates {
-			point[other] = expr.Whole(min(int64(l.days.Last), end.Max-1))
-		}
-		at := func(date int64) bool { point[variable] = expr.Whole(date); return test.Eval(point).IsTrue() }
-		if at(end.Max) != at(int64(day.Date(9900, 12, 31))) { // days added to the very last date would give NULL
-			syntax.Refuse(syntax.Unsupported, test.Offset, "%s stores every later date, such as 9999-12-31, as %v, so this test would take open spans for ones that end then: "+
-				"count only the days up to some date, as with LEAST(%[1]s, '%[3]v')", end.Name, day.Day(end.Max), l.days.Last)
-		}
-	}
 }
 
 // endIn returns the end of a table of spans if a column is that end, or passes it on with no cap.

@@ -63,15 +63,16 @@ type Undeclared struct {
 
 // lowering is the state of one translation.
 type lowering struct {
-	dataset   *schema.Dataset
-	aggregate *tree.Aggregate
-	days      day.Range
-	seeksDays bool // see Days
-	rules     *expr.Rules
-	analysis  *bounding.Analysis
-	spend     func(steps int)
-	outer     outerQuery // around the relation that is being lowered
-	notes     []string
+	dataset    *schema.Dataset
+	aggregate  *tree.Aggregate
+	days       day.Range
+	seeksDays  bool // see Days
+	readsSpans bool
+	rules      *expr.Rules
+	analysis   *bounding.Analysis
+	spend      func(steps int)
+	outer      outerQuery // around the relation that is being lowered
+	notes      []string
 
 	undeclared Undeclared
 
@@ -82,6 +83,8 @@ type lowering struct {
 	casts        []expr.TextCast // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
 	drifts       map[*tree.Column][]drift
+	usual        map[*tree.Column]expr.Range
+	comparisons  []*expr.Node  // that have been bound, if readsSpans
 	dictionaries []*dictionary // of stored columns
 }
 
@@ -90,7 +93,8 @@ func newLowering(request Request) *lowering {
 	l := &lowering{
 		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
-		drifts: map[*tree.Column][]drift{},
+		drifts: map[*tree.Column][]drift{}, usual: map[*tree.Column]expr.Range{},
+		readsSpans: request.Aggregate.Input.Find(func(r *tree.Relation) bool { return r.Op == tree.Table && r.Table.HasSpans() }) != nil,
 	}
 	l.spend = func(more int) {
 		if steps += more; steps > mostSteps {
@@ -117,6 +121,7 @@ func Lower(request Request) *Derived {
 	root := l.root(request.Aggregate, wanted)
 	days := daysRead(root.node)
 	derived := l.derive(root, request.Aggregate.Select, counted)
+	l.checkOpenTests()
 	derived.Days, derived.Notes, derived.Undeclared = days, l.notes, l.undeclared
 	if l.undeclared.Notes != nil {
 		derived.Undeclared.FindEmpty = func() *tree.Expr { return l.emptyAggregate(root) }

@@ -11,7 +11,7 @@ import (
 
 // A span's end stores every later date, such as 9999-12-31, as its column's max. A sum of lengths, a key or a percentile would then rest on
 // a date that only the schema has. This file follows each end through a query, and refuses such a sum, or an answer that shows the end, unless the
-// query caps the end or leaves open spans out. Tests of an end are checked in kinds.go.
+// query caps the end or leaves open spans out. Tests are checked in kinds.go and openrange.go.
 
 // drift says that a value moves without limit as the end of a span gets later.
 type drift struct {
@@ -19,6 +19,8 @@ type drift struct {
 	rises bool
 	// isLength says that the end has been computed with another column, such as the span's start.
 	isLength bool
+	// stored bounds the value on an open span, and actual is what it would be with an end of 9999-12-31.
+	stored, actual expr.Range
 }
 
 // ofEndsAlone is for the drifts of a key or a percentile. Those of lengths are let through: see journal/bugs/open-end-shows-as-max.md.
@@ -79,7 +81,7 @@ func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
 	case known:
 	case c.Of.Op == tree.Table:
 		if _, end, lasts := c.Of.Table.Ends(); lasts && c.Position == tree.FirstDeclared+end {
-			drifts = []drift{{end: c, rises: true}}
+			drifts = []drift{{end: c, rises: true, stored: expr.Only(expr.Whole(c.Of.Table.Columns[end].Max)), actual: expr.Only(expr.Whole(int64(expr.LastDay)))}}
 		}
 	case c.Value == nil:
 		for _, arm := range c.Of.Arms {
@@ -105,12 +107,7 @@ func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
 	case n.Op == expr.Case:
 		return l.driftsOfChoice(n.Args)
 	case n.Function == expr.Smaller || n.Function == expr.Larger:
-		a, b := l.driftsOf(n.Args[0]), l.driftsOf(n.Args[1])
-		isCapped := func(d drift) bool { return d.rises == (n.Function == expr.Smaller) }
-		if slices.ContainsFunc(a, isCapped) && slices.ContainsFunc(b, isCapped) {
-			return together(a, b)
-		}
-		return slices.DeleteFunc(together(a, b), isCapped)
+		return l.driftsOfExtreme(n)
 	}
 	isNegative := func(arg *expr.Node) bool { return arg.Op == expr.Constant && arg.Value.Float() < 0 }
 	negates := (n.Function == expr.Times || n.Function == expr.Over) && slices.ContainsFunc(n.Args, isNegative)
@@ -119,6 +116,27 @@ func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
 		for _, d := range l.driftsOf(arg) {
 			d.isLength = d.isLength || n.Reads == expr.ManyVariables && len(varying) > 1 && n.Type != expr.Date && n.Type != expr.Text
 			d.rises = d.rises != (negates || n.Function == expr.Minus && i == 1)
+			drifts = together(drifts, []drift{d.through(n, i, l.usualRanges(n.Args))})
+		}
+	}
+	return drifts
+}
+
+// driftsOfExtreme is for LEAST or GREATEST of two values. One caps the other unless it drifts the same way, or lies beyond the stored end.
+func (l *lowering) driftsOfExtreme(n *expr.Node) (drifts []drift) {
+	sides := [2][]drift{l.driftsOf(n.Args[0]), l.driftsOf(n.Args[1])}
+	meetsCap := func(d drift) bool { return d.rises == (n.Function == expr.Smaller) }
+	for i, own := range sides {
+		for _, d := range own {
+			switch usual := l.usualRanges(n.Args); {
+			case !meetsCap(d):
+				d = d.through(n, i, usual)
+			case slices.ContainsFunc(sides[1-i], meetsCap):
+			case len(sides[1-i]) == 0 && d.fallsShortOf(usual[1-i]):
+				d.isLength = false // since it seems to be capped
+			default:
+				continue
+			}
 			drifts = together(drifts, []drift{d})
 		}
 	}
@@ -226,12 +244,17 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 			possible = together(possible, l.given(drifts, term, outcome))
 		}
 		return possible
-	case (test.Op == expr.In || test.Op == expr.IsNull) && outcome:
+	case test.Op == expr.IsNull && outcome:
 		limited = l.driftsOf(test.Args[0])
+	case test.Op == expr.In && outcome:
+		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return d.decides(test, 0, l.usualRanges(test.Args)) })
 	case test.Function == expr.Less || test.Function == expr.AtMost:
 		for i, side := range test.Args {
 			isLower := (i == 0) == outcome
-			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), func(d drift) bool { return d.rises != isLower })...)
+			mayPass := func(d drift) bool {
+				return d.rises != isLower || d.fallsShortOf(l.usualRange(test.Args[1-i])) || d.decides(test, i, l.usualRanges(test.Args))
+			}
+			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), mayPass)...)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool {
@@ -243,8 +266,12 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 func together(a, b []drift) []drift {
 	both := slices.Clone(a)
 	for _, d := range b {
-		if !slices.Contains(both, d) {
+		if i := slices.IndexFunc(both, func(other drift) bool {
+			return other.end == d.end && other.rises == d.rises && other.isLength == d.isLength
+		}); i < 0 {
 			both = append(both, d)
+		} else {
+			both[i].stored, both[i].actual = both[i].stored.Union(d.stored), both[i].actual.Union(d.actual)
 		}
 	}
 	return both
