@@ -501,7 +501,9 @@ class Ledger:
         self.unit = ""
         self.users: list[str] = []
         self.user_numbers: dict[str, int] = {BUYER_NAME: BUYER}
-        self.purchases: dict[tuple[str, int], bytes] = {}  # the marks of shared tables, by job ID and day
+        # The marks and costs of shared tables, by job ID and day
+        self.purchases: dict[tuple[str, int], tuple[bytes, int]] = {}
+        self.forgotten_purchases: set[tuple[str, int, int]] = set()  # each one's ID, day and cost
         self.loads: dict[int, range] = {}
         self.loaded = range(0)
         self.shards: list[Shard] = []
@@ -628,6 +630,14 @@ class Ledger:
         self.forgotten.add(*signed.spend)
         self.count(*signed.spend)
         self.forgotten_count += 1
+
+    def count_forgotten_purchases(self, of_answer: set[tuple[str, int, int]]) -> None:
+        """Count each once against its day's write-off and cap, as any forgotten job is."""
+        self.unpriced_count += any(not cost for _, _, cost in of_answer)
+        for _, day, cost in of_answer - self.forgotten_purchases:
+            self.forgotten.add(range(day, day + 1), cost)
+            self.count(range(day, day + 1), cost, None)
+        self.forgotten_purchases |= of_answer
 
     def check_write_offs(self) -> None:
         """Require each day's write-off to pay for what was forgotten there, and never to fall."""
@@ -780,7 +790,7 @@ class Ledger:
             self.fail("bad_charge", f"shard {shard.number} cannot have {line}")
             return
         if analyst == BUYER and len(days) == 1 and answer:
-            self.purchases[job_id, days[0]] = answer
+            self.purchases[job_id, days[0]] = answer, cost
         job = self.terms_of(days, cost, sliced)
         for totals in (shard.used, shard.spent) if charged else (shard.used,):
             totals.add(days, cost, None if on_base else job.sliced)
@@ -966,7 +976,7 @@ class OtherDataset(NamedTuple):
 class Purchases(NamedTuple):
     """The purchases of shared tables that an answer was worked out from."""
 
-    runs: list[tuple[str, range]]  # a series, and its days
+    runs: list[tuple[str, range, int]]  # a series, its days, and each day's cost, or 0 from release 0.4.0
     marks: bytes  # the hash of all their marks
 
 
@@ -1012,7 +1022,10 @@ def read_purchases(signed: Json) -> Purchases | None:
         return None
     if signed.get("charge") is not None or to_units(release["cost"]) or release["noise"]:
         raise ValueError("it is from shared tables, and yet has a charge or noise of its own")
-    runs = [(str(run["series"]), to_days(run)) for run in release["purchases"]["runs"]]
+    runs = [
+        (str(run["series"]), to_days(run), 0 if run.get("cost") is None else to_units(run["cost"]))
+        for run in release["purchases"]["runs"]
+    ]
     return Purchases(runs, bytes.fromhex(release["purchases"]["marks_sha256"]))
 
 
@@ -1194,15 +1207,17 @@ def check_purchases(ledger: Ledger, receipt: Receipt, named: Purchases) -> Probl
     """Require a charge for each purchase, with the answer that was read, unless the export may lack it."""
     shards = map(ledger.shard_of, (*receipt.days[::RUN_DAYS], receipt.days[-1]))
     restored = {shard for shard in shards if ledger.is_restored_since(shard, receipt.catalog_version)}
-    marks, is_unpriced = [], False
-    for series, days in named.runs:
+    marks, forgotten = [], set()
+    for series, days, cost in named.runs:
         if days[0] not in receipt.days or days[-1] not in receipt.days:
             return Problem("missing_charge", "names shared tables outside its own days")
         for day in days:
-            marks.append(ledger.purchases.get((f"{series}.{to_date(day)}", day), b""))
+            job_id = f"{series}.{to_date(day)}"
+            mark, paid = ledger.purchases.get((job_id, day), (b"", 0))
+            marks.append(mark if cost in (0, paid) else b"")
             if marks[-1] or day in ledger.unseen:
                 continue
-            is_unpriced = True  # nothing says what it cost, but a restore must have written something off
+            forgotten.add((job_id, day, cost))
             if ledger.shard_of(day) not in restored or not (
                 ledger.written_off[day] or day in ledger.exhausted
             ):
@@ -1212,7 +1227,7 @@ def check_purchases(ledger: Ledger, receipt: Receipt, named: Purchases) -> Probl
         return Problem("missing_charge", "names no shared table")
     if all(marks) and not restored and sha256(b"".join(marks)) != named.marks:
         return Problem("two_answers", "is made from other shared tables than their charges paid for")
-    ledger.unpriced_count += is_unpriced
+    ledger.count_forgotten_purchases(forgotten)
     return None
 
 

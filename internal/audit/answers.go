@@ -19,9 +19,9 @@ const orLater = "Either the ledger lost it, or the answer came after the export 
 
 // verdict is what one line of the answers comes to without the charges.
 type verdict struct {
-	opened   *receipt.Opened // nil if the line releases nothing or is not genuine
-	problem  Problem
-	unpriced bool // see faultOfPurchases
+	opened    *receipt.Opened // nil if the line releases nothing or is not genuine
+	problem   Problem
+	forgotten []forgottenPurchase
 }
 
 // answerLines numbers the lines of all the files of answers through.
@@ -54,9 +54,7 @@ func (v *verifier) readAnswers(file AnswerFile) error {
 // takeReply reports whether the reply says anything about this dataset.
 func (v *verifier) takeReply(judged verdict) bool {
 	counts, opened := v.report.Answers, judged.opened
-	if judged.unpriced {
-		v.unseen.unpriced++
-	}
+	v.countForgottenPurchases(judged.forgotten)
 	switch {
 	case judged.problem.Code != "":
 		v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
@@ -287,11 +285,11 @@ func (v *verifier) judge(reader *canonical.Reader, text []byte) verdict {
 		return verdict{opened: opened, problem: Problem{code, name.String() + " " + fmt.Sprintf(format, args...)}}
 	}
 	if opened.Purchases != nil {
-		code, fault, unpriced := v.faultOfPurchases(opened)
+		code, fault, forgotten := v.faultOfPurchases(opened)
 		if fault != "" {
 			return fail(code, "%s", fault)
 		}
-		return verdict{opened: opened, unpriced: unpriced}
+		return verdict{opened: opened, forgotten: forgotten}
 	}
 	place := opened.Charge
 	if v.schema.Unit.ProtectsPatient() && slices.ContainsFunc(opened.Noises, func(n privacy.Noise) bool { return n.Days == 0 }) {

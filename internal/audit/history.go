@@ -24,14 +24,14 @@ type history struct {
 	datasets map[string]bool      // all that were created
 	folds    folds
 	// purchases has the mark of each shared table's answer, as the shards' charges are read.
-	purchases map[purchaseName][ledger.MarkBytes]byte
+	purchases map[purchaseName]purchase
 	loaded    day.Range // from the oldest loaded day to the newest
 }
 
 func newHistory() history {
 	return history{
 		datasets: map[string]bool{}, ids: map[string]uint32{budget.BuyerName: buyer}, loads: map[uint64]day.Range{},
-		folds: folds{byDay: map[day.Day][]uint64{}, spared: map[uint64][]uint32{}}, loaded: day.Range{First: 1}, purchases: map[purchaseName][ledger.MarkBytes]byte{},
+		folds: folds{byDay: map[day.Day][]uint64{}, spared: map[uint64][]uint32{}}, loaded: day.Range{First: 1}, purchases: map[purchaseName]purchase{},
 	}
 }
 

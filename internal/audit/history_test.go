@@ -96,6 +96,24 @@ func TestAForgottenPurchaseNeedsAWriteOff(t *testing.T) {
 	}
 }
 
+func TestAWriteOffMustPayForAForgottenPurchaseOnce(t *testing.T) {
+	for writtenOff, codes := range map[privacy.Rho][]string{tenthRho - 1: {CodeMissingCharge}, tenthRho: nil} {
+		b := newBooks(t, epsilonCap(t))
+		days := weekOn(0)
+		days.Last = days.First
+		for _, id := range []string{"first", "second"} {
+			release := b.release(days, privacy.Ask{Rho: "0.1"})
+			release.Cost, release.Noise, release.Nonce, release.Plan = 0, []byte("[]"), nil, nil
+			release.Purchases = receipt.AppendPurchases(nil, []receipt.Purchase{{Series: "1.a.0", Day: days.First, Cost: tenthRho}})
+			b.reply(id, release, nil)
+		}
+		b.restore(0, 0, writtenOff)
+		if report := verifyBoth(t, evidence{export: b.export(), answers: b.answers, key: publicOf(key)}, codes...); len(report.NotSeen) > 0 {
+			t.Errorf("not seen: %q", report.NotSeen)
+		}
+	}
+}
+
 func TestAForgottenJobMayLieUnderACounterThatALaterChargeFolds(t *testing.T) {
 	b := newBooks(t, epsilonCap(t))
 	b.answerOnValue("kept", 1)

@@ -2,11 +2,13 @@ package audit
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"ration/internal/audit/receipt"
 	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/privacy"
 )
 
 const buyer = uint32(budget.Buyer)
@@ -17,39 +19,69 @@ type purchaseName struct {
 	day day.Day
 }
 
-// notePurchase keeps the mark of a charge that bought a shared table.
+// A purchase is what its charge says.
+type purchase struct {
+	mark [ledger.MarkBytes]byte
+	cost privacy.Rho
+}
+
+// A forgottenPurchase is named by a receipt, and has no charge. Its cost is 0 if the receipt does not say.
+type forgottenPurchase struct {
+	purchaseName
+	cost privacy.Rho
+}
+
+// notePurchase keeps a charge that bought a shared table.
 func (v *verifier) notePurchase(charge ledger.Charge) {
 	if charge.Analyst == buyer && charge.Days.Len() == 1 && charge.Mark != nil {
-		v.purchases[purchaseName{charge.ID, charge.Days.First}] = [ledger.MarkBytes]byte(charge.Mark)
+		v.purchases[purchaseName{charge.ID, charge.Days.First}] = purchase{[ledger.MarkBytes]byte(charge.Mark), charge.Cost}
 	}
 }
 
 // faultOfPurchases says why an answer cannot have come from the purchases that its receipt names, if
 // it cannot. Each must be charged, with the answer that was read, unless the export admits that it may lack it.
-// A restore excuses a purchase only on a day with a write-off. Nothing says what that purchase cost, so it is unpriced.
-func (v *verifier) faultOfPurchases(opened *receipt.Opened) (code, fault string, unpriced bool) {
+// A restore excuses a purchase only on a day with a write-off.
+func (v *verifier) faultOfPurchases(opened *receipt.Opened) (code, fault string, forgotten []forgottenPurchase) {
 	marks, hasAll := sha256.New(), true
 	for _, run := range opened.Purchases.Runs {
 		if run.Days.Intersect(opened.Release.Days) != run.Days {
-			return CodeMissingCharge, "names shared tables outside its own days", false
+			return CodeMissingCharge, "names shared tables outside its own days", nil
 		}
 		for of := run.Days.First; of <= run.Days.Last; of++ {
-			mark, isCharged := v.purchases[purchaseName{receipt.PurchaseID(run.Series, of), of}]
-			lacks, paidOff := !isCharged && !v.unseen.days[of], v.writtenOff[of] > 0 || v.restores.stated[of] >= v.schema.DayCap()
-			if unpriced = unpriced || lacks; lacks && (!paidOff || !v.isRestoredSince(of.Run().Shard(v.shards), opened.Release.CatalogVersion)) {
-				return CodeMissingCharge, "is made from a shared table whose charge for " + of.String() + " is not in the export. " + orLater, false
+			name := purchaseName{receipt.PurchaseID(run.Series, of), of}
+			charged, isCharged := v.purchases[name]
+			if isCharged = isCharged && (run.Cost == 0 || run.Cost == charged.cost); !isCharged && !v.unseen.days[of] {
+				paidOff := v.writtenOff[of] > 0 || v.restores.stated[of] >= v.schema.DayCap()
+				if !paidOff || !v.isRestoredSince(of.Run().Shard(v.shards), opened.Release.CatalogVersion) {
+					return CodeMissingCharge, "is made from a shared table whose charge for " + of.String() + " is not in the export. " + orLater, nil
+				}
+				forgotten = append(forgotten, forgottenPurchase{name, run.Cost})
 			}
-			marks.Write(mark[:])
+			marks.Write(charged.mark[:])
 			hasAll = hasAll && isCharged
 		}
 	}
 	switch {
 	case len(opened.Purchases.Runs) == 0:
-		return CodeMissingCharge, "names no shared table", false
+		return CodeMissingCharge, "names no shared table", nil
 	case hasAll && [sha256.Size]byte(marks.Sum(nil)) != opened.Purchases.Marks && !v.mayBeBoughtAgain(opened):
-		return CodeTwoAnswers, "is made from other shared tables than their charges paid for", false
+		return CodeTwoAnswers, "is made from other shared tables than their charges paid for", nil
 	}
-	return "", "", unpriced
+	return "", "", forgotten
+}
+
+// countForgottenPurchases counts each once against its day's write-off and cap, as any forgotten job is.
+func (v *verifier) countForgottenPurchases(ofAnswer []forgottenPurchase) {
+	if slices.ContainsFunc(ofAnswer, func(p forgottenPurchase) bool { return p.cost == 0 }) {
+		v.unseen.unpriced++
+	}
+	for _, p := range ofAnswer {
+		if !v.restores.purchases[p] {
+			v.restores.purchases[p] = true
+			v.restores.forgotten.add(day.Range{First: p.day, Last: p.day}, p.cost)
+			v.committed.add(day.Range{First: p.day, Last: p.day}, p.cost)
+		}
+	}
 }
 
 // mayBeBoughtAgain reports whether a restore may have forgotten one of an answer's purchases, whose ID was then used again.

@@ -20,6 +20,7 @@ type restores struct {
 	// forgotten is what the evidence shows to have been spent, on the days whose shards have no charge or hold that names it.
 	forgotten totals
 	meter     meter
+	purchases map[forgottenPurchase]bool // those that forgotten has
 	// homeless is what other shards have charged or hold for attempts that a restored home has forgotten.
 	homeless totals
 	stated   map[day.Day]privacy.Rho // each block's spend, by its own line
@@ -30,7 +31,7 @@ type restores struct {
 type restoreName struct{ shard, number int }
 
 func newRestores() restores {
-	return restores{map[restoreName]uint64{}, totals{}, meter{}, totals{}, map[day.Day]privacy.Rho{}, map[day.Day]privacy.Rho{}}
+	return restores{map[restoreName]uint64{}, totals{}, meter{}, map[forgottenPurchase]bool{}, totals{}, map[day.Day]privacy.Rho{}, map[day.Day]privacy.Rho{}}
 }
 
 // mayBeForgotten reports whether a restore of its home may have come after a receipt's charge, and not kept it.

@@ -17,7 +17,9 @@ A test of random forgeries then found that Python compared a receipt with the fi
 
 A tester of this change then passed off an edited answer as one of lookups, and found that Python took `"charged": false` for 0. Such a reply must now have no days. Nothing signs it, so a line that is stripped of its receipt and its days is skipped, as a line that is deleted would be. Its job then counts under *Not seen*.
 
-**Still open.** A forger with the key can claim a restore with a tiny write-off, and so hide a purchase from an audit that has no earlier export and no `--strict`. Receipts would have to state what their purchases cost.
+**A made-up restore** with a tiny write-off could still hide a purchase from an audit with no earlier export and no `--strict`. A receipt now states what each of its purchases cost. Both verifiers count a forgotten one
+against the write-off and the cap, once however many answers name it, and take a charge of another cost for a missing one. A job stores that part of its receipt, so a retry of an older job keeps its bytes.
+Nothing can price the purchases in a receipt of 0.4.0, so such an answer stays under *Not seen*. The test is `TestAWriteOffMustPayForAForgottenPurchaseOnce`.
 
 **Cost.** `ration audit verify FILE` with no option now exits 1. A verifier keeps a hash for each change of the catalog.
 

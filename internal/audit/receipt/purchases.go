@@ -9,12 +9,14 @@ import (
 	"ration/internal/canonical"
 	"ration/internal/day"
 	"ration/internal/ledger"
+	"ration/internal/privacy"
 )
 
 // Purchase is the purchase of a shared table for one day.
 type Purchase struct {
 	Series string
 	Day    day.Day
+	Cost   privacy.Rho
 	Mark   [ledger.MarkBytes]byte // of its answer
 }
 
@@ -28,10 +30,11 @@ type Purchases struct {
 	Marks [sha256.Size]byte
 }
 
-// PurchaseRun is one series' purchases on consecutive days.
+// PurchaseRun is one series' purchases on consecutive days, at one cost.
 type PurchaseRun struct {
 	Series string
 	Days   day.Range
+	Cost   privacy.Rho // of each day; 0 in a receipt of release 0.4.0, which does not say
 }
 
 // AppendPurchases appends the Purchases of some charges, which it sorts.
@@ -41,10 +44,10 @@ func AppendPurchases(json []byte, charges []Purchase) []byte {
 	marks := sha256.New()
 	for _, charge := range charges {
 		marks.Write(charge.Mark[:])
-		if last := len(runs) - 1; last >= 0 && runs[last].Series == charge.Series && runs[last].Days.Last+1 == charge.Day {
+		if last := len(runs) - 1; last >= 0 && runs[last].Series == charge.Series && runs[last].Cost == charge.Cost && runs[last].Days.Last+1 == charge.Day {
 			runs[last].Days.Last++
 		} else {
-			runs = append(runs, PurchaseRun{charge.Series, day.Range{First: charge.Day, Last: charge.Day}})
+			runs = append(runs, PurchaseRun{charge.Series, day.Range{First: charge.Day, Last: charge.Day}, charge.Cost})
 		}
 	}
 	json = append(hex.AppendEncode(append(json, `{"marks_sha256":"`...), marks.Sum(nil)), `","runs":[`...)
@@ -52,7 +55,10 @@ func AppendPurchases(json []byte, charges []Purchase) []byte {
 		if i > 0 {
 			json = append(json, ',')
 		}
-		json = run.Days.First.Append(append(json, `{"from":"`...))
+		if json = append(json, '{'); run.Cost > 0 {
+			json = append(run.Cost.Append(append(json, `"cost":"`...)), `",`...)
+		}
+		json = run.Days.First.Append(append(json, `"from":"`...))
 		json = canonical.AppendString(append(json, `","series":`...), run.Series)
 		json = append(run.Days.Last.Append(append(json, `,"to":"`...)), `"}`...)
 	}
@@ -62,7 +68,11 @@ func AppendPurchases(json []byte, charges []Purchase) []byte {
 func readPurchases(value canonical.Value) *Purchases {
 	purchases := &Purchases{Marks: value.Get("marks_sha256").Hash()}
 	for _, run := range value.Get("runs").List() {
-		purchases.Runs = append(purchases.Runs, PurchaseRun{run.Get("series").Text(), run.Days()})
+		read := PurchaseRun{Series: run.Get("series").Text(), Days: run.Days()}
+		if cost := run.Get("cost"); cost.Present() {
+			read.Cost = cost.Rho()
+		}
+		purchases.Runs = append(purchases.Runs, read)
 	}
 	return purchases
 }

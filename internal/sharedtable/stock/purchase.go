@@ -76,7 +76,7 @@ func purchaseOf(job *client.Job) (*purchase, error) {
 	p.key, p.variance = Key(p.Name), noises[0].Variance()
 	if draw := job.Draw; draw != nil && draw.Stored != nil {
 		p.answer, p.version = draw.Stored, draw.Data.Version
-		p.named = receipt.Purchase{Series: job.ID[:strings.LastIndexByte(job.ID, '.')], Day: p.From, Mark: ledger.AnswerMark(draw.Nonce, p.answer.SHA256[:])}
+		p.named = receipt.Purchase{Series: job.ID[:strings.LastIndexByte(job.ID, '.')], Day: p.From, Cost: p.cost, Mark: ledger.AnswerMark(draw.Nonce, p.answer.SHA256[:])}
 	}
 	return p, nil
 }
