@@ -232,7 +232,7 @@ func newRestartShardCommand() *cobra.Command {
 		Short: "Without a vault, start a frozen shard again with its loaded days spent",
 		Long: `Starts a shard again that has lost most of its disks, so that later days and new datasets
 can be used. Nothing shows what it had spent, so each of its loaded days counts as spent to the
-cap, for good. Its jobs are forgotten, and what is left of it on the nodes is deleted.`,
+cap, for good. It keeps the jobs that a running node still has, and forgets the others.`,
 		Args: cobra.ExactArgs(1),
 	}
 	yes := command.Flags().Bool("yes", false, "carry the restart out")

@@ -6,7 +6,7 @@
 
 **Cause.** The surviving replica may lack the last charges, so promoting it could bring spent budget back.
 
-**Open.** For the budget that the lost majority could have unlocked, [no fix is possible](../what-no-node-can-know.md#a-shard-that-has-lost-most-of-its-disks-must-stay-frozen). A way to restart such a shard was built and [taken out](../unreleased-work.md): the simulation had found two faults in it, one of them an overspend.
+**Open.** For the budget that the lost majority could have unlocked, [no fix is possible](../what-no-node-can-know.md#a-shard-that-has-lost-most-of-its-disks-must-stay-frozen). An operator can restart the shard for later days, and it then [keeps the jobs that survive](restart-deletes-surviving-jobs.md).
 
 **Test.** `test/known/cases/lost-disks-freeze-shard.py`, which is expected to fail.
 

@@ -110,6 +110,8 @@ type Host struct {
 	markFile raftlog.File
 	memory   *machineMemory
 
+	borrowings sync.Map // from the name in its chunks to a borrowing
+
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
@@ -404,6 +406,9 @@ func (h *Host) receiveChunk(_ context.Context, from NodeID, payload []byte) ([]b
 	chunk := new(SnapshotChunk)
 	if err := proto.Unmarshal(payload, chunk); err != nil {
 		return nil, err
+	}
+	if b, found := h.borrowings.Load(chunk.Store); found && chunk.Wanted == nil {
+		return nil, b.(borrowing).receiveChunk(chunk)
 	}
 	if m := h.mender.Load(); m != nil {
 		return nil, m.receiveChunk(chunk)

@@ -24,11 +24,14 @@ type replayEnvironment struct{ leader.Env }
 
 func (replayEnvironment) Random(secret []byte) { rand.Read(secret) }
 
-// Forfeit fills an empty store with the first state of a shard that is restarted without a vault.
-// Each of the shard's days that the view has loaded is spent to its cap.
+// Forfeit makes a store the first state of a shard that is restarted without a vault. The store is empty, or has any
+// state of the old epoch, whose jobs are then kept. Each of the shard's days that the view has loaded is spent to its cap.
 func Forfeit(shard int, view *catalog.View, epoch shipping.Epoch, store kv.Store) {
-	configure := &pb.Command{Kind: &pb.Command_Configure{Configure: changesAfter(view, 0)}}
 	machine := NewReplayer(shard, view.Shards, store)
-	machine.Apply(1, 1, pb.EncodeEntry(&pb.Batch{Format: state.FormatV4, Commands: [][]byte{pb.Encode(configure)}}))
+	version, clockMillis := machine.Progress()
+	if changes := changesAfter(view, version); changes != nil {
+		configure := pb.Encode(&pb.Command{Kind: &pb.Command_Configure{Configure: changes}})
+		machine.Apply(1, 1, pb.EncodeEntry(&pb.Batch{Format: state.FormatV4, ClockMillis: clockMillis, Commands: [][]byte{configure}}))
+	}
 	shipping.Restart(machine, store, epoch)
 }

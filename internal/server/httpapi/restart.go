@@ -10,7 +10,7 @@ import (
 
 func (s *Server) addRestartRoute() {
 	handleChange(s, route{
-		name: "restartShard", method: http.MethodPost, path: "/v1/shards/{shard}/restart", roles: catalog.Operator,
+		name: "restartShard", method: http.MethodPost, path: "/v1/shards/{shard}/restart", roles: catalog.Operator, timeout: uploadTimeout,
 		summary: "Start a frozen shard again without a vault, with its loaded days spent",
 	}, func(c *call, request apitypes.RestartRequest) (apitypes.Restart, error) {
 		shard, err := strconv.Atoi(c.request.PathValue("shard"))

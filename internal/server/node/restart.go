@@ -8,6 +8,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
+	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/ledger/client"
@@ -15,8 +16,8 @@ import (
 	"ration/internal/shipping"
 )
 
-// RestartShard gives a frozen shard a new epoch without a vault. The shard starts with no
-// jobs, and with each day that is loaded by then spent to its cap.
+// RestartShard gives a frozen shard a new epoch without a vault. The shard starts with the jobs that
+// its best survivor has, and with each day that is loaded by then spent to its cap.
 func (n *node) RestartShard(ctx context.Context, actor string, shard int, dryRun bool) (apitypes.Restart, error) {
 	view := n.catalog.View()
 	err := n.checkRestart(ctx, view, shard)
@@ -55,14 +56,33 @@ func (n *node) restartShard(ctx context.Context, actor string, view *catalog.Vie
 			return err
 		}
 	}
-	// The old group copies nothing from a catalog that has this change. So every day that it can charge is in the view that follows.
-	if _, err := n.catalog.RecordRestore(ctx, actor, shard, epoch, true); err != nil {
-		return err
-	}
-	return n.host.Found(replica.Restoration{Group: group, Epoch: epoch, Index: 1, Term: 1, Fill: func(store kv.Store, _ func()) error {
+	survivor := bestSurvivor(group, n.gather(ctx, view))
+	return n.host.Found(replica.Restoration{Group: group, Epoch: epoch, Index: 1, Term: 1, Fill: func(store kv.Store, flush func()) error {
+		if survivor != 0 { // it deletes its replica once the catalog has the new epoch
+			if err := n.host.Survivor(ctx, survivor, group)(store, flush); err != nil {
+				return apitypes.Errorf(http.StatusServiceUnavailable, "survivor_unavailable", "nothing was changed, since node %d did not give what it has of shard %d: %v", survivor, shard, err)
+			}
+		}
+		// The old group copies nothing from a catalog that has this change. So every day that it can charge is in the view that follows.
+		if _, err := n.catalog.RecordRestore(ctx, actor, shard, epoch, true); err != nil {
+			return err
+		}
 		client.Forfeit(shard, n.catalog.View(), epoch, store)
 		return nil
 	}})
+}
+
+// bestSurvivor returns the node whose replica of a group has applied the most, or 0.
+func bestSurvivor(group replica.GroupID, reports []report) (node transport.NodeID) {
+	var most uint64
+	for i, report := range reports {
+		for _, r := range report.Replicas {
+			if r.Group == group && r.Applied > most {
+				node, most = transport.NodeID(i+1), r.Applied
+			}
+		}
+	}
+	return node
 }
 
 // checkRestart only keeps an operator from giving up budget for nothing. A restart is safe even if the old group lives.
