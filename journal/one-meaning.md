@@ -46,7 +46,7 @@ A query of lookups alone, and the refusal of an unknown column, reach no home. S
 - An update, and the creation of a dataset that shares a table's name, report `not_in_force` while a shard has no majority.
 - A record of an uncharged job is about 18 bytes longer.
 - Rules 3 to 5 start once every node runs 0.5.0. A free job of 0.4.0 is taken to have the revision that was the newest when it ended.
-- If a try claimed its ID but was never logged, as when its leader died, and an update then moves its home, the retry gets 409. Nothing was charged, and a new ID works.
+- If a try claimed its ID but was never logged, as when its leader died, and an update then moves its home, the retry [needs every shard](bugs/claim-without-a-job-bars-its-retry.md).
 - A job that reads a lookup of an updated dataset costs each other shard of its range one read. That was not measured.
 - A job whose home a lookup has moved gets 503 while an earlier home has no majority, even under a new ID. Past 64 updates of its lookups, any shard of its range counts as one.
 - Rule 7 looks only at the job's own dataset. If another dataset takes over a table's name, and gives the same text other days, the two count as different requests under one ID.

@@ -18,6 +18,14 @@ const listingsPerRound = 512
 // That is its analyst's index, and the shards with jobs that the index may have missed. The index
 // goes first, so that one of two requests that race wins.
 func (l *leader) claimID(a *attempt, job *pb.Job) {
+	if job.MovedFrom != nil {
+		l.takeOverID(a, job)
+		return
+	}
+	if rivals := l.RivalsOf(job); len(rivals) > 0 {
+		a.rival = rivals[0]
+		return
+	}
 	index := ledger.IndexShard(a.key.Analyst, l.shards)
 	// They are chosen now, since one that catches the index up later may do so after this claim.
 	others := l.shardsAfter(index, func(shard int) bool {
@@ -34,6 +42,27 @@ func (l *leader) claimID(a *attempt, job *pb.Job) {
 			l.claimOn(others, a, listing, func(bool) { l.heard(a) })
 		} else {
 			l.claimEverywhere(a, listing, index)
+		}
+	})
+}
+
+// takeOverID is claimID for a job that an update has moved from a home which had claimed its ID. Every shard must log the
+// new claim. One that has the job refuses to, and any other will then turn away the request's earlier meanings.
+func (l *leader) takeOverID(a *attempt, job *pb.Job) {
+	listing, earlier := job.Listing(l.shards), int(*job.MovedFrom)
+	mustClaimOn := func(shard int, done func()) {
+		l.claimOn([]int{shard}, a, listing, func(heard bool) {
+			if !heard {
+				a.rival = cmp.Or(a.rival, &pb.Listing{Digest: listing.Digest, Home: uint32(earlier)})
+			}
+			done()
+		})
+	}
+	a.awaited++
+	mustClaimOn(earlier, func() { // it usually has the job, and nothing is then logged
+		finishOne := countdown(l.shards-1, func() { l.heard(a) })
+		for _, shard := range l.shardsAfter(earlier, func(int) bool { return true }) {
+			mustClaimOn(shard, finishOne)
 		}
 	})
 }
@@ -78,7 +107,12 @@ func (l *leader) claimOn(shards []int, a *attempt, listing *pb.Listing, done fun
 // a later copy of this request may not ask the shard that knew. Like a missed job's, the claim conflicts with nothing.
 func (l *leader) yield(a *attempt) {
 	l.resolveAttempt(a, false)
-	rival := &pb.Listing{Analyst: a.key.Analyst, Id: a.key.ID, Digest: a.rival.Digest, Home: a.rival.Home, MissedMillis: 1}
+	if job := pb.Decode[pb.Job](a.encoded); job.MayTakeOver(a.rival) {
+		job.MovedFrom = new(a.rival.Home)
+		l.start(&attempt{encoded: pb.Encode(job), submitter: a.submitter, given: a.given, cannotWait: a.cannotWait, after: a.after}, job)
+		return
+	}
+	rival := &pb.Listing{Analyst: a.key.Analyst, Id: a.key.ID, Digest: a.rival.Digest, Home: a.rival.Home, MovedAt: a.rival.MovedAt, MissedMillis: 1}
 	l.propose(&pb.Command{Kind: &pb.Command_List{List: rival}}, func(state.Result) {
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_CONFLICT})
 	})

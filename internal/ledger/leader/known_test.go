@@ -8,19 +8,6 @@ import (
 	"ration/internal/slicing"
 )
 
-func TestKnownAClaimThatWasNeverLoggedBarsItsJobAfterAnUpdate(t *testing.T) {
-	c := newCluster(t, 2, immediate())
-	c.finishUpgrade()
-	job := newJob("job", 0, 6, 1)
-	// The first home claims the ID at the index, and dies.
-	c.ask(1, &pb.Request{Kind: &pb.Request_Round{Round: &pb.Round{Listings: []*pb.Listing{job.Listing(2)}}}})
-	job.Claim.Last = 40
-	if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_CONFLICT {
-		t.Fatalf("the bug has gone, so take it out of the README's known issues: %v", reply)
-	}
-	t.Skip("KNOWN BUG: a retry that an update has moved conflicts with its own claim, though there is no job")
-}
-
 func TestKnownStoredCountersDoNotShrinkToFitTheNodesMemory(t *testing.T) {
 	const mostBytes = 64 << 10
 	c := newCluster(t, 1, immediate())

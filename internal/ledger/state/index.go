@@ -42,11 +42,22 @@ func (s *Shard) isIndexOf(job pb.Key) bool {
 	return ledger.IndexShard(job.Analyst, s.shards) == s.index
 }
 
-// IsMisused reports whether the ID of a job that is new here has been claimed for another job.
-func (s *Shard) IsMisused(job *pb.Job) bool { return s.namesAnother(s.claimsOf(job.Key()), job) }
+// IsMisused reports whether the ID of a job that is new here has been claimed for another job, by a claim that it cannot take over.
+func (s *Shard) IsMisused(job *pb.Job) bool {
+	return slices.ContainsFunc(s.RivalsOf(job), func(claim *pb.Listing) bool { return !job.MayTakeOver(claim) || s.Stored(job.Key()) != nil })
+}
+
+// RivalsOf returns the claims here that would keep a job out of the log.
+func (s *Shard) RivalsOf(job *pb.Job) []*pb.Listing {
+	return slices.DeleteFunc(s.claimsOf(job.Key()), func(claim *pb.Listing) bool { return !s.bars(claim, job.Listing(s.shards)) })
+}
+
+func (s *Shard) bars(claim, later *pb.Listing) bool {
+	return !s.isSameJob(claim, later) && (!claim.SameRequest(later) || claim.MovedAt >= later.MovedAt)
+}
 
 func (s *Shard) namesAnother(claims []*pb.Listing, job *pb.Job) bool {
-	return slices.ContainsFunc(claims, func(claim *pb.Listing) bool { return !s.isSameJob(claim, job.Listing(s.shards)) })
+	return slices.ContainsFunc(claims, func(claim *pb.Listing) bool { return s.bars(claim, job.Listing(s.shards)) })
 }
 
 // Standing says whether this shard has a claim already, and returns another request that it knows its ID for, or nil.
@@ -54,12 +65,12 @@ func (s *Shard) namesAnother(claims []*pb.Listing, job *pb.Job) bool {
 func (s *Shard) Standing(listing *pb.Listing) (known bool, rival *pb.Listing) {
 	for _, claim := range s.Find(listing.Key()) {
 		if s.isSameJob(claim, listing) {
-			known = true
-		} else if rival == nil {
+			known = known || claim.MovedAt >= listing.MovedAt
+		} else if rival == nil && s.bars(claim, listing) {
 			rival = claim
 		}
 	}
-	if !s.isIndexOf(listing.Key()) {
+	if !s.isIndexOf(listing.Key()) || listing.MovedAt != 0 { // no claim overrules a job
 		if record := s.Record(listing.Key()); record != nil && !record.Unsent() && !s.isSameJob(record.Job.Listing(s.shards), listing) {
 			rival = record.Job.Listing(s.shards)
 		}
@@ -83,7 +94,7 @@ func (s *Shard) list(listing *pb.Listing) pb.Status {
 }
 
 func (s *Shard) addClaim(listing *pb.Listing) {
-	s.records.archive.Add(storageKey(listing.Key(), prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home}))
+	s.records.archive.Add(storageKey(listing.Key(), prefixIndex), pb.Encode(&pb.Listing{Digest: listing.Digest, Home: listing.Home, MovedAt: listing.MovedAt}))
 }
 
 // listOnce adds to an analyst's list at their index, unless one of the ID's earlier claims leads to the same home.

@@ -422,6 +422,8 @@ type Job struct {
 	Whole *Search `protobuf:"bytes,47,opt,name=whole,proto3" json:"whole,omitempty"`
 	// As in Configure, of the catalog that it was planned under. Only a job that is new to its home needs it.
 	Meanings uint64 `protobuf:"varint,19,opt,name=meanings,proto3" json:"meanings,omitempty"`
+	// The home that claimed the ID for this request under an earlier meaning, if the job takes that claim over.
+	MovedFrom *uint32 `protobuf:"varint,61,opt,name=moved_from,json=movedFrom,proto3,oneof" json:"moved_from,omitempty"`
 	// A number by which its sender tells it from others' copies with the same ID, or 0.
 	Mark          uint32 `protobuf:"varint,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -622,6 +624,13 @@ func (x *Job) GetWhole() *Search {
 func (x *Job) GetMeanings() uint64 {
 	if x != nil {
 		return x.Meanings
+	}
+	return 0
+}
+
+func (x *Job) GetMovedFrom() uint32 {
+	if x != nil && x.MovedFrom != nil {
+		return *x.MovedFrom
 	}
 	return 0
 }
@@ -1551,7 +1560,9 @@ type Listing struct {
 	Digest  []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Home    uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`
 	// When a job that its index missed arrived, so that the index hears of them in order. From format 3 on.
-	MissedMillis  int64 `protobuf:"varint,5,opt,name=missed_millis,json=missedMillis,proto3" json:"missed_millis,omitempty"`
+	MissedMillis int64 `protobuf:"varint,5,opt,name=missed_millis,json=missedMillis,proto3" json:"missed_millis,omitempty"`
+	// The meanings of a job with moved_from. Its claim overrules those of the same request that have lower ones.
+	MovedAt       uint64 `protobuf:"varint,6,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1617,6 +1628,13 @@ func (x *Listing) GetHome() uint32 {
 func (x *Listing) GetMissedMillis() int64 {
 	if x != nil {
 		return x.MissedMillis
+	}
+	return 0
+}
+
+func (x *Listing) GetMovedAt() uint64 {
+	if x != nil {
+		return x.MovedAt
 	}
 	return 0
 }
@@ -4239,7 +4257,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xe2\x06\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x95\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4267,8 +4285,11 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aderived\x18- \x01(\v2\x16.ration.ledger.DerivedR\aderived\x12-\n" +
 	"\x06wholes\x18. \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12+\n" +
 	"\x05whole\x18/ \x01(\v2\x15.ration.ledger.SearchR\x05whole\x12\x1a\n" +
-	"\bmeanings\x18\x13 \x01(\x04R\bmeanings\x12\x12\n" +
-	"\x04mark\x18< \x01(\rR\x04markJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
+	"\bmeanings\x18\x13 \x01(\x04R\bmeanings\x12\"\n" +
+	"\n" +
+	"moved_from\x18= \x01(\rH\x00R\tmovedFrom\x88\x01\x01\x12\x12\n" +
+	"\x04mark\x18< \x01(\rR\x04markB\r\n" +
+	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
 	"\n" +
@@ -4346,13 +4367,14 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
 	"\fsince_millis\x18\x03 \x01(\x03R\vsinceMillis\x12\x17\n" +
-	"\aon_base\x18( \x01(\bR\x06onBase\"\x84\x01\n" +
+	"\aon_base\x18( \x01(\bR\x06onBase\"\x9f\x01\n" +
 	"\aListing\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04home\x18\x04 \x01(\rR\x04home\x12#\n" +
-	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\"r\n" +
+	"\rmissed_millis\x18\x05 \x01(\x03R\fmissedMillis\x12\x19\n" +
+	"\bmoved_at\x18\x06 \x01(\x04R\amovedAt\"r\n" +
 	"\bListings\x122\n" +
 	"\blistings\x18\x01 \x03(\v2\x16.ration.ledger.ListingR\blistings\x122\n" +
 	"\barrivals\x18\x02 \x03(\v2\x16.ration.ledger.ArrivalR\barrivals\"\x8c\x01\n" +
@@ -4721,6 +4743,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 	if File_internal_ledger_internal_pb_state_proto != nil {
 		return
 	}
+	file_internal_ledger_internal_pb_state_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_ledger_internal_pb_state_proto_msgTypes[25].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),

@@ -276,6 +276,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.MovedFrom != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MovedFrom))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Mark != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mark))
 		i--
@@ -1305,6 +1312,11 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MovedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAt))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MissedMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedMillis))
@@ -4124,6 +4136,9 @@ func (m *Job) SizeVT() (n int) {
 	if m.Mark != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Mark))
 	}
+	if m.MovedFrom != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MovedFrom))
+	}
 	if m.Scales != nil {
 		l = m.Scales.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4481,6 +4496,9 @@ func (m *Listing) SizeVT() (n int) {
 	}
 	if m.MissedMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedMillis))
+	}
+	if m.MovedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6738,6 +6756,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedFrom", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MovedFrom = &v
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scales", wireType)
@@ -9102,6 +9140,25 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissedMillis |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAt", wireType)
+			}
+			m.MovedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16627,6 +16684,26 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedFrom", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MovedFrom = &v
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scales", wireType)
@@ -18970,6 +19047,25 @@ func (m *Listing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissedMillis |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAt", wireType)
+			}
+			m.MovedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -59,7 +59,16 @@ func (j *Job) IndexingAt(home, shards int) Indexing {
 
 // Listing returns a job's entry in its analyst's index.
 func (j *Job) Listing(shards int) *Listing {
-	return &Listing{Analyst: j.Claim.Analyst, Id: j.Id, Digest: j.Digest(), Home: uint32(ledger.Home(j.Claim.Days(), shards))}
+	listing := &Listing{Analyst: j.Claim.Analyst, Id: j.Id, Digest: j.Digest(), Home: uint32(ledger.Home(j.Claim.Days(), shards))}
+	if j.MovedFrom != nil {
+		listing.MovedAt = j.Meanings
+	}
+	return listing
+}
+
+// MayTakeOver reports whether another home's claim of a job's ID could be from an earlier meaning of its request.
+func (j *Job) MayTakeOver(claim *Listing) bool {
+	return j.MovedFrom == nil && j.Meanings > claim.MovedAt && bytes.Equal(j.Digest(), claim.Digest)
 }
 
 // SameRequest reports whether two claims of one ID are for the same request.
