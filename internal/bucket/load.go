@@ -148,6 +148,8 @@ type Tally struct {
 	GoneBySource map[uint32]int `json:"gone_by_source,omitempty"`
 	// WasLost says that the day's stored rows were given up as lost.
 	WasLost bool `json:"was_lost,omitempty"`
+	// WasUnrecorded says the same of its record of who was kept.
+	WasUnrecorded bool `json:"was_unrecorded,omitempty"`
 	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.
 	Unread bool `json:"unread,omitempty"`
 }

@@ -208,6 +208,10 @@ func (a *applier) settleLostDays() error {
 			"has every row that the lost days were ever given, or else --restore some, which counts those days against every patient "+
 			"for good, and so can drop all rows on them and near them (see --dry-run)", ErrLostDays, all)
 	}
+	for i := range a.tallies {
+		of := load.Days.First + day.Day(i)
+		a.tallies[i].WasUnrecorded = a.state.unrecorded[of.Run()]&maskOfDay(of) != 0
+	}
 	var err error
 	if !load.follows(RepeatsChoice) {
 		err = a.eachRun(a.doubt)

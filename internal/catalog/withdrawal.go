@@ -63,6 +63,16 @@ func (v *View) CheckReclaim() error {
 	return nil
 }
 
+// IsPrepared reports whether a table's last load on any of some days was a preparation for a restore of them all.
+func (d *Dataset) IsPrepared(table int, days day.Range) bool {
+	for i := range slices.Backward(d.Loads) {
+		if load := &d.Loads[i]; load.Table == table && load.Days.Intersect(days).Len() > 0 && (load.Kind == bucket.Prepare || !load.Kind.Withdraws()) {
+			return load.Kind == bucket.Prepare && load.Days.Intersect(days) == days
+		}
+	}
+	return false
+}
+
 // UnreclaimedRemovals returns the recent loads that removed rows from some of a range's days, unless a later reclaim has some of theirs.
 func (d *Dataset) UnreclaimedRemovals(days day.Range) (removals []*Load) {
 	for i := range d.Loads {

@@ -113,7 +113,7 @@ func (t *trial) checkReplaced() error {
 	if t.request.AllowFewer {
 		return nil
 	}
-	stored, restores := maps.Collect(t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days)), t.replacesLostDays()
+	stored, restores := maps.Collect(t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days)), t.isStepOfRestore()
 	for i, tally := range t.days {
 		of := t.Days.First + day.Day(i)
 		// A steward may change the values in rows that are known to be their own, because their own file brought them all.
@@ -147,7 +147,11 @@ func (t *trial) checkReplaced() error {
 	return nil
 }
 
-// replacesLostDays is true of a load that can't name a source.
+// isStepOfRestore is true of a load that can't name a source.
+func (t *trial) isStepOfRestore() bool {
+	return t.replacesLostDays() || t.wasUnrecorded || t.prepares() || t.load.Restore != "" && t.dataset.IsPrepared(t.load.Table, t.Days)
+}
+
 func (t *trial) replacesLostDays() bool {
 	return slices.ContainsFunc(t.days, func(tally dayTally) bool { return tally.wasLost })
 }

@@ -46,3 +46,19 @@ func TestAPayerThatLoadedRecentMonthsIsMissed(t *testing.T) {
 	gaps := c.catalogs.Catalog(1).View().Dataset("members").Gaps(day.Range{First: february.NewYear(0), Last: february})
 	c.equal(fmt.Sprint(gaps), "[south has not loaded members for 2018-02-01]")
 }
+
+func TestAPreparedTableIsRestoredThoughItsRowsHaveSourcesAndAreWhole(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, twoTables, "id,date")
+	send := func(options load.Options) (*load.Report, error) {
+		options.From, options.To = first, first
+		return load.File(t.Context(), c.client, "members", c.write([]string{"1,2020-12-01"}), options)
+	}
+	for range 2 {
+		c.loaded(send(load.Options{Source: "north"}))
+		c.wouldRemove(send(load.Options{Restore: load.RestoreAll}))
+		c.loaded(send(load.Options{Restore: load.RestorePrepare}))
+		c.loaded(send(load.Options{Restore: load.RestoreAll}))
+		c.loaded(load.File(t.Context(), c.client, "members", c.write(nil), load.Options{From: first, To: first, AllowFewer: true}))
+	}
+}
