@@ -94,8 +94,7 @@ A random model of keyed spans from three senders found nothing in 1,350 loads.
 **A feed with no source stops at each replacement while jobs see a named source's rows.** That stays, though [waiting rows no longer stop it](bugs/unnamed-feed-stops-at-waiting-rows.md). Such a load means all of the table's rows. If it replaced only those with no source, a steward's correction would wait unseen behind a source's row,
 and [replaced rows would come back](bugs/deleted-patient-returns-with-replaced-values.md). The feed can take a name, or give `--correct --repeats skip`.
 
-**A source that has left must still load its spans each year.** No code was tried. Whether its spans have all ended comes from the rows, so a free refusal that went by it would show one member's open span. The steward's word alone would leave open spans out of answers.
-The sound fix is for a new year's first load to copy every other source's open spans. Those would then count in their sources' totals and guards, though no load of theirs brought them.
+**A source that has left** [no longer loads its spans each year](bugs/source-that-has-left-loads-each-year.md).
 
 ## Cost
 

@@ -94,7 +94,10 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	o := l.options
 	request, err := l.checkIDs(ticket)
 	request.Clamps, request.MaxLoss, request.Restore = l.rows.Clamps(), trim.Bound(o.MaxLossPercent), string(o.Restore)
-	request.AllowFewer, request.SkipRepeats = o.AllowFewer, o.Repeats == SkipRepeats
+	request.AllowFewer, request.SkipRepeats, request.Final = o.AllowFewer, o.Repeats == SkipRepeats, o.Final
+	if o.Final && !ticket.IsUpgraded {
+		return request, errors.New("--final works once every node is upgraded")
+	}
 	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
 		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
 		if o.Correct { // only the nodes know whether it replaces stored values

@@ -65,6 +65,8 @@ type Options struct {
 	AllowEmptyDays bool
 	// AllowOtherDays lets Correct and Delete skip the file's rows of other days, as every other load does.
 	AllowOtherDays bool
+	// Final says that the Source has left, and that all of its spans end within the load's years. It need not load later ones.
+	Final bool
 	// Restore is needed, under days_per_year, to replace days that have lost every copy.
 	Restore Restore
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.

@@ -62,6 +62,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.StringVar(&maxLoss, "max-loss", "", "`percent` of a year's rows that may be dropped or clamped from now on; answers quote it (at first 2%)")
 	flags.BoolVar(&options.AllowEmptyDays, "allow-empty-days", false, "let the load create over 1,200 days before the file's first row")
 	flags.BoolVar(&options.AllowOtherDays, "allow-other-days", false, "let --correct and --delete skip the file's rows outside --from and --to")
+	flags.BoolVar(&options.Final, "final", false, "the source has left, and all of its spans end by the year of --to, so it need not load later years")
 	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file; or prepare, which counts all of one table's and stores none")
 	flags.BoolVar(&options.AllowBadValues, "allow-bad-values", false, "store undeclared values as NULL, and go on however many are bad")
 	flags.BoolVar(&options.Multiline, "multiline", false, "let quoted fields hold line breaks")

@@ -98,6 +98,7 @@ type CommitRequest struct {
 	SkipRepeats   bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
 	LackedColumns []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: all that an update added."`
 	BesideUnnamed bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token: the rows that were loaded with no source are another sender's."`
+	Final         bool            `json:"final,omitempty" doc:"The source has left, and all of its spans end within the load's years. It need not load later ones."`
 	Restore       string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	MaxLoss       trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 }

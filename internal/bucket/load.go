@@ -150,6 +150,8 @@ type Tally struct {
 	WasLost bool `json:"was_lost,omitempty"`
 	// WasUnrecorded says the same of its record of who was kept.
 	WasUnrecorded bool `json:"was_unrecorded,omitempty"`
+	// Outlasts says that a load which IsFinal has a span that is open, or ends after the load's last year.
+	Outlasts bool `json:"outlasts,omitempty"`
 	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.
 	Unread bool `json:"unread,omitempty"`
 }

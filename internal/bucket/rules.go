@@ -20,6 +20,8 @@ const (
 	SparesReserves
 	// DrawsRoom has the bucket write segments of format 7, from this load on.
 	DrawsRoom
+	// IsFinal says that the load's source has no span beyond the load's last year. A trial finds any: see Tally.Outlasts.
+	IsFinal
 
 	knownRules = 1<<iota - 1
 )

@@ -47,6 +47,17 @@ func (c *chooser) datesOf(span row) day.Range {
 	return day.Range{First: dates[0], Last: max(dates[0], dates[1])}
 }
 
+// outlasts reports whether some span reaches a year after the load's. It goes by the rows that were sent, so it tells nothing of the stored ones.
+func (c *chooser) outlasts(sent DayRows) bool {
+	rows := &segment.Rows{Values: sent.Codes}
+	for position := range sent.Patients {
+		if c.datesOf(row{rows: rows, position: int32(position)}).Last >= c.load.Days.Last.NewYear(1) {
+			return true
+		}
+	}
+	return false
+}
+
 // spanHash is the same for all copies of one patient's span.
 func (c *chooser) spanHash(patient uint64, span row) uint64 {
 	hash := mix(patient+1, span.key())

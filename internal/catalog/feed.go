@@ -19,6 +19,8 @@ type feed struct {
 	days pages[[]byte]
 	// mayHaveRows follows from the kinds of the loads alone, so it is public. A load that names no source empties every other feed.
 	mayHaveRows bool
+	// finalDay is the last day of the feed's last load, if that showed that no span reaches a later year.
+	finalDay *day.Day
 }
 
 type feedName struct {
@@ -167,7 +169,7 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 			days = days.Intersect(f.days.extent())
 		}
 		mayHaveRows := index == own && (f.mayHaveRows || load.Kind != bucket.Delete)
-		d.feeds[index] = &feed{feedName: f.feedName, mayHaveRows: mayHaveRows, days: f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
+		d.feeds[index] = &feed{feedName: f.feedName, mayHaveRows: mayHaveRows, finalDay: f.finalDayAfter(&load), days: f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
 			encodings := splitFeedPage(old)
 			for of := within.First; of <= within.Last; of++ {
 				if encoding := &encodings[placeInPage(of)]; index == own {
@@ -181,6 +183,15 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 			return joinFeedPage(&encodings)
 		})}
 	}
+}
+
+func (f *feed) finalDayAfter(load *Load) *day.Day {
+	if load.Kind == bucket.Delete {
+		return f.finalDay
+	} else if load.Rules&bucket.IsFinal != 0 {
+		return new(load.Days.Last)
+	}
+	return nil
 }
 
 // addFeed returns a feed's number, and gives it one if it has none.

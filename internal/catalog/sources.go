@@ -200,7 +200,7 @@ func (d *Dataset) SourceWithoutYear(table int, newYear day.Day) (name string, fo
 	}
 	for _, loaded := range d.eachDay(day.Range{First: newYear, Last: newYear}) {
 		for index, f := range d.feeds {
-			if f.table == table && f.mayHaveRows && !loaded.arrived.has(index) {
+			if f.table == table && f.mayHaveRows && !loaded.arrived.has(index) && (f.finalDay == nil || newYear <= *f.finalDay) {
 				return append([]string{""}, d.Sources...)[f.source], true
 			}
 		}

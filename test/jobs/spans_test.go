@@ -88,3 +88,24 @@ func TestARangeCannotStartInAYearThatLacksASourcesSpans(t *testing.T) {
 	load("3", "2027-01-01", "--allow-fewer")
 	p.expect(count, `[[1]]`, "--from", "2027-01-01", "--to", "2027-01-01")
 }
+
+func TestASourceThatHasLeftLoadsNoLaterYear(t *testing.T) {
+	t.Parallel()
+	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
+	p.Run("dataset", "create", p.file(membersSchema))
+	const header, count = "patient_id,first_day,last_day\n", "SELECT COUNT(*) FROM enrolment"
+	last := func(end string, flags ...string) []string {
+		return append([]string{"load", "plan", p.file(header + "1,2024-03-01," + end + "\n"), "--table", "enrolment", "--source", "gone", "--from", "2024-01-01", "--to", "2024-12-31"}, flags...)
+	}
+	p.refuses("some are open", last("", "--final")...)
+	p.refuses("some are open", last("2025-01-01", "--final")...)
+	p.refuses("replaces all", last("2024-12-31", "--final", "--append")...)
+	p.Run(last("2024-12-31", "--final")...)
+	p.load("enrolment", header+"2,2024-03-01,\n", "--source", "staying", "--from", "2024-01-01", "--to", "2025-12-31")
+	p.expect(count, "[[1]]", "--from", "2025-01-01", "--to", "2025-01-01")
+	p.expect(count, "[[2]]", "--from", "2024-01-01", "--to", "2025-01-01")
+
+	p.Run(last("", "--to", "2025-12-31")...) // it is back
+	p.load("enrolment", header+"2,2024-03-01,\n", "--source", "staying", "--from", "2024-01-01", "--to", "2026-12-31")
+	p.refuses("--source gone", "query", count, "--rho", "1", "--from", "2026-01-01", "--to", "2026-01-01")
+}

@@ -69,7 +69,7 @@ func checkSpans(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.Err
 			command += " --source " + source
 		}
 		return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
-			"The answer could lack spans of %s that are open on %s, since %s has not loaded that year. Start in another year, or ask a steward to load that source's latest file again: %s",
+			"The answer could lack spans of %s that are open on %s, since %s has not loaded that year. Start in another year, or ask a steward to load that source's latest file again, with --final if it has left: %s",
 			table, read.Days.First, cmp.Or(source, "the unnamed source"), command)
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 
 // checkRequest refuses what is wrong with a commit's request, whatever the stored rows are.
 func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
+	_, _, hasLastingSpans := c.table(dataset).Ends()
 	switch r := c.request; {
 	case !seesCounts(c.user) && (r.MaxLoss != 0 || r.Restore != ""):
 		return stop(apitypes.CodeStewardOnly, "--max-loss and --restore concern the whole dataset, so only a steward may give them")
@@ -24,6 +25,8 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeStewardOnly, "a new day unlocks the budget of earlier ones, so only a steward may create one over %d days after today; check --to", mostDaysAhead)
 	case c.prepares() && (c.Kind != bucket.ReplaceAll || c.Days.Intersect(dataset.UnretiredDays()) != c.Days):
 		return stop(apitypes.CodeDayLost, "--restore prepare is for a file that will replace loaded days, and that names no source; check --from and --to")
+	case r.Final && (!hasLastingSpans || c.Kind != bucket.Replace && c.Kind != bucket.ReplaceAll || c.prepares()):
+		return stop(apitypes.CodeFewerRows, "--final is for a file that replaces all of a source's spans, in a table whose spans have a start and an end")
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
 	case len(r.Clamps) != c.Days.Len():
@@ -83,7 +86,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
+	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
 }
 
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only

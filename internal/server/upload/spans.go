@@ -42,6 +42,18 @@ func (t ticket) checkYears(dataset *catalog.Dataset) error {
 	return nil
 }
 
+// checkFinal refuses to excuse a source from the later years unless none of them needs a copy of its spans.
+func (t *trial) checkFinal() error {
+	switch {
+	case t.request.Final && t.load.Rules == 0:
+		return stop(apitypes.CodeFewerRows, "--final works once every node is upgraded")
+	case t.outlasts:
+		return stop(apitypes.CodeFewerRows, "--final says that no span reaches %s, but some are open or end later, and would be missing from then on; "+
+			"give those the source's last day as their end", t.Days.Last.NewYear(1))
+	}
+	return nil
+}
+
 // lastReplacedDay returns the last day, in the load's last year, for which it or any feed that it may replace has been loaded.
 func (t ticket) lastReplacedDay(dataset *catalog.Dataset) day.Day {
 	rest := day.Range{First: t.Days.Last, Last: t.Days.Last.NewYear(1) - 1}

@@ -45,6 +45,7 @@ type trial struct {
 	crowdedOut    int64
 	telling       int
 	wasUnrecorded bool
+	outlasts      bool
 	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
 	addsRows bool
 }
@@ -70,6 +71,9 @@ func (c *candidate) follow(view *catalog.View) {
 		}
 		if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {
 			c.load.Rules |= bucket.SparesReserves
+		}
+		if c.request.Final {
+			c.load.Rules |= bucket.IsFinal
 		}
 	}
 }
@@ -151,7 +155,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
 	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
-	t.wasUnrecorded = t.wasUnrecorded || tally.WasUnrecorded
+	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
 	t.crowdedOut, t.telling = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling
 
 	counts := &t.load.Counts
