@@ -46,6 +46,7 @@ func (c *Client) SetNodeState(ctx context.Context, id uint32, state string) (Nod
 
 // RemoveNode removes a draining or lost node. lose names what the cluster may lose with it,
 // of "answers", "blocks" and "replicas". Any other risk is refused with the code not_drained.
+// "secrecy" lets the node keep the vault's key until an upgrade ends.
 func (c *Client) RemoveNode(ctx context.Context, id uint32, lose ...string) (NodeState, error) {
 	return c.changeNode(ctx, id, apitypes.NodeChange{State: "removed", Lose: lose})
 }

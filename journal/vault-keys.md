@@ -28,11 +28,11 @@ Each file's header names the **generation** of its key. Generation 0 is the firs
 1. A new key is made by a node that is not removed, from the holders in the catalog less the removed ones, and from the keys that members have shown on their authenticated links. Holders in the vault's copy are never carried over.
 2. The catalog refuses the ring if there has been a removal, or another ring, since the version that it was made from.
 3. A node that lacks the key asks a peer. The peer shares the ring of a view in which the asker is a member. Whoever has a ring has the removals before it.
-4. A node writes under the newest ring that it knows of, or not at all. It looks at its catalog before each write, and at the vault's copy every few seconds.
+4. A node writes under the newest ring that it knows of, or not at all. It looks at its catalog before each write, and at the vault's copy unless a look began in the last 2 seconds.
 5. The receipt key is replaced after the vault's, so its entry is shipped under the new key.
 6. A ring from the vault is taken only if it continues the catalog's, and opens only if every key in it has its hash. So whoever lacks the present key cannot make the nodes use another.
 
-`ration cluster remove` returns after step 5. The cluster is not healthy between the removal and the new key.
+`ration cluster remove` returns after step 5, and no sooner than 2.2 seconds after it has seen the ring in the vault. So a write that begins afterwards rests on a look that began after the ring was stored, even on a node that is cut off. The cluster is not healthy between the removal and the new key.
 
 ## No restore becomes impossible
 
@@ -44,6 +44,5 @@ Each file's header names the **generation** of its key. Generation 0 is the firs
 ## What it does not do
 
 - Files from before the removal stay under the old key. The node could have copied them anyway.
-- A node that is cut off from every peer that knows of the removal learns of it from the vault. That takes up to three seconds, or a second for each node of the cluster. Such a removal needs `--lose`, or that node to count as lost.
-- A node that is removed during an upgrade keeps the key until the upgrade ends, since older nodes cannot read the new format. The status warns of that.
+- Nodes of 0.4.0 can neither read nor write under a new key, and nothing can stop their writes short of stopping them. So while one is active, a removal is refused without `--lose secrecy`. With that flag, or through such a node, the removed one keeps the key until the upgrade ends, and the status warns of that. The receipt key is then replaced a second time. If a node is silent, so that its release is unknown, the removal stands and the command fails with the same warning.
 - Whoever can write to the store can still destroy the vault, or forge files under an old key.

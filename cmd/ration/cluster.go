@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -132,7 +133,7 @@ func newResumeCommand() *cobra.Command {
 
 func removedMessage(lose []string) string {
 	advice := "Erase its data and its configuration."
-	if len(lose) > 0 {
+	if len(lose) > 0 && !slices.Equal(lose, []string{"secrecy"}) {
 		advice = "It may have the only copies of some data, so keep its disk safe."
 	}
 	return "Node %d is removed, and stops by itself. " + advice + `
@@ -149,7 +150,7 @@ func newRemoveNodeCommand() *cobra.Command {
 	}
 	command.Flags().DurationVar(&wait, "wait", time.Hour, "how long to wait for its replicas and rows to move")
 	command.Flags().StringSliceVar(&lose, "lose", nil,
-		"remove it even if it may have the only copies of these `kinds` of data: answers, blocks (the rows), replicas")
+		"remove it even if it may have the only copies of these `kinds` of data: answers, blocks (the rows), replicas; or secrecy, if an upgrade leaves it the vault's key")
 	return withClient(command, func(command *cobra.Command, cluster *client.Client, args []string) error {
 		var last string
 		for deadline := time.Now().Add(wait); ; {

@@ -91,7 +91,7 @@ type NewNode struct {
 // NodeChange sets what a node is for.
 type NodeChange struct {
 	State string   `json:"state" enum:"active,draining,removed" doc:"Only a node that has drained can be removed."`
-	Lose  []string `json:"lose,omitempty" doc:"What a removal may lose, if the node has the only copies: any of answers, blocks and replicas."`
+	Lose  []string `json:"lose,omitempty" doc:"What a removal may lose, if the node has the only copies: any of answers, blocks and replicas. With secrecy, it may keep the vault's key until an upgrade ends."`
 }
 
 // NodeState is a node's state after a change.

@@ -39,7 +39,7 @@ func (c *Catalog) RetireExposedKey(ctx context.Context, view *View) error {
 	}
 	// Whoever has the removal sends that node nothing more: see show. It may have led the group, or still follow it.
 	c.announce(ctx, view.Version, c.everyone())
-	_, err := c.RotateReceiptKey(ctx, ClusterActor, fmt.Sprint("after the arrangement of version ", view.Arranged))
+	_, err := c.RotateReceiptKey(ctx, ClusterActor, fmt.Sprint("after the arrangement of version ", max(view.Arranged, view.vaultKeyMade)))
 	return err
 }
 

@@ -89,3 +89,39 @@ func TestPlacementNeedsANodeForEachReplica(t *testing.T) {
 		t.Error("3 replicas were placed on 2 nodes")
 	}
 }
+
+func TestReplacingADeadZoneSpreadsEveryGroupAgain(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		for _, dead := range []NodeState{Active, Lost} { // the cluster may have given the zone up by then
+			var nodes []Node
+			for i := range 12 {
+				nodes = append(nodes, Node{ID: transport.NodeID(i + 1), Zone: string("abc"[i%3])})
+			}
+			groups := make([][]transport.NodeID, 41)
+			arrange := func() {
+				var err error
+				if groups, err = place(nodes, groups, replicas); err != nil {
+					t.Fatal(err)
+				}
+			}
+			arrange()
+			for i := 2; i < 12; i += 3 {
+				nodes[i].State = dead
+			}
+			arrange()
+			for i := 2; i < 12; i += 3 {
+				nodes[i].State = Draining
+				nodes = append(nodes, Node{ID: transport.NodeID(len(nodes) + 1), Zone: "d"})
+				arrange()
+			}
+			for _, members := range groups {
+				inZone := map[string]int{}
+				for _, id := range members {
+					if inZone[nodes[id-1].Zone]++; 2*inZone[nodes[id-1].Zone] > replicas {
+						t.Fatalf("one zone has most of %v", members)
+					}
+				}
+			}
+		}
+	}
+}

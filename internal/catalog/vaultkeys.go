@@ -35,6 +35,8 @@ func (v *View) setVaultKeys(change *catalogpb.SetVaultKeys) error {
 	}
 	if ring.Generation() > v.VaultKeys.Generation() {
 		v.vaultKeyMade = v.Version
+		// In an upgrade, the receipt key is replaced first, and so is shipped under a key that the removed node has.
+		v.RemovedNodeHasKey = v.RemovedNodeHasKey || v.Vault != nil
 	}
 	v.VaultKeys, v.VaultKeysSet = ring, v.Version
 	return nil

@@ -285,7 +285,7 @@ func (f *Folder) writeNode(dir string, id transport.NodeID, site Site, peers map
 	if err := writeJSON(filepath.Join(dir, node.IdentityFile), identity); err != nil {
 		return err
 	}
-	if err := f.writeVault(dir); err != nil {
+	if err := f.writeVault(dir, peers); err != nil {
 		return err
 	}
 	config := node.DefaultConfig()

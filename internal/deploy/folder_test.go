@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"ration/internal/cluster/transport"
 	"ration/internal/server/node"
+	"ration/internal/vault"
 )
 
 func must(t *testing.T, err error) {
@@ -63,5 +65,17 @@ func TestOnlyANodeOnThisMachineIsLeftAnOrderAndOnlyOnce(t *testing.T) {
 	must(t, folder.AddNode(2, oneSite[0], nil))
 	if orders, _ := filepath.Glob(filepath.Join(folder.Dir, "orders", "*")); len(orders) > 0 {
 		t.Errorf("there are the orders %q", orders)
+	}
+}
+
+func TestANewNodeGetsTheVaultOfAMember(t *testing.T) {
+	folder, err := Init(t.TempDir(), oneSite, Shape{})
+	must(t, err)
+	must(t, folder.AddNode(2, oneSite[0], nil))
+	must(t, node.UpdateVaultConfig(folder.ConfigDir(1), vault.Config{URL: "file:///old"}))
+	must(t, node.UpdateVaultConfig(folder.ConfigDir(2), vault.Config{URL: "file:///moved"}))
+	must(t, folder.AddNode(3, oneSite[0], map[transport.NodeID]string{2: "b:1", 3: "c:1"}))
+	if config, err := node.ReadVaultConfig(folder.ConfigDir(3)); config.URL != "file:///moved" {
+		t.Errorf("with node 1 removed, the new node has %q, %v", config.URL, err)
 	}
 }

@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/pki"
+	"ration/internal/cluster/transport"
 	"ration/internal/server/node"
 	"ration/internal/server/restore"
 	"ration/internal/vault"
@@ -82,9 +85,13 @@ func (f *Folder) hasShippedTo(config vault.Config) bool {
 	return record.Record != nil
 }
 
-// writeVault gives a new node's configuration folder the vault that the others have.
-func (f *Folder) writeVault(dir string) error {
+// writeVault gives a new node's configuration folder the vault that the others have. The folder of
+// a node that was removed may still be here, with keys that have since been replaced.
+func (f *Folder) writeVault(dir string, members map[transport.NodeID]string) error {
 	stored, err := f.Vault()
+	if ids := slices.DeleteFunc(slices.Sorted(maps.Keys(members)), func(id transport.NodeID) bool { return !f.HasNode(id) }); len(ids) > 0 {
+		stored, err = node.ReadVaultConfig(f.ConfigDir(ids[0]))
+	}
 	return errors.Join(err, node.UpdateVaultConfig(dir, cmp.Or(stored, f.secrets.Shape.Vault)))
 }
 

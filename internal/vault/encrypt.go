@@ -22,6 +22,8 @@ import (
 //
 // Format 1 is under the cluster's first secret. Format 2 is under a later one of the Ring, whose generation
 // follows the salt. Its complement comes next, so that damage is never taken for a key that the reader lacks.
+//
+// A release that adds a format must first write the label in it. An unknown number on any other file is damage.
 const (
 	magic            = "RVLT"
 	firstKeyFormat   = 1
@@ -121,6 +123,8 @@ func (e encrypted) open(ctx context.Context, name string, file []byte) ([]byte, 
 	}
 	length, generation := headerBytes, uint32(0)
 	switch number := file[len(magic)]; {
+	case number > encryptionFormat && name != labelName:
+		return nil, damaged
 	case number > encryptionFormat:
 		for _, known := range []byte{firstKeyFormat, encryptionFormat} { // it opens under one if only its number is damaged
 			mended := slices.Clone(file)

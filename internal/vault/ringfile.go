@@ -27,8 +27,8 @@ func (v *Vault) SyncKeys(ctx context.Context) (Ring, error) {
 	}
 }
 
-func (v *Vault) syncKeysOnce(ctx context.Context) (Ring, error) {
-	var stored Ring
+// readRing returns the zero Ring if the file is missing or damaged.
+func (v *Vault) readRing(ctx context.Context) (stored Ring, _ Tag, _ error) {
 	file, tag, err := v.plain.Get(ctx, ringName) // so that a damaged file has a tag too
 	if err == nil {
 		file, err = v.common.open(ctx, ringName, file)
@@ -36,7 +36,24 @@ func (v *Vault) syncKeysOnce(ctx context.Context) (Ring, error) {
 	if err == nil {
 		stored, err = ParseRing(file)
 	}
-	if err != nil && !IsLost(err) {
+	if IsLost(err) {
+		err = nil
+	}
+	return stored, tag, err
+}
+
+// lookAtRing tells a node that is cut off from the catalog of a new key.
+func (v *Vault) lookAtRing(ctx context.Context) error {
+	stored, _, err := v.readRing(ctx)
+	if err == nil {
+		_, _ = v.keyring.learn(stored) // SyncKeys reports a ring of another history
+	}
+	return err
+}
+
+func (v *Vault) syncKeysOnce(ctx context.Context) (Ring, error) {
+	stored, tag, err := v.readRing(ctx)
+	if err != nil {
 		return Ring{}, err
 	}
 	ring, err := v.keyring.learn(stored)
@@ -62,7 +79,11 @@ func (v *Vault) Admit(ctx context.Context, ring Ring, holders []Holder) error {
 }
 
 // writingKey implements keySource. No file is written under a key before the vault has that key's ring.
+// And no write that begins LeaseTime after that is under an earlier key.
 func (v *Vault) writingKey(ctx context.Context) (generation int, key []byte, _ error) {
+	if err := v.knowsRing.Keep(func() error { return v.lookAtRing(ctx) }); err != nil {
+		return 0, nil, err
+	}
 	generation = v.keyring.generation()
 	if int64(generation) > v.storedGeneration.Load() {
 		ring, err := v.SyncKeys(ctx)

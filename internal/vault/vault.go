@@ -40,6 +40,7 @@ type Vault struct {
 	unfilled      atomic.Bool
 	// storedGeneration is that of the ring which the vault was last seen to have.
 	storedGeneration atomic.Int64
+	knowsRing        Lease
 }
 
 // Open returns the vault of the cluster whose keys are given. It reads and writes nothing.

@@ -117,7 +117,8 @@ func TestAFileOpensOnlyWholeAndUnderItsOwnName(t *testing.T) {
 	expect(t, "a renamed file", read("other", file), ErrDamaged)
 	header := slices.Clone(file[:headerBytes])
 	header[len(magic)] = encryptionFormat + 1
-	expect(t, "a later release's file", read("file", cipherOf([]byte("secret"), "file", header).Seal(header, onlyNonce, nil, nil)), format.ErrNewer)
+	expect(t, "a later release's label", read(labelName, cipherOf([]byte("secret"), labelName, header).Seal(header, onlyNonce, nil, nil)), format.ErrNewer)
+	expect(t, "a damaged format and salt", read("file", slices.Replace(slices.Clone(file), len(magic), len(magic)+2, 0xff, ^file[len(magic)+1])), ErrDamaged)
 	for i := range file {
 		changed := slices.Clone(file)
 		changed[i] ^= 2

@@ -51,6 +51,49 @@ func (n *node) retireExposedKeys(ctx context.Context) error {
 	return n.catalog.RetireExposedKey(ctx, view)
 }
 
+// checkKeyCanBeReplaced finds the nodes that would keep a removed one's key in use, since they could not read under a new one.
+func checkKeyCanBeReplaced(view *catalog.View, reports []report, leaving transport.NodeID) error {
+	if view.Vault == nil || view.Allows(catalog.Release050) {
+		return nil
+	}
+	var older []transport.NodeID
+	for _, node := range view.NodesIn(catalog.Active) {
+		if said := reports[node.ID-1].Node; said.Up && catalog.Release(said.Release) < catalog.Release050 {
+			older = append(older, node.ID)
+		}
+	}
+	if older == nil {
+		return nil
+	}
+	return apitypes.Errorf(http.StatusConflict, "vault_key_in_use",
+		`node %d could go on reading the vault, whose key cannot be replaced until nodes %v are upgraded. Upgrade them first, `+
+			`or take that machine's access to the store away and give "--lose %s"`, leaving, older, secrecy)
+}
+
+// finishRemoval returns once no node begins a write that the removed one can read.
+func (n *node) finishRemoval(ctx context.Context, accepted stakes) error {
+	if view := n.catalog.View(); view.Vault != nil && !view.Allows(catalog.Release050) { // that node may have been the last to hold it back
+		n.recordRelease(ctx, view, n.gather(ctx, view))
+	}
+	err := n.retireExposedKeys(ctx)
+	switch view := n.catalog.View(); {
+	case err != nil || view.Vault == nil || accepted&secrecy != nothing:
+		return err
+	case !view.Allows(catalog.Release050):
+		return apitypes.Errorf(http.StatusConflict, "vault_key_in_use",
+			"the node is removed, but can read the vault until each other node is upgraded or removed too: take its access to the store away")
+	}
+	opened := n.vault.reopen()
+	if err = opened.err; err == nil {
+		_, err = opened.vault.SyncKeys(ctx)
+	}
+	if err != nil {
+		return apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeVaultUnavailable, "the node is removed, but the vault has yet to get its new key: %v", err)
+	}
+	time.Sleep(vault.LeaseTime + vault.LeaseTime/10) // clocks differ a little in speed
+	return nil
+}
+
 // awaitsVaultKey is false during an upgrade, since older nodes could not read what a new key encrypts.
 func awaitsVaultKey(view *catalog.View) bool {
 	return view.RemovedNodeHasVaultKey() && view.Allows(catalog.Release050)
@@ -165,7 +208,7 @@ func (l *vaultLink) followKeys() {
 	}
 }
 
-// keySyncer puts the vault's ring back if it is lost. It also tells a node that is cut off from the catalog of a new key.
+// keySyncer puts the vault's ring back if it is lost.
 func (n *node) keySyncer(ctx context.Context) chore {
 	var dueAt time.Time
 	return func(view *catalog.View) error {

@@ -99,12 +99,15 @@ func (n *node) remove(ctx context.Context, actor string, id uint32, lose []strin
 	if err != nil {
 		return err
 	}
-	return n.retireExposedKeys(ctx)
+	return n.finishRemoval(ctx, accepted)
 }
 
 // examineRemoval wants the rows from before the last change of nodes on all of their holders, and later ones on enough active nodes.
 func (n *node) examineRemoval(ctx context.Context, view *catalog.View, id transport.NodeID, accepted stakes) (removal catalog.Removal, err error) {
 	reports := n.gather(ctx, view)
+	if err := checkKeyCanBeReplaced(view, reports, id); err != nil && accepted&secrecy == nothing {
+		return removal, err
+	}
 	overlookNewWork(view, reports, apitypes.HealthWait{SinceVersion: view.Arranged})
 	_, found := summarize(view, n.peers(view), reports)
 	found = append(found, n.checkListWithout(ctx, view, reports, id)...)

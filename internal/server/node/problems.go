@@ -17,17 +17,18 @@ const (
 	answers stakes = 1 << iota
 	blocks
 	replicas
+	secrecy // of what is written to the vault afterwards
 
 	nothing stakes = 0
 )
 
-var stakeNames = []string{"answers", "blocks", "replicas"}
+var stakeNames = []string{"answers", "blocks", "replicas", "secrecy"}
 
 func parseStakes(names []string) (set stakes, err error) {
 	for _, name := range names {
 		i := slices.Index(stakeNames, name)
 		if i < 0 {
-			return nothing, apitypes.Errorf(http.StatusBadRequest, "bad_loss", "what a removal may lose is answers, blocks or replicas")
+			return nothing, apitypes.Errorf(http.StatusBadRequest, "bad_loss", "what a removal may lose is answers, blocks, replicas or secrecy")
 		}
 		set |= 1 << i
 	}

@@ -19,7 +19,7 @@ import (
 // openSegments starts the store of segments, which shares its folder and its memory with the day blocks.
 func (n *node) openSegments(memory *scanning.Memory) (*segmentstore.Store, error) {
 	return segmentstore.Open(segmentstore.Config{
-		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: n.vault,
+		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: &fencedLink{Link: n.vault, view: n.catalog.View},
 		Spared: n.ledger.Spared, Admission: n.admission, Memory: memory, Logger: n.logger,
 		Leads:     func() bool { return n.host.Leader(catalog.Group) == n.transport.Self() },
 		OldestPin: n.lastingPin,

@@ -1,10 +1,11 @@
 # known: slow
 # known: needs 0.4.0
-"""A node that is removed during the upgrade from 0.4.0 can read the vault until that upgrade ends.
+"""A node whose removal is forced during the upgrade from 0.4.0 can read the vault until that upgrade ends.
 
 Promise: a removed node reads nothing that is written later.
 
-Trigger: node 4 is removed while node 3 still runs 0.4.0. The control then upgrades node 3.
+Trigger: node 4 is removed with `--lose secrecy` while node 3 still runs 0.4.0. A plain removal must be
+refused then. The control upgrades node 3, and needs no flag.
 
 Cause: a node of 0.4.0 could not read files under a new key, so none is made yet (awaitsVaultKey in
 internal/server/node/keys.go).
@@ -26,9 +27,14 @@ def upgrade(n: int) -> None:
 upgrade(1)
 upgrade(2)
 site.cli("cluster", "drain", 4)
-site.cli("cluster", "remove", 4)
+remove = "cluster", "remove", 4, "--url", "https://" + site.host(1)
+refusal = site.cli(*remove, check=False).stderr
+assert "until nodes [3] are upgraded" in refusal, refusal
 if CONTROL:
     upgrade(3)
+    site.cli(*remove)
+else:
+    site.cli(*remove, "--lose", "secrecy")
 site.user("later")
 drill = site.cli("vault", "drill", "--config", site.config(4), check=False, binary=BIN)
 verdict(

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ration/internal/catalog"
+	"ration/internal/server/restore"
+	"ration/internal/shipping"
+	"ration/internal/vault"
+)
+
+// heldLink calls held while a file is on its way to the vault.
+type heldLink struct {
+	vault.Store
+	held func()
+}
+
+func (heldLink) Outage() error { return nil }
+
+func (l heldLink) Put(ctx context.Context, name string, data []byte) error {
+	l.held()
+	return l.Store.Put(ctx, name, data)
+}
+
+func oldMachine(store vault.Store, held func()) *fencedLink {
+	return &fencedLink{Link: heldLink{store, held}, view: func() *catalog.View { return new(catalog.View) }}
+}
+
+func restoreElsewhere(t *testing.T, store vault.Store) {
+	if err := shipping.AskForRecord(restore.Files(t.Context(), store), shipping.Group(catalog.Group), 1, 1); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(vault.LeaseTime)
+}
+
+func TestMachinesThatOutliveARestoreChangeNoRowsInTheVault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := vault.NewMemory()
+		old := oldMachine(store, func() {})
+		if err := old.Put(t.Context(), "segments/kept", nil); err != nil {
+			t.Fatal(err)
+		}
+		restoreElsewhere(t, store)
+		for _, err := range []error{old.Put(t.Context(), "segments/erased", nil), old.Delete(t.Context(), "segments/kept")} {
+			if !errors.Is(err, errReplacedByRestore) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func TestKnownAWriteThatIsPausedOnItsWayOutlivesARestore(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		store := vault.NewMemory()
+		_ = oldMachine(store, func() { restoreElsewhere(t, store) }).Put(t.Context(), "segments/erased", nil) // only the file matters
+		_, _, err = store.Get(t.Context(), "segments/erased")
+	})
+	if err != nil {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: an old machine's file of rows lands in the vault after a restore")
+}
