@@ -29,6 +29,8 @@ A wait names the newest version that it saw once every active node was ready. Fo
 
 Step 2 comes last, and is repeated for the files that arrive during it. So only a load that ends during the removal's own commit makes the command try again. With `--lose blocks`, steps 2 and 3 hold nothing up.
 
+A removal also overlooks the answers that the leaving node took in the last 10 seconds, in the place of a slow keeper. Each was confirmed with a second copy, and each that the ledger lists is looked for on the other nodes.
+
 ## What is left
 
 - A plain `ration status` under steady large loads still says that one is to be merged, which is true.

@@ -108,7 +108,7 @@ func (n *node) examineRemoval(ctx context.Context, view *catalog.View, id transp
 	if err := checkKeyCanBeReplaced(view, reports, id); err != nil && accepted&secrecy == nothing {
 		return removal, err
 	}
-	overlookNewWork(view, reports, apitypes.HealthWait{SinceVersion: view.Arranged})
+	overlookNewWork(view, reports, apitypes.HealthWait{SinceVersion: view.Arranged, Waited: 2 * storingTime})
 	_, found := summarize(view, n.peers(view), reports)
 	found = append(found, n.checkListWithout(ctx, view, reports, id)...)
 	atStake, err := found.checkRemoval(uint32(id), accepted)

@@ -84,7 +84,7 @@ type round struct {
 	keptSurplus bool
 }
 
-// A comparison is when this node last found that it had all of another keeper's answers.
+// A comparison is when this node last found that it had all of another keeper's answers, or they all of its surplus.
 type comparison struct {
 	arranged uint64
 	at       time.Time
@@ -155,7 +155,7 @@ func (s *Store) runRound(shelf *shelf, compared map[transport.NodeID]comparison)
 		r.status.Surplus = r.count(others)
 	}
 	if others == deliverable && r.layout.MayHandOver(s.self) && !r.keptSurplus && shelf.ctx.Err() == nil {
-		s.handedOver.Store(r.began)
+		s.handedOver.Store(&comparison{r.layout.Arranged, r.began})
 	}
 	r.noteFault(shelf.reclaim())
 	r.status.Answers = r.count(kept) + r.status.Surplus

@@ -148,9 +148,29 @@ func TestDrainingNodesTakeAnswersUntilTheirReplacementsHaveRun(t *testing.T) {
 	isolateReplacements(false)
 	c.settle()
 
-	isolateReplacements(true) // the old nodes were found empty, and may be removed at any moment
+	isolateReplacements(true) // the old nodes may still be a shard's majority
+	c.put(1, 1)
+	if !slices.ContainsFunc([]transport.NodeID{1, 2}, func(old transport.NodeID) bool { return c.stores[old].Status().Surplus > 0 }) {
+		t.Error("the old nodes could all be removed with a new answer")
+	}
+}
+
+func TestADrainingNodeStandsInForAKeeperThatDiesBeforeItsReplacementRuns(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	c.setState(catalog.Draining, 3)
+	c.settle()
+	c.isolate(4, true)
+	c.isolate(2, true)
+	c.put(1, 10)
+}
+
+func TestADrainedNodeNeverTakesAnAnswersOnlyCopy(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.setState(catalog.Draining, 2)
+	c.settle()
+	c.isolate(1, true) // node 2 was found empty, and may be removed at any moment
 	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 100)
-	if _, err := c.stores[1].putUnder(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
+	if _, err := c.stores[2].putUnder(t.Context(), key, answer); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("a write gave %v", err)
 	}
 }

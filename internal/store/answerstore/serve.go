@@ -159,17 +159,21 @@ func (s *Store) accept(ctx context.Context, data []byte) error {
 
 // checkStaying refuses writes on a node that is out of service, which may be removed as soon
 // as it is found empty. It is asked after a write too, since the node may be found so meanwhile.
+//
+// A draining node may still vote, so it takes any write that needs a second copy. Nodes are removed
+// one at a time, and a node that has the second copy is examined only after this one has gone.
 func (s *Store) checkStaying() error {
 	view := s.config.Catalog.View()
-	if self := view.Node(s.self); self != nil && self.State != catalog.Active && !s.awaitsRelief(view) {
-		return fmt.Errorf("node %d is %s", s.self, self.State)
+	self := view.Node(s.self)
+	if self == nil || self.State == catalog.Active || self.State == catalog.Draining && s.layoutOf(view).Quorum > 1 || s.awaitsRelief(view) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("node %d is %s", s.self, self.State)
 }
 
 // awaitsRelief reports whether this node is draining, and has yet to see enough active nodes up to
-// take a write. Until then it takes writes itself, and no round of its maintenance is complete.
-// Once it is false for an arrangement it stays so, so nothing comes after the node is found empty.
+// take a write. Until then it takes any write, and no round of its maintenance is complete.
+// Once it is false for an arrangement it stays so, so no answer's only copy comes after the node is found empty.
 func (s *Store) awaitsRelief(view *catalog.View) bool {
 	if self := view.Node(s.self); self == nil || self.State != catalog.Draining {
 		return false

@@ -104,7 +104,7 @@ type Store struct {
 	readWarning   rate.Sometimes
 	vaultReaders  *semaphore.Weighted // bounds the memory of the packs that Get reads
 
-	handedOver atomic.Value // a time.Time
+	handedOver atomic.Pointer[comparison]
 
 	relieving sync.Mutex
 	relieved  uint64 // the last View.Arranged under which the node, draining, saw enough others up
@@ -248,10 +248,13 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// HandedOver returns a moment whose whole surplus has since reached its keepers, or the zero time. Under load there may always be a newer surplus.
+// HandedOver returns a moment since the last change of nodes whose whole surplus has reached its keepers, or the zero time.
+// Under load there may always be a newer surplus.
 func (s *Store) HandedOver() time.Time {
-	at, _ := s.handedOver.Load().(time.Time)
-	return at
+	if last := s.handedOver.Load(); last != nil && last.arranged == s.config.Catalog.View().Arranged {
+		return last.at
+	}
+	return time.Time{}
 }
 
 // Scrubbed reports whether every copy has been read since the node started, and Status shows what that found.
