@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ration/client"
+	"ration/internal/server/node"
 )
 
 func init() { register(groupOperator, newStatusCommand) }
@@ -35,7 +36,9 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for the cluster to be healthy, and fail if it isn't")
-	return withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
+	dir := command.Flags().String("config", "", "with no token, ask the node on this machine that has this configuration `folder`")
+	command.MarkFlagsMutuallyExclusive("wait", "config")
+	askCluster := withClient(command, func(command *cobra.Command, cluster *client.Client, _ []string) error {
 		status, err := awaitHealthy(command.Context(), cluster, time.Now().Add(wait))
 		if err != nil {
 			return err
@@ -47,7 +50,20 @@ func newStatusCommand() *cobra.Command {
 			return errors.New("the cluster is not healthy: " + status.Problems[0])
 		}
 		return nil
-	})
+	}).RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if *dir == "" {
+			return askCluster(command, args)
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), time.Minute)
+		defer cancel()
+		status, err := node.LocalStatus(ctx, *dir)
+		if err != nil {
+			return err
+		}
+		return printResult(command, status, func(w io.Writer) { printStatus(w, status) })
+	}
+	return command
 }
 
 // awaitHealthy returns the first healthy status or refusal, or the first status or error after the deadline.

@@ -69,6 +69,7 @@ type Catalog struct {
 	view        atomic.Pointer[View]
 	confirmedAt atomic.Pointer[time.Time] // when view was last known to be the newest; zero if never
 	pulsedAt    atomic.Pointer[time.Time] // when the process was last seen to run
+	inTouchAt   atomic.Pointer[time.Time] // when it started, or last met every majority
 	wokeAt      atomic.Pointer[time.Time] // when it started, or its last pause ended
 	heardAt     atomic.Pointer[time.Time] // when it last asked a peer that proved to have a recent copy
 	forked      atomic.Bool               // the copy has entries that the group has lost to a rollback
@@ -128,6 +129,7 @@ func (c *Catalog) Start(propose func(proposal []byte)) {
 	c.propose.Store(&propose)
 	c.wokeAt.Store(new(time.Now()))
 	c.pulsedAt.Store(c.wokeAt.Load())
+	c.inTouchAt.Store(c.wokeAt.Load())
 	c.loops.Go(c.pulse)
 	c.loops.Go(c.follow)
 	c.loops.Go(c.announceUsers)

@@ -114,8 +114,25 @@ func (c *Catalog) pulse() {
 			c.wokeAt.Store(&now)
 		}
 		c.pulsedAt.Store(&now)
+		if c.meetsEveryMajority() {
+			c.inTouchAt.Store(&now)
+		}
 	}
 }
+
+// meetsEveryMajority reports whether no change could be committed without a member that this node reaches.
+func (c *Catalog) meetsEveryMajority() bool {
+	members, reached := c.View().Placement[Group], 0
+	for _, id := range members {
+		if id == c.config.Self || c.config.Network.Up(id) {
+			reached++
+		}
+	}
+	return 2*reached >= len(members)
+}
+
+// CutOffFor returns for how long a majority may have been changing the catalog out of this running node's sight.
+func (c *Catalog) CutOffFor() time.Duration { return min(c.Age(), time.Since(*c.inTouchAt.Load())) }
 
 // Age returns how long ago View was last known to be the newest. It is the
 // largest duration if that has never been so.

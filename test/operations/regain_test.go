@@ -1,9 +1,12 @@
 package operations
 
 import (
+	"bytes"
 	"math"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/lab/synth"
@@ -25,12 +28,17 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 	awaitAllMerged(cluster)
 	before, err := count(t.Context(), cluster.Admin, days)
 	must(t, err)
+	var request client.JobRequest
+	var first client.Reply
 	problems := forkCatalog(t, cluster, func() {
 		for seed := range uint64(2) {
 			cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 300, Seed: seed + 2})
 			days.Last++
 			awaitAllMerged(cluster)
 		}
+		request = client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "0.01"}
+		first, err = cluster.Admin.SubmitRaw(t.Context(), "job", request, time.Minute)
+		must(t, err)
 	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
 	if !strings.Contains(problems, "load visits") {
 		t.Fatalf("no load was rolled back: %s", problems)
@@ -42,6 +50,9 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 		}
 	}
 	wantAbout(before + 600)
+	if again, err := cluster.Admin.SubmitRaw(t.Context(), "job", request, time.Minute); again.Status != http.StatusOK || !bytes.Equal(again.Body, first.Body) {
+		t.Errorf("the job on the lost loads gave %s, and now gives %s, %v", first.Body, again.Body, err)
+	}
 	days.Last++
 	cluster.LoadMore("visits", synth.Spec{From: days.Last, Days: 1, Rows: 300, Seed: 4})
 	wantAbout(before + 900)

@@ -69,7 +69,7 @@ func (t *Transport) accept(k *link) error {
 		if _, err = io.ReadFull(k, lane[:]); err != nil {
 			return err
 		}
-		if node, err = pki.NodeOf(k.ConnectionState().PeerCertificates[0]); err != nil || lane[0] > askOnce {
+		if node, err = pki.NodeOf(k.ConnectionState().PeerCertificates[0]); err != nil || lane[0] > askCluster {
 			return errors.Join(err, errOtherProtocol)
 		}
 		if lane[0] >= laneCount {
@@ -80,8 +80,8 @@ func (t *Transport) accept(k *link) error {
 	if err != nil {
 		return err
 	}
-	if lane[0] == askOnce {
-		return errors.Join(t.answerOnce(k, NodeID(node)), errNoLane)
+	if lane[0] >= askOnce {
+		return errors.Join(t.answerOnce(k, NodeID(node), lane[0]), errNoLane)
 	}
 	if err := t.introduce(k, NodeID(node), lane[0]); err != nil {
 		return err

@@ -44,7 +44,7 @@ func (s *Server) addClusterRoutes() {
 	}, func(*call, none) (apitypes.Readiness, error) { return s.Cluster.Readiness() })
 
 	handleJSON(s, route{
-		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor, witness: nobody,
+		name: "getStatus", method: http.MethodGet, path: "/v1/status", roles: catalog.Operator | catalog.Monitor, witness: peers,
 		summary: "Describe the nodes, shards, leaders, lag and holds in doubt",
 		query: []parameter{
 			{"since_version", "For a caller who waits for health: overlook the copying and merging of loads after this version of the catalog.", 0},
@@ -94,7 +94,7 @@ func (s *Server) addClusterRoutes() {
 	})
 
 	s.handle(route{
-		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator | catalog.Monitor, witness: nobody,
+		name: "getMetrics", method: http.MethodGet, path: "/metrics", roles: catalog.Operator | catalog.Monitor, witness: peers,
 		summary: "Read this node's Prometheus metrics", response: mediaType("text/plain"),
 		servesStale: true, // it is how an operator hears that the copy is stale
 	}, func(c *call) error {

@@ -1,8 +1,11 @@
 package httpapi
 
 import (
+	"net/http"
 	"time"
 
+	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/day"
 )
 
@@ -15,10 +18,17 @@ const (
 	catalogMajority witness = iota
 	// anyShard may stand in for that majority, for a read of the ledger that needs only a valid token.
 	anyShard
-	// nobody is for what must work without the catalog: a job, whose shards check its token, and
-	// what an operator looks at in an outage. It is also for a handler that finds its own witness.
+	// peers is for what an operator looks at in an outage. It needs anyShard only once the node has been cut off for longestCut.
+	peers
+	// nobody is for a job, whose shards check its token, and for a handler that finds its own witness.
 	nobody
 )
+
+const longestCut = time.Minute
+
+var errCutOff = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeStale,
+	"this node has not reached most of the catalog's nodes for over a minute, so it cannot know which tokens are revoked. "+
+		`Use another node, or run "ration status --config DIR" with this one's configuration folder`)
 
 var allDays = day.Range{First: day.Date(0, 1, 1), Last: day.Date(9999, 12, 31)}
 
@@ -32,6 +42,11 @@ func (s *Server) hear(c *call, r route) error {
 		return s.checkTokenAgain(c, s.Catalog.Confirm(c.context()))
 	case anyShard:
 		return s.checkTokenAgain(c, s.Accounts.ConfirmToken(c.context(), c.user))
+	case peers:
+		if s.Catalog.CutOffFor() > longestCut && s.hear(c, route{witness: anyShard}) != nil {
+			return errCutOff
+		}
+		return nil
 	default:
 		return nil
 	}

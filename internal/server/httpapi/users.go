@@ -42,7 +42,7 @@ func (s *Server) addUserRoutes() {
 // getMe takes the node's word only for those who may read the status, and must sign in to see an outage.
 func (s *Server) getMe(c *call, _ none) (apitypes.User, error) {
 	if c.user.Roles.Has(catalog.Operator | catalog.Monitor) {
-		return describeUser(c.user), nil
+		return describeUser(c.user), s.hear(c, route{witness: peers})
 	}
 	return describeUser(c.user), s.hear(c, route{witness: anyShard})
 }

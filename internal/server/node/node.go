@@ -246,7 +246,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.host.Close()
-	n.transport.Serve(transport.Status, n.serveReport)
+	n.transport.Serve(transport.Status, n.serveStatus)
 	n.transport.Serve(transport.Vault, n.serveVaultOffer)
 	n.transport.Serve(transport.VaultKey, n.serveVaultKey)
 	n.transport.OnChange(n.forgetURL)

@@ -1,26 +1,22 @@
 # known: slow
-"""A node that is cut off goes on giving a revoked token its status, metrics and profiles.
+"""A node that is cut off gives a revoked token its status and metrics for a minute.
 
-Promise: once a revocation succeeds, the token is refused through any node (O12, G17). O13 admits the
-exception.
+Promise: once a revocation succeeds, the token is refused through any node.
 
-Trigger: node 3 is cut off from the others when an operator's token is revoked. `catalog_stale_after` is off
-by default. The case waits 80 seconds, or $WAIT.
+Trigger: node 3 is cut off from the others when an operator's token is revoked. It must refuse the token
+after that minute, and still give its status to whoever has its folder.
 
-Cause: the node alone checks the token for those requests, against a copy of the catalog of any age
-(internal/catalog/currency.go).
+Cause: a revocation does not wait out that minute (longestCut in internal/server/httpapi/currency.go).
 
 The control cuts the node off after the revocation.
 """
 
-import os
 import urllib.request
 
 from defaults_links import Links
 from lab import CONTROL, Cluster, verdict
 from steps import until
 
-WAIT = int(os.environ.get("WAIT", 80))
 c = Cluster()
 eve = c.user("eve", "operator")
 links = Links(c)
@@ -45,5 +41,8 @@ if not CONTROL:
     links.cut_off(2)
 c.cli("user", "revoke", "eve")
 links.cut_off(2)
-until(lambda: not served(), WAIT)
-verdict(not served(), f"up to {WAIT} s after its confirmed revocation, the token is served {served()}")
+at_first = served()
+until(lambda: not served(), 180)
+assert not served(), "the token is served for good"
+assert "node 1 is down" in c.cli("status", "--config", c.dir / "config" / "node3").stdout
+verdict(not at_first, f"just after its confirmed revocation, the token is served {at_first}")
