@@ -21,9 +21,31 @@ The nodes in reach have the same state in both, but for hashes of the blocks, fr
 So the job can only wait, or be charged with no answer to give. Waiting leaves it free to be cancelled, and costs nothing if the copies never return.
 
 The proof takes the placement as given. No placement avoids it unless every majority of a shard has a copy of each of the shard's days. Ration keeps blocks apart from shards, so that
-[storage and scans spread over all nodes](../data-placement.md): with the default single shard, its three or five members would otherwise keep most of every day's copies. That was not tried.
+[storage and scans spread over all nodes](../data-placement.md): with the default single shard, its three or five members would otherwise keep most of every day's copies.
 
 **Open.** `test/known/cases/job-waits-for-absent-day.py` shows the wait, and is expected to fail.
 
 **Checked** by a second reader, who added the catalog's hashes. The proof is sound for a given placement. It does not show that promise 5 cannot be kept: a placement that follows the shards
 would keep it, and a cluster with no more nodes than replicas has one.
+
+## Copies on the shard's nodes
+
+**Fix.** Each node with a replica of a shard now also copies every bucket's segments of that shard's days, and the tables of patients. It does so while the dataset is in the first size class, which ends at about 128 million rows.
+These copies count for no load's durability. The node scans them only as a last resort, so that it needs no more memory than before. It fetches them while they leave 40% of its disk free, or 4 GiB, and drops them at half of that.
+
+**Cost.** On seven nodes with one shard, each of its three nodes went from two or three fifths of the segments to all of them. That is up to 3 GB of the manual's visits, and is fetched again after each erasure or large load.
+
+**Tests.** `TestAMajorityOfTheShardIsEnoughToScanASmallDataset` and `TestAShardsNodeDropsItsCopiesWhenItsDiskFills`.
+
+**Still open.** The script now states a larger size. A job also waits if its days have a load that is not yet merged and copied. Both could be narrowed further, by more disk and by slower loads.
+
+### No placement serves every dataset
+
+Let a shard have *r* replicas, on nodes that can each store *C* bits. A majority is *m* = ⌊*r*/2⌋ + 1 of them. Suppose that every job that fits is answered while only such a majority is up.
+
+1. Take *N* cells, each a day of that shard with a value of each column. Choose *k* so that a job on one cell, at a cost that fits, has an interval of under ±*k*/2. Give each cell no rows or *k*, by a fair coin.
+2. Load those rows, and cut off all but the *m* nodes. What they answer then follows from their at most *m*·*C* bits.
+3. Any one cell can now be asked for. Its interval covers the truth 95% of the time, so it tells that cell's coin 95% of the time.
+4. By Fano's inequality the nodes' bits then share at least 1 − *H*(0.05) > 0.71 bits with each coin. The coins are independent, so *m*·*C* ≥ 0.71·*N*.
+
+So no design answers for a dataset with *N* above 1.41·*m*·*C*, though a cluster with more nodes can store it. The only other choices are to refuse such loads, or to charge a job that cannot be answered. The bound is loose, and says nothing of datasets that would fit those nodes.

@@ -171,7 +171,7 @@ func (g *gather) assign(
 	for _, b = range currentBuckets(dataset, buckets) {
 		var node transport.NodeID
 		mayTake := !slices.Contains(tried[b], s.self)
-		canTake := mayTake && (g.isLastResort && p.isKeeper(s.self, b) || g.isReady(dataset, p, at, b))
+		canTake := mayTake && (g.isLastResort && p.isKeeper(s.self, b) || (g.isLastResort || !g.isOnlyShardCopy(dataset, p, b)) && g.isReady(dataset, p, at, b))
 		isWilling := false
 		if !canTake || s.config.Spared(s.self) {
 			node, isWilling = s.peers.Choose(p.ranking(b)[:choice.Holders], choice)

@@ -63,5 +63,5 @@ func TestAScanEndsThoughNoNodeReachesAllOfItsBuckets(t *testing.T) {
 			}
 			c.must(c.scan(id, c.view(), allDays))
 		}
-	})
+	}, withoutShardCopies)
 }

@@ -28,17 +28,25 @@ var ErrNoRoomToRewrite = errors.New("the nodes' disks have no room for a second 
 // checkRoom leaves the ledger and the catalog room on the disk. Without them no job would run,
 // and no load could be decided, so no file could ever be deleted.
 func (s *Store) checkRoom(sizeBytes int, reserveDivisor uint64) error {
-	disk, err := s.usage.Read(s.config.Dir, scanning.LastResortChecks, func(func()) (*vfs.DiskUsage, error) {
-		disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
-		return &disk, err
-	})
+	disk, err := s.diskUsage()
 	if errors.Is(err, scanning.ErrDiskHangs) {
 		return err
 	}
-	if err == nil && disk.AvailBytes < uint64(sizeBytes)+min(disk.TotalBytes/reservedParts, mostReservedBytes)/reserveDivisor {
+	if err == nil && disk.AvailBytes < uint64(sizeBytes)+reserveOf(disk)/reserveDivisor {
 		return errNoRoom
 	}
 	return nil
+}
+
+func (s *Store) diskUsage() (*vfs.DiskUsage, error) {
+	return s.usage.Read(s.config.Dir, scanning.LastResortChecks, func(func()) (*vfs.DiskUsage, error) {
+		disk, err := s.config.Disk.GetDiskUsage(s.config.Dir)
+		return &disk, err
+	})
+}
+
+func reserveOf(disk *vfs.DiskUsage) uint64 {
+	return min(disk.TotalBytes/reservedParts, mostReservedBytes)
 }
 
 // writeIfRoom is for a merge or a copy. A load of two rows can have those write all of a table again.

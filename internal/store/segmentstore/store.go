@@ -99,15 +99,16 @@ type limits struct {
 
 	pieceBytes int64 // of a file, in one call
 
-	firstClassRows float64 // about where the first size class ends
-	popularRows    float64 // the most that a node copies of the newest days, by the size class
+	firstClassRows  float64 // about where the first size class ends
+	popularRows     float64 // the most that a node copies of the newest days, by the size class
+	classesOnShards int     // is how many size classes have copies on their shards' nodes
 
 	eagerTotals bool // builds each total at once, whether or not it pays
 }
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
-	longScan: 10 * time.Millisecond, pieceBytes: 32 << 20, firstClassRows: 128e6, popularRows: 32e6,
+	longScan: 10 * time.Millisecond, pieceBytes: 32 << 20, firstClassRows: 128e6, popularRows: 32e6, classesOnShards: 1,
 }
 
 // Store is one node's part of the store. It is safe for concurrent use.

@@ -225,7 +225,7 @@ func TestDaysAreOutOfReachWhileABucketsHoldersAreAway(t *testing.T) {
 		c.start(holders[1], disks[1], c.view())
 		c.eventually("the days are within reach", func() bool { return s.Reachable(c.dataset(), oldDays) })
 		c.scanEverywhere(c.view(), allDays)
-	})
+	}, withoutShardCopies)
 }
 
 func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {

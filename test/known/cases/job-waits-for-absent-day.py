@@ -1,5 +1,6 @@
 """A job that fits doesn't run while every copy of its day is down, although its shard has a majority.
 
+The dataset's stated size is too large for copies on the shard's nodes.
 Of seven nodes, the three that hold one bucket are killed. The job waits uncharged, and is told why.
 The case sees it run by itself once a copy is back. The control leaves one copy up.
 """
@@ -12,7 +13,7 @@ from lab import CONTROL, Cluster, verdict
 from steps import DAY, balance, charged, folder, healthy, members, spend, until, visits
 
 cluster = Cluster(nodes=7)
-visits(cluster, "2023-01-01", DAY)
+visits(cluster, "2023-01-01", DAY, size={"patients": 1000, "rows": 200_000_000})
 ann = cluster.user("ann")
 shard = set(members(healthy(cluster)["shards"][0]))
 
