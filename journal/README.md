@@ -77,6 +77,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A trial of erasing, retiring and deleting](trial-of-erasure.md)
 - [What a load makes cold](what-a-load-makes-cold.md)
 - [Waiting for a tick](waiting-for-a-tick.md)
+- [Leads about the store](leads-store.md)
 - [Waiting for cold work](waiting-for-cold-work.md)
 - [Sizes that prove nothing](sizes-that-prove-nothing.md)
 - [Paying for every scan of a charge](repeated-scans.md)

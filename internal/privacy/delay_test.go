@@ -133,8 +133,8 @@ func TestDelaysHaveTheGammaDistribution(t *testing.T) {
 
 // journal/sizes-that-prove-nothing.md quotes these figures.
 func TestEachPartOfASegmentsSpareRoomLosesLittle(t *testing.T) {
-	const drawMean, patientRows = 1000, 240
-	if loss, chance := lossOfDelay(mustCap(t, 10, 1e-7).Order, []time.Duration{3 * drawMean}, patientRows); loss > 0.0035 || chance > 4e-12 {
+	const drawMean, patientRows = 1000, 120
+	if loss, chance := lossOfDelay(mustCap(t, 10, 1e-7).Order, []time.Duration{3 * drawMean}, patientRows); loss > 0.0008 || chance > 1e-15 {
 		t.Errorf("it loses %g, but for a chance of %g", loss, chance)
 	}
 }

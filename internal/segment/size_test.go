@@ -49,7 +49,7 @@ func TestAPatientWithManyRowsRarelyChangesASegmentsSize(t *testing.T) {
 
 func TestASizeChangesAsOftenInALoadOfNoRowsAsInOneOfAPatient(t *testing.T) {
 	t.Parallel()
-	const loads, others, own = 200, 8000, 20 * 16
+	const loads, others, own = 200, 8800, 20 * 16
 	var changes [2]int
 	for stamp := range uint64(loads) {
 		before := bytesReadOf(t, Header{Stamp: 2 * stamp, DrawsRoomAfresh: true}, others)
@@ -71,7 +71,7 @@ func TestSpareRoomIsNeverNearZeroAndManyLoadsDoNotAverageItAway(t *testing.T) {
 	for seed := range byte(200) {
 		sum := 0
 		for stamp := range uint64(loads) {
-			spare := (&Header{Seed: [16]byte{seed}, Stamp: stamp, DrawsRoomAfresh: true}).spareRows(mean)
+			spare := (&Header{Seed: [16]byte{seed}, Stamp: stamp, DrawsRoomAfresh: true}).spareRows(mean / 2)
 			least, sum = min(least, spare), sum+spare
 		}
 		lowestMean, highestMean = min(lowestMean, sum/loads), max(highestMean, sum/loads)
@@ -83,7 +83,7 @@ func TestSpareRoomIsNeverNearZeroAndManyLoadsDoNotAverageItAway(t *testing.T) {
 
 func TestBothFormatsKeepTheirSpareRoom(t *testing.T) {
 	t.Parallel()
-	for afresh, want := range map[bool]int{false: 3344, true: 2917} {
+	for afresh, want := range map[bool]int{false: 3344, true: 3092} {
 		h := Header{Days: day.Range{Last: 27}, Stamp: 7, Seed: [16]byte{1}, DrawsRoomAfresh: afresh}
 		built, err := Build(&schema.Schema{Unit: schema.Unit{RowsPerDay: 1}, OnSegments: true}, h, nil)
 		if err == nil {

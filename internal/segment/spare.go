@@ -14,7 +14,7 @@ import (
 // A job on a node that lacks memory can tell a segment's size, so the planes have room for a secret number
 // of spare rows. journal/sizes-that-prove-nothing.md says what a size can then tell.
 
-// spareRange returns the mean of spareRows, unless that is tiny: a hundred times the rows that the protected unit can have in a segment.
+// spareRange sizes the draws of spareRows. It is a hundred times the rows that the protected unit can have in a segment.
 func spareRange(unit schema.Unit, days day.Range) uint16 {
 	const forEachRow = 100
 	rows := unit.RowsPerDay
@@ -27,13 +27,15 @@ func spareRange(unit schema.Unit, days day.Range) uint16 {
 // spareRows returns how many more rows the planes have room for.
 func (h *Header) spareRows(spareRange uint16) int {
 	const leastMean = 3072
-	mean := uint32(max(leastMean, spareRange))
 	drawn := sha256.Sum256(fmt.Append(h.Seed[:], h.Table, h.Bucket.First, int32(h.Days.First)))
 	if !h.DrawsRoomAfresh {
+		mean := uint32(max(leastMean, spareRange))
 		return int(binary.LittleEndian.Uint32(drawn[:])%mean + binary.LittleEndian.Uint32(drawn[4:])%mean)
 	}
 	// Without the fixed part, the mean of many sizes would show the rows. Without the fresh one, a change of size would prove a change of rows.
-	return gamma(drawn, mean/2) + gamma(sha256.Sum256(binary.LittleEndian.AppendUint64(drawn[:], h.Stamp)), mean/2)
+	fresh := sha256.Sum256(fmt.Append(drawn[:], h.Stamp, h.Bucket.Last)) // a cut has no stamp
+	meanOfEach := uint32(max(leastMean/2, spareRange))
+	return gamma(drawn, meanOfEach) + gamma(fresh, meanOfEach)
 }
 
 // gamma returns a sum of exponential draws, rounded down. It is the same on every processor.

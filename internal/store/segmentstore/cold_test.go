@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/day"
 	"ration/internal/schema"
 	"ration/internal/segment"
@@ -82,4 +83,17 @@ func TestKnownColdWorkThatOutlastsItsAllowanceShows(t *testing.T) {
 		}
 	})
 	t.Skip("KNOWN BUG: a job shows within a factor of two how long such work took")
+}
+
+func TestKnownAScanShowsWhetherAnotherHasReadItsColumn(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		alone := c.timeOfSum()
+		c.makeCold(0)
+		must(c.node(1).store.Scan(admission.For(c.t.Context(), 7), c.dataset(), 0, sumOfAllDays))
+		if c.timeOfSum() == alone {
+			c.t.Error("the bug has gone, so take it out of the README's known issues")
+		}
+	})
+	t.Skip("KNOWN BUG: all analysts share a node's columns")
 }

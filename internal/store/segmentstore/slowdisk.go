@@ -136,7 +136,7 @@ func (s *Store) readOrBorrowFile(ctx context.Context, dataset *catalog.Dataset, 
 // untilOvertaken returns a context for deriving the states at a point. It ends if the disk is slow and a later checkpoint
 // can serve the scan. The other keepers then delete the files that this node would borrow, and can scan at once.
 func (g *gather) untilOvertaken(ctx context.Context, at point) (_ context.Context, end func()) {
-	if !at.isDerived() || g.isLastResort {
+	if !at.isDerived() || g.isLastResort || g.store.view().Replicas == 1 {
 		return ctx, func() {}
 	}
 	return scanning.WhileAdvancing(ctx, staleCheckInterval, func(context.Context) bool {
