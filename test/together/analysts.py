@@ -67,18 +67,18 @@ class Analyst:
         must then show that there is less.
         """
         request = questions.draw(dataset.name, dataset.newest)[0] | {"reuse": False}
-        available = self.available(request)
+        available = self.available(request, if_refused=0)  # its days may be retired
         for patience in (20, SETTLE_SECONDS):
             job = request | {"rho": available, "patience": patience}
             if available < LEAST_ASKED or self.ask(dataset.name, job, may_cancel=False):
                 return
-            available = self.available(request)
+            available = self.available(request, if_refused=available)
             self.session.note("quote_missed", analyst=self.name, request=job, available=available)
 
-    def available(self, request: dict[str, Any]) -> float:
+    def available(self, request: dict[str, Any], if_refused: float) -> float:
         body = request | {"rho": LEAST_ASKED}
         status, text = self.session.cluster.request("POST", "/v1/quote", self.token, body)
-        return json.loads(text)["available"] if status == 200 else 0
+        return json.loads(text)["available"] if status == 200 else if_refused
 
     def step(self) -> None:
         dataset = random.choice(self.datasets)

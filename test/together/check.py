@@ -29,6 +29,7 @@ MOST_SCALE_WITH_NO_WIDTH = 0.38
 NEWEST_SECONDS = 3
 # An answer is stored once two nodes have it, so a node that reaches neither may rightly log this.
 OUT_OF_REACH = r'no reachable node has a copy of a stored answer.*"nodes_down":\[\d+,\d'
+AWAITS_DISK = '"msg":"the node serves nothing, and waits for its disk"'
 
 Events = list[dict[str, Any]]
 Changes = list[tuple[int, dict[str, Any]]]  # each under a version at which it applied
@@ -191,8 +192,10 @@ class Checker:
             c.get("table") == "visits" and c["from"] <= request["to"] and request["from"] <= c["to"]
             for c in meanwhile("change")
         )
-        is_about_facilities = "gained values" in reply["text"] and "facility" in request["sql"]
-        return is_about_facilities and is_loaded and bool(meanwhile("update"))
+        # Only a plain scan goes on because its WHERE rules the new facility out. That is a known issue.
+        goes_on = re.search("facility (=|IN) ", request["sql"]) and "patient_id" not in request["sql"]
+        is_affected = "gained values" in reply["text"] and "facility" in request["sql"] and not goes_on
+        return is_affected and is_loaded and bool(meanwhile("update"))
 
     def check_the_rest(self) -> None:
         for problem in self.events["problem"]:
@@ -209,9 +212,7 @@ class Checker:
         if len(missed) > 1 or any(miss["available"] >= miss["request"]["rho"] for miss in missed):
             self.broken("wrong_refusal", missed)
         for status in self.events["status"]:
-            cause = (
-                "restore|empty_disk" if "waits for its disk" in status["problems"][0] else "restore|old_disk"
-            )
+            cause = "restore|empty_disk" if AWAITS_DISK in status["problems"][0] else "restore|old_disk"
             losses = [fault for fault in self.events["fault"] if re.search(cause, fault["name"])]
             alarm = re.search(
                 "frozen|decides nothing|restore|(?<!not )rolled back|lost|ERROR", str(status["problems"])
