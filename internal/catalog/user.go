@@ -59,7 +59,8 @@ func (r Roles) Names() []string {
 // User is somebody who may call the API. Users are never deleted, because the
 // ledger keeps their spend: a user who leaves has their tokens revoked.
 type User struct {
-	ID     uint32 // counts from 1, and is the user's number in the ledger
+	ID     uint32 // the user's number in the ledger
+	place  int    // in View.Users
 	Name   string
 	Roles  Roles
 	Source OwnSource // empty without the role Source
@@ -184,33 +185,33 @@ func (v *View) User(id uint32) *User {
 	if id == Buyer.ID {
 		return Buyer
 	}
-	if id == 0 || int(id) > len(v.users) {
-		return nil
+	if id > 0 && int(id) <= len(v.users) && v.users[id-1].ID == id {
+		return v.users[id-1]
 	}
-	return v.users[id-1]
+	return v.indexed(id)
 }
 
 // UserNamed returns the user with this name, or nil.
 func (v *View) UserNamed(name string) *User { return v.indexed(name) }
 
-// Users returns every user, in order of ID.
+// Users returns every user, in the order that they were added.
 func (v *View) Users() []*User { return slices.Clip(v.users) }
 
 // indexEntry has the version that added it, since Views share their index. One that
 // saw a later View's token, and not among its user's, would take it for revoked.
 type indexEntry struct {
-	user  uint32
+	place int
 	since uint64
 }
 
 func (v *View) index(nameOrHash any, user *User) {
-	v.userIndex.Store(nameOrHash, indexEntry{user.ID, v.Version})
+	v.userIndex.Store(nameOrHash, indexEntry{user.place, v.Version})
 }
 
 func (v *View) indexed(nameOrHash any) *User {
 	entry, found := v.userIndex.Load(nameOrHash)
-	if !found || entry.(indexEntry).since > v.Version {
+	if !found || entry.(indexEntry).since > v.Version || entry.(indexEntry).place >= len(v.users) {
 		return nil
 	}
-	return v.User(entry.(indexEntry).user)
+	return v.users[entry.(indexEntry).place]
 }
