@@ -105,7 +105,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 		}
 	}
 	if err == nil {
-		err = cmp.Or(l.checkEmptyDays(ticket), l.checkLackedColumns(ticket), l.checkOtherDays())
+		err = cmp.Or(l.checkEmptyDays(ticket), l.checkLackedColumns(ticket), l.checkOtherDays(), l.checkUnreadOrders())
 	}
 	if err == nil && !o.Append && !o.Correct && !o.Delete && ticket.LoadedDays > 0 {
 		err = l.rows.CheckReplacing()
@@ -124,6 +124,20 @@ func (l *loader) checkOtherDays() error {
 	}
 	return fmt.Errorf("%d of the file's rows are dated outside %s, so the stored rows with their keys would stay as they are; "+
 		"have --from and --to include them, or give --allow-other-days to leave them out", skipped, l.days)
+}
+
+// checkUnreadOrders does the same for those that have no readable day or patient.
+func (l *loader) checkUnreadOrders() error {
+	if o := l.options; !o.Correct && !o.Delete || o.AllowBadValues || o.Undated {
+		return nil
+	}
+	for _, found := range l.rows.Report().Findings {
+		if !found.InPatientFile && (found.Problem == ingest.NoDay || found.Problem == ingest.NoPatient) {
+			return fmt.Errorf("%d of the file's rows, such as line %d, have no readable day or patient, so the stored rows with their keys would stay as they are; "+
+				"correct the file, or give --allow-bad-values to leave them out", found.Count, found.Examples[0].Line)
+		}
+	}
+	return nil
 }
 
 // checkLackedColumns stands in for the nodes' guard during an upgrade, when some can't tell whether a load removes stored values.

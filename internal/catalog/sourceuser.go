@@ -19,8 +19,12 @@ type OwnSource struct {
 }
 
 // BarredUntil returns when the user may load again. That is in the past unless MostStops of their loads have stopped within a day.
-func (o OwnSource) BarredUntil() time.Time {
-	return time.UnixMilli(o.stopMillis[0]).Add(24 * time.Hour)
+func (o OwnSource) BarredUntil(now time.Time) time.Time {
+	stopped := time.UnixMilli(o.stopMillis[0])
+	if stopped.After(now.Add(time.Hour)) { // a wrong clock dated it, and could bar the user for years
+		return time.Time{}
+	}
+	return stopped.Add(24 * time.Hour)
 }
 
 // AddSourceUser is AddUser for somebody who may load one source of one dataset, and do nothing else.

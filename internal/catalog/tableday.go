@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/schema"
 )
 
 // LastLoadOf returns the History of the last load of one table on a day, and when that was. The history is 0 if there was none.
@@ -42,10 +43,16 @@ func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) 
 	return numbers
 }
 
-// PlacesRowsAsAt reports whether a table's files give each row the same day and patient as they did at a version.
-func (d *Dataset) PlacesRowsAsAt(table int, version uint64) bool {
-	then, now := d.SchemaAsOf(version).Tables[table], d.Schema.Tables[table]
-	return then.Day == now.Day && then.Unit.Source == now.Unit.Source
+// HasMovedRows reports whether an update has changed how a table's files give a row its day or its patient, since a feed may have got its oldest row of a day.
+func (d *Dataset) HasMovedRows(table int, of day.Day, stored FeedDay) bool {
+	since, now := stored.removed, d.Schema.Tables[table]
+	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
+		since = max(since, loaded.first.Version)
+	}
+	revisions := d.RevisionsUpTo(math.MaxUint64)
+	return slices.ContainsFunc(revisions[:slices.Index(revisions, d.SchemaAsOf(since))+1], func(then *schema.Dataset) bool {
+		return table < len(then.Tables) && (then.Tables[table].Day != now.Day || then.Tables[table].Unit.Source != now.Unit.Source)
+	})
 }
 
 // RereadColumns returns the positions of a table's columns that an update or a release has had read in another way since a day was first loaded.

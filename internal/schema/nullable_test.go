@@ -13,3 +13,18 @@ func TestAColumnThatDeclaresNullsHasAGroupForThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAColumnStaysNullableWhenAnUpdateTakesItsMissingAway(t *testing.T) {
+	declared := func(settings string) *Dataset {
+		d, err := ParseDataset([]byte(`{name: v, cap: {rho: 1}, unit: {column: id, rows_per_day: 1, protect: day}, day: {column: date},
+			columns: {n: {type: integer, min: 1, max: 5` + settings + `}}}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
+	updated, err := declared(", missing: [-9]").Updated(declared(""))
+	if err != nil || !updated.Tables[0].Columns[0].Nullable {
+		t.Errorf("the stored NULLs lost their group, or: %v", err)
+	}
+}

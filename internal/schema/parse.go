@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -168,7 +167,7 @@ func (p *parser) column(name, node *yaml.Node) Column {
 		column.Other = new(p.valueOrNull(other))
 	}
 	if fields["nullable"] == nil { // GROUP BY would otherwise leave out the rows that the schema itself makes NULL
-		column.Nullable = len(column.Missing) > 0 || column.Other != nil && *column.Other == "" || slices.Contains(slices.Collect(maps.Values(column.Map)), "")
+		column.Nullable = column.declaresNulls()
 	}
 	if err := column.validateDomain(); err != nil {
 		p.fail(name, "%s: %v", what, err)

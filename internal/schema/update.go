@@ -93,6 +93,9 @@ func (c *Column) update(newer Column, rules IDRules) error {
 	if c.Type != newer.Type || c.Min != newer.Min || c.Max != newer.Max || c.Places != newer.Places {
 		return errors.New("its type, bounds and places can't be changed; add a column of another name with the same source")
 	}
+	if c.Nullable && c.declaresNulls() { // which may be all that made it nullable
+		newer.Nullable = true
+	}
 	if c.Nullable && !newer.Nullable {
 		return errors.New("stored rows may have no value in it; keep nullable: true")
 	}
@@ -130,6 +133,11 @@ func (c *Column) checkCaseIsKept(newer *Column) error {
 // IgnoresCase reports whether a category's values match in any case. Datasets of releases
 // 0.1 and 0.2 had no such setting, and were promised that.
 func (c *Column) IgnoresCase(rules IDRules) bool { return c.IgnoreCase || rules < OneFormIDRules }
+
+// declaresNulls reports whether a column names texts that become NULL.
+func (c *Column) declaresNulls() bool {
+	return len(c.Missing) > 0 || c.Other != nil && *c.Other == "" || slices.Contains(slices.Collect(maps.Values(c.Map)), "")
+}
 
 // IsReadAs reports whether two revisions of a column make the same of each field of a file, apart from the codes that one lacks.
 func (c *Column) IsReadAs(other *Column) bool {

@@ -6,8 +6,10 @@
 
 **Cause.** Rows that an update may have changed were looked for only under the same patient and day.
 
-**Fix.** Without a key, an append that adds rows stops if it covers a day that its source last loaded under another reading of days or patients, unless it repeats all of that day's rows. So a header that was only renamed stops no overlapping file.
+**Fix.** Without a key, an append that adds rows stops if it covers a day that existed under another reading of days or patients, and that its source has not replaced since, unless it repeats all of that day's rows. So a header that was only renamed stops no overlapping file.
 
-**Cost.** Late rows for such a day need `--repeats keep` once. A row whose old day is outside the load's range still counts twice, as any moved row without a key does.
+At first any later append ended the guard, and a tester of the fix then doubled the rows with the next.
+
+**Cost.** Late rows for such a day need `--repeats keep` until it is loaded whole. A row whose old day is outside the load's range still counts twice, as any moved row without a key does.
 
 **Test.** `TestAnAppendStopsIfAnUpdateMayHaveMovedItsStoredRows`.

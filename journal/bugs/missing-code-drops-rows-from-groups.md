@@ -8,6 +8,8 @@
 
 **Fix.** `nullable` is the default of a column with `missing`, or with `null` in `map` or `other`. A stop would have refused files that the schema describes.
 
-**Cost.** Such a column has one more group. A stored dataset gets it at its next update, since stored schemas keep their meaning.
+A tester of the fix found that an update which took `missing` away was then refused. The column now stays nullable.
+
+**Cost.** Such a column has one more group, and like any nullable one it may be wholly empty on a new day. A stored dataset gets it at its next update, since stored schemas keep their meaning.
 
 **Test.** `TestAColumnThatDeclaresNullsHasAGroupForThem`.

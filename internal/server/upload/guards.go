@@ -251,7 +251,7 @@ func (t *trial) mayRepeatElsewhere() (_ day.Day, found bool) {
 		return 0, false
 	}
 	for of, stored := range t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days) {
-		if t.tallies[of-t.Days.First].Repeated < stored.Total.Stored() && !t.dataset.PlacesRowsAsAt(t.load.Table, stored.Version) {
+		if t.tallies[of-t.Days.First].Repeated < stored.Total.Stored() && t.dataset.HasMovedRows(t.load.Table, of, stored) {
 			return of, true
 		}
 	}

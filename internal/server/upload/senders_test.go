@@ -97,3 +97,16 @@ func TestCorrectionsOfPatientsAreNoSecondSenders(t *testing.T) {
 		c.loaded(load.File(t.Context(), c.client, "members", c.write(visits(first, 1, patients, n)), load.Options{Undated: true, Correct: true}))
 	}
 }
+
+func TestNoCorrectionIsDroppedForItsDayOrPatientUnasked(t *testing.T) {
+	t.Parallel()
+	c := newKeyedCluster(t)
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,A", "2,2020-12-01,2,B"))
+	for _, c.options = range []load.Options{{Correct: true}, {Delete: true}} {
+		for _, bad := range []string{"1,2020-12-32,3,A", ",2020-12-01,3,A"} {
+			_, err := c.load(t.Context(), 1, false, bad, "2,2020-12-01,4,B")
+			c.equal(strings.Contains(fmt.Sprint(err), "--allow-bad-values"), true)
+		}
+	}
+	c.expect("[[1 2]]")
+}

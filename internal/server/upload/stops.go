@@ -19,7 +19,7 @@ func (s *Service) noteStop(ctx context.Context, user *catalog.User) error {
 }
 
 func checkStops(user *catalog.User) error {
-	if until := user.Source.BarredUntil(); time.Now().Before(until) {
+	if until := user.Source.BarredUntil(time.Now()); time.Now().Before(until) {
 		return stop(apitypes.CodeTooManyStops, "%d loads by %s have stopped within a day, so it can load again only at %s; a steward can load the file meanwhile",
 			catalog.MostStops, user.Name, until.UTC().Format(time.RFC3339))
 	}
