@@ -25,6 +25,7 @@ type chooser struct {
 
 	spanColumns [2]int            // the positions of a span's start and end
 	lostSpans   map[uint64]int    // how many of the load's spans with a spanHash the last year had no room for
+	resentSpans map[uint64]bool   // the spanHash of each of the load's spans without a key that equals a stored one
 	reread      map[day.Day][]int // what Load.Reread has returned
 	departed    *departures       // nil unless this is a trial
 	lastRepeat  uint64            // see weighRepeat
@@ -57,7 +58,7 @@ func (r row) key() uint64             { return at(r.rows.Keys, int(r.position)) 
 func (r row) source() uint32          { return at(r.rows.Sources, int(r.position)) }
 
 func newChooser(load Load, firstNulls []uint32) *chooser {
-	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, reread: map[day.Day][]int{}}
+	c := &chooser{load: load, firstNulls: firstNulls, keys: map[patientKey]bool{}, resentSpans: map[uint64]bool{}, reread: map[day.Day][]int{}}
 	c.spanColumns = [2]int{load.Table.Index(load.Table.Day.Span.Start), load.Table.Index(load.Table.Day.Span.End)}
 	for position := range load.Table.Columns {
 		declared := &load.Table.Columns[position]

@@ -21,6 +21,9 @@ func (c *chooser) takeClaims(patient uint64) []row {
 		if r.paired {
 			c.claims = append(c.claims, r)
 		}
+		if r.paired && r.key() == 0 && c.spanColumns[0] != c.spanColumns[1] {
+			c.resentSpans[c.spanHash(uint64(r.number()), r)] = true
+		}
 	}
 	c.rivals = slices.DeleteFunc(c.rivals, row.isPaired)
 	return c.claims
@@ -36,8 +39,12 @@ func (c *chooser) preferRevisions() {
 
 func hasSameKey(stored, sent row) bool { return stored.key() != 0 && stored.key() == sent.key() }
 
+// revises is false of a span that an earlier year has stored as it is. That one is its own successor, also in a year that had no room for it.
 func (c *chooser) revises(stored, sent row) bool {
-	return stored.key() == 0 && (!c.load.Table.HasSpans() || c.datesOf(stored).Intersect(c.datesOf(sent)).Len() > 0)
+	if stored.key() != 0 || !c.load.Table.HasSpans() {
+		return stored.key() == 0
+	}
+	return c.datesOf(stored).Intersect(c.datesOf(sent)).Len() > 0 && !c.resentSpans[c.spanHash(uint64(sent.number()), sent)]
 }
 
 // pairWhere gives each unpaired row of a load, in order, the first unpaired stored row that passes a test with it.

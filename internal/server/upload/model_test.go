@@ -1,6 +1,8 @@
 package upload_test
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +17,11 @@ import (
 const modelKeys, modelEditions, modelPatients, modelDays = 24, 4, 2, 3
 
 var modelSources = []string{"", "north", "south"}
+
+var (
+	modelSeed  = flag.Uint64("model.seed", 1, "of the random loads")
+	modelSteps = flag.Int("model.steps", 0, "how many random loads each model makes, if not its usual number")
+)
 
 type modelVisit struct {
 	day     day.Day
@@ -56,9 +63,9 @@ func randomFile(random *rand.Rand, source int, stored map[int]modelVisit) (file 
 
 func TestRandomLoadsRemoveOnlyWhatTheirFlagsSay(t *testing.T) {
 	t.Parallel()
-	c, random, outcomes := newKeyedCluster(t), rand.New(rand.NewPCG(1, 2)), map[string]int{}
+	c, random, outcomes := newKeyedCluster(t), rand.New(rand.NewPCG(*modelSeed, 2)), map[string]int{}
 	c.loaded(c.load(t.Context(), modelDays, false))
-	for step, before := 0, c.storedVisits(); step < 150; step++ {
+	for step, before := 0, c.storedVisits(); step < cmp.Or(*modelSteps, 150); step++ {
 		source, kind := random.IntN(len(modelSources)), random.IntN(10)
 		c.options = load.Options{Source: modelSources[source], Correct: kind < 3, Delete: kind == 3, AllowFewer: kind == 4, Repeats: load.SkipRepeats}
 		file, rows := randomFile(random, source, before)

@@ -1,6 +1,7 @@
 package upload_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -65,9 +66,9 @@ func TestRandomLoadsOfSpansRemoveOnlyWhatTheirFlagsSay(t *testing.T) {
 	t.Parallel()
 	c := newMembers(t, fmt.Sprintf(`{span: {start: began, end: ended}, rows_per_year: %d, key: plan,
 		columns: {n: {type: integer, min: 0, max: 99}, began: %s, ended: %[2]s, plan: {type: id}}}`, modelSpansPerYear, dateColumn), "id,n,began,ended,plan")
-	random, outcomes, before := rand.New(rand.NewPCG(1, 2)), map[string]int{}, map[int]storedSpan{}
+	random, outcomes, before := rand.New(rand.NewPCG(*modelSeed, 2)), map[string]int{}, map[int]storedSpan{}
 	c.loaded(c.loadMembers(load.Options{}, endOf2020))
-	for step := range 16 { // each takes a merge of three years
+	for step := range cmp.Or(*modelSteps, 16) { // each takes a merge of three years
 		source, kind := random.IntN(len(modelSources)), random.IntN(12)
 		options := load.Options{Source: modelSources[source], Correct: kind < 4, Delete: kind == 4, AllowFewer: kind == 5, Append: kind > 9, Repeats: load.SkipRepeats}
 		file, rows := randomSpans(random, source, before)

@@ -191,3 +191,14 @@ func TestACorrectionWithNoEndAtAllAddsSpansAndReopensNone(t *testing.T) {
 	c.wouldRemove(correct(load.Options{}, ""))
 	c.loaded(correct(load.Options{AllowFewer: true}, ""))
 }
+
+func TestASpanThatIsSentAgainCorrectsNoOther(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, `{span: {start: began, end: ended}, rows_per_year: 1, columns: {n: {type: integer, min: 0, max: 9}, began: `+dateColumn+`, ended: `+dateColumn+`}}`, "id,n,began,ended")
+	const short, corrected, long = "1,1,2019-03-01,2019-04-30", "1,2,2019-03-01,2019-04-30", "1,3,2018-01-01,2019-12-31"
+	c.loaded(c.loadMembers(load.Options{}, endOf2020, short))
+	c.loaded(c.loadMembers(load.Options{}, endOf2020, short, long)) // which has no room in 2019
+	c.wouldRemove(c.loadMembers(load.Options{DryRun: true}, endOf2020, long))
+	c.loaded(c.loadMembers(load.Options{}, endOf2020, corrected, long))
+	c.equal(fmt.Sprint(c.values(c.catalogs.Catalog(1).View().Dataset("members"), day.Date(2019, 1, 1))), "[2]")
+}
