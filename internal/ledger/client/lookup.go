@@ -93,9 +93,7 @@ func (c *Client) askEveryHome(ctx context.Context, request *pb.Request) (*Job, e
 		case job == nil:
 		case job.Unsent:
 			unsent = append(unsent, job)
-		case !job.Unlisted:
-			return job, nil
-		case best == nil || job.SubmittedMillis < best.SubmittedMillis:
+		case best == nil || job.standsBefore(best):
 			best = job
 		}
 	}
@@ -108,6 +106,14 @@ func (c *Client) askEveryHome(ctx context.Context, request *pb.Request) (*Job, e
 		return nil, cmp.Or(err, errPartlyCancelled)
 	}
 	return nil, cmp.Or(err, error(ErrUnknownJob))
+}
+
+// standsBefore orders two jobs with one ID as their index does. Both can have claimed it under release 0.4.0.
+func (j *Job) standsBefore(other *Job) bool {
+	if j.Unlisted != other.Unlisted {
+		return other.Unlisted
+	}
+	return j.SubmittedMillis < other.SubmittedMillis
 }
 
 // Cancel ends a waiting job. A job that has ended already is returned as it is. If there
