@@ -21,10 +21,12 @@ The rule also left the bug open. In the leader's scripted cluster, two shards we
 **Why no such rule can work.** A job may depend on no shard but its own, so a home that is cut off from the index goes on charging. To the index, that home looks the same as one that is down and charges nothing.
 Any rule that lists during the second lists wrongly during the first.
 
-**Narrowed.** Before its first page, the list asks every shard for an ID that no job has. If one is silent for a second, the reply has `incomplete`, which the command and the console show in place of "no jobs", and Python logs.
+**Narrowed.** Before its first page, the list asks every shard. If one is silent for a second, the reply has `incomplete`, which the command and the console show in place of "no jobs", and Python logs.
 Programs that ignore the field work as before. `TestAListThatMayLackJobsSaysSo` shows it. It costs a lookup at every shard, and up to a second while one is away.
 
-**Still open.** The job is still missing. The list does not say so in the moment between a home's return and its word to the index, or if the node hears both shards while they can't hear each other.
-Closing that needs each home to name the jobs that the index has yet to take, which is a new message. Refusing the list whenever a shard is away would end the documented `unavailable` entries. Fetching the job by its ID rightly gives 503.
+Each shard now also says whether it has jobs that the index has yet to take. So a list without `incomplete` has every job that was logged before it was asked for.
+
+**Still open.** The job is still missing from a list that has `incomplete`, and no protocol can show it. Let the home's nodes be cut off from all others. In one run they charge a job, as promise 5 requires, and in another none is sent.
+A node on the other side receives the same in both, so it gives the same list, and cannot name the job. It can only say that it may lack some, or give no list until the cut ends. The second tells the analyst less.
 
 **Test.** `test/known/cases/job-list-omits-paid-job.py`, which is expected to fail.

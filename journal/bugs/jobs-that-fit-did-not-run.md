@@ -15,4 +15,13 @@ On 15 of the 22 workloads of bench/policies, which are all that were run, the de
 ## Still open: `modest-job-is-refused-after-one-advance`
 
 Of ten analysts, one draws 24% of a fresh day, and the other nine then can't all have a tenth. Shares add up to the cap, so to keep every unclaimed share is to let nobody ever pass their own.
-That would end rules 1 and 3 to 5, and unlocking by the horizon, wherever one analyst is idle. The two promises can't both hold without exception, so one of them has to change.
+That would end rules 1 and 3 to 5, and unlocking by the horizon, wherever one analyst is idle.
+
+**Claim.** Let n ≥ 4 analysts of equal weight share a day with the cap C, and no shared table. A scheduler that runs every modest job, at once or after any wait, can never let an analyst spend over C/n of that day while the others have yet to ask.
+
+**Proof.** Suppose that in some run one has spent C/n + e, with e > 0, and nobody else has asked. A scheduler decides on the past alone, so it does the same in the run that goes on as follows: each of the other n − 1 asks once for C/n, with
+no filter and no reuse. All those jobs are modest, and nobody is new. If all ran, the day would have spent C + e, against promise 1. Spend never falls, so waiting does not help. ∎
+
+So there are two schedulers to choose from. One refuses the first job, though it fits a day that is wholly unlocked and unused, against promise 5. The other refuses some modest job. Ration is the second.
+
+The proof forces a refusal only once more than a share is unlocked. The script's day is fresh, and lending nothing ahead of the unlocking would pass it. The same ten jobs would then fail on any day that has a quarter unlocked, and every job above a share would wait for that. It was not built.
