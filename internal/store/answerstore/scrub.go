@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ration/internal/pagecache"
+	"ration/internal/stall"
 )
 
 const (
@@ -45,7 +46,7 @@ func (s *shelf) scrub() {
 			return
 		}
 		if time.Since(start) > firstScrubWait {
-			sleep(s.ctx, scrubRestFactor*time.Since(began))
+			stall.Rest(s.ctx, scrubRestFactor, began)
 		}
 		// Repairs make room for the damage that is yet to be found.
 		for tries := 0; tries < repairWaits && s.damagedCount() > maxDamaged-pageKeys; tries++ {

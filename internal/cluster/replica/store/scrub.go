@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"ration/internal/pagecache"
+	"ration/internal/stall"
 )
 
 const (
@@ -29,10 +30,7 @@ func (db *DB) Scrub(ctx context.Context) error {
 		if err := work(); err != nil {
 			return classify(err)
 		}
-		select {
-		case <-time.After(scrubRestFactor * time.Since(began)):
-		case <-ctx.Done():
-		}
+		stall.Rest(ctx, scrubRestFactor, began)
 		return ctx.Err()
 	}
 	names, err := db.options.FS.List(db.path)
