@@ -7,7 +7,7 @@ So its time showed [the segment's size](reading-only-paid-days.md), and [how man
 
 ## The rule
 
-**A scan that finds something cold gives up its core, and comes back after a time that follows from public and paid numbers alone.** The work is done meanwhile. That *allowance* is 5 ms and the sum of these, but at most a second:
+**A scan that finds something cold gives up its core, and comes back after a time that follows from public and paid numbers alone.** The work is done meanwhile. That *allowance* is 5 ms and the sum of these. A sum of over a second is divided by the cores that share the work, but stays a second at least.
 
 | For each | Time |
 |---|---|
@@ -21,6 +21,7 @@ A *full* segment has its days' share of the rows at which the dataset's size cla
 1. **What is cold is public.** A section or an array counts as warm only from the end of some scan's wait, however long ago it was made. So a second job can't test whether the first one's work has ended. It finds the same things cold, and waits its own allowance.
 2. **The allowance is settled before the work begins,** by a pass that reads nothing.
 3. **No core's turn follows the work.** The scan has read no row yet, so it leaves with no delay. In a convoy it keeps its seat, and reads nothing there.
+   The places that bound a node's cold work are kept until the wait ends. [At first they were not](bugs/second-job-times-cold-work.md).
 4. **So work that ends within its allowance shows nothing.** A failure waits as long, unless the disk hangs.
 
 ## What is left

@@ -8,7 +8,7 @@
 
 **Fix.** [Such work is done within a wait of a public length](../waiting-for-cold-work.md), and [the room is drawn otherwise](../sizes-that-prove-nothing.md).
 
-**Cost.** A cold job waits for 5 ms to a second. Segments and manifests have new formats. A segment has up to 65,535 more spare rows on average, if a patient can have over 15 in it.
+**Cost.** On five nodes with 300,000 rows, in one run each, a cold sum of three years took 200 ms and not 25, and one of a week 26 and not 11. Large datasets wait a second or more. Segments and manifests have new formats. A segment has up to 65,535 more spare rows on average, if a patient can have over 15 in it.
 
 **What is left.** A node that lacks memory still shows sizes, and nobody pays for them. Work can outlast its wait.
 

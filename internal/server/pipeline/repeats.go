@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ration/internal/catalog"
 	"ration/internal/column"
@@ -17,7 +18,7 @@ import (
 func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, t *turn) (exact []*column.Partial, err error) {
 	var number uint64
 	if !t.madeCharge {
-		if !s.Rows.ReachableByAny(dataset, draw.Request.Claim.Days) { // a scan that fails would still use up a number
+		if !s.Rows.ReachableByAny(dataset, draw.Request.Claim.Days) && !s.longShots.mayTry(draw) {
 			return nil, client.ErrFinishing
 		}
 		if number, err = s.Ledger.NumberComputation(t.ctx, draw); err != nil {
@@ -64,6 +65,33 @@ func (f *firstScans) of(plan *query.Plan, number uint64) *column.Scan {
 		slot.Store(kept)
 	}
 	return kept.first
+}
+
+// longShots spaces out a node's tries at jobs whose days lack some file, since a scan that fails still uses
+// up a number. It must not stop them: the job may not read that file, or the vault may have it.
+type longShots struct {
+	mutex   sync.Mutex
+	byNonce map[string]longShot
+}
+
+type longShot struct {
+	triedAt time.Time
+	pause   time.Duration
+}
+
+func (l *longShots) mayTry(draw *client.Draw) bool {
+	const firstPause, growth, longestPause, mostJobs = 2 * time.Second, 4, time.Hour, 1 << 17
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	last := l.byNonce[string(draw.Nonce)]
+	if time.Since(last.triedAt) < last.pause {
+		return false
+	}
+	if l.byNonce == nil || len(l.byNonce) == mostJobs {
+		l.byNonce = map[string]longShot{}
+	}
+	l.byNonce[string(draw.Nonce)] = longShot{time.Now(), min(max(firstPause, growth*last.pause), longestPause)}
+	return true
 }
 
 const mostUnstoredBytes = 32 << 20

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ration/internal/catalog"
 	"ration/internal/column"
+	"ration/internal/ledger/client"
 	"ration/internal/store/answerstore"
 )
 
@@ -91,4 +93,32 @@ func TestAJobThatHasWaitedGetsTheFirstNumber(t *testing.T) {
 	if f.awaitStored("waiting"); f.jitters[1] != f.jitters[0] {
 		t.Errorf("the scans had the jitters %s", f.jitters)
 	}
+}
+
+func TestAPaidJobIsTriedThoughItsDaysLackSomeFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, immediate())
+	f.answered(0, "job", count())
+	stored, err := f.nodes[0].Ledger.Find(t.Context(), f.user, "job")
+	f.must(err)
+	plan, err := f.nodes[0].replan(t.Context(), stored.Draw)
+	f.must(err)
+	f.reachable.Store(0)
+	if _, err := f.nodes[0].scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, &turn{ctx: t.Context()}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALongOutageOfRowsUsesUpFewNumbers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shots, tries := new(longShots), 0
+		for range 3600 {
+			if time.Sleep(time.Second); shots.mayTry(&client.Draw{}) {
+				tries++
+			}
+		}
+		if tries != 7 {
+			t.Errorf("there were %d tries in an hour", tries)
+		}
+	})
 }

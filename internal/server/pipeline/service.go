@@ -67,6 +67,7 @@ type Service struct {
 	stock   stock.Stock
 
 	firstScans firstScans
+	longShots  longShots
 	unstored   unstoredAnswers
 
 	// ctx ends at Close. Charged jobs are finished under it, not under their requests.

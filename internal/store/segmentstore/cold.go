@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -18,11 +19,16 @@ import (
 // of patients. No day pays for either. So a scan leaves its core for such work, and comes back after an allowance that
 // follows from public and paid numbers alone. journal/waiting-for-cold-work.md has the argument.
 const (
-	leastAllowance, mostAllowance = 5 * time.Millisecond, time.Second
+	leastAllowance = 5 * time.Millisecond
+	// A longer allowance is divided by the cores that share the work, down to this.
+	longAllowance = time.Second
 
 	allowedPerSection = 250 * time.Microsecond
 	allowedPerByte    = 2 * time.Nanosecond
 	allowedPerPatient = 40 * time.Nanosecond
+
+	// Each goroutine of cold work has a place, which bounds the threads that a slow disk can hold.
+	coldPlacesPerCore, mostColdPlaces = 64, 2048
 )
 
 // coldWork is what one piece of a scan has found cold.
@@ -68,21 +74,28 @@ func (l *localScan) runWarm(ctx context.Context, work *scanning.Spread[*worker],
 
 // warm does some pieces' cold work. It returns after their allowance, or else after the first of 2, 4, 8 and so on times as long.
 func (s *Store) warm(ctx context.Context, pieces []piece) error {
+	places, err := s.takeColdPlaces(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.shelf.coldPlaces.Release(places) // only after the wait, or else a scan that needs one would see when the work has ended
 	began, allowance := time.Now(), leastAllowance
 	workers, working := errgroup.WithContext(ctx)
-	workers.SetLimit(cap(s.shelf.warming))
-	for _, p := range those(pieces, piece.isCold) {
-		allowance = min(allowance+p.reading.cold.allowance, mostAllowance)
+	workers.SetLimit(int(places))
+	cold := those(pieces, piece.isCold)
+	for _, p := range cold {
+		allowance += p.reading.cold.allowance
 		workers.Go(bug.Contained(func() error { return s.doColdWork(working, p.reading) }))
 	}
-	err := workers.Wait()
+	err = workers.Wait()
 	if errors.Is(err, scanning.ErrDiskHangs) {
 		return err
 	}
+	allowance = max(min(allowance, longAllowance), allowance/time.Duration(min(int(places), len(cold))))
 	for allowance < time.Since(began) {
 		allowance *= 2
 	}
-	for end := began.Add(allowance); time.Until(end) > 0 && sleep(ctx, min(time.Until(end), mostAllowance)) == nil; {
+	for end := began.Add(allowance); time.Until(end) > 0 && sleep(ctx, min(time.Until(end), longAllowance)) == nil; {
 		s.progress.Note() // or else a long wait would pass for a stall
 	}
 	if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -94,15 +107,25 @@ func (s *Store) warm(ctx context.Context, pieces []piece) error {
 	return nil
 }
 
-func (s *Store) doColdWork(ctx context.Context, r *reading) error {
-	release, err := hold(ctx, s.shelf.warming)
-	if err != nil {
-		return err
+// takeColdPlaces waits for one place, and takes one for each further core if those are free.
+func (s *Store) takeColdPlaces(ctx context.Context) (places int64, _ error) {
+	if err := s.shelf.coldPlaces.Acquire(ctx, 1); err != nil {
+		return 0, err
 	}
-	defer release()
+	if further := int64(s.config.Admission.Cores.Count() - 1); s.shelf.coldPlaces.TryAcquire(further) {
+		return 1 + further, nil
+	}
+	return 1, nil
+}
+
+func (s *Store) doColdWork(ctx context.Context, r *reading) error {
+	proceed := func() bool {
+		runtime.Gosched() // since the work has no turn, and should hold up no job that has
+		return ctx.Err() == nil
+	}
 	defer r.release()
 	for _, wanted := range r.cold.sections {
-		if ctx.Err() != nil || s.shelf.keptSection(wanted.span) == nil && !s.shelf.memory.HasRoom(wanted.length) {
+		if !proceed() || s.shelf.keptSection(wanted.span) == nil && !s.shelf.memory.HasRoom(wanted.length) {
 			continue
 		}
 		read, err := r.fetch(wanted)
@@ -113,7 +136,7 @@ func (s *Store) doColdWork(ctx context.Context, r *reading) error {
 		s.progress.Note()
 	}
 	for _, array := range r.cold.arrays { // which stay whatever the room
-		if err := array.Make(func() bool { return ctx.Err() == nil }); err != nil {
+		if err := array.Make(proceed); err != nil {
 			return err
 		}
 		s.progress.Note()

@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +70,35 @@ func TestArraysOfPatientsTakeAsLongWhateverTheirRows(t *testing.T) {
 		}
 		if few, many := timeOf(1), timeOf(numbers); few != many {
 			c.t.Errorf("one row took %s, and many %s", few, many)
+		}
+	})
+}
+
+func TestOneScansColdWorkHoldsUpNoOthers(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		s := c.node(1).store
+		timeOf := func(work time.Duration, patients uint32) time.Duration {
+			began, pieces := time.Now(), make([]piece, s.config.Admission.Cores.Count())
+			for i := range pieces {
+				pieces[i].reading = &reading{shelf: s.shelf}
+				pieces[i].reading.needArray(segment.Array{IsWarm: new(atomic.Bool), Make: func(func() bool) error { return sleep(s.ctx, work) }}, patients)
+			}
+			must(0, s.warm(s.ctx, pieces))
+			return time.Since(began)
+		}
+		for _, others := range []int{1, coldPlacesPerCore} {
+			probeBeside := func(work time.Duration) time.Duration {
+				var long sync.WaitGroup
+				defer long.Wait()
+				for range others {
+					long.Go(func() { timeOf(work, 1<<24) })
+					time.Sleep(time.Microsecond)
+				}
+				return timeOf(0, 1)
+			}
+			if less, more := probeBeside(time.Millisecond), probeBeside(100*time.Millisecond); less != more {
+				c.t.Errorf("beside %d scans a probe took %s, and %s if their work was longer", others, less, more)
+			}
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"ration/internal/durable"
 	"ration/internal/segment"
@@ -46,7 +47,7 @@ type shelf struct {
 
 	ahead      int // in segments: see readAhead
 	prefetches errgroup.Group
-	warming    chan struct{} // has an item for each piece whose cold work is under way
+	coldPlaces *semaphore.Weighted
 
 	// clock counts rounds of maintenance, and wantedBytes the bytes that found no room in memory during this one.
 	clock, wantedBytes atomic.Int64
@@ -101,7 +102,7 @@ func openShelf(config Config, patience time.Duration, onDamage alarm) (*shelf, e
 		copies: map[key]*fileCopy{}, tasks: map[uint64]bool{}, condemned: map[key]uint64{},
 	}
 	s.reader.Patience, s.ahead = patience, segmentsAhead+config.Admission.Cores.Count()
-	s.warming = make(chan struct{}, config.Admission.Cores.Count())
+	s.coldPlaces = semaphore.NewWeighted(int64(min(coldPlacesPerCore*config.Admission.Cores.Count(), mostColdPlaces)))
 	s.prefetches.SetLimit(mostPrefetches)
 	if err := s.disk.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
