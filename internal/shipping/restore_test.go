@@ -59,3 +59,16 @@ func TestAnOrderInAnOldVaultFencesOnlyOnceItIsClaimed(t *testing.T) {
 		t.Errorf("under the claim the status is %+v", m.status)
 	}
 }
+
+func TestAnOrderInAVaultFromBeforeARestoreLeavesNoFence(t *testing.T) {
+	first := startShipping(t)
+	older := maps.Clone(first.files.content)
+	m := first.restore().settle()
+	maps.Copy(m.files.content, older)
+	m.order()
+	ordered := m.order() // so that its epoch is the greater
+	m.settle()
+	if m.must(Refuse(m.sound(), ordered, "the record is old", 1)); m.settle().status.Fenced {
+		t.Errorf("the status is %+v", m.status)
+	}
+}

@@ -289,7 +289,7 @@ func (l *leader) judge(record *Record) (fenced bool, fault string) {
 		return false, ""
 	case record == nil:
 		return false, "its record is missing from the vault"
-	case record.Serial < noted && record.canUndo() && record.Undo.Epoch == l.history.Epoch: // a fence would outlast the refusal
+	case record.Serial < noted && record.canUndo() && record.Undo.Epoch <= l.history.Epoch: // a fence would outlast the refusal
 		return false, orderedInOldVault
 	case record.Epoch > l.history.Epoch:
 		return true, "a restore has replaced it"

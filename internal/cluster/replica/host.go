@@ -79,6 +79,8 @@ type Config struct {
 	// as rolled back after it had taken part in its groups.
 	Report func(ctx context.Context, node NodeID, disk uint64) error
 
+	// Zone, if set, returns a node's zone.
+	Zone func(NodeID) string
 	// Epoch, if set, returns a group's present epoch. SetPlacement must follow each change.
 	Epoch func(GroupID) shipping.Epoch
 	// Vault, if set, is where the logs of Gated machines are shipped, once HasVault is true. Its calls end with ctx.

@@ -223,3 +223,23 @@ func judgeSilence(nodes []catalog.Node, silence map[transport.NodeID]time.Durati
 	}
 	return nodes
 }
+
+// zoneOf is empty for a node that is newer than the view.
+func zoneOf(view *catalog.View, id transport.NodeID) string {
+	if node := view.Node(id); node != nil {
+		return node.Zone
+	}
+	return ""
+}
+
+// needsOneZone reports whether a group's present voters have no majority without some zone, as can happen while it moves.
+func needsOneZone(view *catalog.View, group apitypes.GroupStatus) bool {
+	votes, all, most := map[string]int{}, 0, 0
+	for _, member := range group.Members {
+		if zone := zoneOf(view, transport.NodeID(member.Node)); !member.Learner {
+			votes[zone]++
+			all, most = all+1, max(most, votes[zone])
+		}
+	}
+	return all > 0 && 2*most >= all
+}

@@ -192,6 +192,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		FirstNodes: len(first.Nodes), Founding: first.Placement,
 		Nodes:    func() []replica.NodeID { return slices.Collect(maps.Keys(n.catalog.View().Peers())) },
 		MayFound: n.mayFound, ConfirmWait: n.config.confirmWait(), Stalled: n.catalog.IsStalled,
+		Zone:     func(id replica.NodeID) string { return zoneOf(n.catalog.View(), id) },
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
 		Vault:    func(ctx context.Context) shipping.Files { return restore.Files(ctx, n.vault) },
 		HasVault: n.vault.Named, LacksVault: n.vault.cannotShip,

@@ -233,6 +233,7 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
+	status.Survives.Zone = status.Survives.Zone && !slices.ContainsFunc(groups, func(group apitypes.GroupStatus) bool { return needsOneZone(view, group) })
 	status.Vault, status.Warnings = summarizeVault(view, reports, &found), append(status.Warnings, vaultKeyWarnings(view)...)
 	return status, found
 }

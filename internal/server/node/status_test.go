@@ -108,3 +108,17 @@ func TestABootedNodeAdvisesARestoreOnlyIfNoMemberHasTheVaultsEntries(t *testing.
 		}
 	}
 }
+
+func TestAZoneCanBeSparedOnlyIfThePresentVotersCanSpareIt(t *testing.T) {
+	view := &catalog.View{Replicas: 3, Placement: replica.Placement{0: {1, 2, 4}}}
+	for i, zone := range "abcc" {
+		view.Nodes = append(view.Nodes, catalog.Node{ID: replica.NodeID(i + 1), Zone: string(zone)})
+	}
+	for second, want := range map[replica.NodeID]bool{2: true, 3: false} {
+		reports := make([]report, 4)
+		reports[1].Replicas = []replica.Status{{Members: []replica.Member{{Node: 1}, {Node: second}, {Node: 4}}}}
+		if status, _ := summarize(view, nil, reports); status.Survives.Zone != want {
+			t.Errorf("with node %d as a voter: %+v", second, status.Survives)
+		}
+	}
+}

@@ -132,6 +132,9 @@ func (r *replica) tickLeadership() {
 		return
 	}
 	seats := r.seats()
+	for i := 0; i < len(seats) && r.node.Zone != nil; i++ {
+		seats[i].zone = r.node.Zone(nodeOf(seats[i].id))
+	}
 	if changes := nextChange(r.id, seats, wanted, l.offered); changes != nil {
 		r.node.Logger.Info("changing a group's members", "group", r.group.id, "change", describe(changes))
 		delete(l.offered, nodeOf(changes[0].GetNodeId()))

@@ -12,6 +12,7 @@ import (
 type seat struct {
 	id      uint64
 	learner bool
+	zone    string
 	follower
 }
 
@@ -22,7 +23,7 @@ type seat struct {
 func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]uint64) []*pb.ConfChangeSingle {
 	surplus := func(s seat) bool { return s.gone || !slices.Contains(wanted, nodeOf(s.id)) }
 	var voters int
-	var ready, replaced, outgoing *seat
+	var ready, replaced *seat
 	for i, s := range seats {
 		switch {
 		case s.learner && surplus(s):
@@ -34,11 +35,9 @@ func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]u
 			}
 		case !s.learner:
 			voters++
-			if s.id != self && surplus(s) && (outgoing == nil || s.uselessness() > outgoing.uselessness()) {
-				outgoing = &seats[i]
-			}
 		}
 	}
+	outgoing := nextToLeave(self, seats, ready, surplus)
 	for _, node := range vacancies(seats, wanted) {
 		if id := offered[node]; id != 0 && !slices.ContainsFunc(seats, func(s seat) bool { return s.id == id }) {
 			return changes(pb.ConfChangeAddLearnerNode, id)
@@ -56,6 +55,32 @@ func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]u
 		return changes(pb.ConfChangeAddNode, ready.id)
 	}
 	return nil
+}
+
+// nextToLeave returns the surplus voter that is of least use, or else the one whose zone has most votes once ready has
+// its own. It returns nil if there is none, or if that is the leader, which first hands over.
+func nextToLeave(self uint64, seats []seat, ready *seat, surplus func(seat) bool) (outgoing *seat) {
+	votes := map[string]int{}
+	for i, s := range seats {
+		if !s.learner || &seats[i] == ready {
+			votes[s.zone]++
+		}
+	}
+	rank := func(s seat) []int {
+		if s.id == self {
+			return []int{0, votes[s.zone], 0}
+		}
+		return []int{s.uselessness(), votes[s.zone], 1}
+	}
+	for i, s := range seats {
+		if !s.learner && surplus(s) && (outgoing == nil || slices.Compare(rank(s), rank(*outgoing)) > 0) {
+			outgoing = &seats[i]
+		}
+	}
+	if outgoing != nil && outgoing.id == self {
+		return nil
+	}
+	return outgoing
 }
 
 func voterOn(seats []seat, node NodeID) *seat {

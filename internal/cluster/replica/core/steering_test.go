@@ -57,3 +57,19 @@ func TestSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestANewVoterTakesThePlaceOfOneInItsOwnZone(t *testing.T) {
+	for zone, want := range map[string]string{
+		"a": "promote the learner on node 4", // the leader then hands over
+		"b": "promote the learner on node 4, remove the old replica on node 2",
+		"c": "promote the learner on node 4, remove the old replica on node 3",
+	} {
+		var seats []seat
+		for i, zone := range []string{"a", "b", "c", zone} {
+			seats = append(seats, seat{id: id(NodeID(i + 1)), zone: zone, learner: i == 3, follower: follower{caughtUp: true}})
+		}
+		if got := describe(nextChange(id(1), seats, []NodeID{4, 5, 6}, nil)); got != want {
+			t.Errorf("in zone %s: got %q, want %q", zone, got, want)
+		}
+	}
+}
