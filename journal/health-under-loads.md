@@ -16,7 +16,7 @@ Under steady traffic there may be none. The fault tests had been made to overloo
 
 ## The design
 
-Each node reports a version of the catalog up to which it is *whole*: a round of maintenance at that version or later lacked no file, and the large loads up to it are merged. If a file of that round goes missing, the node is whole up to nothing.
+Each node reports a version of the catalog up to which it is *whole*: a round of maintenance at that version or later knew every manifest and lacked no file, and the large loads up to it are merged. If a file of that round goes missing, the node is whole up to nothing.
 It also reports when it last began a round that handed over every answer which it held for others.
 
 A wait names the newest version that it saw once every active node was ready. For a node that is whole up to that version, and up to the last change of nodes, the status overlooks later copying and merging. It never overlooks a fault of a disk.
@@ -24,7 +24,7 @@ A wait names the newest version that it saw once every active node was ready. Fo
 ## Why a removal loses no rows
 
 1. Every active node is whole up to the last change of nodes, so it has its share of all that the leaving node had by then.
-2. Each live file of a later version V is then found on enough active nodes to confirm a write. The leaving node is not active.
+2. Each live file of a later version V is then found on enough active nodes to confirm a write. The leaving node is not active. Copies of parcels and of the latest merges count only once they are checked and synced, as for a load.
 3. The catalog refuses the removal if a load or a merge was committed after V, and refuses a later one whose copies were counted before the removal. Both rules are older than this change.
 
 Step 2 comes last, and is repeated for the files that arrive during it. So only a load that ends during the removal's own commit makes the command try again. With `--lose blocks`, steps 2 and 3 hold nothing up.

@@ -31,7 +31,7 @@ func Order(files Files, r Reading, random func() uint64) (Reading, error) {
 	next.Epoch, next.Stage, next.Refusal = uint64(epoch), Stage_STAGE_ORDERED, ""
 	next.Tail, next.Head = append(next.Tail, restore), r.Head.then(restore)
 	if !r.canUndo() {
-		next.Undo = &Undo{Epoch: r.Epoch, Head: r.Head}
+		next.Undo = &Undo{Epoch: r.Epoch, Head: r.Head, Stage: r.Stage}
 	}
 	next.Undo.Order = next.Epoch
 	return r.replace(files, next, random())
@@ -63,7 +63,7 @@ func Refuse(files Files, r Reading, reason string, nonce uint64) error {
 	next := proto.CloneOf(r.Record)
 	next.Stage, next.Refusal, next.Undo = Stage_STAGE_REFUSED, reason, nil
 	if r.canUndo() {
-		next.Epoch, next.Head = r.Undo.Epoch, r.Undo.Head
+		next.Epoch, next.Head, next.Stage = r.Undo.Epoch, r.Undo.Head, r.Undo.Stage
 		next.Tail = slices.DeleteFunc(next.Tail, func(entry *Entry) bool { return entry.Index > next.Head.Index })
 	}
 	_, err := r.replace(files, next, nonce)

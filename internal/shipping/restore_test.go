@@ -15,6 +15,7 @@ func (w *world) order() Reading {
 
 func TestARefusalTakesEveryUnansweredOrderBack(t *testing.T) {
 	m := startShipping(t)
+	serial := m.status.Serial
 	m.order()
 	ordered := m.order()
 	if !m.settle().status.Fenced {
@@ -24,7 +25,8 @@ func TestARefusalTakesEveryUnansweredOrderBack(t *testing.T) {
 	if _, err := Claim(m.sound(), ordered, 2); err == nil {
 		t.Error("the order was claimed as well")
 	}
-	if m.settle(); m.status.Fenced || m.status.FenceLogged {
+	// A new record in a copy of the vault would make the true one look old.
+	if m.settle(); m.status.Fenced || m.status.FenceLogged || m.status.Serial != serial {
 		t.Fatalf("after the refusal the status is %+v", m.status)
 	}
 	m.log()

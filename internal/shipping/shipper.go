@@ -349,7 +349,9 @@ func (l *leader) nextNote() []byte {
 		l.notedFence = l.fence
 		return append([]byte{ownPrefix}, encode(&Note{Fence: l.fence})...)
 	}
-	if l.Fenced() || l.shipped.GetSerial() <= max(l.notedSerial, l.history.Noted.GetSerial()) || !l.passed(noteInterval, l.notedAt) {
+	noted := max(l.notedSerial, l.history.Noted.GetSerial())
+	endsFence := l.notedFence != "" && l.shipped != nil && l.shipped.Serial == noted // as when an order was taken back
+	if l.Fenced() || l.shipped.GetSerial() <= noted && !endsFence || !l.passed(noteInterval, l.notedAt) {
 		return nil
 	}
 	l.notedSerial, l.notedAt, l.notedFence = l.shipped.Serial, l.now, ""

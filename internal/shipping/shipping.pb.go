@@ -31,7 +31,7 @@ const (
 	Stage_STAGE_ORDERED Stage = 1
 	// One node has undertaken to found that group.
 	Stage_STAGE_CLAIMED Stage = 2
-	// A node has found that the vault must not be restored from. The epoch is the order's, unless that was taken back.
+	// A node has found that the vault must not be restored from. Its order could not be taken back.
 	Stage_STAGE_REFUSED Stage = 3
 	// The record was lost, and an operator has asked the leader for a new one. This one has no log.
 	Stage_STAGE_WANTED Stage = 4
@@ -92,7 +92,7 @@ type Record struct {
 	// Counts the swaps that leaders have made, through all epochs.
 	Serial uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	Stage  Stage  `protobuf:"varint,5,opt,name=stage,proto3,enum=ration.shipping.Stage" json:"stage,omitempty"`
-	// Why the stage is STAGE_REFUSED.
+	// Why the last order was refused.
 	Refusal  string    `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Head     *Position `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
 	Ceilings []byte    `protobuf:"bytes,8,opt,name=ceilings,proto3" json:"ceilings,omitempty"`
@@ -254,6 +254,7 @@ type Undo struct {
 	// Those of the last record before the order that was not itself an unanswered one.
 	Epoch         uint64    `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Head          *Position `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	Stage         Stage     `protobuf:"varint,4,opt,name=stage,proto3,enum=ration.shipping.Stage" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +308,13 @@ func (x *Undo) GetHead() *Position {
 		return x.Head
 	}
 	return nil
+}
+
+func (x *Undo) GetStage() Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Stage_STAGE_RUNNING
 }
 
 // Position names an entry and, by a chain of hashes, all that came before it.
@@ -773,11 +781,12 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\vunix_millis\x18\r \x01(\x03R\n" +
 	"unixMillis\x12\x1a\n" +
 	"\bclaimant\x18\x0e \x01(\fR\bclaimant\x12)\n" +
-	"\x04undo\x18\x0f \x01(\v2\x15.ration.shipping.UndoR\x04undo\"a\n" +
+	"\x04undo\x18\x0f \x01(\v2\x15.ration.shipping.UndoR\x04undo\"\x8f\x01\n" +
 	"\x04Undo\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12-\n" +
-	"\x04head\x18\x03 \x01(\v2\x19.ration.shipping.PositionR\x04head\"H\n" +
+	"\x04head\x18\x03 \x01(\v2\x19.ration.shipping.PositionR\x04head\x12,\n" +
+	"\x05stage\x18\x04 \x01(\x0e2\x16.ration.shipping.StageR\x05stage\"H\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -849,16 +858,17 @@ var file_internal_shipping_shipping_proto_depIdxs = []int32{
 	4,  // 4: ration.shipping.Record.tail:type_name -> ration.shipping.Entry
 	2,  // 5: ration.shipping.Record.undo:type_name -> ration.shipping.Undo
 	3,  // 6: ration.shipping.Undo.head:type_name -> ration.shipping.Position
-	4,  // 7: ration.shipping.Chunk.entries:type_name -> ration.shipping.Entry
-	3,  // 8: ration.shipping.Snapshot.at:type_name -> ration.shipping.Position
-	3,  // 9: ration.shipping.Note.head:type_name -> ration.shipping.Position
-	3,  // 10: ration.shipping.Progress.applied:type_name -> ration.shipping.Position
-	8,  // 11: ration.shipping.Progress.noted:type_name -> ration.shipping.Note
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 7: ration.shipping.Undo.stage:type_name -> ration.shipping.Stage
+	4,  // 8: ration.shipping.Chunk.entries:type_name -> ration.shipping.Entry
+	3,  // 9: ration.shipping.Snapshot.at:type_name -> ration.shipping.Position
+	3,  // 10: ration.shipping.Note.head:type_name -> ration.shipping.Position
+	3,  // 11: ration.shipping.Progress.applied:type_name -> ration.shipping.Position
+	8,  // 12: ration.shipping.Progress.noted:type_name -> ration.shipping.Note
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_shipping_shipping_proto_init() }

@@ -4,8 +4,10 @@
 
 **Cause.** An order raises the record's epoch, which fences the old group. A refusal left that epoch in place, and left the shards' orders unanswered.
 
-**Fix.** An order notes the epoch and the head that it replaces. A refusal puts them back, for every unanswered order that names the node. A leader that knows the record to be old is not fenced by the mere order,
+**Fix.** An order notes the epoch, the head and the stage that it replaces. A refusal puts them back, for every unanswered order that names the node. A leader that knows the record to be old is not fenced by the mere order,
 since it could never write the record that ends a fence. A tester showed that this rule at first missed a copy from before an earlier restore.
+
+The first fix left the stage as refused, so that a fenced leader would write a new record. In a copy of the vault, that record made the true one look old, as a tester showed. A leader now ends its fence without writing.
 
 **Why that is safe.** A claim and a refusal each swap the ordered record, so only one succeeds. After a refusal the new epoch never had a group, and never will. The record then has the log and the ceilings that it had before, and a leader judges it as it would have then.
 An order that was claimed is never taken back, even by the refusal of a later one. And a leader that is not fenced by an order can still ship nothing, so it is in an outage, as if it had not read the order at all.

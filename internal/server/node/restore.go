@@ -151,7 +151,7 @@ func (r *restorer) look(ctx context.Context) (err error) {
 // hasLostClaim reports whether this node claimed an epoch, and then restarted or set its replicas aside before the epoch ran.
 // It must not found that epoch again. A new order is as safe as a repeat of the command, and writes off nothing more.
 func (r *restorer) hasLostClaim(record shipping.Reading) bool {
-	return record.GetStage() == shipping.Stage_STAGE_CLAIMED && bytes.Equal(record.Claimant, r.restores.Claimant) &&
+	return record.GetStage() == shipping.Stage_STAGE_CLAIMED && record.Refusal == "" && bytes.Equal(record.Claimant, r.restores.Claimant) &&
 		r.host.Lacks(r.group, shipping.Epoch(record.Epoch))
 }
 

@@ -176,7 +176,7 @@ func overlookNewWork(view *catalog.View, reports []report, wait apitypes.HealthW
 		if wait.SinceVersion > 0 && r.RowsWhole >= max(view.Arranged, wait.SinceVersion) {
 			r.AwaitsMerge, r.Node.BlocksMissing, r.BlocksVersion = false, 0, view.Version
 		}
-		if age := r.Answers.SurplusAge; age > 0 && age < wait.Waited && wait.SinceVersion >= view.Arranged {
+		if age := r.Answers.SurplusAge; age > 0 && age < wait.Waited && wait.SinceVersion > 0 {
 			r.Answers.Surplus = 0
 		}
 	}

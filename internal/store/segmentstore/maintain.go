@@ -67,7 +67,7 @@ func (s *Store) maintain() (pause time.Duration) {
 	last := s.report.Load()
 	status.Fault = last.Fault
 	status.Missing, status.AwaitsMerge = s.countMissing(view, surveys, last.Missing > 0 || last.Version < view.Arranged)
-	status.Whole = s.wholeVersion(view, surveys, wanted, false)
+	status.Whole = s.whole.update(s, view, surveys, wanted, false)
 	s.report.Store(new(status))
 
 	isDone := true
@@ -96,7 +96,7 @@ func (s *Store) maintain() (pause time.Duration) {
 		}
 	}
 	status.Missing, status.AwaitsMerge = s.countMissing(view, surveys, status.Missing > 0)
-	status.Whole = s.wholeVersion(view, surveys, wanted, status.Fault == nil)
+	status.Whole = s.whole.update(s, view, surveys, wanted, status.Fault == nil)
 	s.report.Store(&status)
 	if sleep(s.ctx, rest) != nil || isDone && status.Missing+status.Surplus+condemned == 0 {
 		return s.limits.round
@@ -146,6 +146,9 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp
 	for _, v := range surveys {
 		files := s.absentFiles(v)
 		absent := max(min(len(files), 1), len(those(files, func(file liveFile) bool { return file.isSegment })))
+		if s.mayLackMore(v) {
+			absent = max(absent, 1)
+		}
 		if v.placement.isKeeper(s.self, v.bucket) {
 			missing += absent
 		} else {
@@ -163,6 +166,13 @@ func (s *Store) countMissing(view *catalog.View, surveys []*survey, isCatchingUp
 		missing += forSpeed
 	}
 	return missing, awaitsMerge
+}
+
+// mayLackMore reports whether a survey missed a manifest that is not lost. Even if that has arrived since, the files that it names may not have.
+func (s *Store) mayLackMore(v *survey) bool {
+	return !v.isComplete && !slices.ContainsFunc(checkpointsOf(v.dataset), func(checkpoint *catalog.Checkpoint) bool {
+		return s.doubts.of(bucketKey{v.dataset.ID, v.bucket}).lost[manifestFileOf(v.dataset.ID, checkpoint, v.bucket).key]
+	})
 }
 
 // absentFiles leaves out the lost ones, since waiting for those would never end.

@@ -21,13 +21,14 @@ type wholeness struct {
 	files   map[key]bool
 }
 
-// wholeVersion takes in what a round has found, and returns Status.Whole. isSynced says that the round has synced its files.
-func (s *Store) wholeVersion(view *catalog.View, surveys []*survey, wanted map[key]bool, isSynced bool) uint64 {
+// update takes in what a round has found, and returns Status.Whole. isSynced says that the round has synced its files.
+func (w *wholeness) update(s *Store, view *catalog.View, surveys []*survey, wanted map[key]bool, isSynced bool) uint64 {
 	isWhole, version := isSynced, view.Version
 	for _, v := range surveys {
+		isWhole = isWhole && !s.mayLackMore(v)
 		for _, file := range s.absentFiles(v) {
-			if isWhole = false; s.whole.files[file.key] {
-				s.whole = wholeness{}
+			if isWhole = false; w.files[file.key] {
+				*w = wholeness{}
 			}
 		}
 	}
@@ -38,9 +39,9 @@ func (s *Store) wholeVersion(view *catalog.View, surveys []*survey, wanted map[k
 		}
 	}
 	if isWhole {
-		s.whole = wholeness{version, wanted}
+		*w = wholeness{version, wanted}
 	}
-	return s.whole.version
+	return w.version
 }
 
 // ConfirmOnActiveNodes fails unless active nodes alone have enough copies of each live file that is not lost.
@@ -73,22 +74,32 @@ func (s *Store) countOnActiveNodes(ctx context.Context, view *catalog.View, data
 		}
 	}
 	files, _ := s.liveFiles(dataset, b)
-	keys := those(keysOf(files), func(k key) bool {
-		_, wasAsked := confirmed.LoadOrStore(k, nil)
-		return !wasAsked && !lost[k]
-	})
-	if len(keys) == 0 {
-		return nil
-	}
-	p := s.placementOf(view, dataset)
-	areEnough := func(replies map[transport.NodeID]*fileReply) bool {
-		nodes := namedBy(dataset.ID, replies)
-		return !slices.ContainsFunc(keys, func(k key) bool { return !p.Survives(nodes[k]) })
-	}
-	for _, nodes := range [][]transport.NodeID{p.keepers(b), those(p.ranking(b), p.IsActive)} {
-		if replies, _ := s.askUntil(ctx, nodes, about(segmentstorepb.FileRequest_SEEK, b, keys...), areEnough); areEnough(replies) {
-			return nil
+	// The keepers have synced their older files in a round of maintenance. Asking that of those too could mean reading them all.
+	var older, recent []key
+	for _, file := range files {
+		switch _, wasAsked := confirmed.LoadOrStore(file.key, nil); {
+		case wasAsked || lost[file.key]:
+		case file.kind == parcelFile || file.kind == manifestFile || dataset.Storage.Changed > view.Arranged && file.born >= dataset.Storage.Oldest.Number:
+			recent = append(recent, file.key)
+		default:
+			older = append(older, file.key)
 		}
 	}
-	return ErrUnavailable
+	p := s.placementOf(view, dataset)
+	if !s.activeNodesName(ctx, p, b, segmentstorepb.FileRequest_SEEK, older) || !s.activeNodesName(ctx, p, b, segmentstorepb.FileRequest_RENEW, recent) {
+		return ErrUnavailable
+	}
+	return nil
+}
+
+// activeNodesName reports whether enough of them to confirm a write name each key in their replies.
+func (s *Store) activeNodesName(ctx context.Context, p *placement, b bucketID, verb segmentstorepb.FileRequest_Verb, keys []key) bool {
+	areEnough := func(replies map[transport.NodeID]*fileReply) bool {
+		nodes := namedBy(keys[0].dataset, replies)
+		return !slices.ContainsFunc(keys, func(k key) bool { return !p.Survives(nodes[k]) })
+	}
+	return len(keys) == 0 || slices.ContainsFunc([][]transport.NodeID{p.keepers(b), those(p.ranking(b), p.IsActive)}, func(nodes []transport.NodeID) bool {
+		replies, _ := s.askUntil(ctx, nodes, about(verb, b, keys...), areEnough)
+		return areEnough(replies)
+	})
 }

@@ -38,3 +38,28 @@ func TestRowsThatOnlyADrainingNodeTookAreNotOnActiveNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestARoundThatCouldNotReadAManifestShowsNothingWhole(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		s, view := c.node(1).store, c.view()
+		surveys := s.surveyAll(view)
+		// The manifest has arrived since this survey, which knows none of the files that it names.
+		surveys[0].isComplete, surveys[0].wanted = false, those(surveys[0].wanted, func(file liveFile) bool { return file.kind == manifestFile })
+		missing, _ := s.countMissing(view, surveys, false)
+		if whole := new(wholeness).update(s, view, surveys, nil, true); missing == 0 || whole != 0 {
+			t.Errorf("the node lacks %d files, and is whole up to %d", missing, whole)
+		}
+	})
+}
+
+func TestADamagedCopyOfNewRowsDoesNotCountForARemoval(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		n := c.node(1)
+		n.damage(those(n.store.shelf.list(), func(held *fileCopy) bool { return held.key.kind != manifestFile })[0])
+		if _, err := n.store.ConfirmOnActiveNodes(n.ctx); err == nil {
+			t.Error("the copy counted")
+		}
+	})
+}
