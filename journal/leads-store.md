@@ -16,4 +16,4 @@
 | Arrays of patients, and a segment's size, show unpaid. | [Narrowed](bugs/first-read-shows-sizes.md) | Tests |
 | Some prices of time were measured too low. | Not measured again. [The manual](../docs/privacy.md#what-time-can-show) now has all of those figures. | Reading |
 | A job's time shows what others have read, even with reuse off. The vault's listing and a draft's bounds follow the rows. | True, and **not mended.** The wait for cold work makes the first easier to see. The manual now says all three. | Reading, and `TestAColdScanTakesAsLongWhateverItsReadsTake` |
-| The store's tests take 730 s, since scans wait for a tick. | Those ticks are virtual, and the tests take 15 to 35 s. The race detector's one thread took the rest, so four processes now share that. | Timing each test |
+| The store's tests take 730 s, since scans wait for a tick. | Those ticks are virtual, and the tests take 15 to 35 s. The race detector's one thread took the rest, so four processes now share that. They took 182 s on four cores. | Timing each test |

@@ -63,3 +63,15 @@ func TestOneNodesHungReadsHoldUpNoLoad(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownANodeWhoseFolderCannotBeListedDoesNotStart(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		n, began := c.node(1), time.Now()
+		n.folderHangs.Store(true)
+		time.AfterFunc(10*time.Minute, func() { n.folderHangs.Store(false) })
+		if _, _ = openShelf(n.store.config, c.limits.stalled, newAlarm()); time.Since(began) < 10*time.Minute {
+			c.t.Error("the bug has gone, so take it out of the README's known issues")
+		}
+	})
+	t.Skip("KNOWN BUG: a node lists its rows before it serves anything")
+}
