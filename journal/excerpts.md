@@ -86,6 +86,5 @@ An update that adds a value renames every answer that reads the column. So befor
 
 ## What is left
 
-- A waiting job finds an answer under those later names only once it fits the budget. It may expire first, uncharged.
 - The job must have all of the source's aggregates, and no others.
 - Cohorts have no excerpts outside psql, since a derived table's columns mean nothing outside its plan.

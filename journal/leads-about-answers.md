@@ -9,13 +9,7 @@
 | `ROLLBACK` keeps a cost, and a closed connection keeps its job. | [The first](bugs/rollback-keeps-a-cost.md) and [the second](bugs/closed-connection-leaves-its-job.md) are fixed. |
 | `public.visits JOIN labs` can read another dataset than `public.visits` alone. | That is the manual's rule: a bare name means the dataset of that name only if that has all of the query's tables. |
 | A day whose midnight was skipped, as in Santiago, gives another answer than PostgreSQL's. | Real once an interval is added, and [now refused](bugs/skipped-midnight-plus-a-day.md). |
-| A job pays while a free answer is out of reach. | Real, and **open**. See below. |
-
-## A free answer that is out of reach
-
-A home waits two minutes for a check of a stored answer that meets silence, but lets the job pay once two nodes say that they can't read it. A node gives a shared table two seconds. The quote says the same as the job, unless the fault comes between them.
-
-No fix was tried. Waiting for good would break promise 5, so the fix to try is the same two minutes in all three paths: reuse, excerpts and shared tables. It would delay every question whose answer is really lost, and expire jobs with a short patience, so the fault tests would have to be run with it.
+| A job pays while a free answer is out of reach. | Real. It [now waits two minutes](bugs/free-answer-out-of-reach.md). |
 
 ## A parameter whose type changed in the upgrade
 

@@ -30,7 +30,9 @@ type Request struct {
 	Reuse         bool
 	// ReuseOnly has a new job refused unless it is free. The ledger does not store it.
 	ReuseOnly bool
-	Patience  time.Duration
+	// AwaitsFree has a new job wait a while before it pays, since what would make it free cannot be read just now.
+	AwaitsFree bool
+	Patience   time.Duration
 	// Noise is what the cost pays for, as a receipt gives it. NoiseSize is ledger.NoiseSize of that.
 	Noise     []byte
 	NoiseSize float64
@@ -121,6 +123,7 @@ type Obstacle struct {
 	Unreachable []uint32 // shards
 	NoData      bool     // no copy of some of its days is within reach
 	Outdated    bool     // it waited through an upgrade or for later values, and cannot be answered rightly for its price
+	Unchecked   bool     // it may be free, but what would make it so has yet to be read
 }
 
 // Head identifies all of one shard's charges on one dataset up to a point.
@@ -243,7 +246,7 @@ func storedIn(draw *pb.Draw) *StoredAnswer {
 }
 
 func obstacleOf(obstacle *pb.Obstacle) Obstacle {
-	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData(), obstacle.GetOutdated()}
+	return Obstacle{obstacle.GetVerdict(), obstacle.GetUnreachable(), obstacle.GetNoData(), obstacle.GetOutdated(), obstacle.GetUnchecked()}
 }
 
 func drawOf(paid *pb.Record) *Draw {

@@ -25,7 +25,7 @@ func (c *Client) SubmitDataless(ctx context.Context, user *catalog.User, request
 func (c *Client) submit(ctx context.Context, user *catalog.User, request *Request, dataless bool) (*Job, error) {
 	job, home := request.message(user), c.Home(request.Claim.Days)
 	job.Indexing = job.IndexingAt(home, c.Shards())
-	submission := &pb.Request{Bearer: bearerOf(user)}
+	submission := &pb.Request{Bearer: bearerOf(user), AwaitsFree: request.AwaitsFree}
 	switch {
 	case request.ReuseOnly && request.Derived == nil:
 		submission.Kind = &pb.Request_SubmitReuseOnly{SubmitReuseOnly: pb.Encode(job)}

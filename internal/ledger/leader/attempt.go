@@ -102,9 +102,10 @@ func (a *attempt) missShard(shard int) {
 // retry starts an attempt on a waiting job that has none. It returns the
 // attempt if that is still under way.
 func (l *leader) retry(key pb.Key, probe bool) *attempt {
-	job := l.Record(key).Job
+	record := l.Record(key)
+	job := record.Job
 	job.UntilMillis = l.tokenEnd(job)
-	l.startWaiting(&attempt{encoded: pb.Encode(job), probe: probe, ordered: l.noteOn(key).clashed}, job)
+	l.startWaiting(&attempt{encoded: pb.Encode(job), given: l.waitForPurchase(record), probe: probe, ordered: l.noteOn(key).clashed}, job)
 	return l.attempts[key]
 }
 
@@ -405,7 +406,7 @@ func (l *leader) noteWait(a *attempt, waiter *pb.Waiter) {
 	}
 	// Unless only later unlocking can help, the next pass may find that it fits.
 	unlocks := a.submitter != nil && l.Dataset(a.claim.Dataset).Book().UnlocksByArrival()
-	if verdict := a.obstacle.Verdict; (verdict.GetSteps() == 0 || unlocks) && len(a.obstacle.Unreachable) == 0 && !a.obstacle.NoData {
+	if verdict := a.obstacle.Verdict; (verdict.GetSteps() == 0 || unlocks) && len(a.obstacle.Unreachable) == 0 && !a.obstacle.NoData && !a.obstacle.Unchecked {
 		l.planFor(a.claim.Dataset).urgent = true
 	}
 }

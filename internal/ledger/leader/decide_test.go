@@ -131,7 +131,7 @@ func TestAnAnswerThatCannotBeReadIsPaidForAgainAndReplaced(t *testing.T) {
 	ask := func(id string, cost int64, want pb.State) *pb.Record {
 		job := newJob(id, 0, 40, cost)
 		job.Fingerprint, job.Reuse = []byte("question"), true
-		record := c.submit(job)
+		record := c.afterOutage(job, c.submit(job))
 		c.wantState(record, want)
 		c.notifyStored(job, record.Draw.GetNonce())
 		return record
@@ -209,7 +209,7 @@ func TestAWorseAnswerFromAnOutageHidesNoBetterOne(t *testing.T) {
 	ask := func(id string, cost int64, want pb.State) {
 		job := newJob(id, 0, 6, cost)
 		job.Fingerprint, job.Reuse = []byte("question"), true
-		record := c.submit(job)
+		record := c.afterOutage(job, c.submit(job))
 		c.wantState(record, want)
 		c.notifyStored(job, record.Draw.GetNonce())
 	}

@@ -3,6 +3,7 @@ package leader
 import (
 	"time"
 
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )
@@ -36,9 +37,9 @@ func (l *leader) wholeToTry(job *pb.Job) *pb.Record {
 	}
 	offered := &l.noteOn(job.Key()).whole
 	if offered.paid != whole.Job.Key() {
-		*offered = offeredWhole{whole.Job.Key(), l.now.Add(longestUnchecked)}
+		*offered = offeredWhole{whole.Job.Key(), l.now.Add(ledger.LongestWaitForFree)}
 	}
-	if !l.pending(offered.until, longestUnchecked) {
+	if !l.pending(offered.until, ledger.LongestWaitForFree) {
 		return nil
 	}
 	return whole
@@ -58,7 +59,7 @@ func (l *leader) startOrExcerpt(a *attempt, job *pb.Job) {
 		l.endAttempt(a, state.Result{})
 	}
 	if l.excerpting == mostExcerpting {
-		l.noteOn(a.key).whole.until = l.now.Add(longestUnchecked) // a queue is no reason to pay
+		l.noteOn(a.key).whole.until = l.now.Add(ledger.LongestWaitForFree) // a queue is no reason to pay
 	}
 	if whole.Draw.AnswerSha256 == nil || l.excerpting == mostExcerpting {
 		putOff()

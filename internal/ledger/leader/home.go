@@ -45,11 +45,12 @@ type home struct {
 type note struct {
 	obstacle       *pb.Obstacle
 	checkedAt      time.Time
-	uncheckedSince time.Time // when a check of its original first met silence
+	uncheckedSince time.Time // when a check of its original first failed
 	clashed        bool      // a granted attempt lost to another job
 	lacking        *day.Day  // one of its days that had no copy within reach
 	granted        bool      // it is in planner.granted
 	whole          offeredWhole
+	renamed        renamedSearches
 	watchers       watchers
 }
 
@@ -93,7 +94,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle) {
 	case l.IsMisused(&job): // its entry would say so too, but meanwhile it would count against others at no cost
 		l.reply(from, &pb.Reply{Status: pb.Status_STATUS_CONFLICT})
 	default:
-		if whole := l.wholeRecord(&job); whole != nil {
+		if whole := l.wholeRecord(&job); whole != nil && !given.GetUnchecked() {
 			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Original: whole})
 			return
 		}

@@ -156,11 +156,15 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.reply(from, refusal)
 		return
 	}
+	var given *pb.Obstacle
+	if request.AwaitsFree {
+		given = &pb.Obstacle{Unchecked: true}
+	}
 	switch request := request.Kind.(type) {
 	case *pb.Request_Submit:
-		l.submit(from, request.Submit, nil)
+		l.submit(from, request.Submit, given)
 	case *pb.Request_SubmitDataless:
-		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true})
+		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true, Unchecked: given != nil})
 	case *pb.Request_SubmitReuseOnly:
 		l.submit(from, request.SubmitReuseOnly, &pb.Obstacle{Verdict: budget.NotFree()})
 	case *pb.Request_Lookup:

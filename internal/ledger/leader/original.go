@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 )
 
@@ -16,8 +17,11 @@ type originalCheck struct {
 // checkOriginal finds out whether a job can reuse another's draw, and then goes on with its attempt.
 // A stored answer may be lost or cut off, so a node must read it first: the job's own, if it has one.
 func (l *leader) checkOriginal(a *attempt, original pb.Key) {
+	paid := l.Record(original)
+	// A job that may only reuse cannot wait, so a node's no refuses it.
+	mayComeBack := paid.Draw.AnswerSha256 != nil && !a.given.GetVerdict().Final()
 	conclude := func(readable, heard bool) {
-		if !heard && l.mayWaitForCheck(a) {
+		if !readable && (!heard || mayComeBack) && l.mayWaitForCheck(a) {
 			a.block().Unchecked = true
 		}
 		if readable {
@@ -28,7 +32,6 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 		l.takeHolds(a)
 		l.heard(a)
 	}
-	paid := l.Record(original)
 	if paid.Draw.AnswerSha256 == nil {
 		conclude(paid.State == pb.State_STATE_ANSWERED, true)
 		return
@@ -83,10 +86,7 @@ func (l *leader) readOriginal(node uint32, paid *pb.Draw, done func(readable, he
 	})
 }
 
-// longestUnchecked leaves a job that has to pay time to run within the promised five minutes.
-const longestUnchecked = 2 * time.Minute
-
-// mayWaitForCheck reports whether a job whose check met silence is to wait for another. Silence is no reason to pay.
+// mayWaitForCheck reports whether a job whose check has failed is to wait for another. A short outage is no reason to pay.
 func (l *leader) mayWaitForCheck(a *attempt) bool {
 	if l.Waiter(a.key) == nil {
 		return true
@@ -95,7 +95,18 @@ func (l *leader) mayWaitForCheck(a *attempt) bool {
 	if note.uncheckedSince.IsZero() {
 		note.uncheckedSince = l.now
 	}
-	return l.recently(note.uncheckedSince, longestUnchecked)
+	return l.recently(note.uncheckedSince, ledger.LongestWaitForFree)
+}
+
+// waitForPurchase returns an obstacle for a job that was queued because a shared table could not be read, until it has waited
+// long enough. Its node goes on trying meanwhile. A job that has an original or a whole answer waits for that instead.
+func (l *leader) waitForPurchase(record *pb.Record) *pb.Obstacle {
+	job := record.Job
+	if !record.Obstacle.GetUnchecked() || !l.recently(time.UnixMilli(record.SubmittedMillis), ledger.LongestWaitForFree) ||
+		job.DataVersion != l.DataVersion(job.Claim) || l.OriginalFor(job) != nil || l.WholeFor(job) != nil {
+		return nil
+	}
+	return &pb.Obstacle{Unchecked: true}
 }
 
 // nodeFor returns the node that waits for a job, or else any. It returns zero if none is up.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ration/internal/day"
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/privacy"
 )
@@ -47,7 +48,7 @@ func TestADrawThatIsStoredDuringAnAttemptIsReused(t *testing.T) {
 				t.Fatal("the slow job was decided first")
 			}
 			c.lose = nil
-			c.wantState(pb.Decode[pb.Record](c.await(call).Record), test.want)
+			c.wantState(c.afterOutage(slow, pb.Decode[pb.Record](c.await(call).Record)), test.want)
 			c.run(time.Second)
 			spent := privacy.Rho(test.cost)
 			if test.unreadable {
@@ -72,4 +73,22 @@ func TestSilenceRefusesNoJobThatMayOnlyReuse(t *testing.T) {
 	}
 	c.unchecking, c.downNode = false, 0
 	c.wantState(pb.Decode[pb.Record](submit().Record), pb.State_STATE_REUSED)
+}
+
+// afterOutage takes a new job's record. While answers cannot be read, it checks that the job waits its time, and returns its record after that.
+func (c *cluster) afterOutage(job *pb.Job, first *pb.Record) *pb.Record {
+	if !c.unreadable {
+		return first
+	}
+	c.run(ledger.LongestWaitForFree - 10*time.Second)
+	c.wantState(c.lookup(job), pb.State_STATE_WAITING)
+	c.run(30 * time.Second)
+	return c.members[c.homeOf(job)].machine.Record(job.Claim.Analyst, job.Id)
+}
+
+func TestAJobThatAwaitsAPurchasePaysInTheEnd(t *testing.T) {
+	c, job := newCluster(t, 1, immediate()), newJob("job", 0, 6, 10)
+	job.Reuse, job.Indexing, c.unreadable = true, pb.Indexing_INDEXING_HERE, true
+	c.ask(0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(job)}, AwaitsFree: true})
+	c.wantState(c.afterOutage(job, nil), pb.State_STATE_ANSWERED)
 }

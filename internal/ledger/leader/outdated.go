@@ -2,6 +2,7 @@ package leader
 
 import (
 	"bytes"
+	"time"
 
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -29,6 +30,27 @@ const maxReplanBatches = 1
 type replanning struct {
 	unplanned []*attempt
 	busy      bool
+}
+
+// renamedSearches are those that a waiting job got when it was last replanned. An update that adds a value gives answers other names.
+type renamedSearches struct {
+	plannedAt time.Time
+	searches  []*pb.Search
+	wholes    *pb.Search
+}
+
+// searchesLife bounds how late a review learns of an update's names.
+const searchesLife = 30 * time.Second
+
+// recallSearches gives a waiting job its renamedSearches, if it needs any. It returns false if the job must first be replanned.
+func (l *leader) recallSearches(job *pb.Job) bool {
+	replanner, plans := l.env.(Replanner)
+	if !plans || !job.Reuse || !replanner.PredatesValues(job, l.DataVersion(job.Claim)) {
+		return true
+	}
+	renamed := l.noteOn(job.Key()).renamed
+	job.Searches, job.Wholes = renamed.searches, renamed.wholes
+	return l.recently(renamed.plannedAt, searchesLife)
 }
 
 // startWaiting is start for a job that has waited.
@@ -78,6 +100,9 @@ func (l *leader) resume(a *attempt, job *pb.Job, right bool) {
 	end := func() {
 		a.block()
 		l.endAttempt(a, state.Result{})
+	}
+	if l.Waiter(a.key) != nil && job.Fingerprint != nil {
+		l.noteOn(a.key).renamed = renamedSearches{a.startedAt, job.Searches, job.Wholes}
 	}
 	stored, upgraded := pb.Decode[pb.Job](a.encoded), l.WriteFormat() >= state.FormatV4
 	switch {

@@ -54,7 +54,7 @@ func (l *leader) needsReview(waiter *pb.Waiter) bool {
 			return true
 		}
 	}
-	if obstacle.GetNoData() && !l.stillLacksData(waiter) {
+	if obstacle.GetNoData() && !l.stillLacksData(waiter) || obstacle.GetUnchecked() || !l.recallSearches(record.Job) {
 		return true
 	}
 	return l.isPast(l.tokenEnd(record.Job)) || l.OriginalFor(record.Job) != nil || l.wholeToTry(record.Job) != nil

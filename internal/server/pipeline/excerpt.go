@@ -38,7 +38,12 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 		case whole.Stored == nil && time.Since(start) < wholePatience:
 			err = admission.Sleep(ctx, max(wholePoll, time.Since(start)/2))
 		default:
-			if request.Derived, err = s.excerpt(ctx, p, whole.Draw); request.Derived == nil {
+			request.Derived, err = s.excerpt(ctx, p, whole.Draw)
+			awaits := errors.Is(err, errNoAnswer) && !request.AwaitsFree // a home that lets no such job wait replies with the whole again
+			if errors.Is(err, errNoAnswer) {
+				request.AwaitsFree, err = true, nil
+			}
+			if request.Derived == nil && !awaits {
 				request.Wholes = client.Search{}
 			}
 		}
@@ -48,7 +53,7 @@ func (s *Service) decideOrExcerpt(ctx context.Context, user *catalog.User, p pre
 	}
 }
 
-// excerpt returns nil if the job is to go on as any other. A node that is merely busy gives an error, since that is no reason to pay.
+// excerpt returns nil if the job is to go on as any other. A node that is busy, or cannot read the whole answer, gives an error, since that is no reason to pay.
 func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (derived *client.Derived, err error) {
 	if whole.Stored == nil {
 		return nil, nil
@@ -65,7 +70,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	if err == nil {
 		paid.JSON, err = s.Excerpt(ctx, p.Plan, plan, paid.JSON, notes...)
 	}
-	if errors.Is(err, query.ErrNoExcerpt) || errors.Is(err, errNoAnswer) || errors.Is(err, client.ErrHopeless) || bug.In(err) {
+	if errors.Is(err, query.ErrNoExcerpt) || errors.Is(err, client.ErrHopeless) || bug.In(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

@@ -185,6 +185,9 @@ func explain(obstacle client.Obstacle, claim budget.Claim, patience time.Duratio
 	case len(unreachable) > 0 && !verdict.Final():
 		return &apitypes.Reason{Code: "no_majority", Message: fmt.Sprintf(
 			"Some of the job's days are metered by ledger shards %v, which have no majority that can be reached. It runs once they are back, if it fits.", unreachable)}
+	case obstacle.Unchecked && verdict == nil:
+		return &apitypes.Reason{Code: "free_answer_unavailable", Message: "An earlier answer or a shared table would make the job free, but cannot be read just now. " +
+			"The job waits two minutes for that, and then pays. To pay at once, turn reuse off for a new job."}
 	case obstacle.NoData && verdict == nil:
 		return &apitypes.Reason{Code: "data_unavailable", Message: "No copy of some of the job's days can be reached. It runs once one can, if it fits."}
 	case verdict == nil:

@@ -49,15 +49,18 @@ func (s *Service) quoteBudget(
 	claim := p.claim(user)
 	quote.Reused, quote.Available = prospect.Reusable || quote.FromSharedTables, prospect.Available
 	s.describePrice(ctx, &quote, p, user, request)
+	awaitsFree := s.stock.AwaitsCells(p.dataset, p.Days, p.sharedQuestion(user, request))
 	if prospect.Stored != nil && !quote.FromSharedTables {
 		_, err := s.readAnswer(ctx, *prospect.Stored, time.Time{})
 		if err != nil && !errors.Is(err, errNoAnswer) {
 			return quote, err
 		}
-		quote.Reused = err == nil
+		quote.Reused, awaitsFree = err == nil, true
 	}
 	if prospect.Whole != nil && !quote.Reused {
-		if err := s.quoteExcerpt(ctx, &quote, p, prospect.Whole); err != nil {
+		if err := s.quoteExcerpt(ctx, &quote, p, prospect.Whole); errors.Is(err, errNoAnswer) {
+			awaitsFree = true
+		} else if err != nil {
 			return quote, err
 		}
 	}
@@ -67,6 +70,10 @@ func (s *Service) quoteBudget(
 	}
 	if !quote.Reused && prospect.Verdict == nil && !s.Rows.ReachableByAny(p.dataset, p.Days) {
 		quote.Reason = explain(client.Obstacle{NoData: true}, claim, request.PatienceOrDefault(), p.dataset.Settings)
+		return quote, nil
+	}
+	if !quote.Reused && prospect.Verdict == nil && awaitsFree {
+		quote.Reason = explain(client.Obstacle{Unchecked: true}, claim, request.PatienceOrDefault(), p.dataset.Settings)
 		return quote, nil
 	}
 	if quote.Reused || prospect.Verdict == nil {

@@ -30,6 +30,8 @@ const (
 	listLife, missLife = time.Minute, 100 * time.Millisecond
 	// For up to freshWait after a load, a job waits for that load's shared tables.
 	freshWait = 2 * time.Second
+	// unreadablePoll is how often a job that waits for a purchase to be readable is tried.
+	unreadablePoll = 4 * time.Second
 	// An answer above leastPackedBytes is compressed. If it is still above mostDerivedBytes, its job pays.
 	leastPackedBytes, mostDerivedBytes = 4 << 10, 256 << 10
 	// matchTimePerDay is for 30 shared tables.
@@ -179,10 +181,43 @@ func (s *Service) deriveWaiting(ctx context.Context, waiting *client.Job) (err e
 		return err
 	}
 	// The home takes the answer only if no update has changed the question.
+	if first := s.firstFingerprint(ctx, waiting, p); first != nil {
+		planned.Fingerprint = first
+	}
 	if _, err = s.Ledger.Submit(ctx, user, planned); catalog.IsOutOfStanding(err) {
 		return nil
 	}
 	return err
+}
+
+// firstFingerprint returns that of a waiting job, if a later revision has only added values that it rules out. Otherwise it returns nil.
+func (s *Service) firstFingerprint(ctx context.Context, waiting *client.Job, later prepared) []byte {
+	dataset := later.dataset.Under(waiting.Revision())
+	if dataset == nil || dataset.Revision == later.dataset.Revision {
+		return nil
+	}
+	plan, err := s.planOn(ctx, dataset, later.asked)
+	if first := (resolved{plan, later.asked, dataset}); err == nil && first.asksTheSameOf(later.dataset) != nil {
+		return first.fingerprint()
+	}
+	return nil
+}
+
+// deriveOnceReadable keeps trying a job that waits because this node could not read a purchase, for as long as its home lets it wait.
+func (s *Service) deriveOnceReadable(waiting *client.Job, dataset *catalog.Dataset, question *query.Question) {
+	ctx, cancel := context.WithTimeout(admission.For(s.ctx, uint32(waiting.Claim.Analyst)), ledger.LongestWaitForFree)
+	defer cancel()
+	try := bug.Contained(func() error {
+		if err := s.deriveWaiting(ctx, waiting); err != nil || !s.stock.AwaitsCells(dataset, waiting.Claim.Days, question) {
+			return err
+		}
+		return errNoAnswer
+	})
+	for admission.Sleep(ctx, unreadablePoll) == nil {
+		if try() == nil {
+			return
+		}
+	}
 }
 
 // prepareAgain plans a stored job as if it were new. The plan is nil if that fails, or if it would be about other data.

@@ -102,10 +102,16 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 	if err := s.ruleOutEarlierHomes(deciding, user, request, p, planned); err != nil {
 		return found(s.Ledger.Earlier(deciding, user, planned, err))
 	}
-	if planned.Derived, err = s.derive(deciding, p, p.sharedQuestion(user, request)); err != nil {
+	question := p.sharedQuestion(user, request)
+	if planned.Derived, err = s.derive(deciding, p, question); err != nil {
 		return job{}, err
 	}
+	lacksPurchase := planned.Derived == nil && s.stock.AwaitsCells(p.dataset, p.Days, question)
+	planned.AwaitsFree = lacksPurchase
 	stored, err := s.decideOrExcerpt(deciding, user, p, planned)
+	if err == nil && lacksPurchase && stored.Created && stored.State == client.Waiting {
+		go s.deriveOnceReadable(stored, p.dataset, question)
+	}
 	if err != nil || !paysFor(stored, planned) {
 		return found(stored, err)
 	}

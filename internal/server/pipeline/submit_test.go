@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"sync"
 	"testing"
@@ -54,18 +55,28 @@ func TestAnIDNamesOneRequestWhateverItsHome(t *testing.T) {
 	f.wantSpent("0.5")
 }
 
-func TestAQuestionWhoseAnswerIsLostIsAnsweredAgain(t *testing.T) {
-	f := newFixture(t, 2, immediate())
-	f.answered(0, "first", count())
-	f.awaitStored("first")
-	if !f.answered(1, "again", count()).Reused {
-		t.Error("a stored answer is not reused")
+func TestAJobWaitsForAFreeAnswerThatIsOutOfReach(t *testing.T) {
+	for _, sql := range []string{count().SQL, "SELECT COUNT(*) FROM visits WHERE sex = 'F'"} {
+		f, request, away := newFixture(t, 2, immediate()), count(), map[any]any{}
+		f.answered(0, "first", request)
+		f.awaitStored("first")
+		if request.SQL = sql; !f.answered(1, "again", request).Reused {
+			t.Error("a stored answer is not reused")
+		}
+		maps.Insert(away, f.answers.Range)
+		f.answers.Clear()
+		if quote, err := f.nodes[2].Quote(t.Context(), f.user, request); err != nil || quote.Reused || quote.RunsNow {
+			t.Errorf("%s is quoted as %+v, with %v", sql, quote, err)
+		}
+		if outcome, err := f.submit(2, "after", request); outcome.State != apitypes.Waiting || outcome.Reason.Code != "free_answer_unavailable" {
+			t.Fatalf("%s is %+v, with %v", sql, outcome.Job, err)
+		}
+		for key, answer := range away {
+			f.answers.Store(key, answer)
+		}
+		f.answered(2, "after", request)
+		f.wantSpent("0.5")
 	}
-	f.answers.Clear()
-	if f.answered(2, "after", count()).Reused {
-		t.Error("a lost answer is reused")
-	}
-	f.wantSpent("1")
 }
 
 func TestAJobWaitsUnchargedWhileItsDataIsOutOfReach(t *testing.T) {

@@ -3,6 +3,7 @@ package stock
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/day"
+	"ration/internal/ledger"
 	"ration/internal/query"
 )
 
@@ -39,11 +41,32 @@ type Match struct {
 
 // Match returns nil if some of the days have no purchase that fits the question.
 func (s *Stock) Match(dataset *catalog.Dataset, days day.Range, question *query.Question) *Match {
+	return s.match(dataset, days, question, (*purchase).isPassedOver)
+}
+
+// AwaitsCells reports whether a question, which may be nil, would be free but for purchases that have only lately become unreadable.
+func (s *Stock) AwaitsCells(dataset *catalog.Dataset, days day.Range, question *query.Question) bool {
+	if question == nil || !isWithin(&s.unreadableAt, unreadablePause) {
+		return false
+	}
+	m := s.match(dataset, days, question, func(p *purchase) bool {
+		return p.isPassedOver() && !isWithin(&p.unreadableSince, ledger.LongestWaitForFree)
+	})
+	return m != nil && m.Suffices() && slices.ContainsFunc(m.purchases, (*purchase).isPassedOver)
+}
+
+func isWithin(unixNanos *atomic.Int64, age time.Duration) bool {
+	return time.Since(time.Unix(0, unixNanos.Load())) < age
+}
+
+func (p *purchase) isPassedOver() bool { return isWithin(&p.unreadableAt, unreadablePause) }
+
+func (s *Stock) match(dataset *catalog.Dataset, days day.Range, question *query.Question, isLeftOut func(*purchase) bool) *Match {
 	known, usable := s.Days(dataset, days), make([][]query.Purchase, days.Len())
-	unreadableSince := time.Now().Add(-unreadablePause).UnixNano()
+	someAreUnreadable := isWithin(&s.unreadableAt, unreadablePause)
 	for i := range known {
-		if s.unreadableAt.Load() > unreadableSince {
-			known[i] = known[i].readableSince(unreadableSince)
+		if someAreUnreadable {
+			known[i] = known[i].without(isLeftOut)
 		}
 		usable[i] = known[i].Usable
 	}
@@ -62,9 +85,9 @@ func (s *Stock) Match(dataset *catalog.Dataset, days day.Range, question *query.
 	return m
 }
 
-func (d Day) readableSince(unixNanos int64) (kept Day) {
+func (d Day) without(isLeftOut func(*purchase) bool) (kept Day) {
 	for i, p := range d.usable {
-		if p.unreadableAt.Load() <= unixNanos {
+		if !isLeftOut(p) {
 			kept.Usable, kept.usable = append(kept.Usable, d.Usable[i]), append(kept.usable, p)
 		}
 	}
@@ -111,12 +134,14 @@ func (s *Stock) readCells(ctx context.Context, dataset *catalog.Dataset, p *purc
 	if err != nil {
 		now := time.Now().UnixNano()
 		p.unreadableAt.Store(now)
+		p.unreadableSince.CompareAndSwap(0, now)
 		s.unreadableAt.Store(now)
 		return nil, err
 	}
 	if s.cellBytes.Add(int64(cellBytes*len(totals)*shared.Cells)) > mostCellBytes {
 		s.dropCells()
 	}
+	p.unreadableSince.Store(0)
 	p.cells.Store(&cells{shared, totals})
 	return totals, nil
 }

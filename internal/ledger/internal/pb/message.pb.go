@@ -351,6 +351,8 @@ type Request struct {
 	// Zero asks for no reply.
 	Call   uint64  `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
 	Bearer *Bearer `protobuf:"bytes,19,opt,name=bearer,proto3" json:"bearer,omitempty"`
+	// Of a submission: the job would be free, but its node cannot read the whole answer or the shared table for that.
+	AwaitsFree bool `protobuf:"varint,110,opt,name=awaits_free,json=awaitsFree,proto3" json:"awaits_free,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Submit
@@ -429,6 +431,13 @@ func (x *Request) GetBearer() *Bearer {
 		return x.Bearer
 	}
 	return nil
+}
+
+func (x *Request) GetAwaitsFree() bool {
+	if x != nil {
+		return x.AwaitsFree
+	}
+	return false
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -2944,11 +2953,12 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xf7\n" +
-	"\n" +
+	"\x06_shard\"\x98\v\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
-	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x18\n" +
+	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
+	"\vawaits_free\x18n \x01(\bR\n" +
+	"awaitsFree\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12)\n" +
 	"\x0fsubmit_dataless\x18\x1c \x01(\fH\x00R\x0esubmitDataless\x12,\n" +
 	"\x11submit_reuse_only\x18\x1e \x01(\fH\x00R\x0fsubmitReuseOnly\x12/\n" +
