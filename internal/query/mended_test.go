@@ -307,3 +307,19 @@ func TestACastThatALookupsRowFailsIsRefusedBeforeTheCharge(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatientOnAThresholdStaysOnItThroughArithmetic(t *testing.T) {
+	t.Parallel()
+	var queries []string
+	for _, test := range []string{
+		"FLOOR(3 * share) = 2", "WIDTH_BUCKET(share, 0, 1, 3) = 3", "1 - share <= 1.0 / 3", "CEIL(3 - 3 * share) = 1 AND share > 0.5", "ROUND(0.75 * share) = 1",
+		"peak > LOG(2)", "peak = LOG(2)", "peak * 2 <= LOG(4)",
+	} {
+		queries = append(queries, "SELECT COUNT(*) FROM (SELECT AVG((code = 'a')::int) share, MAX(LOG(LEAST(amount, 2))) peak FROM drugs GROUP BY patient_id) t WHERE "+test)
+	}
+	for i, refusal := range compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 600, 1), queries) {
+		if wantOutdated(t, must(Parse(queries[i])), ward); refusal != nil {
+			t.Errorf("%v: %s", refusal, queries[i])
+		}
+	}
+}

@@ -118,6 +118,7 @@ func (c compiler) sumOfTerms(n *expr.Node) (sum value, terms []value) {
 	right, rightTerms := c.sumOfTerms(n.Args[1])
 	sum = arithmetic[n.Function](c, []value{left, right})
 	sum.shifted, sum.vanished = sum.loss > 0, vanishedInSum(left, right, n.Function == expr.Minus)
+	sum.slop = errorOf(left) + errorOf(right)
 	return sum, append(leftTerms, rightTerms...)
 }
 
@@ -138,7 +139,7 @@ func floorAfterAdding(v value, units int64) value {
 	if v.scale > 1 {
 		v.number = cohort.Apply(cohort.FloorDivide, plus(v.number, cohort.Number(units)), cohort.Number(v.scale))
 	}
-	v.scale, v.cut = 1, false
+	v.scale, v.cut, v.slop = 1, false, 0
 	return v
 }
 
@@ -149,7 +150,7 @@ func rounded(v value, scale int64) value {
 		half := choose(cohort.Apply(cohort.Less, number, never), cohort.Number(-units.scale), cohort.Number(units.scale))
 		units.number = cohort.Apply(cohort.Divide, plus(times(number, 2), half), cohort.Number(product(units.scale, 2)))
 	}
-	units.scale, units.cut = scale, false
+	units.scale, units.cut, units.slop = scale, false, 0
 	return units
 }
 
@@ -158,8 +159,12 @@ func (c compiler) roundedAt(v value, places *cohort.Expr) value {
 	if !isNumber(places) || max(places.Value, -places.Value) > most {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery, ROUND takes a constant number of places from -%d to %[1]d", most)
 	}
-	if c.checkRounding(v, expr.PowerOfTen(int(max(0, places.Value)))); places.Value >= 0 {
-		return rounded(v, expr.PowerOfTen(int(places.Value)))
+	scale := expr.PowerOfTen(int(max(0, places.Value)))
+	if c.checkRounding(v, scale); scale < coarsestScale/10 { // so that the tolerance is far under a step
+		v = c.awayFromZero(v)
+	}
+	if places.Value >= 0 {
+		return rounded(v, scale)
 	}
 	step := expr.PowerOfTen(int(-places.Value))
 	v.scale = product(v.scale, step)

@@ -193,7 +193,14 @@ func (c compiler) byOperation(n *expr.Node) value {
 func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
 	c.checkComparable(sides[0], sides[1])
 	c.refuseTieIf(c.mayHideLess(sides[0], sides[1]) || c.mayHideLess(sides[1], sides[0]))
-	c.alike(sides, false, offset)
+	given := slices.Clone(sides)
+	common := c.alike(sides, false, offset)
+	if given[0].slop != given[1].slop { // or else they are taken to be computed alike
+		if units := c.tolerance(common.scale, given...); units != never {
+			a, b := sides[0].number, sides[1].number
+			return all(cohort.Apply(cohort.AtMost, a, plus(b, units)), cohort.Apply(cohort.AtMost, b, plus(a, units)))
+		}
+	}
 	return equal(sides[0].number, sides[1].number)
 }
 
@@ -207,7 +214,14 @@ func (c compiler) comparison(kind cohort.Kind, n *expr.Node) value {
 	sides := c.nodes(n.Args...)
 	c.checkComparable(sides[0], sides[1])
 	mayErr := kind == cohort.Less && c.mayHideLess(sides[0], sides[1]) || kind == cohort.AtMost && c.mayHideLess(sides[1], sides[0])
-	result := value{c.ofOrdered(kind, n.Args[0].Offset, sides).number, whole}
+	given := slices.Clone(sides)
+	compared := c.ofOrdered(kind, n.Args[0].Offset, sides)
+	result := value{compared.number, whole}
+	if units := c.tolerance(compared.scale, given...); units != never && kind == cohort.Less {
+		result.number = cohort.Apply(kind, plus(sides[0].number, units), sides[1].number)
+	} else if units != never {
+		result.number = cohort.Apply(kind, sides[0].number, plus(sides[1].number, units))
+	}
 	if mayErr && c.rules.Mends(expr.Sampler050) {
 		return c.tieBroken(n, result)
 	}

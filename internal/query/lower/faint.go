@@ -30,6 +30,7 @@ func (c compiler) productOf(a, b value) value {
 		result.loss, result.shifted = float64(a.loss*c.size(b))+float64(b.loss*c.size(a)), a.shifted || b.shifted
 		c.refuseLossIf(result.loss > mostLoss)
 	}
+	result.slop = c.slopOfProduct(result, a, b)
 	result.vanished = c.vanishedTimes(a.vanished, b).or(c.vanishedTimes(b.vanished, a))
 	return result
 }
@@ -38,9 +39,16 @@ func (c compiler) quotientOf(a, b value) value {
 	c.refuseLossIf(c.mayBeLost(b, b.loss))
 	result := c.divide(a, b)
 	if isNumber(b.number) && b.number.Value > 0 { // which cuts nothing
+		result.slop = errorOf(a) / constantOf(b)
 		result.vanished = c.vanishedTimes(a.vanished, value{cohort.Number(b.scale), encoding{scale: b.number.Value}})
 	} else {
 		result.vanished, result.round = c.vanishedInQuotient(a, b)
+		if a.cut || b.cut { // which takes the divisor to be about 1 or more
+			result.slop = errorOf(a) + errorOf(result)
+		}
+	}
+	if b.cut {
+		result.slop += float64(errorOf(b) * c.size(result))
 	}
 	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
 		result.loss, result.shifted = max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low))), a.shifted
@@ -53,8 +61,9 @@ func (c compiler) quotientOf(a, b value) value {
 func (c compiler) ceilingOf(v value) value {
 	c.refuseLossIf(v.loss > 0)
 	c.refuseTieIf(v.vanished.isGone && v.vanished.adds)
+	tolerance := c.tolerance(v.scale, v).Value
 	v.vanished = vanished{}
-	return floorAfterAdding(v, v.scale-1)
+	return floorAfterAdding(v, v.scale-1-tolerance)
 }
 
 // floorOf refuses a loss unless it lies just above 0, where it changes nothing.
@@ -64,8 +73,9 @@ func (c compiler) floorOf(v value) value {
 		c.refuseLossIf(v.shifted || low < 0 || high == 0)
 	}
 	c.refuseTieIf(v.vanished.isGone && v.vanished.subtracts)
+	tolerance := c.tolerance(v.scale, v).Value
 	v.loss, v.vanished = 0, vanished{}
-	return floorAfterAdding(v, 0)
+	return floorAfterAdding(v, tolerance)
 }
 
 // usualColumnScale has the six places that a derived column keeps of a cut value.

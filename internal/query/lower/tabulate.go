@@ -37,7 +37,9 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 	}
 	c.spend(2 * len(t.results))
 	result.encoding = encodingFor(n.Type, append(t.results, forNull))
-	result.round = onlyZero
+	if result.round = onlyZero; result.cut {
+		result.slop = errorOf(result)
+	}
 	for i := range t.steps {
 		number, exact := result.encode(t.results[i])
 		if t.steps[i].Value = number; result.cut {
