@@ -2,7 +2,6 @@ package tree
 
 import (
 	"slices"
-	"strings"
 	"sync"
 
 	"ration/internal/query/expr"
@@ -16,8 +15,7 @@ type index struct {
 	hasNull bool
 	set     *expr.Computed // of the values
 
-	floated     bool                     // see areFloated
-	byLowerCase func() map[string]string // the texts among the values
+	respelt map[reading]func() map[string]string // see respeltAmong
 }
 
 func newIndex(values []expr.Value) *index {
@@ -32,14 +30,10 @@ func newIndex(values []expr.Value) *index {
 	for run := range runs(sorted, func(a, b int32) bool { return values[a] == values[b] }) {
 		x.rows[values[run[0]]], x.most, distinct = run, max(x.most, len(run)), append(distinct, values[run[0]])
 	}
-	x.set, x.floated = expr.ComputedSet(distinct), areFloated(distinct)
-	x.byLowerCase = sync.OnceValue(func() map[string]string {
-		texts := make(map[string]string, len(distinct))
-		for _, value := range distinct {
-			texts[strings.ToLower(value.Text())] = value.Text()
-		}
-		return texts
-	})
+	x.set, x.respelt = expr.ComputedSet(distinct), map[reading]func() map[string]string{}
+	for _, how := range []reading{{false, false}, {false, true}, {true, false}, {true, true}} {
+		x.respelt[how] = sync.OnceValue(func() map[string]string { return respeltAmong(distinct, how) })
+	}
 	return x
 }
 

@@ -1,32 +1,85 @@
 package tree
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
 
 	"ration/internal/query/expr"
+	"ration/internal/query/memo"
 	"ration/internal/query/syntax"
+	"ration/internal/schema"
 )
 
-// Loading respells a row's code as its category declares it: 9201.0 becomes 9201, and under ignore_case e11 becomes E11. A lookup's text
-// stays as it is written, so two files that agree may no longer match. This file refuses a comparison that would miss rows for that reason.
+// Loading respells a row's code as its category declares it: 9201.0 becomes 9201, a curly apostrophe a straight one, and under ignore_case e11 becomes E11.
+// A lookup's text stays as it is written, so two files that agree may no longer match. This file refuses a comparison that would miss rows for that reason.
 
 // maxSpellingSteps is the checks' own allowance, so that they leave a job of an earlier sampler all of its steps.
 const maxSpellingSteps = 10 * maxSteps
 
-var floatedCode = regexp.MustCompile(`^[^.]*[0-9]\.0$`)
+// throughNumber matches a whole number as data frames write it, such as 9201.0 or 1e+05.
+var throughNumber = regexp.MustCompile(`^(?:(-?\d+)(?:\.0*|,0)|\d(?:\.\d+)?[eE]\+?\d\d?)$`)
 
-// areFloated reports whether all of some values are texts such as 9201.0, as pandas writes a column of codes with a gap.
-func areFloated(values []expr.Value) bool {
-	return len(values) > 0 && !slices.ContainsFunc(values, func(v expr.Value) bool { return !floatedCode.MatchString(v.Text()) })
+func isUnusual(text string) bool {
+	return strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
+}
+
+// hasPoint reports whether a code is a number with a point, such as 250.1. Beside that, 250.0 is another code than 250.
+func hasPoint(code string) bool {
+	return strings.Contains(code, ".") && !strings.ContainsFunc(code, unicode.IsLetter)
+}
+
+// looseKey is the same for the texts that loading takes for one value.
+func looseKey(text string, how reading) string {
+	if isUnusual(text) {
+		text = schema.LooseKey(schema.PlainText([]byte(text)), false)
+	}
+	if how.ignoresCase {
+		text = strings.ToLower(text)
+	}
+	if how.hasPoints || text == "" || text[0] > '9' || !strings.ContainsAny(text, ".,eE") {
+		return text
+	}
+	if match := throughNumber.FindStringSubmatch(text); match == nil {
+		return text
+	} else if match[1] != "" {
+		return match[1]
+	}
+	number, _ := strconv.ParseFloat(text, 64) // the pattern has matched it
+	return strconv.FormatFloat(number, 'f', -1, 64)
+}
+
+// reading says how loading reads a category.
+type reading struct{ ignoresCase, hasPoints bool }
+
+// spelling describes a category's declared values.
+type spelling struct{ hasPoints, hasUnusual bool }
+
+var spellingOf = memo.Of(func(c *schema.Column) spelling {
+	return spelling{slices.ContainsFunc(c.Values, hasPoint), slices.ContainsFunc(c.Values, isUnusual)}
+})
+
+// respeltAmong returns those of some values that loading would respell, by their looseKey.
+func respeltAmong(values []expr.Value, how reading) map[string]string {
+	texts := map[string]string{}
+	how.hasPoints = how.hasPoints || slices.ContainsFunc(values, func(v expr.Value) bool { return hasPoint(v.Text()) && !throughNumber.MatchString(v.Text()) })
+	for _, value := range values {
+		if key := looseKey(value.Text(), how); key != value.Text() {
+			texts[key] = value.Text()
+		}
+	}
+	return texts
 }
 
 // codes are what an expression makes of the declared values of one category.
 type codes struct {
-	category    string
-	ignoresCase bool
-	values      func() []string
+	reading
+	category   string
+	hasUnusual bool
+	values     func() []string
 }
 
 // checkingSpelling runs a check on a binder of its own, and passes its refusal on unless the sampler is an earlier one.
@@ -73,31 +126,34 @@ func onlyPublicOf(e *Expr) *Relation {
 func (b *binder) refuseRespelt(sought *Expr, among func() *index) {
 	for _, source := range b.codesOf(sought) {
 		x := among()
-		if !x.floated && !source.ignoresCase {
+		respelt := x.respelt[source.reading]()
+		if len(respelt) == 0 && !source.ignoresCase && !source.hasUnusual {
 			continue
 		}
 		values := source.values()
 		b.spend(sought.Offset, 2*len(values))
 		isListed := func(code string) bool { return x.rows[expr.String(code)] != nil }
-		if x.floated && !slices.ContainsFunc(values, isListed) {
-			if i := slices.IndexFunc(values, func(code string) bool { return isListed(code + ".0") }); i >= 0 {
-				syntax.Refuse(syntax.Unsupported, sought.Offset, "%s declares %s where the lookup has %[2]s.0, so no row would match: "+
-					"ask a steward to write the lookup's codes without .0", source.category, values[i])
-			}
-		}
 		for _, code := range values {
-			if !source.ignoresCase || isListed(code) {
+			if isListed(code) {
 				continue
 			}
-			// Two declared values can differ only in case, and loading then keeps them apart.
-			if twin, found := x.byLowerCase()[strings.ToLower(code)]; found {
+			key := looseKey(code, reading{source.ignoresCase, true})
+			// Two declared values can differ only in spelling, and loading then keeps them apart.
+			if twin := cmp.Or(respelt[key], key); isListed(twin) {
 				if b.spend(sought.Offset, len(values)/8); !slices.Contains(values, twin) {
-					syntax.Refuse(syntax.Unsupported, sought.Offset, "%s is loaded in any case and stored as %.40q, where the lookup has %.40q, so those rows would not match: "+
-						"put both sides in LOWER", source.category, code, twin)
+					refuseTwin(sought.Offset, source.category, code, twin)
 				}
 			}
 		}
 	}
+}
+
+func refuseTwin(offset int, category, code, twin string) {
+	advice := "ask a steward to spell the lookup's codes as they are declared"
+	if strings.EqualFold(code, twin) {
+		advice = "put both sides in LOWER"
+	}
+	syntax.Refuse(syntax.Unsupported, offset, "the lookup has %+.40q, which %s stores as %+.40q, so those rows would not match: %s", twin, category, code, advice)
 }
 
 // codesOf follows an expression of text back to the stored categories that it is made from.
@@ -118,7 +174,7 @@ func (b *binder) codesOf(e *Expr) (sources []codes) {
 	})
 	for position, column := range read {
 		for _, source := range b.codesOfColumn(column) {
-			sources = append(sources, codes{source.category, source.ignoresCase, func() (results []string) {
+			sources = append(sources, codes{source.reading, source.category, source.hasUnusual, func() (results []string) {
 				node, row := b.compile(layoutOf(read), e)[0], slices.Repeat([]expr.Value{expr.Null}, len(read))
 				for _, code := range source.values() {
 					b.spend(e.Offset, stepsOf(node))
@@ -139,7 +195,8 @@ func (b *binder) codesOfColumn(c *Column) (sources []codes) {
 	case c.Role != Plain || c.Variable.Type != expr.Text:
 	case c.Of.Op == Table:
 		declared := &c.Of.Table.Columns[c.Position-FirstDeclared]
-		return []codes{{c.Name, declared.IgnoresCase(c.Of.Table.Unit.IDRules), func() []string { return declared.Values }}}
+		spelt := spellingOf(declared)
+		return []codes{{reading{declared.IgnoresCase(c.Of.Table.Unit.IDRules), spelt.hasPoints}, c.Name, spelt.hasUnusual, func() []string { return declared.Values }}}
 	case c.Of.Op == Noisy:
 		return b.codesOf(c.Of.Aggregate.Select.Items[c.Position].Expr)
 	case c.Value != nil:

@@ -81,3 +81,23 @@ func TestAJoinOfACategoryWithItsCodesAsFloatsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinWithAnySpellingThatLoadingChangesIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		declared, listed string
+		refused          bool
+	}{
+		{"Crohn's", "Crohn\u2019s", true},
+		{"Crohn\u2019s", "Crohn's", true},
+		{"Qu\u00e9bec", "Que\u0301bec", true},
+		{"100000 7", "1e+05 7", true},
+		{"9201 unknown", "9201.0 unknown", true},
+		{"Qu\u00e9bec", "Qu\u00e9bec Quebec", false},
+		{"250 401", "250.0 250.1 401", false},
+		{"1E5 100000", "1E5", false},
+	} {
+		if err := refusalOf("SELECT COUNT(*) FROM visits JOIN codes ON code = region", withCodes(c.declared, c.listed, false), expr.Sampler050); (err != nil) != c.refused {
+			t.Errorf("%v: got %v", c, err)
+		}
+	}
+}
