@@ -62,3 +62,16 @@ func TestAQueryThatFitsDoesNotWaitForItsDearerPreview(t *testing.T) {
 		t.Error("the preview did not have to wait")
 	}
 }
+
+func TestEachSpellingOfALimitIsTheSameJob(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.Run("dataset", "policy", "visits", "--reuse", "off")
+	c := f.connect(1, "SET ration.rho = 1")
+	for end, rows := range map[string]int64{"LIMIT 2": 2, "FETCH FIRST 3 ROWS ONLY": 3, "FETCH NEXT ROW ONLY": 1, "LIMIT ALL": 7} {
+		if tag, err := f.exec(c, "SELECT visit_date, COUNT(*)"+week+"GROUP BY 1 ORDER BY 1 "+end); err != nil || tag.RowsAffected() != rows {
+			t.Errorf("%s: got %v, %v", end, tag, err)
+		}
+	}
+	f.expectSpent("1")
+}

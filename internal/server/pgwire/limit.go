@@ -25,12 +25,30 @@ type question struct {
 }
 
 func questionOf(sql tokens) question {
-	text, last := sql.String(), len(sql)-1
+	text := sql.String()
 	isSorted := slices.ContainsFunc(sql, func(t syntax.Token) bool { return t.Is("order") })
-	if limit, err := strconv.Atoi(sql.at(last).String()); err == nil && sql.at(last-1).Is("limit") {
-		return question{sql: text, whole: sql[:last-1].String(), limit: limit, isSorted: isSorted}
+	whole, limit := cutLimit(sql)
+	return question{sql: text, whole: whole.String(), limit: limit, isSorted: isSorted}
+}
+
+// cutLimit takes LIMIT 5, LIMIT ALL or FETCH FIRST 5 ROWS ONLY from the end of a query that has been parsed.
+func cutLimit(sql tokens) (whole tokens, limit int) {
+	last := len(sql) - 1
+	start, count := last-1, sql.at(last).String()
+	switch isFetch := sql.at(last).Is("only"); {
+	case isFetch && sql.at(last-3).Is("fetch"):
+		return sql[:last-3], 1
+	case isFetch && sql.at(last-4).Is("fetch"):
+		start, count = last-4, sql.at(last-2).String()
+	case !sql.at(start).Is("limit"):
+		return sql, syntax.NoLimit
+	case sql.at(last).Is("all"):
+		return sql[:start], syntax.NoLimit
 	}
-	return question{sql: text, whole: text, limit: syntax.NoLimit, isSorted: isSorted}
+	if limit, err := strconv.Atoi(count); err == nil {
+		return sql[:start], limit
+	}
+	return sql, syntax.NoLimit
 }
 
 // A cut is the job that answers a question.
