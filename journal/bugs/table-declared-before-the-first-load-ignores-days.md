@@ -10,6 +10,8 @@
 
 **Second fix.** The next tester found that a later load of a week then bought it for only the newest N days. The buyer now gives the order its first day when it sees a load that is no part of the history: one that adds under 28 days, or follows on from a day in the last 92. It does so for the orders of 0.4.0 too. A further tester found that another table's load could end the history, or hide its end. So only the days of the order's own table count, also when it is declared after a load.
 
-**Cost.** A backfill in parts of under 28 days pays on every day after its first part, as it would had the table been declared after that part. If every node stops just after that load, the next one counts, and the days between may not buy.
+**Third fix.** A backfill in parts of under 28 days then paid on every day after its first part. A part's size can't tell a backfill from a feed, but its pace can. So an old history now ends with a load that adds at most twice as many days as have passed since the one before.
+
+**Cost.** A feed of days over three months old that is replayed quickly counts as a backfill. Declaring the table again buys the days that it skipped. If every node stops just after that load, the next one counts, and the days between may not buy.
 
 **Test.** `TestADeclarationBeforeTheFirstLoadSparesItsHistory`, `TestADeclarationBeforeTheFirstLoadCoversEveryDayAfterTheHistory`.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/day"
@@ -229,9 +230,10 @@ func TestASharedTableGoesByTheDaysOfItsOwnTable(t *testing.T) {
 	p := &memberPlan{Cluster: clustertest.Start(t, clustertest.Options{Nodes: 1}), t: t, folder: t.TempDir()}
 	p.Run("dataset", "create", p.file(membersSchema))
 	p.Run("dataset", "shared-tables", "plan", "--declare", "count by urgent", "--rho", "0.1", "--days", "1")
-	p.load("enrolment", spans, bothYears...)
+	today := client.Date(time.Now().UTC().Date())
+	p.load("enrolment", spans, "--from", bothYears[1], "--to", today.String())
 	for week := range client.Day(3) {
-		first := client.Date(2026, 3, 1) + 7*week
+		first := today - 60 + 7*week
 		p.load("visits", "patient_id,day,urgent\n2,"+first.String()+",f\n", "--from", first.String(), "--to", (first + 6).String())
 		if week == 0 {
 			p.Run("dataset", "shared-tables", "plan", "--declare", "count", "--rho", "0.1", "--days", "1")

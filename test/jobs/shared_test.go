@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/client"
 	"ration/internal/apitypes"
@@ -319,12 +320,13 @@ func TestADeclarationBeforeTheFirstLoadCoversEveryDayAfterTheHistory(t *testing.
 	_, err := cluster.Admin.CreateDataset(t.Context(), schema.Of(synth.Schema()))
 	clustertest.Must(t, err)
 	cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by sex", "--rho", "0.1", "--days", "1")
-	first := day.Date(2024, 1, 1)
+	first := day.Of(time.Now()) - 140 // so the history is in after the third load
 	next := first
-	for _, load := range []struct{ days, buying int }{{30, 1}, {30, 1}, {7, 7}, {30, 30}} {
+	for _, load := range []struct{ days, buying int }{{30, 1}, {7, 1}, {23, 1}, {7, 7}, {30, 30}} {
 		days := cluster.LoadMore("visits", synth.Spec{From: next, Days: load.days, Rows: 1000, Seed: 1})
 		awaitFree(t, cluster.Admin, client.JobRequest{SQL: "SELECT COUNT(*) FROM visits", From: last(load.buying, days).First, To: days.Last, Error: "10000"})
 		next = days.Last + 1
 	}
-	wantSpent(t, cluster, day.Range{First: first + 30, Last: first + 58}, "0")
+	wantSpent(t, cluster, day.Range{First: first + 30, Last: first + 35}, "0")
+	wantSpent(t, cluster, day.Range{First: first + 37, Last: first + 58}, "0")
 }

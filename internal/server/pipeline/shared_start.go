@@ -14,16 +14,13 @@ import (
 // A shared table that is declared for the newest days of an empty dataset has no first day. It follows the newest day while the
 // history is loaded, perhaps in many parts, and gets its first day from the first load that is no part of that.
 
-const (
-	// leastPartOfHistory is the fewest new days that a part of the history is taken to bring.
-	leastPartOfHistory = 28
-	// Once the newest day is within upToDateDays of today, the history is in.
-	upToDateDays = 92
-)
+// Once the newest day is within upToDateDays of today, the history is in.
+const upToDateDays = 92
 
-// endsHistory reports whether a load that moves the newest day comes after the history.
-func endsHistory(before, after, today day.Day) bool {
-	return after > before && (after-before < leastPartOfHistory || today-before <= upToDateDays)
+// endsHistory reports whether a load that moves the newest day comes after the history. waited is the time since the load before it, in days.
+// A backfill brings days far faster than they pass, in parts of any size, and a feed that runs months behind does not.
+func endsHistory(before, after, today day.Day, waited float64) bool {
+	return after > before && (today-before <= upToDateDays || 2*waited >= float64(after-before))
 }
 
 // NewestDayOf returns the last day on which a table is loaded, or false if it has none.
@@ -46,7 +43,10 @@ func (r *round) firstDayOf(order *budget.Order, earlier *catalog.Dataset) *int32
 	}
 	before, hadDays := NewestDayOf(earlier, shared.Position())
 	after, _ := NewestDayOf(r.dataset, shared.Position())
-	if !hadDays || !endsHistory(before, after, day.Date(time.Now().UTC().Date())) {
+	_, earlierAt := earlier.LastLoadOf(shared.Position(), before)
+	_, loadedAt := r.dataset.LastLoadOf(shared.Position(), after)
+	waited := float64(loadedAt.Sub(earlierAt)) / float64(r.dataset.DayLength())
+	if !hadDays || !endsHistory(before, after, day.Date(time.Now().UTC().Date()), waited) {
 		return nil
 	}
 	return new(int32(before) - int32(order.Days) + 1)
