@@ -55,6 +55,8 @@ type Options struct {
 	Progress func(readBytes, sizeBytes int64)
 	// HasStoredDays says that the dataset has been loaded. Releases before 0.3 left no trace of that in its IDForm.
 	HasStoredDays bool
+	// Final refuses a span of a year after Days.
+	Final bool
 }
 
 // Midnight says what a timestamp such as 2026-12-01T00:00:00Z means. Besides the constants,

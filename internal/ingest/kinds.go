@@ -49,6 +49,9 @@ func (v *visitCoder) selectYears() error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", v.layout.file.Where(v.batch.Lines[row]), err)
 		}
+		if v.plan.options.Final && day.Day(start).NewYear(0) > days.Last {
+			return fmt.Errorf("%s: the span starts after the year of --to, and with --final no later load would bring it; remove it, or give a later --to", v.layout.file.Where(v.batch.Lines[row]))
+		}
 		first, last := max(day.Day(start).NewYear(0), days.First), days.Last
 		if end != noDate {
 			last = min(last, max(day.Day(start), day.Day(end)))

@@ -6,7 +6,7 @@
 
 **Cause.** A span has a copy in each of its years, so a year needs every source whose spans may reach it. Nothing public said that they don't.
 
-**Fix.** `--final` says so, on a load that replaces all of the source's spans. Such a load covers every loaded year, so afterwards the source has only that file's spans. The trial stops it if one of them is open or ends in a later year. So no later year lacks a copy. Any later load of the source but a deletion ends the mark, unless it has the flag too.
+**Fix.** `--final` says so, on a load that replaces all of the source's spans. Such a load covers every loaded year, so afterwards the source has only that file's spans. The trial stops it if one of them is open or ends in a later year. The command stops at one that starts in a later year, which it would not send; a tester of the fix found that gap. So no later year lacks a copy. Any later load of the source but a deletion ends the mark, unless it has the flag too.
 
 A job's refusal still follows from the list of loads alone. The stop goes by the rows that were sent, so it tells a token nothing about stored ones. It is one more [stop that one patient can cause](../stops-that-leak.md).
 

@@ -8,6 +8,8 @@
 
 **Fix.** It also looks under the retired days, by the test that a restore uses. The status names the remedy, and `ration_blocks_lost` is 1.
 
+The same mistake hid a table of patients that was lost unmerged, before its dataset had any day. No load could then replace it. Its files are now judged as of the dataset's last load, and not of its days'.
+
 **Cost.** None.
 
-**Test.** `TestAnyRestoreGivesUpTheLostRecordOfRetiredDays`.
+**Tests.** `TestAnyRestoreGivesUpTheLostRecordOfRetiredDays` and `TestRestoringATableOfPatientsEmptiesNoSoundBucketsWaitingRows`.

@@ -8,6 +8,8 @@
 
 **Fix.** Only `--allow-fewer` empties them. Without it the load carries the rule `SparesReserves`. It still stops if it would change or take over a source's row that jobs see. So it commits only if every shown row had no source, and it reports no waiting row as replaced. No replaced value can come back.
 
+At first a load that restored a lost bucket dropped the rule after its trial. A tester of the fix found that it then emptied the sound buckets' waiting rows.
+
 **Cost.** None. A list that holds a patient whom a source sent first still stops, since its row would wait unseen.
 
 **Tests.** `TestALoadWithNoSourceRemovesWaitingRowsOnlyIfAllowedAndForGood` and `TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne`.

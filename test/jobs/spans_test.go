@@ -99,6 +99,7 @@ func TestASourceThatHasLeftLoadsNoLaterYear(t *testing.T) {
 	}
 	p.refuses("some are open", last("", "--final")...)
 	p.refuses("some are open", last("2025-01-01", "--final")...)
+	p.refuses("starts after", last("2024-12-31\n1,2025-01-01,2025-03-31", "--final")...)
 	p.refuses("replaces all", last("2024-12-31", "--final", "--append")...)
 	p.Run(last("2024-12-31", "--final")...)
 	p.load("enrolment", header+"2,2024-03-01,\n", "--source", "staying", "--from", "2024-01-01", "--to", "2025-12-31")

@@ -9,8 +9,10 @@ import (
 
 	"ration/client/load"
 	"ration/internal/apitypes"
+	"ration/internal/bucket"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
+	"ration/internal/testing/clustertest"
 )
 
 // mount restarts the stores on other disks, and waits until each knows whether the loaded days are lost.
@@ -174,4 +176,19 @@ func TestARestoreThatDropsTooMuchDoesNotAdviseASecondCap(t *testing.T) {
 	if said := fmt.Sprint(err); !strings.Contains(said, "counts against every patient") || strings.Contains(said, "use a new dataset") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestRestoringATableOfPatientsEmptiesNoSoundBucketsWaitingRows(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, patientsTable, "id,date,n")
+	c.loaded(load.File(t.Context(), c.client, "visits", c.write([]string{"a,2020-12-01,1"}), load.Options{From: first, To: first}))
+	file := c.write([]string{"1,,1"})
+	c.loaded(load.File(t.Context(), c.client, "members", file, load.Options{Undated: true}))
+	c.loseEveryDisk()
+	clustertest.Await(t, func() error { // the dataset has no day, and its loss may be found later than the other's
+		_, err := load.File(t.Context(), c.client, "members", file, load.Options{Undated: true})
+		return err
+	})
+	loads := c.catalogs.Catalog(1).View().Dataset("members").Loads
+	c.equal(loads[len(loads)-1].Rules&bucket.SparesReserves, bucket.SparesReserves)
 }

@@ -96,9 +96,6 @@ func (s *Service) tryReadable(ctx context.Context, dataset *catalog.Dataset, c *
 		c.load.Rules &^= bucket.KeepsPlaces | bucket.SparesReserves // or else nobody could apply the load
 		return s.tryOnce(ctx, dataset, c)
 	}
-	if err == nil && t.replacesLostDays() {
-		c.load.Rules &^= bucket.SparesReserves // which were lost too, so that every source's totals start afresh
-	}
 	return t, err
 }
 

@@ -145,6 +145,10 @@ func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passe
 	if err != nil {
 		return false // no job needs these rows
 	}
+	return s.anyNeedAt(dataset, at, stored, passes)
+}
+
+func (s *Store) anyNeedAt(dataset *catalog.Dataset, at point, stored day.Range, passes func(doubt, key) bool) bool {
 	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
 		d := s.doubts.of(bucketKey{dataset.ID, b})
 		if d.since.IsZero() {
@@ -203,7 +207,8 @@ func (d doubt) hasLost(k key) bool { return d.lost[k] }
 // needsLostFile reports whether the rows that are stored under some days need a lost file.
 func (s *Store) needsLostFile(dataset *catalog.Dataset, stored day.Range) bool {
 	if stored == day.UndatedRange {
-		return s.anyNeedOf(dataset, dataset.OpenDays(), stored, doubt.hasLost)
+		now := s.view().DatasetByID(dataset.ID) // which may have no day yet
+		return s.doubts.count.Load() > 0 && s.anyNeedAt(now, headOf(now), stored, doubt.hasLost)
 	}
 	return s.anyNeedOf(dataset, stored, stored, doubt.hasLost)
 }
