@@ -139,8 +139,9 @@ func (g *gather) untilOvertaken(ctx context.Context, at point) (_ context.Contex
 	if !at.isDerived() || g.isLastResort || g.store.view().Replicas == 1 {
 		return ctx, func() {}
 	}
+	days := g.days // the check may outlast this pass, and the next replaces the question
 	return scanning.WhileAdvancing(ctx, staleCheckInterval, func(context.Context) bool {
-		now, err := pointFor(g.store.view().DatasetByID(g.dataset), g.days, g.pinVersion)
+		now, err := pointFor(g.store.view().DatasetByID(g.dataset), days, g.pinVersion)
 		isSlow := g.store.shelf.lastReadWasSlow.Load() || g.store.DiskHangs()
 		return !isSlow || err == nil && now.base.Number == at.base.Number
 	})
