@@ -26,7 +26,7 @@ type daysAfterLoad struct {
 // from makes the pages.
 func (a *daysAfterLoad) from(before pages[dayPage]) pages[dayPage] {
 	createsNoDay := a.load.CreatesNoDay()
-	return before.rewritten(a.load.Changed(), sharingPages(func(old *dayPage, within day.Range) *dayPage {
+	rewrite := func(old *dayPage, within day.Range) *dayPage {
 		page := new(dayPage)
 		if old != nil {
 			*page = *old
@@ -48,7 +48,15 @@ func (a *daysAfterLoad) from(before pages[dayPage]) pages[dayPage] {
 			loaded.add(of, a.load, a.feed, a.isMeasured)
 		}
 		return page
-	}))
+	}
+	alike := map[[2]int]func(*dayPage, day.Range) *dayPage{} // only pages that the same feeds owe can be shared
+	return before.rewritten(a.load.Changed(), func(old *dayPage, within day.Range) *dayPage {
+		owed := [2]int{a.load.owedUpTo(within.First), a.load.owedUpTo(within.Last)}
+		if alike[owed] == nil {
+			alike[owed] = sharingPages(rewrite)
+		}
+		return alike[owed](old, within)
+	})
 }
 
 // daysAt returns the days as they were just after Loads[index].

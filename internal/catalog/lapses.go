@@ -43,10 +43,15 @@ func (d *Dataset) owedOnNewDays(load *Load) (owed []owedFeeds) {
 
 // owedOn returns the feeds that owe a day which the load has given its table.
 func (l *Load) owedOn(of day.Day) feedSet {
-	if count := sort.Search(len(l.owed), func(i int) bool { return l.owed[i].from > of }); count > 0 {
+	if count := l.owedUpTo(of); count > 0 {
 		return l.owed[count-1].feeds
 	}
 	return nil
+}
+
+// owedUpTo counts the load's owedFeeds that begin by a day.
+func (l *Load) owedUpTo(of day.Day) int {
+	return sort.Search(len(l.owed), func(i int) bool { return l.owed[i].from > of })
 }
 
 // lapses returns the days of a range that sources owe and have not loaded. It leaves out some feeds.

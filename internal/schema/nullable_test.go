@@ -23,6 +23,9 @@ func TestAColumnStaysNullableWhenAnUpdateTakesItsMissingAway(t *testing.T) {
 		}
 		return d
 	}
+	if changes := declared(", missing: [-9]").ChangesSince(declared("")); len(changes) != 1 {
+		t.Errorf("an update that adds a group says %q", changes)
+	}
 	updated, err := declared(", missing: [-9]").Updated(declared(""))
 	if err != nil || !updated.Tables[0].Columns[0].Nullable {
 		t.Errorf("the stored NULLs lost their group, or: %v", err)

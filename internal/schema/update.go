@@ -186,6 +186,9 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 			} else if len(added) == 1 {
 				changes = append(changes, fmt.Sprintf("Added %q to the values of %s.", added[0], d.NameOf(table, column)))
 			}
+			if i < len(before.Columns) && column.Nullable && !before.Columns[i].Nullable {
+				changes = append(changes, fmt.Sprintf("Made %s nullable, so GROUP BY has a group for NULL.", d.NameOf(table, column)))
+			}
 		}
 	}
 	for _, lookup := range d.Lookups {

@@ -250,9 +250,15 @@ func (t *trial) mayRepeatElsewhere() (_ day.Day, found bool) {
 	if !t.addsRows || t.table(t.dataset).HasKey() {
 		return 0, false
 	}
-	for of, stored := range t.dataset.FeedDays(t.load.Table, t.load.Source, t.Days) {
-		if t.tallies[of-t.Days.First].Repeated < stored.Total.Stored() && t.dataset.HasMovedRows(t.load.Table, of, stored) {
-			return of, true
+	sources := []uint32{t.load.Source}
+	if seesCounts(t.user) { // whose feed may have had no name before
+		sources = append(sources, 0)
+	}
+	for _, source := range sources {
+		for of, stored := range t.dataset.FeedDays(t.load.Table, source, t.Days) {
+			if t.tallies[of-t.Days.First].Repeated < stored.Total.Stored() && t.dataset.HasMovedRows(t.load.Table, of, stored) {
+				return of, true
+			}
 		}
 	}
 	return 0, false

@@ -62,3 +62,16 @@ func TestAPreparedTableIsRestoredThoughItsRowsHaveSourcesAndAreWhole(t *testing.
 		c.loaded(load.File(t.Context(), c.client, "members", c.write(nil), load.Options{From: first, To: first, AllowFewer: true}))
 	}
 }
+
+func TestALongLoadLeavesEachDayItsOwnOwedSources(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for _, options := range []load.Options{{Source: "south", From: first, To: first}, {Source: "west", From: first + 300, To: first + 300}, {Source: "north", From: first, To: first + 500}} {
+		c.loaded(load.File(t.Context(), c.client, "visits", c.write(nil), options))
+	}
+	for of := first + 1; of <= first+500; of++ {
+		if isOwed := (of-first-1)%300 < 31; len(c.dataset().Gaps(day.Range{First: of, Last: of})) > 0 != isOwed {
+			t.Fatalf("whether %s is owed is not %t", of, isOwed)
+		}
+	}
+}

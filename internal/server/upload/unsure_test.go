@@ -56,6 +56,9 @@ func TestAnAppendStopsIfAnUpdateMayHaveMovedItsStoredRows(t *testing.T) {
 	rows := []string{"1,2020-12-01,2020-12-02,1", "2,2020-12-02,2020-12-02,2"}
 	c.check(appendBy("id,booked,seen,n", "booked", rows[0]))
 	c.stopsAsUnsure("before an update", appendBy("id,booked,seen,n", "seen", rows...))
+	c.options.Source = "north"
+	c.stopsAsUnsure("before an update", appendBy("id,booked,seen,n", "seen", rows...))
+	c.options.Source = ""
 	c.check(appendBy("id,booked,seen,n", "seen"))
 	c.stopsAsUnsure("before an update", appendBy("id,booked,seen,n", "seen", rows...))
 	c.check(appendBy("id,renamed,seen,n", "renamed", rows...))
