@@ -64,7 +64,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Checking the vault](checking-the-vault.md)
 - [A new key for the vault when a node is removed](vault-keys.md)
 - [Health and removals under steady loads](health-under-loads.md)
-- [Leads about the vault and membership](leads-about-the-vault.md)
+- [Leads about the vault and membership](leads-about-the-vault.md), and [more](leads-vault.md)
 - [No allowance by default](default-allowance.md)
 
 ## Storing rows

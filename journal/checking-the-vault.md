@@ -33,3 +33,8 @@ Each kind of file is compared with whatever names it, and is only ever overwritt
 ## What it costs
 
 Up to about 12 GB of reads a day, and 1.4 GB more for each group. A small vault is read whole within minutes. In a large one, damage or a lost pack can go unseen for weeks, and a new leader of the catalog starts from the beginning. A drill reads everything at once, and a rebuild mends everything.
+
+## Why the status can't show all damage
+
+A store can change a file's bytes and keep its name, length, time and tag. Every call but a read of that file then gives what it gave before. So a status that is never wrong must read the whole vault each time, and is out of date when it ends.
+Comparing the listed lengths would find a file that was cut short within 30 seconds. That was not built.

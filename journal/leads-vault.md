@@ -1,0 +1,24 @@
+# More leads about the vault and the status
+
+These follow [the first ones](leads-about-the-vault.md).
+
+| Lead | Verdict, and what was run or read |
+|---|---|
+| `cluster remove` and `status --wait` never end under steady loads. | [Fixed](bugs/waits-starve-under-steady-loads.md). On four nodes, with one feed of 70-day loads, each failed after 80 s. They then took 30 s and under 1 s, in one run. |
+| A node that has yet to find a loss calls the cluster healthy. | [Fixed](bugs/healthy-before-a-loss-is-found.md) for charged jobs. A file that vanishes is still unknown until the node next looks at it. |
+| A returning node interrupts a restore. | [Fixed](bugs/interrupted-restore-waits.md) |
+| Tests of restores wait until the vault has everything. | Those with no allowance no longer do, and pass. Two with an allowance still do, since its outages may rightly forget jobs. |
+| A slow leader may lead again after another node's stall. | Left, by reading. Any node may win an election. |
+| A job on loads that a rollback lost is stranded, though the rows are regained. | Not for an answered job, since answers are stored first. That job is back in `TestARollbackOfTheCatalogLosesNoEarlierRow`, and its retry gets the same bytes. One that is unanswered at the rollback was not tried. |
+| Confirmed loads are not regained if the older files are whole. | True, by reading `Catalog.regain`. It is part of the known issue of unnoticed rollbacks with no vault, and the status names the lost loads. No fix was tried. |
+| A snapshot from before the vault loses a reclaim, and after any change the running nodes refuse the restore. | Not run. [The earlier trials](regaining-loads.md#a-reclaim-needs-a-vault) stand, and there is still no test of it on real processes. |
+| Replacing a zone puts majorities in one zone. | The placement is sound: see `TestReplacingADeadZoneSpreadsEveryGroupAgain`. The way there was not, and is [fixed](bugs/replacement-gives-one-zone-a-majority.md). |
+| `cluster add` copies a removed node's `vault.yaml`. | [Fixed](bugs/new-node-gets-a-removed-nodes-vault.md) |
+| Old machines that are cut off from a restored cluster and its vault serve a stale policy. | Not run. By reading, they can't tell that from an outage of the vault, in which reads go on. The manual says to switch them off. |
+| Jobs wait in an outage although an allowance covers them: on a shard that was just restored, or whose leader died before it shipped a higher ceiling. | Not run. A restore writes off only the ceilings that the vault has, so spending beyond them could sell a cap twice. |
+| The status ends an outage before its jobs are shipped. | Mended earlier. `TestAfterRandomFaultsOfTheVaultHealthyMeansRestorable` passes. |
+| With one replica, an answer lands on a node as it is removed. | Refuted for a running node, which refuses it: see `TestADrainedNodeNeverTakesAnAnswersOnlyCopy`. |
+| With `disks: temporary`, answers on a bare mount point are hidden by the mount. | Not tried |
+| An erasure's rewrite can fill the vault, and a migration the disks. | Not tried |
+| Some states end only by hand. | Not tried, but for the interrupted restore |
+| A vault in a folder may confirm a file whose new folder is not synced. | New, by reading `folder.makeFolder`: a folder that exists is not synced again, though its maker's sync may have failed. Not run, and not mended. That store does not run under `durabletest`, since it calls the operating system directly. The catalog's copy now does, but with no restart after the failure. |
