@@ -505,6 +505,7 @@ class Ledger:
         # The marks and costs of shared tables, by job ID and day
         self.purchases: dict[tuple[str, int], tuple[bytes, int]] = {}
         self.forgotten_purchases: set[tuple[str, int, int]] = set()  # each one's ID, day and cost
+        self.receipted_purchases: set[tuple[str, int, int]] = set()
         self.loads: dict[int, range] = {}
         self.loaded = range(0)
         self.shards: list[Shard] = []
@@ -632,13 +633,13 @@ class Ledger:
         self.count(*signed.spend)
         self.forgotten_count += 1
 
-    def count_forgotten_purchases(self, of_answer: set[tuple[str, int, int]]) -> None:
-        """Count each once against its day's write-off and cap, as any forgotten job is."""
-        self.unpriced_count += any(not cost for _, _, cost in of_answer)
-        for _, day, cost in of_answer - self.forgotten_purchases:
+    def count_forgotten_purchases(self) -> None:
+        """Count each against its day's write-off and cap, unless its seal counts it."""
+        earlier = self.earlier.purchases if self.earlier else {}
+        sealed = self.receipted_purchases | {(*name, cost) for name, (_, cost) in earlier.items()}
+        for _, day, cost in self.forgotten_purchases - sealed:
             self.forgotten.add(range(day, day + 1), cost)
             self.count(range(day, day + 1), cost, None)
-        self.forgotten_purchases |= of_answer
 
     def check_write_offs(self) -> None:
         """Require each day's write-off to pay for what was forgotten there, and never to fall."""
@@ -1174,6 +1175,8 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     signed = ledger.terms_of(days, receipt.cost, receipt.sliced)
     analyst, terms = ledger.user_numbers.get(receipt.analyst), signed.pack()
     forgettable = ledger.may_be_forgotten(receipt)
+    if analyst == BUYER:
+        ledger.receipted_purchases.add((receipt.job, days[0], receipt.cost))
     if not receipt.purchases:
         seals.add(receipt.seal, number, terms, receipt.answer, mark is None, forgettable)
     elif problem := check_purchases(ledger, receipt, receipt.purchases):
@@ -1231,7 +1234,8 @@ def check_purchases(ledger: Ledger, receipt: Receipt, named: Purchases) -> Probl
         return Problem("missing_charge", "names no shared table")
     if all(marks) and not restored and sha256(b"".join(marks)) != named.marks:
         return Problem("two_answers", "is made from other shared tables than their charges paid for")
-    ledger.count_forgotten_purchases(forgotten)
+    ledger.unpriced_count += any(not cost for _, _, cost in forgotten)
+    ledger.forgotten_purchases |= forgotten
     return None
 
 
@@ -1398,6 +1402,7 @@ def audit(options: argparse.Namespace) -> Json:
             read_answers(ledger, seals, path, counts)
         for _, rows in seals.groups():
             check_seal(ledger, rows, counts)
+        ledger.count_forgotten_purchases()
         shared = check_jobs(ledger, counts)
         ledger.check_unseen_homes()
         ledger.check_write_offs()

@@ -54,7 +54,7 @@ func (v *verifier) readAnswers(file AnswerFile) error {
 // takeReply reports whether the reply says anything about this dataset.
 func (v *verifier) takeReply(judged verdict) bool {
 	counts, opened := v.report.Answers, judged.opened
-	v.countForgottenPurchases(judged.forgotten)
+	v.noteForgottenPurchases(judged.forgotten)
 	switch {
 	case judged.problem.Code != "":
 		v.failAnswer(v.lines, judged.problem.Code, "%s", judged.problem.Message)
@@ -112,6 +112,9 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	}
 	if opened.Purchases == nil {
 		v.addSealUse(v.sealUseOf(line, opened))
+	}
+	if m.job.analyst == buyer {
+		v.restores.purchases[forgottenPurchase{purchaseName{opened.Job, release.Days.First}, release.Cost}] = true
 	}
 	if m.job.analyst != 0 {
 		v.addMention(m)

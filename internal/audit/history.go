@@ -24,15 +24,13 @@ type history struct {
 	loads    map[uint64]day.Range // by version
 	datasets map[string]bool      // all that were created
 	folds    folds
-	// purchases has the mark of each shared table's answer, as the shards' charges are read.
-	purchases map[purchaseName]purchase
-	loaded    day.Range // from the oldest loaded day to the newest
+	loaded   day.Range // from the oldest loaded day to the newest
 }
 
 func newHistory() history {
 	return history{
 		datasets: map[string]bool{}, ids: map[string]uint32{budget.BuyerName: buyer}, loads: map[uint64]day.Range{},
-		folds: folds{byDay: map[day.Day][]uint64{}, spared: map[uint64][]uint32{}}, loaded: day.Range{First: 1}, purchases: map[purchaseName]purchase{},
+		folds: folds{byDay: map[day.Day][]uint64{}, spared: map[uint64][]uint32{}}, loaded: day.Range{First: 1},
 		inLedger: map[uint32]uint32{},
 	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/audit/receipt"
+	"ration/internal/budget"
+	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/privacy"
 )
@@ -122,6 +124,24 @@ func TestAWriteOffMustPayForAForgottenPurchaseOnce(t *testing.T) {
 		if report := verifyBoth(t, evidence{export: b.export(), answers: b.answers, key: publicOf(key)}, codes...); len(report.NotSeen) > 0 {
 			t.Errorf("not seen: %q", report.NotSeen)
 		}
+	}
+}
+
+func TestAForgottenPurchaseCountsOnceWhateverElseShowsIt(t *testing.T) {
+	for _, byReceipt := range []bool{true, false} {
+		b := newBooks(t, epsilonCap(t))
+		days, ada := day.Range{First: weekOn(0).First, Last: weekOn(0).First}, b.analyst
+		b.analyst.id, b.analyst.name = buyer, budget.BuyerName
+		release := b.answer(receipt.PurchaseID("1.a.0", days.First), days, privacy.Ask{Rho: "0.1"})
+		var earlier string
+		if b.analyst = ada; !byReceipt {
+			earlier, b.answers = b.export(), nil
+		}
+		release.Cost, release.Noise, release.Nonce, release.Plan = 0, []byte("[]"), nil, nil
+		release.Purchases = receipt.AppendPurchases(nil, []receipt.Purchase{{Series: "1.a.0", Day: days.First, Cost: tenthRho}})
+		b.reply("free", release, nil)
+		b.restore(0, 0, tenthRho)
+		verifyBoth(t, evidence{export: b.export(), earlier: earlier, answers: b.answers})
 	}
 }
 

@@ -70,14 +70,22 @@ func (v *verifier) faultOfPurchases(opened *receipt.Opened) (code, fault string,
 	return "", "", forgotten
 }
 
-// countForgottenPurchases counts each once against its day's write-off and cap, as any forgotten job is.
-func (v *verifier) countForgottenPurchases(ofAnswer []forgottenPurchase) {
+func (v *verifier) noteForgottenPurchases(ofAnswer []forgottenPurchase) {
 	if slices.ContainsFunc(ofAnswer, func(p forgottenPurchase) bool { return p.cost == 0 }) {
 		v.unseen.unpriced++
 	}
 	for _, p := range ofAnswer {
-		if !v.restores.purchases[p] {
-			v.restores.purchases[p] = true
+		if _, isNoted := v.restores.purchases[p]; !isNoted {
+			v.restores.purchases[p] = false
+		}
+	}
+}
+
+// countForgottenPurchases counts each against its day's write-off and cap, as any forgotten job is.
+// One that has its own receipt, or is in the earlier export, is counted by its seal instead.
+func (v *verifier) countForgottenPurchases() {
+	for p, hasReceipt := range v.restores.purchases {
+		if !hasReceipt && (v.earlier == nil || v.earlier.purchases[p.purchaseName].cost != p.cost) {
 			v.restores.forgotten.add(day.Range{First: p.day, Last: p.day}, p.cost)
 			v.committed.add(day.Range{First: p.day, Last: p.day}, p.cost)
 		}

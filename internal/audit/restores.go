@@ -20,7 +20,7 @@ type restores struct {
 	// forgotten is what the evidence shows to have been spent, on the days whose shards have no charge or hold that names it.
 	forgotten totals
 	meter     meter
-	purchases map[forgottenPurchase]bool // those that forgotten has
+	purchases map[forgottenPurchase]bool // whether each has a receipt of its own
 	// homeless is what other shards have charged or hold for attempts that a restored home has forgotten.
 	homeless totals
 	stated   map[day.Day]privacy.Rho // each block's spend, by its own line

@@ -97,6 +97,7 @@ func (v *verifier) check(export io.Reader, options Options) error {
 		}
 	}
 	v.checkSealUses()
+	v.countForgottenPurchases()
 	v.checkMentions()
 	v.checkUnseenHomes()
 	v.checkWriteOffs()
@@ -122,6 +123,7 @@ type marks struct {
 	// kept has, by shard, the length of its log at each restore.
 	kept       map[int][]uint64
 	writtenOff map[day.Day]privacy.Rho
+	purchases  map[purchaseName]purchase // of shared tables, as the shards' charges are read
 }
 
 type verifier struct {
@@ -145,7 +147,7 @@ type verifier struct {
 func newVerifier(limits sortLimits) *verifier {
 	return &verifier{
 		report: &Report{Problems: []Problem{}}, digest: sha256.New(), history: newHistory(), jobs: newJobs(limits),
-		unseen: newUnseen(), restores: newRestores(), marks: marks{kept: map[int][]uint64{}, writtenOff: map[day.Day]privacy.Rho{}},
+		unseen: newUnseen(), restores: newRestores(), marks: marks{kept: map[int][]uint64{}, writtenOff: map[day.Day]privacy.Rho{}, purchases: map[purchaseName]purchase{}},
 	}
 }
 

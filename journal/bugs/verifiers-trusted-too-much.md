@@ -20,6 +20,7 @@ A tester of this change then passed off an edited answer as one of lookups, and 
 **A made-up restore** with a tiny write-off could still hide a purchase from an audit with no earlier export and no `--strict`. A receipt now states what each of its purchases cost. Both verifiers count a forgotten one
 against the write-off and the cap, once however many answers name it, and take a charge of another cost for a missing one. A job stores that part of its receipt, so a retry of an older job keeps its bytes.
 Nothing can price the purchases in a receipt of 0.4.0, so such an answer stays under *Not seen*. The test is `TestAWriteOffMustPayForAForgottenPurchaseOnce`.
+A tester of this found that a purchase counted twice if its own receipt was given too, which failed an honest ledger: `TestAForgottenPurchaseCountsOnceWhateverElseShowsIt`.
 
 **Cost.** `ration audit verify FILE` with no option now exits 1. A verifier keeps a hash for each change of the catalog.
 
