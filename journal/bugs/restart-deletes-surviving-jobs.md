@@ -18,5 +18,6 @@
 **Cost.** The command takes as long as a copy of the shard's state.
 
 **Limits.** Nothing is served until the restart, which needs the catalog's majority. Budget that was surely locked is still given up.
+Jobs after the prefix are forgotten, even those in the survivor's log that it did not know to be committed. Nothing tells a retry of one from a new job, so it can get a free answer with other bytes. So can a job that waits in the prefix.
 
 **Test.** `TestARestartedShardKeepsTheJobsOfItsSurvivor`

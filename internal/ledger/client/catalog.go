@@ -60,6 +60,18 @@ func MeaningsOf(view *catalog.View) uint64 {
 	return view.Meanings()
 }
 
+// RestoresOf counts the restores of all shards in a view. It returns nil while some node would ignore that in a shard's log.
+func RestoresOf(view *catalog.View) *uint32 {
+	if !view.Allows(catalog.Release050) {
+		return nil
+	}
+	var restores uint32
+	for shard := range view.Shards {
+		restores += uint32(view.Epoch(shard).Restores())
+	}
+	return &restores
+}
+
 // changesAfter returns what a shard must log to get from a catalog version to a view, or nil.
 func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	if view.Version <= after {

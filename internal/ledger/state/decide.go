@@ -36,6 +36,8 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Status: pb.Status_STATUS_STALE}
 	case arrives && job.Claim.Analyst == pb.Buyer:
 		return s.decidePurchase(decide)
+	case job.Derived != nil && s.isFromBeforeARestore(job.Derived):
+		return Result{Status: pb.Status_STATUS_BEHIND}
 	case job.Derived != nil:
 		return s.decideDerived(job, record)
 	case decide.Attempt != nil && decide.SettingsVersion != d.settingsVersion:

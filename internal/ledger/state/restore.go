@@ -82,6 +82,15 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 // Restores counts the restores that have led to this epoch.
 func (s *Shard) Restores() int { return s.epoch.Restores() }
 
+// isFromBeforeARestore reports whether an answer may be made from purchases that the ledger has since forgotten.
+func (s *Shard) isFromBeforeARestore(derived *pb.Derived) bool {
+	var restores int
+	for _, epoch := range s.epochs {
+		restores += shipping.Epoch(epoch).Restores()
+	}
+	return derived.Restores != nil && int(*derived.Restores) < restores
+}
+
 // ChargesAtRestores returns the length of a dataset's charge log at each restore. It is 0 for those before the log began.
 func (s *Shard) ChargesAtRestores(d *Dataset) []uint64 {
 	return append(make([]uint64, s.Restores()-len(d.restores)), d.restores...)

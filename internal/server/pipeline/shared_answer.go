@@ -109,12 +109,16 @@ func (s *Service) derive(ctx context.Context, p prepared, question *query.Questi
 func (s *Service) deriveIf(ctx context.Context, p prepared, question *query.Question, isWanted func(*stock.Match) bool) (*stock.Match, *client.Derived, error) {
 	const tries = 2 // the second does without the purchases that could not be read
 	for range tries {
+		restores := client.RestoresOf(s.Catalog.View())
 		m := s.match(ctx, p, question)
 		if m == nil || !isWanted(m) {
 			return m, nil, nil
 		}
 		if totals, err := s.stock.Totals(s.ctx, m); err == nil {
 			derived, err := s.deriveFrom(ctx, p, m, totals)
+			if derived != nil {
+				derived.Restores = restores
+			}
 			return m, derived, err
 		}
 	}

@@ -655,7 +655,9 @@ type Derived struct {
 	// The version of the settings that allowed it.
 	SettingsVersion uint64 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// In place of purchases: the job whose whole answer it is an excerpt of.
-	Original      *JobKey `protobuf:"bytes,6,opt,name=original,proto3" json:"original,omitempty"`
+	Original *JobKey `protobuf:"bytes,6,opt,name=original,proto3" json:"original,omitempty"`
+	// How many restores all shards had had when the purchases were listed. It is absent while some node has release 0.4.0.
+	Restores      *uint32 `protobuf:"varint,7,opt,name=restores,proto3,oneof" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *Derived) GetOriginal() *JobKey {
 		return x.Original
 	}
 	return nil
+}
+
+func (x *Derived) GetRestores() uint32 {
+	if x != nil && x.Restores != nil {
+		return *x.Restores
+	}
+	return 0
 }
 
 // SharedUse counts the jobs that a shared table has helped to answer.
@@ -4289,7 +4298,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18= \x01(\rH\x00R\tmovedFrom\x88\x01\x01\x12\x12\n" +
 	"\x04mark\x18< \x01(\rR\x04markB\r\n" +
-	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xd1\x01\n" +
+	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xff\x01\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
 	"\n" +
@@ -4298,7 +4307,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\tpurchases\x18\x03 \x01(\fR\tpurchases\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\x06R\x04keys\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x121\n" +
-	"\boriginal\x18\x06 \x01(\v2\x15.ration.ledger.JobKeyR\boriginal\"1\n" +
+	"\boriginal\x18\x06 \x01(\v2\x15.ration.ledger.JobKeyR\boriginal\x12\x1f\n" +
+	"\brestores\x18\a \x01(\rH\x00R\brestores\x88\x01\x01B\v\n" +
+	"\t_restores\"1\n" +
 	"\tSharedUse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"U\n" +
@@ -4744,6 +4755,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		return
 	}
 	file_internal_ledger_internal_pb_state_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_ledger_internal_pb_state_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_ledger_internal_pb_state_proto_msgTypes[25].OneofWrappers = []any{
 		(*Command_Decide)(nil),
 		(*Command_End)(nil),
