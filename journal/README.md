@@ -123,6 +123,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Thinning the catalog's log](thinning-the-catalog.md)
 - [A public bound on what loading loses](bound-on-losses.md)
 - [A load that one patient stops](stops-that-leak.md)
+- [Keeping other rows out of what a token is told](what-a-token-is-told.md)
+- [Leads about loads](leads-loads.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)
 
 ## The cluster and its disks

@@ -67,3 +67,9 @@ A steward who prefers privacy to the stops on values has `--allow-bad-values`, w
 
 [The guarantee](../docs/privacy.md#the-protected-unit) is between datasets whose loads had the same outcomes, and it is a [known issue](../README.md#leaks-about-patients). What leaks is one bit for each stop, to somebody who knows that no other row
 could have caused it. A day after today shows that somebody has a row on it.
+
+## A day after today, from public facts alone
+
+Take two commands with the same flags and range, on the same day and catalog. One file has rows on all of its future days. The other has none there, since `--to` is mistyped. Only their rows differ, so a guard that reads no row treats them alike.
+
+If it passes both, a slip creates empty days for good, whose budget analysts spend on counts of 0. Allowing only the next 31 days is no help, since the end of this month is the likeliest slip. If it stops both, it refuses a sound file that every release has loaded. So the guard goes on reading rows.

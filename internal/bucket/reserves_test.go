@@ -23,9 +23,14 @@ func TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne(t *testing.T) {
 	s, files, sent, shown := Empty(allHashes), newFiles(), map[owner]uint32{}, map[uint64]uint32{}
 	for step := range 400 {
 		kind, source := []Kind{Replace, Replace, Correct, Correct, Delete, Delete, ReplaceAll}[random.IntN(7)], 1+random.Uint32N(3)
+		if step%100 == 0 && step > 0 { // the next loads have another patient in this one's place
+			erased := hashOf(step/100 - 1)
+			s = must(s.Erase([]*schema.Dataset{dataset}, []uint64{erased}, uint64(step), files))
+			maps.DeleteFunc(sent, func(o owner, _ uint32) bool { return o.patient == erased })
+		}
 		var patients []uint64
 		for _, number := range random.Perm(8)[:random.IntN(8)] {
-			patients = append(patients, hashOf(number))
+			patients = append(patients, hashOf(step/100+number))
 		}
 		rows, removed, spares := visitsOf(Undated, patients...), 0, Rules(step%2)*SparesReserves
 		if rows.Keys = patients; kind == ReplaceAll {

@@ -300,6 +300,27 @@ func TestResumingAgainAddsNothingAfterAnotherLoadCameBetween(t *testing.T) {
 	c.expect("[[1] [2]]")
 }
 
+func TestOneOfSeveralRacingResumesLoadsTheFile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.options.Repeats = load.KeepRepeats
+	c.loseCommit(false, true, "a,2020-12-01,1")
+	var resumes sync.WaitGroup
+	kept := make([]int64, 4)
+	for i := range kept {
+		resumes.Go(func() {
+			if report, err := c.load(t.Context(), 1, true, "a,2020-12-01,1"); err != nil {
+				t.Error(err)
+			} else {
+				kept[i] = report.Kept
+			}
+		})
+	}
+	resumes.Wait()
+	c.equal(kept[0]+kept[1]+kept[2]+kept[3], int64(1))
+	c.expect("[[1]]")
+}
+
 func TestAResumeThatAnotherOvertakesDuringItsUploadSucceeds(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

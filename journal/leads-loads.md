@@ -1,0 +1,37 @@
+# Leads about loads
+
+| Lead | Verdict | By |
+|---|---|---|
+| `other: null` loads spans whose ends are all unreadable. | [Fixed](bugs/other-hides-a-column-in-another-format.md) | Its test |
+| `--repeats skip` turns off the stop for corrections of other days. | [Fixed](bugs/correction-outside-the-range-is-skipped.md) | Its test |
+| A feed with no source stops at each replacement of shared patients. | [Fixed](bugs/unnamed-feed-stops-at-waiting-rows.md), unless jobs see a source's row | Its test |
+| The eight leads about rows of the testers of 0.4.0 | [Followed before](rows-that-go.md#leads-that-were-followed) | Not run again |
+| One row of another width above the header is dropped. | True, and a known issue. A title can have the same bytes. | Its script |
+| `1e+11` is taken for an exact ID. | A known issue | Reading |
+| A draft picks `PATIENT_CLASS` as the patient. | Mended before | Reading `ofPatient` in `ingest/draft.go` |
+| New zone rules move a reloaded row. | The new day is the true one. A replacement stops at the row that its old day lacks. An append without a key could double it. | Reading; not run |
+| Charges of 0.3.0 left no reserve, and `--restore all` from a short file passes the limit on days. | Both are true, and [stated](../docs/privacy.md). The first is spent already. The second breaks the steward's word, and nothing survives to check that by patient. | Reading; not run |
+| A half-empty column that is not nullable loses rows from `GROUP BY`. | Mended before for empty fields, and [now](bugs/missing-code-drops-rows-from-groups.md) for `missing` | Tests |
+| An unreadable end covers for ever. | Mended before | `TestOneUnreadableEndStopsALoad` |
+| A payer that left keeps its members covered. | Its last load now [stops at an open span](bugs/source-that-has-left-loads-each-year.md). | Its test |
+| A table of spans that an update added loses those of patients at their limit. | True, since the limit on days can't change. They count as dropped, and five can stop the load. | Reading |
+| An answer that lacks a late source has no note. | Mended before for events, and [now](bugs/late-source-of-months-gets-no-note.md) for spans | Tests |
+| Two resumes that race fail or misreport. | Not seen | `TestOneOfSeveralRacingResumesLoadsTheFile`, 40 times |
+| A replacement of spans without keys lost one. | [Fixed](bugs/resent-span-passes-for-a-correction.md). The cause was inferred from the model's log, whose run was not repeated. | Its test |
+| Corrections with unreadable dates are dropped. | [Fixed](bugs/correction-without-a-day-is-dropped.md) | Its test |
+| A restore of more days than were lost takes sound rows from their sources. | True, as in 0.4.0. No row goes or doubles, and a table of spans needs the wider range, so it stays. | Reading |
+| A wrongly dated stop bars a token for years. | [Fixed](bugs/wrong-clock-bars-a-token.md) | Its test |
+| A few foreign midnights, a rounded ID, and two people with one ID | Each script's files are, byte for byte, those of a sound feed: two visits at 23:00 UTC, two patients with near IDs, and a correction of every age. A rule that stops the one stops the other. | Reading; no new code was tried |
+
+## What the models cover
+
+| Model | Tables | Changes | Limits |
+|---|---|---|---|
+| `TestBucketAgreesWithItsTwin` | Events, with and without keys | Loads, corrections, updates, retirements, erasures | Rows and days |
+| `TestRandomLoadsRemoveOnlyWhatTheirFlagsSay` | Keyed events | Loads and corrections, with the guards | Rows |
+| `TestRandomLoadsOfSpansRemoveOnlyWhatTheirFlagsSay` | Keyed spans | The same | Spans in a year |
+| `TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne` | Patients | Loads, corrections, erasures | One row |
+
+The first found nothing in 1,000 new histories, nor the last in 5,000 steps of a new seed, before it had erasures. The second passed 150 steps of two new seeds.
+
+**No model has** spans without keys, months, an update of spans or patients, or a retirement or an erasure of spans. Only single cases test those.
