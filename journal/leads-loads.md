@@ -32,6 +32,6 @@
 | `TestRandomLoadsOfSpansRemoveOnlyWhatTheirFlagsSay` | Keyed spans | The same | Spans in a year |
 | `TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne` | Patients | Loads, corrections, erasures | One row |
 
-The first found nothing in 1,000 new histories, nor the last in 5,000 steps of a new seed, before it had erasures. The second passed 150 steps of two new seeds.
+The first found nothing in 1,000 new histories, nor the last in 5,000 steps of a new seed, before it had erasures. The other two passed 150 steps of two new seeds. That took the model of spans over eight minutes on a busy machine, so CI still runs 16.
 
 **No model has** spans without keys, months, an update of spans or patients, or a retirement or an erasure of spans. Only single cases test those.
