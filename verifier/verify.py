@@ -500,7 +500,6 @@ class Ledger:
         self.unpriced_count = 0  # of answers that name a forgotten purchase
         self.unit = ""
         self.users: list[str] = []
-        self.ledger_numbers: dict[int, int] = {}  # what hash chains have in place of a user's number
         self.user_numbers: dict[str, int] = {BUYER_NAME: BUYER}
         # The marks and costs of shared tables, by job ID and day
         self.purchases: dict[tuple[str, int], tuple[bytes, int]] = {}
@@ -687,8 +686,6 @@ class Ledger:
                 raise ValueError("it adds nobody, or a user a second time")
             self.users.append(change["user"])
             self.user_numbers[change["user"]] = len(self.users)
-            if change.get("ledger_number") is not None:
-                self.ledger_numbers[len(self.users)] = index(change["ledger_number"])
         elif kind == "restore" and "shard" in change:
             self.restored_at[change["shard"], change["restores"]] = change["version"]
         elif kind == "rotate_key":
@@ -773,8 +770,7 @@ class Ledger:
             shard.used.fold()
         if charged:
             flagged = home + 2**31 if sliced else home, *attempt[1:]
-            user = self.ledger_numbers.get(analyst) or analyst
-            entry = struct.pack(">QIiiqIQQ", line["millis"], user, days[0], days[-1], cost, *flagged)
+            entry = struct.pack(">QIiiqIQQ", line["millis"], analyst, days[0], days[-1], cost, *flagged)
             for text in seal, job_id.encode():
                 entry += bytes([len(text)]) + text
             shard.at = shard.at.after(entry + sliced.chained(on_base) if sliced else entry)

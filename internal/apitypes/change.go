@@ -23,7 +23,6 @@ type Change struct {
 	Kind string `json:"kind"`
 
 	User            string          `json:"user,omitempty"`
-	LedgerNumber    uint32          `json:"ledger_number,omitempty"` // a new user's, if it need not be their place among the users
 	Roles           []string        `json:"roles,omitempty"`
 	Dataset         string          `json:"dataset,omitempty"`
 	Sources         []string        `json:"sources,omitempty"`

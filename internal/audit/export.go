@@ -18,7 +18,6 @@ package audit
 
 import (
 	"bufio"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
@@ -48,7 +47,7 @@ const (
 	FormatV3 = 3
 	// FormatV4 has slices and restores.
 	FormatV4 = 4
-	// FormatV5 has restores that keep the counters of slices, and users with ledger numbers. An export with neither has format 4.
+	// FormatV5 has restores that keep the counters of slices. An export with none has format 4.
 	FormatV5 = 5
 )
 
@@ -99,8 +98,8 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 	if e.CatalogUnconfirmed {
 		unconfirmed = `,"catalog":"unconfirmed"`
 	}
-	format, places := FormatV4, placesOfUsers(e.Changes)
-	if len(places) > 0 || slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
+	format := FormatV4
+	if slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
 		format = FormatV5
 	}
 	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"%s}`+"\n",
@@ -127,7 +126,6 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 		}
 		for charge, err := range shard.Log {
 			if err == nil {
-				charge.Analyst = cmp.Or(places[charge.Analyst], charge.Analyst)
 				_, err = out.Write(appendCharge(out.AvailableBuffer(), "charge", charge))
 			}
 			if err != nil {
@@ -135,7 +133,6 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 			}
 		}
 		for _, hold := range shard.Holds {
-			hold.Analyst = cmp.Or(places[hold.Analyst], hold.Analyst)
 			out.Write(appendCharge(out.AvailableBuffer(), "hold", hold))
 		}
 		for _, b := range shard.Blocks {
@@ -213,21 +210,4 @@ func readCharge(line canonical.Value) (ledger.Charge, error) {
 	}
 	charge.Mark = mark
 	return charge, nil
-}
-
-// placesOfUsers returns, for each ledger number among some changes, the number by which an export knows that user.
-func placesOfUsers(changes []apitypes.Change) map[uint32]uint32 {
-	places, users := map[uint32]uint32{}, uint32(0)
-	for _, change := range changes {
-		if addsUser(change) {
-			if users++; change.LedgerNumber != 0 && change.LedgerNumber != users {
-				places[change.LedgerNumber] = users
-			}
-		}
-	}
-	return places
-}
-
-func addsUser(change apitypes.Change) bool {
-	return change.Kind == "found" || change.Kind == "add_user"
 }

@@ -20,7 +20,6 @@ type history struct {
 	schema   *schema.Schema // only its Cap and Unit
 	names    []string       // of users, whose IDs count from 1
 	ids      map[string]uint32
-	inLedger map[uint32]uint32    // by ID, the number that hash chains have in its place
 	loads    map[uint64]day.Range // by version
 	datasets map[string]bool      // all that were created
 	folds    folds
@@ -31,7 +30,6 @@ func newHistory() history {
 	return history{
 		datasets: map[string]bool{}, ids: map[string]uint32{budget.BuyerName: buyer}, loads: map[uint64]day.Range{},
 		folds: folds{byDay: map[day.Day][]uint64{}, spared: map[uint64][]uint32{}}, loaded: day.Range{First: 1},
-		inLedger: map[uint32]uint32{},
 	}
 }
 
@@ -66,13 +64,12 @@ func (v *verifier) change(text []byte) error {
 		v.folds.add(change.Version, v.loaded)
 	}
 	switch ours := change.Dataset == v.dataset; {
-	case addsUser(change):
+	case change.Kind == "found" || change.Kind == "add_user":
 		if change.User == "" || v.ids[change.User] != 0 {
 			return fmt.Errorf("it adds nobody, or %q a second time", change.User)
 		}
 		v.names = append(v.names, change.User)
 		v.ids[change.User] = uint32(len(v.names))
-		v.inLedger[v.ids[change.User]] = change.LedgerNumber
 	case change.Kind == "restore" && change.Shard != nil:
 		v.restores.recordedAt[restoreName{*change.Shard, change.Restores}] = change.Version
 	case change.Kind == apitypes.KindRotateKey:

@@ -82,17 +82,6 @@ func TestAnAnswerOfLookupsNeedsNoReceipt(t *testing.T) {
 	}
 }
 
-func TestAChainHasAUsersLedgerNumber(t *testing.T) {
-	const number = 1 << 29
-	b := newBooks(t, epsilonCap(t))
-	b.changes[1].LedgerNumber, b.analyst.id = number, number
-	b.answer("job", loaded, privacy.Ask{Rho: "0.1"})
-	export := b.export()
-	if verifyBoth(t, evidence{export: export, answers: b.answers}); !strings.Contains(export, `"analyst":2,`) || !strings.Contains(export, `"format":5`) {
-		t.Errorf("the export does not count its users, or has an earlier format:\n%s", export)
-	}
-}
-
 func TestAForgottenPurchaseNeedsAWriteOff(t *testing.T) {
 	for writtenOff, codes := range map[privacy.Rho][]string{0: {CodeMissingCharge}, tenthRho: nil} {
 		b := newBooks(t, epsilonCap(t))

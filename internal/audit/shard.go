@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -32,9 +31,7 @@ func (v *verifier) openShard(head mark, settled uint64) {
 func (v *verifier) charge(charge ledger.Charge) {
 	s := v.shard
 	v.passRestore()
-	logged := charge
-	logged.Analyst = cmp.Or(v.inLedger[charge.Analyst], charge.Analyst)
-	s.encoded = logged.Append(s.encoded[:0])
+	s.encoded = charge.Append(s.encoded[:0])
 	s.at = mark{s.at.length + 1, ledger.Chain(s.at.chain, s.encoded)}
 	v.report.Charges++
 	if v.earlier != nil && !v.lostEarlierHead(s.index) {

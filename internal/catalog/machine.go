@@ -191,7 +191,6 @@ func (m *machine) Receive(from transport.NodeID, payload []byte) {
 		return // from a newer version of Ration, and this replica could not apply it
 	}
 	if _, proposed := m.proposers[string(entry.Id)]; !proposed {
-		m.numberUser(entry.GetAddUser())
 		m.queue = append(m.queue, entry)
 	}
 	m.proposers[string(entry.Id)] = from

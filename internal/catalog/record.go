@@ -54,7 +54,6 @@ func (c *Catalog) newRecord(entry *catalogpb.Entry, release Release) apitypes.Ch
 		}
 	case *catalogpb.Entry_AddUser:
 		r.Kind, r.User, r.Roles = "add_user", change.AddUser.Name, Roles(change.AddUser.Roles).Names()
-		r.LedgerNumber = change.AddUser.Number
 		r.Issuer, r.Subject, r.Groups = change.AddUser.Identity.GetIssuer(), change.AddUser.Identity.GetSubject(), change.AddUser.Membership.GetGroups()
 		if change.AddUser.Source != "" {
 			r.Dataset, r.Sources = change.AddUser.Dataset, []string{change.AddUser.Source}

@@ -218,12 +218,9 @@ func (c *Catalog) keepNumbers(ctx context.Context, other *View) error {
 				dataset = lost
 			}
 		}
-		switch user := view.firstUnnumbered(other); {
+		switch user := other.User(uint32(len(view.users) + 1)); {
 		case user != nil:
 			change := &catalogpb.AddUser{Name: user.Name, Roles: uint32(user.Roles)}
-			if user.ID != view.nextPlace() || view.Allows(Release050) { // another user may take that place first
-				change.Number = user.ID
-			}
 			if view.UserNamed(user.Name) != nil || view.UserWith(user.Identity) != nil {
 				change.Name, change.Roles = standInName(user.ID, "user"), uint32(cmp.Or(user.Roles, Analyst))
 			} else if !user.IsLocal() {

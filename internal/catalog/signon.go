@@ -140,7 +140,7 @@ func (v *View) addProvidersUser(change *catalogpb.AddUser) error {
 		return refuse(CodeUserExists, "there is already a user named %s, or with their identity", user.Name)
 	}
 	user.Roles = v.Provider.rolesOf(user)
-	v.appendUser(user, change)
+	v.appendUser(user, change.Token)
 	v.index(user.Identity.hash(), user) // so that a user of a lost history counts as revoked, and is not added twice
 	return nil
 }

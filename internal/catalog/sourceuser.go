@@ -59,6 +59,6 @@ func (v *View) noteStop(entry *catalogpb.Entry) error {
 	copy(altered.Source.stopMillis[:], user.Source.stopMillis[1:])
 	altered.Source.stopMillis[MostStops-1] = entry.UnixMillis
 	v.users = slices.Clone(v.users)
-	v.users[user.place] = &altered
+	v.users[user.ID-1] = &altered
 	return nil
 }

@@ -59,8 +59,7 @@ func (r Roles) Names() []string {
 // User is somebody who may call the API. Users are never deleted, because the
 // ledger keeps their spend: a user who leaves has their tokens revoked.
 type User struct {
-	ID     uint32 // the user's number in the ledger
-	place  int    // in View.Users
+	ID     uint32 // counts from 1, and is the user's number in the ledger
 	Name   string
 	Roles  Roles
 	Source OwnSource // empty without the role Source
@@ -185,33 +184,33 @@ func (v *View) User(id uint32) *User {
 	if id == Buyer.ID {
 		return Buyer
 	}
-	if id > 0 && int(id) <= len(v.users) && v.users[id-1].ID == id {
-		return v.users[id-1]
+	if id == 0 || int(id) > len(v.users) {
+		return nil
 	}
-	return v.indexed(id)
+	return v.users[id-1]
 }
 
 // UserNamed returns the user with this name, or nil.
 func (v *View) UserNamed(name string) *User { return v.indexed(name) }
 
-// Users returns every user, in the order that they were added.
+// Users returns every user, in order of ID.
 func (v *View) Users() []*User { return slices.Clip(v.users) }
 
 // indexEntry has the version that added it, since Views share their index. One that
 // saw a later View's token, and not among its user's, would take it for revoked.
 type indexEntry struct {
-	place int
+	user  uint32
 	since uint64
 }
 
 func (v *View) index(nameOrHash any, user *User) {
-	v.userIndex.Store(nameOrHash, indexEntry{user.place, v.Version})
+	v.userIndex.Store(nameOrHash, indexEntry{user.ID, v.Version})
 }
 
 func (v *View) indexed(nameOrHash any) *User {
 	entry, found := v.userIndex.Load(nameOrHash)
-	if !found || entry.(indexEntry).since > v.Version || entry.(indexEntry).place >= len(v.users) {
+	if !found || entry.(indexEntry).since > v.Version {
 		return nil
 	}
-	return v.users[entry.(indexEntry).place]
+	return v.User(entry.(indexEntry).user)
 }

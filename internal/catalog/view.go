@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"encoding/json"
 	"regexp"
 	"slices"
@@ -178,9 +177,6 @@ func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
 	if release == Release020 {
 		form = userName020
 	}
-	if v.User(change.Number) != nil {
-		return refuse(CodeConflict, "the new user's number is taken: add them again")
-	}
 	if change.Identity != nil {
 		return v.addProvidersUser(change)
 	}
@@ -197,18 +193,16 @@ func (v *View) addUser(change *catalogpb.AddUser, release Release) error {
 	if err := v.checkOwnSource(change); err != nil {
 		return err
 	}
-	v.appendUser(&User{Name: change.Name, Roles: roles, Source: OwnSource{Dataset: change.Dataset, Name: change.Source}}, change)
+	v.appendUser(&User{Name: change.Name, Roles: roles, Source: OwnSource{Dataset: change.Dataset, Name: change.Source}}, change.Token)
 	return nil
 }
 
-func (v *View) appendUser(user *User, change *catalogpb.AddUser) {
-	user.place, user.ID = len(v.users), cmp.Or(change.Number, v.nextPlace())
+// appendUser gives a new user the next ID.
+func (v *View) appendUser(user *User, token *catalogpb.Token) {
+	user.ID = uint32(len(v.users) + 1)
 	v.users = append(v.users, user)
-	if change.Number != 0 {
-		v.index(user.ID, user)
-	}
 	v.index(user.Name, user)
-	if token := change.Token; token != nil { // a user of a lost history has none
+	if token != nil { // a user of a lost history has none
 		user.Tokens = []Token{decodeToken(token)}
 		v.index(user.Tokens[0].hash, user)
 	}
@@ -270,7 +264,7 @@ func (v *View) setTokens(user *User, tokens []Token, revokedAt uint64) {
 	altered := *user
 	altered.Tokens, altered.RevokedAt = tokens, revokedAt
 	v.users = slices.Clone(v.users)
-	v.users[user.place] = &altered
+	v.users[user.ID-1] = &altered
 	v.Analysts += altered.activeAnalysts() - user.activeAnalysts()
 }
 

@@ -1,21 +1,15 @@
-# A new user bore a lost user's spend
+# A new user bears a lost user's spend (open)
 
 **Found by** a trial of the operator's tools, as the rest of [a larger bug](healed-fork-gives-jobs-to-another-user.md).
 
-**How it showed.** With no vault, a rollback made the catalog forget bob, and eve was added before anybody noticed. A shard still had his charge, and counted it against her limit.
+**How it shows.** With no vault, a rollback makes the catalog forget bob, and eve is added before anybody notices. A shard still has his charge, and counts it against her limit.
 
-**Cause.** A user's number in the ledger was their place among the users.
+**Cause.** A user's number in the ledger is their place among the users.
 
-**Fix.** Two histories can part only while a replica is away from each. So if the catalog's leader misses one of the group's nodes, a new user's number is a 30-bit hash of their name. Healing adds each lost user under their own number.
+**Tried in 1a1d6f63, and undone.** Two histories part only while a replica is away. So while the catalog's leader missed a node, a new user's number was a hash of their name. Exports still counted their users, and only hash chains had that number. The script then said right.
 
-| Choice | Why |
-|---|---|
-| A hash, and not a random number | An operator who misses bob adds him again. He must then have his jobs and his spend, or his retries would pay twice. The number keeps his place's remainder among the shards, so with several that takes the same place, as it did before. |
-| Only while a node is away | A large number takes four more bytes in each record and message, and needs a new format of exports. |
-| An export still counts its users | Auditors' own programs rest on that. Only the hash chain has the ledger's number, which `add_user` states. |
+A tester then added bob again, with every node up. He got his place, and not his hash, so his retry paid twice. That is worse than the bug, and adding a lost user again is the likelier thing to do.
 
-**Cost.** A cluster that has such a user gives exports of format 5.
+**Left to try.** Hash every new user's name. That would give nearly every export a new format, and add four bytes to each record and message of a job. A user whom 0.4.0 had numbered would still get another number when added again.
 
-**Still open.** Two users can share a number if both were added before every node was upgraded, or while their leaders missed no node. For the lost one, that is about a second after a node has gone silent.
-
-**Tests.** `TestAUserWhoTakesALostUsersPlaceHasNeitherTheirJobsNorTheirSpend`, `TestTwoHistoriesGiveOneNumberOnlyToOneName` and `TestAChainHasAUsersLedgerNumber`.
+**Test.** `test/known/cases/lost-users-number.py`, which is expected to fail.

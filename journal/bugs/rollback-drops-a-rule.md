@@ -7,4 +7,4 @@
 **Fix.** A lost rule always binds again, and only ever more narrowly. Users who are gone are left out of it. It follows its dataset by identity, and holds even if its column was lost too, since that may be regained.
 The status names the users who were left out, and any change of access that is still refused.
 
-**Tests.** `TestALostRuleLeavesOutAUserWhoseNumberIsTaken`, `TestALostRuleBindsWhenItsLostColumnComesBack`.
+**Tests.** `TestALostRuleIsRepeatedWithoutTheUsersWhoWereLost`, `TestALostRuleBindsWhenItsLostColumnComesBack`.

@@ -81,8 +81,8 @@ func TestNoUserGetsTheJobsOfOneWhomTheCatalogLost(t *testing.T) {
 	}
 }
 
-// The shard is on other nodes than the catalog's two, so it keeps bob's job under his number.
-func TestAUserWhoTakesALostUsersPlaceHasNeitherTheirJobsNorTheirSpend(t *testing.T) {
+// The shard is on other nodes than the catalog's two, so it keeps bob's job under the number that eve gets.
+func TestAUserWithALostUsersNumberIsNotShownTheirJobs(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 5, Replicas: 3})
 	days := loadVisits(t, cluster)
 	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
@@ -102,12 +102,15 @@ func TestAUserWhoTakesALostUsersPlaceHasNeitherTheirJobsNorTheirSpend(t *testing
 	if list, err := eve.Jobs(t.Context(), "", 10); err != nil || len(list.Jobs) != 1 {
 		t.Fatalf("a user who has sent one job has %+v, %v", list.Jobs, err)
 	}
+	wantStatus(eve, "private", http.StatusConflict)
 	_, reading := eve.Job(t.Context(), "private", 0)
-	if refusal, ok := errors.AsType[*client.Error](reading); !ok || refusal.Status != http.StatusNotFound {
-		t.Errorf("another's job gave %v", reading)
+	_, cancelling := eve.Cancel(t.Context(), "private")
+	for _, err := range []error{reading, cancelling} {
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusNotFound {
+			t.Errorf("another's job gave %v", err)
+		}
 	}
-	usage, err := cluster.Admin.Usage(t.Context(), "visits", days)
-	if err != nil || len(usage.Analysts) != 2 || usage.Analysts[0].Name != "eve" || usage.Analysts[0].Largest != privacy.One || usage.Analysts[1].Name != "bob" {
+	if usage, err := cluster.Admin.Usage(t.Context(), "visits", days); err != nil || len(usage.Analysts) != 1 || usage.Analysts[0].Name != "eve or a lost user" {
 		t.Errorf("the usage is %+v, %v", usage, err)
 	}
 }
@@ -293,11 +296,11 @@ func TestTheGroupsOfANewerTokenOutlastARollback(t *testing.T) {
 	must(t, isDenied())
 }
 
-func TestALostRuleIsRepeatedThoughOneOfItsUsersWasLost(t *testing.T) {
+func TestALostRuleIsRepeatedWithoutTheUsersWhoWereLost(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	days := loadVisits(t, cluster)
 	ada, carl := addAnalyst(t, cluster.Admin, "ada"), addAnalyst(t, cluster.Admin, "carl")
-	forkCatalog(t, cluster, func() {
+	problems := forkCatalog(t, cluster, func() {
 		addAnalyst(t, cluster.Admin, "bob")
 		cluster.Run("dataset", "access", "visits", "--user", "bob", "--user", "carl")
 	}, func(through *client.Client) { addAnalyst(t, through, "eve") })
@@ -306,9 +309,8 @@ func TestALostRuleIsRepeatedThoughOneOfItsUsersWasLost(t *testing.T) {
 		t.Errorf("an analyst whom the rule left out got %v", err)
 	}
 	_, err = count(t.Context(), cluster.Admin.WithToken(carl), days)
-	must(t, err)
-	if access, err := cluster.Admin.Access(t.Context(), "visits"); err != nil || !slices.Equal(access.Rules[0].Users, []string{"bob", "carl"}) {
-		t.Errorf("the rules are %+v, %v", access, err)
+	if must(t, err); !strings.Contains(problems, "left out of the readers of visits: bob") {
+		t.Errorf("the status says %q", problems)
 	}
 }
 

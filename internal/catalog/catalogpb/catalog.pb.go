@@ -1135,10 +1135,8 @@ type AddUser struct {
 	Dataset string `protobuf:"bytes,70,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Source  string `protobuf:"bytes,71,opt,name=source,proto3" json:"source,omitempty"`
 	// Set for a user of the sign-on provider. The token is then the identity's hash, or absent.
-	Identity   *Identity   `protobuf:"bytes,90,opt,name=identity,proto3" json:"identity,omitempty"`
-	Membership *Membership `protobuf:"bytes,91,opt,name=membership,proto3" json:"membership,omitempty"`
-	// The user's number, unless that is their place among the users. See numbers.go.
-	Number        uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Identity      *Identity   `protobuf:"bytes,90,opt,name=identity,proto3" json:"identity,omitempty"`
+	Membership    *Membership `protobuf:"bytes,91,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,13 +1218,6 @@ func (x *AddUser) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
-}
-
-func (x *AddUser) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
 }
 
 // See catalog.Identity.
@@ -3967,7 +3958,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"K\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12.\n" +
-	"\x13expires_unix_millis\x18\x02 \x01(\x03R\x11expiresUnixMillis\"\x9c\x02\n" +
+	"\x13expires_unix_millis\x18\x02 \x01(\x03R\x11expiresUnixMillis\"\x84\x02\n" +
 	"\aAddUser\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x01(\rR\x05roles\x12+\n" +
@@ -3977,8 +3968,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\bidentity\x18Z \x01(\v2\x18.ration.catalog.IdentityR\bidentity\x12:\n" +
 	"\n" +
 	"membership\x18[ \x01(\v2\x1a.ration.catalog.MembershipR\n" +
-	"membership\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\rR\x06number\"<\n" +
+	"membership\"<\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"T\n" +
