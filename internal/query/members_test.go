@@ -330,6 +330,10 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"SUM((end_day > '2026-01-01')::int), COUNT(end_day) FROM enrolment":                                    false,
 		"AVG(LEAST(n, 365))" + totals: false,
 
+		"EXTRACT(DAY FROM date_trunc('month', last)), COUNT(*) FROM (SELECT MAX(end_day) last FROM enrolment GROUP BY patient_id) t GROUP BY 1": false,
+		"EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment GROUP BY 1 HAVING EXTRACT(YEAR FROM end_day) < 2028":                               false,
+		"EXTRACT(YEAR FROM d) * 100 + EXTRACT(MONTH FROM d), COUNT(*) FROM (SELECT COALESCE(end_day, start_day) d FROM enrolment) t GROUP BY 1": true,
+
 		// The job's last day is 479 days before max.
 		"AVG(LEAST(" + length + ", 730)) FROM enrolment":                                                                                true,
 		"SUM(LEAST(end_day, '2099-12-31') - start_day) FROM enrolment":                                                                  true,
@@ -374,4 +378,12 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 			t.Errorf("%s: sampler 3 does not mark it as outdated: %v", tail, err)
 		}
 	}
+}
+
+func TestKnownATestOfAPatientsMeanLengthSeesMax(t *testing.T) {
+	const sql = "SELECT COUNT(*) FROM (SELECT 1 FROM enrolment GROUP BY patient_id HAVING AVG(end_day - start_day) > 400) t"
+	if _, err := Prepare(must(Parse(sql)), members, memberDays, hugeRho); err != nil {
+		t.Fatal("the bug has gone, so take it out of the README's known issues:", err)
+	}
+	t.Skip("KNOWN BUG: this runs, though a short span and an open one of 479 stored days fail it")
 }

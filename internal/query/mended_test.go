@@ -323,3 +323,20 @@ func TestAPatientOnAThresholdStaysOnItThroughArithmetic(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownNinePlacesStillMissSomeThresholds(t *testing.T) {
+	rows := cohort.Memory{2: nil}
+	for i, code := range []uint32{0, 0, 1} { // each with an amount of 1
+		rows[1] = append(rows[1], cohort.Row{Day: wardDays.First + day.Day(30*i), Codes: []uint32{code, 0, 0}})
+	}
+	for _, test := range []string{
+		"FLOOR(30000 * AVG((code = 'a')::int)) = 20000",
+		"MAX(EXP(1.0::float / (amount + 2))) - MIN(EXP(1.0::float / (amount + 2))) + MAX(EXP(-25 - amount::float)) + 1 > 1",
+	} {
+		plan, err := Prepare(must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING "+test+") t")), ward, wardDays, hugeRho)
+		if err != nil || fmt.Sprint(runExactly(plan, ward, rows).Rows) != "[[0]]" {
+			t.Fatal("the bug has gone, so take it out of the README's known issues:", test, err)
+		}
+	}
+	t.Skip("KNOWN BUG: a patient who passes each of these tests is not counted")
+}

@@ -23,3 +23,5 @@
 **Still open.** A length as a key or in a percentile counts an open span until `max` (`length-of-an-open-span-ends-at-max`).
 
 **Test.** `TestWhatAnOpenEndWouldDecideIsRefused`. `TestRandomQueriesOfMembersAgreeWithPostgreSQL` failed on seeds that drew such a refusal. It now takes the refusal's advice, and compares that answer.
+
+**A tester of this fix** found two sound keys that it refused: the month of a patient's last end, and a year that `HAVING` bounds. A year and month of one `COALESCE` also passed for a length. All three are mended, in the same test.

@@ -10,6 +10,8 @@
 
 **Fix.** `lower/vanished.go` follows the sign of such terms, and the round values that the rest can have. If a sum of an exact term and a function of one column is compared with a constant, its tie is looked up in a table of that column, which follows the float's own rounding. Any other test, order, `FLOOR` or `ROUND` that the term could decide is refused. One that it can't decide, such as `>= 1` or `> 1.5`, runs as before and keeps its fingerprint.
 
+**Tried and undone.** A tester found `AVG(1 / (1 + EXP(8 - 0.3 * age))) >= 0.8` refused, though it is round only at 1. Letting such means through gave 65 patients for PostgreSQL's 63 with `EXP(8.5 - x)`, since two results that lie either side of a half add up to 1. So it stays refused.
+
 **Limit.** Results whose digits never end are taken not to cancel. So in `LN(a) - LN(b) + EXP(-weeks) + 1 > 1`, the tiny term can still be missed where `a = b`.
 
 **Test.** `TestATinyTermBreaksATieOrIsRefused`.

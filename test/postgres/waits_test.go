@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -108,4 +110,25 @@ func TestClosingAConnectionCancelsItsWaitingJob(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAQueryThatIsSentAgainOutlivesItsClosedConnection(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{}, schema.Paced)
+	var resent sync.WaitGroup
+	for try := range 10 {
+		cost := "SET ration.rho = " + strconv.Itoa(8000+try)
+		old, next := f.connect(1, cost).PgConn(), f.connect(1+try%2, cost+"; SET statement_timeout = '2s'")
+		old.Frontend().Send(&pgproto3.Query{String: count})
+		clustertest.Must(t, old.Frontend().Flush())
+		_, err := old.Frontend().Receive() // the notice that it waits
+		clustertest.Must(t, errors.Join(err, old.Conn().Close()))
+		resent.Go(func() {
+			sent := time.Now()
+			if _, err := f.exec(next, count); time.Since(sent) < 2*time.Second {
+				t.Error("before its timeout, the query got", err)
+			}
+		})
+	}
+	resent.Wait()
 }

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/day"
@@ -33,7 +34,8 @@ func (l *lowering) checkClosed(drifts []drift, offset int) {
 	if len(drifts) == 0 {
 		return
 	}
-	conditions := termsOf(l.aggregate.Select.Where)
+	ofKeys := slices.DeleteFunc(termsOf(l.aggregate.Select.Having), func(term *tree.Expr) bool { return term.Find(tree.IsAggregate) != nil })
+	conditions := append(termsOf(l.aggregate.Select.Where), ofKeys...)
 	for r := range l.aggregate.Input.Walk {
 		isOnTheLeft := func(d drift) bool {
 			return r.Inputs[1].Find(func(under *tree.Relation) bool { return under == d.end.Of }) == nil
@@ -102,8 +104,6 @@ func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
 		return nil
 	case n.Op == expr.Variable:
 		return l.driftsOfColumn(l.columns[n.Reads])
-	case l.readsOnlyAnEnd(n) && l.atEnd(n, l.endIn(l.columns[n.Reads]).Max) == l.atEnd(n, int64(expr.LastDay)): // as its month may be
-		return nil
 	case n.Op == expr.Case:
 		return l.driftsOfChoice(n.Args)
 	case n.Function == expr.Smaller || n.Function == expr.Larger:
@@ -111,15 +111,29 @@ func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
 	}
 	isNegative := func(arg *expr.Node) bool { return arg.Op == expr.Constant && arg.Value.Float() < 0 }
 	negates := (n.Function == expr.Times || n.Function == expr.Over) && slices.ContainsFunc(n.Args, isNegative)
-	varying := slices.DeleteFunc(slices.Clone(n.Args), func(arg *expr.Node) bool { return arg.Reads == expr.NoVariable })
+	meetsAnother := false
 	for i, arg := range n.Args {
-		for _, d := range l.driftsOf(arg) {
-			d.isLength = d.isLength || n.Reads == expr.ManyVariables && len(varying) > 1 && n.Type != expr.Date && n.Type != expr.Text
+		own := l.driftsOf(arg)
+		meetsAnother = meetsAnother || len(own) == 0 && arg.Reads != expr.NoVariable && !slices.ContainsFunc(n.Args, func(other *expr.Node) bool {
+			return other != arg && expr.Equal(dateIn(other), dateIn(arg))
+		})
+		for _, d := range own {
 			d.rises = d.rises != (negates || n.Function == expr.Minus && i == 1)
-			drifts = together(drifts, []drift{d.through(n, i, l.usualRanges(n.Args))})
+			d = d.through(n, i, l.usualRanges(n.Args))
+			if _, isSingle := d.stored.Single(); !isSingle || !isKnown(d.stored) || d.stored != d.actual { // the month may be the same at both dates
+				drifts = together(drifts, []drift{d})
+			}
 		}
 	}
+	for i := range drifts {
+		drifts[i].isLength = drifts[i].isLength || meetsAnother && n.Reads == expr.ManyVariables && n.Type != expr.Date && n.Type != expr.Text
+	}
 	return drifts
+}
+
+// dateIn returns the first date that a value is taken from, or else the value.
+func dateIn(n *expr.Node) *expr.Node {
+	return cmp.Or(n.Find(func(part *expr.Node) bool { return part.Type == expr.Date }), n)
 }
 
 // driftsOfExtreme is for LEAST or GREATEST of two values. One caps the other unless it drifts the same way, or lies beyond the stored end.

@@ -18,7 +18,7 @@ func isFinishing(err error) bool { return apitypes.HasCode(err, apitypes.CodeFin
 
 // await follows a job to its end. Until the job has paid, it is cancelled once no session wants it.
 func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome pipeline.Outcome, err error) {
-	job := awaitedJob{s.user.Name, id}
+	job := awaitedJob{User: s.user.Name, ID: id}
 	s.waiters.add(job, 1)
 	leave := sync.OnceValue(func() int { return s.waiters.add(job, -1) })
 	defer leave()
@@ -38,6 +38,7 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 		case leave() > 0 || s.isAwaitedElsewhere(job):
 			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
 		default:
+			s.waiters.giveUp(job)
 			if outcome, err = s.Jobs.Cancel(s.request.ctx, s.user, id); !isFinishing(err) {
 				return outcome, err
 			}

@@ -17,7 +17,24 @@ type waiters struct {
 	counts map[awaitedJob]int
 }
 
-type awaitedJob struct{ User, ID string }
+type awaitedJob struct {
+	User, ID string
+	// GivenUp counts the sessions that have lately cancelled the job, in place of those that wait for it.
+	GivenUp bool
+}
+
+// giveUp notes that a session is about to cancel a job, since it found no other that waits.
+func (w *waiters) giveUp(job awaitedJob) {
+	job.GivenUp = true
+	w.add(job, 1)
+	time.AfterFunc(time.Minute, func() { w.add(job, -1) })
+}
+
+// wasGivenUp reports whether a session of any node has lately cancelled a job.
+func (s *session) wasGivenUp(id string) bool {
+	job := awaitedJob{User: s.user.Name, ID: id, GivenUp: true}
+	return s.waiters.add(job, 0) > 0 || s.isAwaitedElsewhere(job)
+}
 
 // add returns the job's count after the change.
 func (w *waiters) add(job awaitedJob, change int) int {
