@@ -334,6 +334,9 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment GROUP BY 1 HAVING EXTRACT(YEAR FROM end_day) < 2028":                               false,
 		"EXTRACT(YEAR FROM d) * 100 + EXTRACT(MONTH FROM d), COUNT(*) FROM (SELECT COALESCE(end_day, start_day) d FROM enrolment) t GROUP BY 1": true,
 
+		"COUNT(*) FROM enrolment WHERE (start_day, COALESCE(end_day, '9999-12-31')) OVERLAPS (DATE '2026-01-01', DATE '2026-07-01')":                                                     false,
+		"COUNT(*) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE (a.start_day, COALESCE(a.end_day, '9999-12-31')) OVERLAPS (b.start_day, COALESCE(b.end_day, '9999-12-31'))": false,
+
 		// The job's last day is 479 days before max.
 		"AVG(LEAST(" + length + ", 730)) FROM enrolment":                                                                                true,
 		"SUM(LEAST(end_day, '2099-12-31') - start_day) FROM enrolment":                                                                  true,

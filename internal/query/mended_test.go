@@ -313,7 +313,7 @@ func TestAPatientOnAThresholdStaysOnItThroughArithmetic(t *testing.T) {
 	var queries []string
 	for _, test := range []string{
 		"FLOOR(3 * share) = 2", "WIDTH_BUCKET(share, 0, 1, 3) = 3", "1 - share <= 1.0 / 3", "CEIL(3 - 3 * share) = 1 AND share > 0.5", "ROUND(0.75 * share) = 1",
-		"peak > LOG(2)", "peak = LOG(2)", "peak * 2 <= LOG(4)",
+		"peak > LOG(2)", "peak = LOG(2)", "peak * 2 <= LOG(4)", "TRUNC(3 * share) = 2",
 	} {
 		queries = append(queries, "SELECT COUNT(*) FROM (SELECT AVG((code = 'a')::int) share, MAX(LOG(LEAST(amount, 2))) peak FROM drugs GROUP BY patient_id) t WHERE "+test)
 	}
@@ -330,8 +330,8 @@ func TestKnownNinePlacesStillMissSomeThresholds(t *testing.T) {
 		rows[1] = append(rows[1], cohort.Row{Day: wardDays.First + day.Day(30*i), Codes: []uint32{code, 0, 0}})
 	}
 	for _, test := range []string{
-		"FLOOR(30000 * AVG((code = 'a')::int)) = 20000",
-		"MAX(EXP(1.0::float / (amount + 2))) - MIN(EXP(1.0::float / (amount + 2))) + MAX(EXP(-25 - amount::float)) + 1 > 1",
+		"FLOOR(3000000 * AVG((code = 'a')::int)) = 2000000",
+		"MAX(LOG(LEAST(amount, 2) + 1)) + MAX(LOG(LEAST(amount, 2) + 4)) + MAX(EXP(-25 - amount::float)) > 1",
 	} {
 		plan, err := Prepare(must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING "+test+") t")), ward, wardDays, hugeRho)
 		if err != nil || fmt.Sprint(runExactly(plan, ward, rows).Rows) != "[[0]]" {
@@ -339,4 +339,12 @@ func TestKnownNinePlacesStillMissSomeThresholds(t *testing.T) {
 		}
 	}
 	t.Skip("KNOWN BUG: a patient who passes each of these tests is not counted")
+}
+
+func TestASmallQuotientByAMeanIsNotTakenForZero(t *testing.T) {
+	t.Parallel()
+	const sql = "SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING MIN(amount) / NULLIF(AVG((amount - 1) * 5000), 0) / 1000 > 0) t"
+	if refusal := compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 100, 1), []string{sql})[0]; refusal != nil {
+		t.Error(refusal)
+	}
 }

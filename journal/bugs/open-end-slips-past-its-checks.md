@@ -8,6 +8,8 @@
 
 **Fix.** A drift now carries two ranges: its value on an open span as stored, and as it would be. A cap ends it only if the stored value reaches the cap. A comparison is refused if its other side can lie between the two. That replaces the check of lengths, and goes through `Rules.Mends`, as that one had not. A query whose conditions leave open spans out is no longer refused for such a test.
 
+A tester then found `OVERLAPS` of two spans refused under `COALESCE(end_date, '9999-12-31')`. That constant now counts as an open end, and not as a date that a closed span can have.
+
 **Limits.** Other stored dates are taken to lie on or before the job's last day, or `discharge + 30 <= end_date` would always be refused. A side with no known bound, such as a patient's total, is let through. A patient's mean is taken to be as large as their open span.
 
 **Test.** `TestWhatAnOpenEndWouldDecideIsRefused`.

@@ -15,3 +15,5 @@
 **Cost.** A feed of days over three months old that is replayed quickly counts as a backfill. Declaring the table again buys the days that it skipped. If every node stops just after that load, the next one counts, and the days between may not buy.
 
 **Test.** `TestADeclarationBeforeTheFirstLoadSparesItsHistory`, `TestADeclarationBeforeTheFirstLoadCoversEveryDayAfterTheHistory`.
+
+A tester of the third fix found that a feed which sends last week again just before each new one stayed a backfill. The pace now goes by the days' first loads. Only that tester's script shows it.

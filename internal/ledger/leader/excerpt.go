@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"errors"
 	"time"
 
 	"ration/internal/ledger"
@@ -71,6 +72,9 @@ func (l *leader) startOrExcerpt(a *attempt, job *pb.Job) {
 		derived, err := env.(Excerpter).Excerpt(job, whole)
 		finished <- func() {
 			l.excerpting--
+			if errors.Is(err, ledger.ErrOutOfReach) && !l.mayWaitForCopy(a, whole) {
+				err = nil
+			}
 			switch {
 			case err != nil || l.Waiter(a.key) == nil:
 				putOff()

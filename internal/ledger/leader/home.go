@@ -45,7 +45,7 @@ type home struct {
 type note struct {
 	obstacle       *pb.Obstacle
 	checkedAt      time.Time
-	uncheckedSince time.Time // when a check of its original first failed
+	uncheckedSince time.Time // when a check of its original first met silence
 	clashed        bool      // a granted attempt lost to another job
 	lacking        *day.Day  // one of its days that had no copy within reach
 	granted        bool      // it is in planner.granted

@@ -21,7 +21,7 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	// A job that may only reuse cannot wait, so a node's no refuses it.
 	mayComeBack := paid.Draw.AnswerSha256 != nil && !a.given.GetVerdict().Final()
 	conclude := func(readable, heard bool) {
-		if !readable && (!heard || mayComeBack) && l.mayWaitForCheck(a) {
+		if !heard && l.mayWaitForCheck(a) || heard && !readable && mayComeBack && l.mayWaitForCopy(a, paid) {
 			a.block().Unchecked = true
 		}
 		if readable {
@@ -86,7 +86,7 @@ func (l *leader) readOriginal(node uint32, paid *pb.Draw, done func(readable, he
 	})
 }
 
-// mayWaitForCheck reports whether a job whose check has failed is to wait for another. A short outage is no reason to pay.
+// mayWaitForCheck reports whether a job whose check met silence is to wait for another. Silence is no reason to pay.
 func (l *leader) mayWaitForCheck(a *attempt) bool {
 	if l.Waiter(a.key) == nil {
 		return true
@@ -96,6 +96,15 @@ func (l *leader) mayWaitForCheck(a *attempt) bool {
 		note.uncheckedSince = l.now
 	}
 	return l.recently(note.uncheckedSince, ledger.LongestWaitForFree)
+}
+
+// mayWaitForCopy is the same for an answer that nodes have failed to read. It goes by logged times, so that no new leader starts the wait again.
+func (l *leader) mayWaitForCopy(a *attempt, paid *pb.Record) bool {
+	if l.Waiter(a.key) == nil {
+		return true
+	}
+	since := time.UnixMilli(max(l.Record(a.key).SubmittedMillis, paid.Draw.ChargedMillis))
+	return l.now.Sub(since).Abs() < ledger.LongestWaitForFree
 }
 
 // waitForPurchase returns an obstacle for a job that was queued because a shared table could not be read, until it has waited

@@ -92,3 +92,14 @@ func TestAJobThatAwaitsAPurchasePaysInTheEnd(t *testing.T) {
 	c.ask(0, &pb.Request{Kind: &pb.Request_Submit{Submit: pb.Encode(job)}, AwaitsFree: true})
 	c.wantState(c.afterOutage(job, nil), pb.State_STATE_ANSWERED)
 }
+
+func TestANewLeaderStartsNoNewWaitForALostAnswer(t *testing.T) {
+	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
+	c.notifyStored(first, c.submit(first).Draw.Nonce)
+	again.Fingerprint, again.Reuse, c.unreadable = first.Fingerprint, true, true
+	c.wantState(c.submit(again), pb.State_STATE_WAITING)
+	c.run(100 * time.Second)
+	c.members[0].restart()
+	c.run(time.Minute)
+	c.wantBalance(0, 6, 0, 20)
+}

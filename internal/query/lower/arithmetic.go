@@ -12,10 +12,10 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.Plus:      inCommonUnits(plus),
 	expr.AddDays:   inCommonUnits(plus),
 	expr.Minus:     inCommonUnits(minus),
-	expr.Remainder: inCommonUnits(applying(cohort.Remainder)),
+	expr.Remainder: inSteps(cohort.Remainder),
 	expr.Smaller:   inCommonUnits(unlessNull(cohort.Least)),
 	expr.Larger:    inCommonUnits(unlessNull(cohort.Greatest)),
-	expr.Quotient:  inCommonUnits(applying(cohort.Divide)),
+	expr.Quotient:  inSteps(cohort.Divide),
 	expr.Times:     func(c compiler, args []value) value { return c.productOf(args[0], args[1]) },
 	expr.Over:      func(c compiler, args []value) value { return c.quotientOf(args[0], args[1]) },
 	expr.ToFloat:   func(_ compiler, args []value) value { return args[0] },
@@ -40,6 +40,12 @@ type operation func(a, b *cohort.Expr) *cohort.Expr
 
 func applying(kind cohort.Kind) operation {
 	return func(a, b *cohort.Expr) *cohort.Expr { return cohort.Apply(kind, a, b) }
+}
+
+func inSteps(kind cohort.Kind) func(compiler, []value) value {
+	return func(c compiler, args []value) value {
+		return inCommonUnits(applying(kind))(c, []value{c.onThousandth(args[0]), args[1]})
+	}
 }
 
 func unlessNull(kind cohort.Kind) operation {
@@ -118,7 +124,7 @@ func (c compiler) sumOfTerms(n *expr.Node) (sum value, terms []value) {
 	right, rightTerms := c.sumOfTerms(n.Args[1])
 	sum = arithmetic[n.Function](c, []value{left, right})
 	sum.shifted, sum.vanished = sum.loss > 0, vanishedInSum(left, right, n.Function == expr.Minus)
-	sum.slop = errorOf(left) + errorOf(right)
+	sum.slop, sum.cancels = errorOf(left)+errorOf(right), sum.cut
 	return sum, append(leftTerms, rightTerms...)
 }
 

@@ -195,7 +195,7 @@ func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
 	c.refuseTieIf(c.mayHideLess(sides[0], sides[1]) || c.mayHideLess(sides[1], sides[0]))
 	given := slices.Clone(sides)
 	common := c.alike(sides, false, offset)
-	if given[0].slop != given[1].slop { // or else they are taken to be computed alike
+	if given[0].slop != given[1].slop || given[0].slop > 1/float64(given[0].scale) { // or else both are plain results of functions
 		if units := c.tolerance(common.scale, given...); units != never {
 			a, b := sides[0].number, sides[1].number
 			return all(cohort.Apply(cohort.AtMost, a, plus(b, units)), cohort.Apply(cohort.AtMost, b, plus(a, units)))
@@ -295,7 +295,7 @@ func (c compiler) ofOneArgument(n *expr.Node) value {
 	if n.Function == expr.AddMonths && varying[0] == n.Args[0] {
 		return c.monthsLater(function, arguments[0])
 	}
-	v, fits := c.tabulated(function, arguments[0])
+	v, fits := c.tabulated(function, c.onThousandth(arguments[0]))
 	if !fits {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this function's argument has too many values: cap it with LEAST, or band it with FLOOR")
 	}

@@ -30,7 +30,7 @@ func (c compiler) productOf(a, b value) value {
 		result.loss, result.shifted = float64(a.loss*c.size(b))+float64(b.loss*c.size(a)), a.shifted || b.shifted
 		c.refuseLossIf(result.loss > mostLoss)
 	}
-	result.slop = c.slopOfProduct(result, a, b)
+	result.slop, result.cancels = c.slopOfProduct(result, a, b), a.cancels || b.cancels
 	result.vanished = c.vanishedTimes(a.vanished, b).or(c.vanishedTimes(b.vanished, a))
 	return result
 }
@@ -47,8 +47,9 @@ func (c compiler) quotientOf(a, b value) value {
 			result.slop = errorOf(a) + errorOf(result)
 		}
 	}
-	if b.cut {
-		result.slop += float64(errorOf(b) * c.size(result))
+	if result.cancels = a.cancels; b.cut {
+		const usualQuotient = 10 // since its bound is huge if the divisor can be near 0
+		result.slop += float64(errorOf(b) * min(c.size(result), usualQuotient))
 	}
 	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
 		result.loss, result.shifted = max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low))), a.shifted

@@ -22,7 +22,13 @@ func (l *lowering) usualRange(n *expr.Node) expr.Range {
 	case expr.Variable:
 		return l.usualRangeOfColumn(l.columns[n.Reads])
 	}
-	return boundOf(n, l.usualRanges(n.Args))
+	args := l.usualRanges(n.Args)
+	for i, arm := range n.Args {
+		if n.Op == expr.Case && arm.Op == expr.Constant && arm.Type == expr.Date && arm.Value == expr.Whole(int64(expr.LastDay)) {
+			args[i] = expr.Only(expr.Null) // as in COALESCE(end_date, '9999-12-31'), it stands for an open span
+		}
+	}
+	return boundOf(n, args)
 }
 
 func (l *lowering) usualRanges(nodes []*expr.Node) (ranges []expr.Range) {

@@ -2,6 +2,7 @@ package lower
 
 import (
 	"math"
+	"slices"
 
 	"ration/internal/cohort"
 	"ration/internal/query/expr"
@@ -10,11 +11,8 @@ import (
 // A quotient is cut just as a constant that meets it is, so equal ones stay equal. That no longer holds once either has been computed
 // with, nor for a function's result: 3 * (2/3) comes to 1.999999998. So a value that lies within its error of a threshold is taken to be on it.
 
-const (
-	// No tolerance exceeds both of these, since a bound on an error can be far above the usual one.
-	widestTolerance      = 1e-6
-	widestToleranceUnits = 4
-)
+// No tolerance exceeds widestTolerance, since a bound on an error can be far above the usual one.
+const widestTolerance = 1e-6
 
 // errorOf bounds how far cuts can have moved a value.
 func errorOf(v value) float64 {
@@ -43,11 +41,27 @@ func (c compiler) tolerance(scale int64, values ...value) *cohort.Expr {
 			return never
 		}
 	}
-	if slop == 0 || loss > 0 || !c.rules.Mends(expr.Sampler050) {
+	units := int64(min(math.Ceil(float64(total*float64(scale))), float64(widestTolerance*float64(scale))))
+	meetsZero := slices.ContainsFunc(values, func(v value) bool { return isConstant(v.number, 0) })
+	mayMissZero := slices.ContainsFunc(values, func(v value) bool { return v.cancels })
+	if slop == 0 || loss > 0 || units == 0 || meetsZero && !mayMissZero || !c.rules.Mends(expr.Sampler050) {
 		return never
 	}
-	widest := max(float64(widestTolerance*float64(scale)), widestToleranceUnits)
-	return cohort.Number(int64(math.Ceil(min(float64(total*float64(scale)), widest))))
+	return cohort.Number(units)
+}
+
+// onThousandth moves a value to the nearest thousandth, if that is within its tolerance. It is for the argument of a function with steps, such as TRUNC.
+func (c compiler) onThousandth(v value) value {
+	const perOne = 1000
+	if units := c.tolerance(v.scale, v); units != never && v.scale%perOne == 0 {
+		nearest := times(rounded(v, perOne).number, v.scale/perOne)
+		isNear := all(cohort.Apply(cohort.AtMost, minus(v.number, nearest), units), cohort.Apply(cohort.AtMost, minus(nearest, v.number), units))
+		if !v.cancels {
+			isNear = all(isNear, not(equal(nearest, never)))
+		}
+		v.number = choose(isNear, nearest, v.number)
+	}
+	return v
 }
 
 // awayFromZero moves a value by its tolerance, so that it is rounded as a half if it may be one.

@@ -30,6 +30,8 @@ type encoding struct {
 	cut bool
 	// slop bounds the error of a cut value that is not simply the true one with its last digits dropped. See slop.go.
 	slop float64
+	// cancels is set if cut terms have been added up. Nothing else can move a value off 0.
+	cancels bool
 	// loss is 0 unless a cut has left fewer than three digits of some result of a function. It is then the error that this can cause. See faint.go.
 	loss float64
 	// shifted is set if such a result has been added to something, so that what it lost no longer lies next to 0.
@@ -168,7 +170,7 @@ func (l *lowering) unify(values []value, sorted bool, domainOf func(int) boundin
 		common.round, common.vanished = roundScaleOfSum(common.roundScale(), v.roundScale()), common.vanished.or(v.vanished)
 		common.scale, common.cut, common.grows = leastMultiple(common.scale, v.scale), common.cut || v.cut, common.grows || v.grows
 		common.loss, common.shifted = max(common.loss, v.loss), common.shifted || v.shifted
-		common.slop = max(common.slop, v.slop)
+		common.slop, common.cancels = max(common.slop, v.slop), common.cancels || v.cancels
 		merges = merges || v.texts != common.texts || sorted && v.texts != nil && !v.texts.isSorted
 	}
 	if merges {

@@ -67,3 +67,29 @@ func TestAPanicInAScanAbandonsItsJobAndNoOther(t *testing.T) {
 	f.panicsIn.Store("")
 	f.answered(0, "next", count())
 }
+
+func TestAPanicOfThePlannerIsAnErrorOnEveryOtherPath(t *testing.T) {
+	f, request := newFixture(t, 1, budget.DefaultSettings()), count()
+	request.Rho = "500"
+	_, err := f.submit(0, "waits", request)
+	f.must(err)
+	node, ctx := f.nodes[0], t.Context()
+	stored, err := node.Ledger.Find(ctx, f.user, "waits")
+	f.must(err)
+	_, err = node.Cancel(ctx, f.user, "waits") // so that nothing else plans it
+	f.must(err)
+	f.breakPlanner()
+	request.SQL = "SELECT COUNT(*) FROM visits JOIN sexes USING (sex)"
+	stored.Text = identityOf(request)
+	for path, plan := range map[string]func() (any, error){
+		"a quote":          func() (any, error) { return node.Quote(ctx, f.user, request) },
+		"a dry run":        func() (any, error) { return node.DryRun(ctx, f.user, request) },
+		"a door's plan":    func() (any, error) { return node.Plan(ctx, f.user, request) },
+		"a job with no ID": func() (any, error) { return node.SubmitUnnamed(ctx, f.user, request) },
+		"a waiting job":    func() (any, error) { return nil, replanWaiting(f.catalog.View(), &stored.Request, 0) },
+	} {
+		if _, err := plan(); !strings.Contains(fmt.Sprint(err), "a bug in Ration") {
+			t.Errorf("%s: got %v", path, err)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/bug"
 	"ration/internal/catalog"
+	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 )
@@ -106,6 +107,11 @@ var _ client.Excerpter = worker{}
 
 func (w worker) ExcerptWaiting(job *client.Request, whole *client.Draw) (derived *client.Derived, err error) {
 	defer bug.Catch(&err)
+	defer func() {
+		if errors.Is(err, errNoAnswer) {
+			err = ledger.ErrOutOfReach
+		}
+	}()
 	ctx, cancel := context.WithTimeout(admission.For(w.ctx, uint32(job.Claim.Analyst)), checkPatience)
 	defer cancel()
 	if _, err := w.pinnedData(ctx, whole); err != nil { // so that the notes are those of its data

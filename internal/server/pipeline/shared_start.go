@@ -17,7 +17,7 @@ import (
 // Once the newest day is within upToDateDays of today, the history is in.
 const upToDateDays = 92
 
-// endsHistory reports whether a load that moves the newest day comes after the history. waited is the time since the load before it, in days.
+// endsHistory reports whether a load that moves the newest day comes after the history. waited is the time between the two days' first loads, in days.
 // A backfill brings days far faster than they pass, in parts of any size, and a feed that runs months behind does not.
 func endsHistory(before, after, today day.Day, waited float64) bool {
 	return after > before && (today-before <= upToDateDays || 2*waited >= float64(after-before))
@@ -43,9 +43,7 @@ func (r *round) firstDayOf(order *budget.Order, earlier *catalog.Dataset) *int32
 	}
 	before, hadDays := NewestDayOf(earlier, shared.Position())
 	after, _ := NewestDayOf(r.dataset, shared.Position())
-	_, earlierAt := earlier.LastLoadOf(shared.Position(), before)
-	_, loadedAt := r.dataset.LastLoadOf(shared.Position(), after)
-	waited := float64(loadedAt.Sub(earlierAt)) / float64(r.dataset.DayLength())
+	waited := float64(r.dataset.FirstLoadedAt(after).Sub(r.dataset.FirstLoadedAt(before))) / float64(r.dataset.DayLength())
 	if !hadDays || !endsHistory(before, after, day.Date(time.Now().UTC().Date()), waited) {
 		return nil
 	}

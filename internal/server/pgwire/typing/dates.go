@@ -18,7 +18,7 @@ type Dates struct {
 
 	fixed *day.Range // further days, or nil
 	slack int64      // by how many days the value can lie outside all those
-	unit  string     // "week" or "month", if the value is always the first day of one
+	unit  string     // "week", "month" or "year", if the value is always the first day of one
 }
 
 // Between returns the dates from one day to another.
@@ -50,7 +50,7 @@ func (d Dates) Has(of day.Day, job day.Range) bool {
 		return int64(r.First)-d.slack <= int64(of) && int64(of) <= int64(r.Last)+d.slack
 	}
 	return (d.OfJob && isNear(job) || d.fixed != nil && isNear(*d.fixed)) &&
-		(d.unit != "week" || of.Time().Weekday() == time.Monday) && (d.unit != "month" || of.Time().Day() == 1)
+		(d.unit != "week" || of.Time().Weekday() == time.Monday) && (d.unit != "month" || of.Time().Day() == 1) && (d.unit != "year" || of.IsNewYear())
 }
 
 // moved is for a value to which a step is added, or from which it is taken.
@@ -58,6 +58,9 @@ func (d Dates) moved(step *syntax.Expr) Dates {
 	months, days, isKnown := sizeOfStep(step)
 	if !isKnown {
 		return anyDates
+	}
+	if d.unit == "year" && (months%12 != 0 || days != 0) {
+		d.unit = "month"
 	}
 	if d.unit == "month" && days != 0 || d.unit == "week" && (months != 0 || days%7 != 0) {
 		d.unit = ""
@@ -83,7 +86,7 @@ func sizeOfStep(step *syntax.Expr) (months, days int64, isKnown bool) {
 	return expr.ParseInterval(step.Text)
 }
 
-var truncations = map[string]Dates{"day": {}, "week": {slack: 6, unit: "week"}, "month": {slack: 30, unit: "month"}, "quarter": {slack: 91, unit: "month"}, "year": {slack: 365, unit: "month"}}
+var truncations = map[string]Dates{"day": {}, "week": {slack: 6, unit: "week"}, "month": {slack: 30, unit: "month"}, "quarter": {slack: 91, unit: "month"}, "year": {slack: 365, unit: "year"}}
 
 // datesOf is for an expression whose parts have been typed.
 func (t *typer) datesOf(e *syntax.Expr) (dates Dates) {

@@ -1,0 +1,34 @@
+# More leads about answers and clients
+
+| Lead | Verdict | What was run or read |
+|---|---|---|
+| A job pays while its free answer is out of reach. | Real, and [narrowed](bugs/free-answer-out-of-reach.md) | Its tests |
+| A closed connection leaves its job to be charged. | Real, and [fixed](bugs/closed-connection-leaves-its-job.md) | Its test, with and without the fix |
+| `FETCH FIRST` and `LIMIT ALL` pay again. | [Fixed](bugs/fetch-first-pays-again.md) | Read, and its test |
+| An email that is not verified names the user. | Already mended | Read in `signon/verify.go` |
+| A token with no groups claim cancels waiting jobs. | Already mended for a token that links to its groups. One with no such claim at all means no groups. | Read there, and in `test/access/tokens_test.go` |
+| Chains of `LATERAL` or `EXISTS` take seconds to plan. | Not seen | Four shapes with 4 to 60 links. The slowest took 0.21 s. Nesting 30 deep is refused. |
+| A copy that was opened with `--everyone` escapes later rules on its original. | True, and meant: it has a rule of its own, which the list shows. That goes once no original has a rule. | Read in `catalog/copies.go` |
+| A contradiction that is too long to prove pays. | True by design, and the answer is right. | Read in `query/impossible.go` |
+| A paid psql query fails once its table's name is ambiguous. `ration up` lists a PostgreSQL address that another cluster holds. A hidden column's name in a comment leaks a bit. | **Not tried** | |
+| Tests click the console's forms until the change shows, and run clients' scripts again on 58000. | **Open.** The product is unchanged, so a stall of four seconds still fails a change or a list of tables. | Sending a form again only after it shows a failure hung the test of a double click. That was undone, and not traced. |
+| The console has no tests of sign-on, several shards, `finishing` or `abandoned`. | It has the first two. The states come only from a stand-in gateway. | Read |
+| A parameter whose type changed pays again after the upgrade. | [Still open](leads-about-answers.md#a-parameter-whose-type-changed-in-the-upgrade), and no code was tried. | |
+
+## Real drivers
+
+| Driver | What was right |
+|---|---|
+| JDBC 42.5.5 | Eight runs of a prepared query paid once, and kept their columns after `SET ration.intervals`. Large integers, `currentSchema`, the refusal of a time of day, a failed transaction, and 100 savepoints of `autosave=always` |
+| asyncpg 0.31 | A pool, a fractional exponent, `date_trunc($1, ...)`, an empty array, large integers, and the refusal of a time of day |
+| psycopg 3.2.3 | Seven runs of one query, `SET LOCAL`, a failed transaction, and the session's zone |
+| dbplyr 2.6 over ODBC | Learning a query's columns was free. Large integers |
+| pgx 5 | It drives `test/postgres`. |
+
+## Random queries
+
+Four new seeds ran 15,000 queries of each generator against PostgreSQL, before the changes to thresholds and to caps of open spans. One wrong number was the test's own fault: it ran a cohort's scan on the stored table. One query was refused as needing over 18 digits, under a code that the test does not allow, so a query among the 15,000 from seed 7400000 still fails it.
+
+## Planted panics
+
+The pipeline's tests plant one in planning for a job, a quote, a dry run, PostgreSQL's door and a waiting job, and one in a scan. `scanning` plants one on each core. None is planted in a cohort's program, the planning of a charged job, an excerpt or a purchase, though each of those has its boundary.
