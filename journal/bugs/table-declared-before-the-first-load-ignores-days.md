@@ -16,4 +16,4 @@
 
 **Test.** `TestADeclarationBeforeTheFirstLoadSparesItsHistory`, `TestADeclarationBeforeTheFirstLoadCoversEveryDayAfterTheHistory`.
 
-A tester of the third fix found that a feed which sends last week again just before each new one stayed a backfill. The pace now goes by the days' first loads. Only that tester's script shows it.
+A tester of the third fix found that a feed which sends last week again just before each new one stayed a backfill. The pace now goes by the days' first loads, but only in a dataset of one table, since the next tester had a backfill pay at another table's pace. With several tables such a feed is **still** taken for a backfill, and buys too little. Neither case has a test.
