@@ -48,4 +48,4 @@ Let a shard have *r* replicas, on nodes that can each store *C* bits. A majority
 3. Any one cell can now be asked for. Its interval covers the truth 95% of the time, so it tells that cell's coin 95% of the time.
 4. By Fano's inequality the nodes' bits then share at least 1 − *H*(0.05) > 0.71 bits with each coin. The coins are independent, so *m*·*C* ≥ 0.71·*N*.
 
-So no design answers for a dataset with *N* above 1.41·*m*·*C*, though a cluster with more nodes can store it. The only other choices are to refuse such loads, or to charge a job that cannot be answered. The bound is loose, and says nothing of datasets that would fit those nodes.
+This takes *r* as fixed, counts memory in *C*, cuts off the vault too, and gives each row its own patient. So each design fails for some dataset with *N* above 1.41·*m*·*C*, though a cluster with more nodes can store it. The only other choices are to refuse such loads, or to charge a job that cannot be answered. The bound is loose, and says nothing of datasets that would fit those nodes.
