@@ -114,3 +114,4 @@ So are these. `TestOfTwoJobs…` passes without its fix. `late_test.go` passes w
 | c83b29f6 | `TestAMachineThatIsRestoredWithItsMemory…` | A restored machine that runs before it meets a peer reports that, and the test did not expect it. A planted pause made it fail four times in four. |
 | ce5d65cf | `TestHarmedDiskIsRepaired` timed out | Most likely [a scrub's unbounded rest](bugs/stall-multiplies-a-scrubs-rest.md), which is fixed |
 | d8449e01 | Two tests of `segmentstore`, under the race detector | A data race between two new fixes, mended in f2f4ca0b |
+| f7af8178 | `TestAPersonIsOneUserWhoseGroups…` | [A first sign-on that met its own copy](bugs/first-sign-on-meets-itself.md). The fix has had no tester. |

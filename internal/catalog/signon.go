@@ -128,6 +128,9 @@ func (c *Catalog) addSignedOn(ctx context.Context, claims *Claims) (err error) {
 			return err
 		}
 	}
+	if c.View().indexed(hash) != nil { // the last name was taken by this very person
+		return nil
+	}
 	return err
 }
 

@@ -122,9 +122,14 @@ func TestAPersonIsOneUserWhoseGroupsFollowTheirNewestToken(t *testing.T) {
 	}
 	for subject, email := range map[string]string{"eve": "ada@example.org", "admin": "admin", "odd|one": "../"} {
 		token := provider.Token(provider.Claims(subject, "research"), oidctest.Claims{"email": email})
-		if name := nameOf(1, token); name == ada || !strings.HasPrefix(name, "sso:") {
-			t.Errorf("%s became %s", subject, name)
+		for node := 1; node <= 3; node++ {
+			together.Go(func() {
+				if name := nameOf(node, token); name == ada || !strings.HasPrefix(name, "sso:") {
+					t.Errorf("%s became %s", subject, name)
+				}
+			})
 		}
+		together.Wait()
 		c.expect(token, secretQuery, "access_denied")
 	}
 
