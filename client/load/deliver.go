@@ -100,9 +100,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	}
 	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
 		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
-		if o.Correct { // only the nodes know whether it replaces stored values
-			request.LackedColumns = append(request.LackedColumns, l.rows.EmptyColumns()...)
-		}
+		request.AllowNulls = o.AllowBadValues
 	}
 	if err == nil {
 		err = cmp.Or(l.checkEmptyDays(ticket), l.checkLackedColumns(ticket), l.checkOtherDays(), l.checkUnreadOrders())

@@ -76,7 +76,7 @@ type LoadTicket struct {
 	Source     string `json:"source,omitempty"`
 	Revision   uint64 `json:"revision"`
 	SeesCounts bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
-	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Every node has release 0.5.0. Until then, a commit may not have lacked_columns or beside_unnamed."`
+	IsUpgraded bool   `json:"is_upgraded,omitempty" doc:"Every node has release 0.5.0. Until then, a commit may have none of the fields that this release added, such as lacked_columns."`
 }
 
 // UploadReply answers an upload.
@@ -95,6 +95,7 @@ type CommitRequest struct {
 	Parts         [][]byte        `json:"parts,omitempty" doc:"What the uploads returned, in order of day."`
 	Clamps        []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
 	AllowFewer    bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
+	AllowNulls    bool            `json:"allow_nulls,omitempty" doc:"Let a column with no value at all remove the stored ones."`
 	SkipRepeats   bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
 	LackedColumns []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: all that an update added."`
 	BesideUnnamed bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token: the rows that were loaded with no source are another sender's."`

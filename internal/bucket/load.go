@@ -134,8 +134,12 @@ type Tally struct {
 	Removed int `json:"removed,omitempty"`
 	// Unplaced counts the removed rows whose keys the load has on another day, where the limits drop them.
 	Unplaced int `json:"unplaced,omitempty"`
-	// Blanked has the positions of the columns that a file may lack, or a correction leave empty, in which some patient's rows have fewer values than before.
+	// Blanked has the positions of the columns in which some patient's rows have fewer values than before.
 	Blanked RowSet `json:"blanked,omitempty"`
+	// Wiped counts, by column, the stored values whose rows' successors on this day have NULL.
+	Wiped map[int]int `json:"wiped,omitempty"`
+	// Valued has the positions of the columns in which one of the load's rows has a value.
+	Valued RowSet `json:"valued,omitempty"`
 	// Replaced counts all stored rows that the load takes away, also if it brings them again. ReplacedOfNamed counts those of named sources.
 	Replaced        int `json:"replaced,omitempty"`
 	ReplacedOfNamed int `json:"replaced_of_named,omitempty"`

@@ -102,6 +102,7 @@ func (c *chooser) describe(sent DayRows, tally *Tally) {
 	if len(sent.Patients) == 0 || c.load.Kind == Delete {
 		return
 	}
+	c.noteValued(sent, tally)
 	tally.Outlasts = c.load.follows(IsFinal) && c.outlasts(sent)
 	if c.load.Kind != AppendRepeats {
 		tally.RowsHash = c.sumRanks(sent)

@@ -71,10 +71,10 @@ func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32,
 	if c.keys, c.keyedPatients = a.chooser.keys, a.chooser.keyedPatients; a.tallies != nil {
 		c.departed = newDepartures()
 	}
-	own := Tally{Blanked: tally.Blanked}
+	own := Tally{Blanked: tally.Blanked, Wiped: tally.Wiped}
 	after, _ := c.choose(before, sent, numbers, &own)
 	tally.Unsure, tally.Changed, tally.Removed = tally.Unsure+own.Unsure, tally.Changed+own.Changed, tally.Removed+own.Removed
-	tally.Blanked = own.Blanked
+	tally.Blanked, tally.Wiped = own.Blanked, own.Wiped
 	return after
 }
 

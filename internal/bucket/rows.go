@@ -18,6 +18,14 @@ func (s *RowSet) Add(row int) {
 	(*s)[row/8] |= 1 << (row % 8)
 }
 
+// AddAll puts another set's rows in the set.
+func (s *RowSet) AddAll(other RowSet) {
+	*s = append(*s, make([]byte, max(0, len(other)-len(*s)))...)
+	for i, eight := range other {
+		(*s)[i] |= eight
+	}
+}
+
 // Has reports whether a row is in the set.
 func (s RowSet) Has(row int) bool { return row>>3 < len(s) && s[row>>3]>>(row&7)&1 == 1 }
 

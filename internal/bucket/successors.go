@@ -117,20 +117,6 @@ func (c *chooser) countGone(winners []row, tally *Tally) {
 	}
 }
 
-func (c *chooser) noteBlanked(winners []row, tally *Tally) {
-	for _, column := range c.allColumns {
-		values := func(rows []row) (count int) {
-			for _, r := range rows {
-				count += int(min(1, r.value(column)))
-			}
-			return count
-		}
-		if (c.load.Table.Columns[column].Optional || c.load.Kind == Correct) && values(c.leaving) > values(winners) {
-			tally.Blanked.Add(column)
-		}
-	}
-}
-
 // countMoved ends a trial. It counts a removed row as changed if its key is on another day now, and as unplaced if that day, or any of a span's years, had no room for it.
 func (a *applier) countMoved() error {
 	departed, isUnplaced := a.chooser.departed.keys, map[patientKey]bool{} // of the keys that the load has

@@ -78,7 +78,6 @@ type Days struct {
 	crowded     []atomic.Int64 // by day: see countCrowded
 	merged      atomic.Value   // an ID with an exponent that is hardly one person's
 	ifReplacing error          // see CheckReplacing
-	valueless   []input        // see EmptyColumns
 	report      Report
 
 	progress sync.Mutex // held while Options.Progress runs

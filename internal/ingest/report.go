@@ -178,11 +178,6 @@ func (d *Days) checkFindings(layout *layout, found []Finding, rows, coded int64)
 	if d.plan.options.AllowBadValues {
 		return nil
 	}
-	for field := range layout.fields {
-		if layout.hasNoValue(field, found, coded) {
-			d.valueless = append(d.valueless, input{layout.ofPatients, field})
-		}
-	}
 	if d.ifReplacing == nil {
 		d.ifReplacing = layout.checkValues(found, rows, coded, true)
 	}
@@ -195,16 +190,6 @@ func (d *Days) LackedColumns() (positions []int) {
 		if slices.ContainsFunc(d.report.Findings, func(f Finding) bool {
 			return f.Problem == NoColumn && slices.Contains(inputs, input{f.InPatientFile, f.subject})
 		}) {
-			positions = append(positions, position)
-		}
-	}
-	return positions
-}
-
-// EmptyColumns returns the positions of the columns that have no value in any row, unless the rows are few or bad values are allowed.
-func (d *Days) EmptyColumns() (positions []int) {
-	for position, inputs := range d.plan.inputs {
-		if slices.ContainsFunc(inputs, func(from input) bool { return slices.Contains(d.valueless, from) }) {
 			positions = append(positions, position)
 		}
 	}

@@ -73,3 +73,39 @@ func TestUnreadableNumbersWipeNoStoredOnesByWayOfOther(t *testing.T) {
 	_, err := c.loadDay(first, false, rows)
 	c.equal(strings.Contains(fmt.Sprint(err), "no value in any"), true)
 }
+
+func TestNoSpellingOfNullWipesAColumn(t *testing.T) {
+	t.Parallel()
+	for column, texts := range map[string][2]string{
+		"type: integer, min: 0, max: 9, missing: [-9]":                        {"3", "-9"},
+		"type: category, values: [a], map: {gone: null}":                      {"a", "gone"},
+		"type: date, min: 2020-01-01, max: 2020-12-31, missing: [1900-01-01]": {"2020-01-02", "1900-01-01"},
+	} {
+		t.Run(column, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterOf(t, `{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 1, protect: day}, day: {column: date}, columns: {n: {`+column+`}}}`)
+			// Of the five rows on each day, the first so many have a value.
+			send := func(values ...int) (*load.Report, error) {
+				var rows []string
+				for i := range 5 * len(values) {
+					text := texts[1]
+					if i%5 < values[i/5] {
+						text = texts[0]
+					}
+					rows = append(rows, fmt.Sprintf("%d,2020-12-0%d,%s", i+1, i/5+1, text))
+				}
+				return c.load(t.Context(), len(values), false, append(rows, "")...)
+			}
+			c.loaded(send(0))
+			c.loaded(send(0, 0))
+			c.loaded(send(5, 5))
+			c.wouldRemove(send(0, 0))
+			c.wouldRemove(send(5, 0))
+			c.loaded(send(1, 1))
+			c.loaded(send(1, 0))
+			c.wouldRemove(send(0, 0))
+			c.options.AllowBadValues = true
+			c.loaded(send(0, 0))
+		})
+	}
+}

@@ -86,7 +86,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkLostDays(), t.checkRepeats(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
+	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkRepeats(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
 }
 
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only
@@ -142,9 +142,6 @@ func (t *trial) checkReplaced() error {
 		case t.Kind == bucket.ReplaceAll && tally.replacedOfNamed > 0 && !restores:
 			return stop(apitypes.CodeFewerRows, "a load with no source would take %d of the rows on %s from their sources, which could then no longer correct them; "+
 				"give --append or --source to leave them theirs, or --allow-fewer if they are to have no source", tally.replacedOfNamed, t.quoteDay(of))
-		case tally.losesLacked && t.Kind != bucket.Delete:
-			return stop(apitypes.CodeFewerRows, "the file lacks a column, or values in it, and would remove the stored ones on %s; "+
-				"export that column too, or give --allow-fewer", t.quoteDay(of))
 		}
 	}
 	return nil

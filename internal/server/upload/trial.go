@@ -57,9 +57,8 @@ type dayTally struct {
 	// goneOfNamed counts the changed and removed rows that were a named source's.
 	goneOfNamed int
 	isUnread    bool
-	// losesLacked says that stored values go in a column that the file lacks.
-	losesLacked bool
 	wasLost     bool
+	columns     columnTallies
 }
 
 // follow makes the candidate's load the next one after a view's.
@@ -120,19 +119,6 @@ func (s *Service) tryOnce(ctx context.Context, dataset *catalog.Dataset, c *cand
 	return t, nil
 }
 
-// mayLack goes by the loader's word. If that says nothing, some of its files may lack any column that an update added.
-func (t *trial) mayLack(columns bucket.RowSet) bool {
-	if columns.Len() == 0 {
-		return false
-	}
-	for position, column := range t.table(t.dataset).Columns {
-		if columns.Has(position) && (slices.Contains(t.request.LackedColumns, position) || t.request.LackedColumns == nil && column.Optional) {
-			return true
-		}
-	}
-	return false
-}
-
 // add includes one bucket's tally of the day at an index.
 func (t *trial) add(index int, tally bucket.Tally) {
 	guarded := *cmp.Or(tally.Unerased, &tally.Tally)
@@ -147,7 +133,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.unsure, sum.changed, sum.removed = sum.unsure+tally.Unsure, sum.changed+tally.Changed, sum.removed+tally.Removed
 	sum.erased, sum.unplaced = sum.erased+tally.Erased, sum.unplaced+tally.Unplaced
 	t.addsRows = t.addsRows || tally.Stored > 0 || guarded.Stored > 0 && !seesCounts(t.user)
-	sum.losesLacked = sum.losesLacked || t.mayLack(tally.Blanked)
+	sum.columns.add(&tally)
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
