@@ -9,7 +9,7 @@
 | One row of another width above the header is dropped. | True, and a known issue. A title can have the same bytes. | Its script |
 | `1e+11` is taken for an exact ID. | A known issue | Reading |
 | A draft picks `PATIENT_CLASS` as the patient. | Mended before | Reading `ofPatient` in `ingest/draft.go` |
-| New zone rules move a reloaded row. | The new day is the true one. A replacement stops at the row that its old day lacks. An append without a key could double it. | Reading; not run |
+| New zone rules move a reloaded row, and an append without a key doubles it. | [Fixed](bugs/row-moved-from-outside-the-range-doubles.md). It takes a day that a release before 0.4.0 loaded. | An upgrade from 0.3.0 with outdated rules, on real processes |
 | Charges of 0.3.0 left no reserve, and `--restore all` from a short file passes the limit on days. | Both are true, and [stated](../docs/privacy.md). The first is spent already. The second breaks the steward's word, and nothing survives to check that by patient. | Reading; not run |
 | A half-empty column that is not nullable loses rows from `GROUP BY`. | Mended before for empty fields, and [now](bugs/missing-code-drops-rows-from-groups.md) for `missing` | Tests |
 | An unreadable end covers for ever. | Mended before | `TestOneUnreadableEndStopsALoad` |

@@ -101,6 +101,9 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
 		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
 		request.AllowNulls = o.AllowBadValues
+		if o.Repeats != KeepRepeats {
+			request.FormerDays = l.rows.FormerDays()
+		}
 	}
 	if err == nil {
 		err = cmp.Or(l.checkEmptyDays(ticket), l.checkLackedColumns(ticket), l.checkOtherDays(), l.checkUnreadOrders())

@@ -43,16 +43,19 @@ func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) 
 	return numbers
 }
 
-// HasMovedRows reports whether an update has changed how a table's files give a row its day or its patient, since a feed may have got its oldest row of a day.
-func (d *Dataset) HasMovedRows(table int, of day.Day, stored FeedDay) bool {
-	since, now := stored.removed, d.Schema.Tables[table]
+// ReadUnder returns the revisions of a table under which a feed may have got the rows that it has on a day. The table must have no key.
+func (d *Dataset) ReadUnder(table int, of day.Day, stored FeedDay) (tables []*schema.Schema) {
+	since := stored.removed
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		since = max(since, loaded.first.Version)
 	}
-	revisions := d.RevisionsUpTo(math.MaxUint64)
-	return slices.ContainsFunc(revisions[:slices.Index(revisions, d.SchemaAsOf(since))+1], func(then *schema.Dataset) bool {
-		return table < len(then.Tables) && (then.Tables[table].Day != now.Day || then.Tables[table].Unit.Source != now.Unit.Source)
-	})
+	revisions := d.RevisionsUpTo(stored.Version)
+	for _, then := range revisions[:slices.Index(revisions, d.SchemaAsOf(since))+1] {
+		if table < len(then.Tables) {
+			tables = append(tables, then.Tables[table])
+		}
+	}
+	return tables
 }
 
 // RereadColumns returns the positions of a table's columns that an update or a release has had read in another way since a day was first loaded.

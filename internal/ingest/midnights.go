@@ -70,11 +70,7 @@ var oddMidnights = []int64{150, 210, 810, 870, 1050, 1095, 1110, 1170, 1230}
 
 // dayOfInstant returns the day of a timestamp that has an offset, and counts it.
 func (c *coder) dayOfInstant(position int, reading dates.Reading, text []byte, line int64) day.Day {
-	if zone := c.plan.midnightZone; zone != nil {
-		instant := time.Unix(reading.UnixSeconds, 0).In(zone)
-		reading.Written = day.Of(instant)
-		reading.Midnight = day.Of(instant.Add(-time.Second)) != reading.Written
-	}
+	reading = c.plan.inMidnightZone(reading)
 	const farthestEast = 13 * 60 * 60
 	second := reading.UnixSeconds - dates.Local(reading.UnixSeconds).Time().Unix()
 	isWritten := reading.Midnight && reading.Written != reading.Day
@@ -108,6 +104,16 @@ func (c *coder) dayOfInstant(position int, reading dates.Reading, text []byte, l
 		return reading.Written
 	}
 	return reading.Day
+}
+
+// inMidnightZone has a timestamp written in the zone that Options.Midnight names, if any.
+func (p *plan) inMidnightZone(reading dates.Reading) dates.Reading {
+	if p.midnightZone != nil {
+		instant := time.Unix(reading.UnixSeconds, 0).In(p.midnightZone)
+		reading.Written = day.Of(instant)
+		reading.Midnight = day.Of(instant.Add(-time.Second)) != reading.Written
+	}
+	return reading
 }
 
 func (p *plan) takesMidnightsForDates() bool {

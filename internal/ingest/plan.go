@@ -40,7 +40,8 @@ type plan struct {
 
 	visits   layout // its first field is the day
 	patients layout
-	inputs   [][]input // for each column one input, or its two dates, or none if it is not read
+	formers  []formerReading // once visits is open
+	inputs   [][]input       // for each column one input, or its two dates, or none if it is not read
 }
 
 // A layout lists what is read from one file.
@@ -225,7 +226,12 @@ func (p *plan) open(l *layout, path string) (err error) {
 		options.Wanted = append(options.Wanted, field.header)
 		options.Optional = append(options.Optional, field.optional)
 	}
-	options.Wanted = append(options.Wanted, l.key)
+	options.Wanted, options.Optional = append(options.Wanted, l.key), append(options.Optional, false)
+	if !l.ofPatients {
+		if err := p.wantFormers(&options); err != nil {
+			return err
+		}
+	}
 	if p.schema.Day.Zone == "UTC" {
 		options.INT96 = table.UTC // both clocks give the same days
 	}

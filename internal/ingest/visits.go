@@ -23,6 +23,7 @@ type visitCoder struct {
 
 	otherDays      int64
 	clamps         clampsByDay
+	formerDays     []daySet   // for each of plan.formers
 	joinedFindings []findings // for each field of the patient file, by visit
 
 	dayOfRow []uint32   // for each row of the batch
@@ -38,6 +39,7 @@ func newVisitCoder(plan *plan, patients *patientTable, writer *spillWriter) *vis
 		patients:       patients,
 		writer:         writer,
 		clamps:         clampsByDay{},
+		formerDays:     newDaySets(len(plan.formers)),
 		joinedFindings: make([]findings, len(plan.patients.fields)),
 		joined:         make([][]uint32, len(plan.patients.fields)),
 		columns:        make([][]uint32, uploadedColumns(plan.schema)),
@@ -55,6 +57,7 @@ func (v *visitCoder) code(batch *table.Batch) error {
 		return err
 	}
 	v.listDays()
+	v.noteFormerDays()
 	if err := v.codeFields(1); err != nil {
 		return err
 	}

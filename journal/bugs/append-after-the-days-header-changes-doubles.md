@@ -10,6 +10,6 @@
 
 At first any later append ended the guard, and a tester of the fix then doubled the rows with the next.
 
-**Cost.** Late rows for such a day need `--repeats keep` until it is loaded whole. A row whose old day is outside the load's range still counts twice, as any moved row without a key does.
+**Cost.** Late rows for such a day need `--repeats keep` until it is loaded whole. A row whose old day is outside the load's range needed [another fix](row-moved-from-outside-the-range-doubles.md).
 
 **Test.** `TestAnAppendStopsIfAnUpdateMayHaveMovedItsStoredRows`.

@@ -114,6 +114,19 @@ func (p *Parser) Instant(unixSeconds int64) day.Day {
 	return Local(unixSeconds + int64(offsetSeconds))
 }
 
+// InstantByLastYearsRules is Instant on a machine that doesn't know that the zone's rules have changed within the year before.
+// Clocks change on a weekday, so under unchanged rules the offset is that of 52 or else 53 weeks earlier.
+func (p *Parser) InstantByLastYearsRules(unixSeconds int64) day.Day {
+	offset := func(weeksEarlier int64) int64 {
+		_, seconds := time.Unix(unixSeconds-weeksEarlier*7*secondsPerDay, 0).In(p.zone).Zone()
+		return int64(seconds)
+	}
+	if offset(0) == offset(53) {
+		return p.Instant(unixSeconds)
+	}
+	return Local(unixSeconds + offset(52))
+}
+
 // Local returns the day of a wall-clock time, counted in seconds since 1970.
 func Local(seconds int64) day.Day {
 	if seconds < 0 {

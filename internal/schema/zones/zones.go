@@ -1,7 +1,8 @@
 // Package zones holds Ration's own copy of the IANA time zone database, release 2026c, which is in the public domain.
 // Go's time.LoadLocation prefers each machine's files, under which one timestamp can fall on different days.
 //
-// To update the copy, run "zip -r zoneinfo.zip [A-Z]*" in a current /usr/share/zoneinfo.
+// To update the copy, run "zip -r zoneinfo.zip [A-Z]*" in a current /usr/share/zoneinfo. New rules can move a stored row to
+// another day, so loads must then check schema.DayReading.OldZoneRules for the days that had this copy too.
 package zones
 
 import (

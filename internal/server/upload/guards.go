@@ -29,6 +29,8 @@ func (c *candidate) checkRequest(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeFewerRows, "--final is for a file that replaces all of a source's spans, in a table whose spans have a start and an end")
 	case r.MaxLoss != 0 && !r.MaxLoss.IsValid():
 		return stop(apitypes.CodeBadLosses, "max_loss is a whole percentage from 2 to 100")
+	case !c.hasSoundFormerDays(dataset):
+		return stop(apitypes.CodeUnsureRepeats, "give former_days at most once for each of the ticket's earlier_readings, with their days in order")
 	case len(r.Clamps) != c.Days.Len():
 		return stop(apitypes.CodeBadLosses, "give clamps for each of the load's days")
 	}
@@ -48,7 +50,7 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 		return stop(apitypes.CodeLoadConflict, "another load changed the same rows of %s after this one began, so this one changed nothing: run it again", dataset.Schema.Name)
 	}
 	_, formErr := c.newIDForm(dataset)
-	return cmp.Or(formErr, c.checkLoader(dataset), c.checkUnnamed(dataset))
+	return cmp.Or(formErr, c.checkLoader(dataset), c.checkReading(dataset), c.checkUnnamed(dataset))
 }
 
 // checkLoader refuses dates that the command of release 0.4.0 may have misread. That command is known by its not listing lacked columns.
@@ -86,7 +88,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkRepeats(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
+	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkRepeats(), t.checkFormerDays(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
 }
 
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only
@@ -240,25 +242,6 @@ func (t *trial) checkRepeats() error {
 			"give --repeats skip if it overlaps an earlier file, or --repeats keep if they are further visits", t.quote(counts.Stored), t.quote(counts.MaybeFurther))
 	}
 	return nil
-}
-
-// mayRepeatElsewhere finds a day whose stored rows an append may bring again under another day or patient. With a key, checkReach can tell.
-func (t *trial) mayRepeatElsewhere() (_ day.Day, found bool) {
-	if !t.addsRows || t.table(t.dataset).HasKey() {
-		return 0, false
-	}
-	sources := []uint32{t.load.Source}
-	if seesCounts(t.user) { // whose feed may have had no name before
-		sources = append(sources, 0)
-	}
-	for _, source := range sources {
-		for of, stored := range t.dataset.FeedDays(t.load.Table, source, t.Days) {
-			if t.tallies[of-t.Days.First].Repeated < stored.Total.Stored() && t.dataset.HasMovedRows(t.load.Table, of, stored) {
-				return of, true
-			}
-		}
-	}
-	return 0, false
 }
 
 // quote spells a count of rows, for a user who may see it.

@@ -1,0 +1,127 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"ration/internal/apitypes"
+	"ration/internal/day"
+	"ration/internal/ingest/table"
+	"ration/internal/schema"
+	"ration/internal/schema/dates"
+)
+
+// A row may be stored on another day than it gets now, if the day's header, its format or the zone's rules have changed.
+// Only the loader has the text, so it reads each row in the earlier ways too, and the nodes check those days.
+
+// A formerReading is one of Options.EarlierReadings, ready for use.
+type formerReading struct {
+	schema.DayReading
+	column int // in a batch, where it is empty if the file lacks the header
+	// given has the format of Options.DateFormat, which an earlier load may have had too.
+	given, declared *dates.Parser
+}
+
+type daySet map[day.Day]bool
+
+func newDaySets(count int) (sets []daySet) {
+	for range count {
+		sets = append(sets, daySet{})
+	}
+	return sets
+}
+
+// wantFormers fills in the plan's formers, and has their columns read.
+func (p *plan) wantFormers(options *table.Options) (err error) {
+	for _, reading := range p.options.EarlierReadings {
+		former := formerReading{DayReading: reading}
+		former.column = slices.IndexFunc(options.Wanted, func(header string) bool { return schema.Identifier(header) == schema.Identifier(reading.Header) })
+		if former.column < 0 {
+			former.column = len(options.Wanted)
+			options.Wanted, options.Optional = append(options.Wanted, reading.Header), append(options.Optional, true)
+		}
+		then := schema.Day{Zone: p.schema.Day.Zone, Format: reading.Format}
+		if former.declared, err = then.Parser(""); err != nil {
+			return err
+		}
+		if former.given, err = then.Parser(cmp.Or(p.options.DateFormat, reading.Format)); err != nil {
+			return err
+		}
+		p.formers = append(p.formers, former)
+	}
+	return nil
+}
+
+// formerDay returns the day that a text had.
+func (p *plan) formerDay(former *formerReading, text []byte) (_ day.Day, isReadable bool) {
+	text = plainText(text)
+	reading, err := former.given.Read(text)
+	if err != nil {
+		reading, err = former.declared.Read(text)
+	}
+	switch {
+	case err != nil || !reading.Zoned:
+		return reading.Day, err == nil
+	case former.OldZoneRules:
+		reading.Day = former.declared.InstantByLastYearsRules(reading.UnixSeconds)
+	}
+	if reading = p.inMidnightZone(reading); reading.Midnight && p.takesMidnightsForDates() {
+		return reading.Written, true
+	}
+	return reading.Day, true
+}
+
+// noteFormerDays notes where the selected rows would have gone, if not where they go now.
+func (v *visitCoder) noteFormerDays() {
+	_, _, lasts := v.plan.schema.Ends()
+	for i := range v.plan.formers {
+		former := &v.plan.formers[i]
+		var last []byte
+		var of day.Day
+		var isReadable bool
+		for _, row := range v.selected {
+			if text := v.batch.Columns[former.column][row]; !bytes.Equal(text, last) {
+				last = text
+				if of, isReadable = v.plan.formerDay(former, text); lasts { // its first copy may be in a later year than its start
+					of = max(of, (v.plan.options.Days.First - 1).NewYear(1))
+				}
+				if v.plan.schema.HasSpans() {
+					of = of.NewYear(0)
+				}
+			}
+			if isReadable && uint32(of) != v.dayOfRow[row] {
+				v.formerDays[i][of] = true
+			}
+		}
+	}
+}
+
+func gatherFormerDays(workers []*visitCoder) []daySet {
+	all := workers[0].formerDays
+	for _, worker := range workers[1:] {
+		for i := range all {
+			maps.Copy(all[i], worker.formerDays[i])
+		}
+	}
+	return all
+}
+
+// FormerDays returns the other days that Options.EarlierReadings give to the loaded rows.
+func (d *Days) FormerDays() (all []apitypes.FormerDays) {
+	for i, days := range d.formerDays {
+		var spans []apitypes.Span
+		for _, of := range slices.Sorted(maps.Keys(days)) {
+			if days[of-1] {
+				spans[len(spans)-1].To = of
+			} else {
+				spans = append(spans, apitypes.Span{From: of, To: of})
+			}
+		}
+		if spans != nil {
+			all = append(all, apitypes.FormerDays{Reading: d.plan.formers[i].DayReading, Days: spans})
+		}
+	}
+	return all
+}

@@ -1,0 +1,20 @@
+package schema
+
+import "cmp"
+
+// A DayReading is a way in which a table's files give each row its day, or each span its start. An update can change it.
+type DayReading struct {
+	Header string `json:"header"`
+	Format string `json:"format,omitempty"`
+	// Releases before 0.4.0 took the rules from the loading machine.
+	OldZoneRules bool `json:"old_zone_rules,omitempty" doc:"The zone's rules may have been a year out of date."`
+}
+
+// DayReading returns the way in which the table is read now.
+func (s *Schema) DayReading() DayReading {
+	if s.HasSpans() {
+		start := &s.Columns[s.Index(s.Day.Span.Start)]
+		return DayReading{Header: start.Sources()[0], Format: cmp.Or(start.Format, s.Day.Format)}
+	}
+	return DayReading{Header: cmp.Or(s.Day.Source, s.Day.Column), Format: s.Day.Format}
+}

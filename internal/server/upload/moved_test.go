@@ -1,0 +1,86 @@
+package upload_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"ration/client/load"
+	"ration/internal/schema"
+)
+
+const visitsByDay = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date, %s}, columns: {n: {type: integer, min: 0, max: 9}}}"
+
+func (c *cluster) update(format string, arguments ...any) {
+	c.Helper()
+	updated, err := schema.ParseDataset(fmt.Appendf(nil, format, arguments...))
+	c.check(err)
+	_, _, err = c.catalogs.Catalog(1).UpdateDataset(c.Context(), "admin", updated)
+	c.check(err)
+}
+
+func TestNoLoadDoublesARowThatAnUpdateMovesIntoItsRange(t *testing.T) {
+	t.Parallel()
+	for _, change := range []struct{ before, after, row string }{
+		{"source: booked", "source: seen", "1,2020-12-01,2020-01-12,1"},
+		{"source: seen, format: MM/DD/YYYY", "source: seen, format: DD/MM/YYYY", "1,,12/01/2020,1"},
+	} {
+		c, moved := newClusterOf(t, fmt.Sprintf(visitsByDay, change.before)), first.NewYear(0)+11
+		c.header, c.options.Repeats = "id,booked,seen,n", load.SkipRepeats
+		c.loaded(c.load(t.Context(), 1, true, change.row))
+		c.update(visitsByDay, change.after)
+		for _, c.options.Source = range []string{"north", ""} {
+			for _, appends := range []bool{true, false} {
+				_, err := c.loadDay(moved, appends, []string{change.row})
+				c.stopsAsUnsure("would count twice", err)
+			}
+		}
+		c.options.AllowFewer = true
+		c.loaded(c.load(t.Context(), 1, false, change.row))
+		c.loaded(c.loadDay(moved, true, []string{change.row}))
+		c.expect("[[1] []]")
+	}
+}
+
+func TestAnUpdateThatMovesNoStoredRowStopsNoNewDay(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: seen"))
+	c.header = "id,booked,seen,n"
+	c.loaded(c.loadDay(first, true, []string{"1,2020-12-01,2020-12-01,1"}))
+	c.update(visitsByDay, "source: booked")
+	c.update(visitsByDay, "source: seen")
+	c.loaded(c.loadDay(first+1, true, []string{"1,2020-12-01,2020-12-02,1"}))
+	c.update(visitsByDay, "source: seen, format: DD.MM.YYYY")
+	c.loaded(c.loadDay(first+2, true, []string{"1,2020-12-01,03.12.2020,1"}))
+	c.update(visitsByDay, "source: renamed")
+	c.header = "id,booked,renamed,n"
+	c.loaded(c.loadDay(first+3, true, []string{"1,2020-12-01,2020-12-04,1"}))
+	c.expect("[[1] [1] [1] [1]]")
+}
+
+func TestNoAppendDoublesAMonthThatAnUpdateMovesToAnotherYear(t *testing.T) {
+	t.Parallel()
+	const table = `{span: {start: month, end: month}, rows_per_year: 12, columns: {month: {type: date, min: 2015-01-01, max: 2030-12-31, source: %s}}}`
+	c := newMembers(t, fmt.Sprintf(table, "billed"), "id,billed,covered")
+	c.loaded(c.loadMembers(load.Options{}, endOf2020, "1,2018-12-01,2019-01-01"))
+	c.update(`{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: `+table+`}}`, "covered")
+	_, err := c.loadMembers(load.Options{Append: true}, endOf2020, "1,2018-12-01,2019-01-01")
+	c.stopsAsUnsure("would count twice", err)
+}
+
+func TestALoadStopsIfItsDaysAreReadOtherwiseByItsCommit(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
+	update := sync.OnceFunc(func() { c.update(visitsByDay, "source: seen") })
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if strings.HasSuffix(r.URL.Path, "/commit") {
+			update()
+		}
+		serve()
+	}))
+	c.header = "id,booked,seen,n"
+	_, err := c.load(t.Context(), 1, true, "1,2020-12-01,2020-12-02,1")
+	c.stopsAsUnsure("run it again", err)
+}
