@@ -21,4 +21,4 @@ These follow [the first ones](leads-about-the-vault.md).
 | With `disks: temporary`, answers on a bare mount point are hidden by the mount. | Not tried |
 | An erasure's rewrite can fill the vault, and a migration the disks. | Not tried |
 | Some states end only by hand. | Not tried, but for the interrupted restore |
-| A vault in a folder may confirm a file whose new folder is not synced. | New, by reading `folder.makeFolder`: a folder that exists is not synced again, though its maker's sync may have failed. Not run, and not mended. That store does not run under `durabletest`, since it calls the operating system directly. The catalog's copy now does, but with no restart after the failure. |
+| A vault in a folder may confirm a file whose new folder is not synced. | Reproduced under `durabletest`, and [fixed](bugs/folder-that-exists-counts-as-synced.md) |

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"testing"
@@ -13,48 +12,41 @@ import (
 	"ration/internal/durable/durabletest"
 )
 
-// openFile needs a real disk, so one process meets each failure here, and never restarts.
 func TestWhatIsConfirmedOutlivesAnyFailedWriteAndAPowerCut(t *testing.T) {
-	open := func(disk vfs.FS) (*file, int64, error) {
-		folder := raftlog.DiskFolder{FS: disk, Path: "/"}
-		entries, sizeBytes, entriesErr := folder.Open(entriesName)
-		mark, _, err := folder.Open("mark")
-		return &file{entries: entries, mark: mark}, sizeBytes, errors.Join(entriesErr, err)
-	}
-	running := map[vfs.FS]func(int) error{}
-	durabletest.Sweep(t, durabletest.Store{
-		Open: func(disk vfs.FS) (func(int) error, func(), error) {
-			if running[disk] == nil {
-				f, _, err := open(disk)
-				if err != nil {
-					return nil, nil, err
-				}
-				version := uint64(1)
-				running[disk] = func(item int) error {
-					if version == uint64(item+2) { // the node has acted on it, and only saves it again
-						return f.append(nil, version)
-					}
-					version++
-					return f.append([][]byte{encode(&catalogpb.Entry{Version: version})}, version)
-				}
-			}
-			return running[disk], func() {}, nil
-		},
-		Check: func(disk vfs.FS) error {
-			f, sizeBytes, err := open(disk)
+	open := func(disk vfs.FS) (_ *file, version uint64, _ error) {
+		blank := func(path string, from int64) error { // the disk cannot cut a file, and zeros end the records too
+			entries, sizeBytes, err := raftlog.DiskFolder{FS: disk, Path: "/"}.Open(path)
 			if err != nil {
 				return err
 			}
-			var mark [8]byte
-			_, err = f.mark.ReadAt(mark[:], 0)
-			count := 0
-			for _, readErr := range records(f.entries, 0, sizeBytes) {
-				count, err = count+1, errors.Join(err, readErr)
+			_, err = entries.WriteAt(make([]byte, sizeBytes-from), from)
+			return errors.Join(err, entries.Close())
+		}
+		config := Config{Dir: "/data/catalog", MarkFile: "/config/mark", Release: ThisRelease}
+		f, err := openFileOn(disk, blank, config, func(_ []byte, entry *catalogpb.Entry) { version = entry.Version })
+		return f, version, err
+	}
+	durabletest.Sweep(t, durabletest.Store{
+		CarriesOn: true,
+		Open: func(disk vfs.FS) (func(int) error, func(), error) {
+			f, version, err := open(disk)
+			return func(item int) error {
+				if version == uint64(item+2) { // the node has acted on it, and only saves it again
+					return f.append(nil, version)
+				}
+				version = uint64(item + 2)
+				return f.append([][]byte{encode(&catalogpb.Entry{Version: version, Change: &catalogpb.Entry_Settle{}})}, version)
+			}, func() { _ = f.close() }, err
+		},
+		Check: func(disk vfs.FS) error {
+			f, version, err := open(disk)
+			if err != nil {
+				return err
 			}
-			if marked := binary.BigEndian.Uint64(mark[:]); count != durabletest.Items || marked != durabletest.Items+1 {
-				return fmt.Errorf("the copy has %d entries, and its mark is at %d", count, marked)
+			if marked := f.markedAtOpen.Load(); version != durabletest.Items+1 || marked != version {
+				return fmt.Errorf("the copy has version %d, and its mark is at %d", version, marked)
 			}
-			return err
+			return nil
 		},
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/durable"
 	"ration/internal/stall"
 )
 
@@ -37,6 +38,7 @@ const (
 	// draftName is the file that will replace entriesName, while that is being thinned.
 	draftName   = "thinning"
 	headerBytes = 8
+	markBytes   = 8
 )
 
 // file is a node's copy of the catalog on disk. The original is the group's Raft log,
@@ -53,6 +55,7 @@ type file struct {
 	index      []int64 // where every indexStep-th record starts
 	unsaved    []byte  // the records that follow, which the disk has refused so far
 	isSetAside bool
+	isRenamed  bool // and the new name is not yet durable
 
 	// markedAtOpen is the newest version that the node ever had before it started. With an
 	// older one it could accept a token that it has refused.
@@ -61,14 +64,18 @@ type file struct {
 
 // openFile passes each stored entry to replay, in order. It changes nothing if the copy is from a later release.
 func openFile(config Config, replay func(encoded []byte, entry *catalogpb.Entry)) (*file, error) {
-	folder, err := raftlog.MakeFolder(vfs.Default, config.Dir)
+	return openFileOn(vfs.Default, os.Truncate, config, replay)
+}
+
+func openFileOn(disk vfs.FS, truncate func(string, int64) error, config Config, replay func([]byte, *catalogpb.Entry)) (*file, error) {
+	folder, err := raftlog.MakeFolder(disk, config.Dir)
 	if err != nil {
 		return nil, err
 	}
 	if err := barEarlierReleases(folder); err != nil {
 		return nil, err
 	}
-	if err := os.RemoveAll(filepath.Join(config.Dir, draftName)); err != nil {
+	if err := disk.RemoveAll(filepath.Join(config.Dir, draftName)); err != nil {
 		return nil, err
 	}
 	f, version := &file{dir: config.Dir}, uint64(1)
@@ -92,18 +99,26 @@ func openFile(config Config, replay func(encoded []byte, entry *catalogpb.Entry)
 		version, f.size = entry.Version, f.size+int64(headerBytes+len(encoded))
 	}
 	if f.size < sizeBytes {
-		err = os.Truncate(filepath.Join(config.Dir, entriesName), f.size)
+		err = truncate(filepath.Join(config.Dir, entriesName), f.size)
 	}
 	if err == nil {
-		err = f.openMark(config.MarkFile)
+		err = f.openMark(disk, config.MarkFile)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.entries.Close())
 	}
-	if err := f.sync(version); err != nil {
+	writeAgain(f.entries, f.size)
+	writeAgain(f.mark, markBytes)
+	if err := errors.Join(f.sync(version), f.mark.SyncData()); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
+}
+
+// writeAgain has the next sync store a file's first bytes. After an earlier process's failed sync, they may be
+// readable and count as clean, and yet not be on the disk. A full disk may refuse, and the node must start on one.
+func writeAgain(file raftlog.File, sizeBytes int64) {
+	_, _ = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, sizeBytes))
 }
 
 func barEarlierReleases(folder raftlog.DiskFolder) error {
@@ -123,15 +138,15 @@ func barEarlierReleases(folder raftlog.DiskFolder) error {
 	return bar.Close()
 }
 
-func (f *file) openMark(path string) error {
-	folder, err := raftlog.MakeFolder(vfs.Default, filepath.Dir(path))
+func (f *file) openMark(disk vfs.FS, path string) error {
+	folder, err := raftlog.MakeFolder(disk, filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	if f.mark, _, err = folder.Open(filepath.Base(path)); err != nil {
 		return err
 	}
-	var version [8]byte // stays zero if the file is new
+	var version [markBytes]byte // stays zero if the file is new
 	if _, err := f.mark.ReadAt(version[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return errors.Join(err, f.mark.Close())
 	}
@@ -169,6 +184,12 @@ func (f *file) save() error {
 	}
 	if err := f.entries.SyncData(); err != nil {
 		return err
+	}
+	if f.isRenamed {
+		if err := durable.SyncFolder(vfs.Default, f.dir); err != nil {
+			return err
+		}
+		f.isRenamed = false
 	}
 	f.size, f.unsaved = f.size+int64(len(f.unsaved)), nil
 	return nil

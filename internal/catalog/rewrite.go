@@ -69,5 +69,6 @@ func (f *file) rewrite(ctx context.Context, alter func(version uint64, entry []b
 		return false, err
 	}
 	f.entries, draft.entries, f.size, f.index = draft.entries, f.entries, draft.size, draft.index
-	return true, folder.Sync()
+	f.isRenamed = true
+	return true, f.save()
 }

@@ -13,6 +13,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ration/internal/durable"
 	"ration/internal/server/node"
 )
 
@@ -109,7 +112,7 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 
 // lock keeps a second Up out of a folder until the file is closed.
 func lock(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeFolder(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(dir)

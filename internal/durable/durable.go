@@ -3,7 +3,9 @@ package durable
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -29,6 +31,37 @@ func WriteFile(path string, data []byte) (err error) {
 		return err
 	}
 	return draft.CloseAtomicallyReplace()
+}
+
+// MakeFolder creates a folder and its missing parents, durably. It syncs the name of the deepest one that exists too,
+// since whoever made that may have died before its sync, or failed in it. Only its owner can use a new folder.
+func MakeFolder(fs vfs.FS, path string) error {
+	path = filepath.Clean(path)
+	parent := fs.PathDir(path)
+	_, err := fs.Stat(path)
+	switch {
+	case parent == path:
+		return err
+	case err == nil:
+		if err := SyncFolder(fs, parent); !isForeign(err) {
+			return err
+		}
+		return nil
+	case !errors.Is(err, os.ErrNotExist):
+		return err
+	}
+	if err := MakeFolder(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncFolder(fs, parent)
+}
+
+// isForeign reports whether a sync has failed on a folder in which this process can have made nothing durable.
+func isForeign(err error) bool {
+	return errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported)
 }
 
 // SyncFolder makes the names in a folder durable.

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,14 +9,12 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/url"
-	"os"
 	"path"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"ration/internal/durable"
 )
@@ -30,33 +29,39 @@ const (
 	lastingDepth = 2
 	// A call to a hung mount holds a thread until the mount is back.
 	maxFolderCalls = 128
+	parallelSyncs  = 4 // of one listing
 )
 
 // folder is a Store in a folder that several processes or machines share.
 type folder struct {
 	path  string
+	open  func(path string) (openRoot, error)
 	calls chan struct{} // holds a value for each call under way
 }
 
 func newFolder(path string) *folder {
-	return &folder{path: path, calls: make(chan struct{}, maxFolderCalls)}
+	return &folder{path: path, open: openDiskRoot, calls: make(chan struct{}, maxFolderCalls)}
 }
 
 // prepare turns a folder, which need not exist, into a store.
 func (f *folder) prepare() error {
-	if err := os.MkdirAll(f.path, 0o700); err != nil {
+	if err := durable.MakeFolder(vfs.Default, f.path); err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(f.path)
+	return f.markAsStore()
+}
+
+func (f *folder) markAsStore() error {
+	root, err := f.open(f.path)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	return errors.Join(f.makeFolder(root, draftsFolder), f.syncParent(draftsFolder), durable.SyncFolder(vfs.Default, filepath.Dir(f.path)))
+	return errors.Join(makeFolder(root, draftsFolder), root.syncFolder("."))
 }
 
 // inFolder runs work if the store is there. It returns when ctx ends, even if the work hangs.
-func inFolder[T any](ctx context.Context, f *folder, work func(*os.Root) (T, error)) (none T, _ error) {
+func inFolder[T any](ctx context.Context, f *folder, work func(openRoot) (T, error)) (none T, _ error) {
 	if err := ctx.Err(); err != nil {
 		return none, err
 	}
@@ -69,7 +74,7 @@ func inFolder[T any](ctx context.Context, f *folder, work func(*os.Root) (T, err
 	done := make(chan error, 1)
 	go func() {
 		defer func() { <-f.calls }()
-		root, err := os.OpenRoot(f.path)
+		root, err := f.open(f.path)
 		if err == nil {
 			defer root.Close()
 			_, err = root.Stat(draftsFolder)
@@ -91,8 +96,8 @@ func inFolder[T any](ctx context.Context, f *folder, work func(*os.Root) (T, err
 
 func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 	for {
-		_, err := inFolder(ctx, f, func(root *os.Root) (any, error) {
-			return nil, f.write(root, draftsFolder, name, data, func(string) error { return nil })
+		_, err := inFolder(ctx, f, func(root openRoot) (any, error) {
+			return nil, write(root, draftsFolder, name, data, func(string) error { return nil })
 		})
 		if !errors.Is(err, errDraftGone) {
 			return err
@@ -104,73 +109,56 @@ func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 var errDraftGone = errors.New("a file vanished from the vault while it was being written")
 
 // write makes a draft in the folder drafts, and renames it to name if approve allows that.
-func (f *folder) write(root *os.Root, drafts, name string, data []byte, approve func(draft string) error) error {
-	if err := errors.Join(f.makeFolder(root, drafts), f.makeFolder(root, path.Dir(name))); err != nil {
+func write(root openRoot, drafts, name string, data []byte, approve func(draft string) error) error {
+	if err := errors.Join(makeFolder(root, drafts), makeFolder(root, path.Dir(name))); err != nil {
 		return err
 	}
-	draft, err := durable.NewDraft(filepath.Join(f.path, drafts), filepath.Join(f.path, name))
+	draft := path.Join(drafts, fmt.Sprint(durable.DraftPrefix, path.Base(name), rand.Int64()))
+	file, err := root.createFile(draft)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = draft.Cleanup() }() // a rival may have deleted it
-	share(root, path.Join(drafts, filepath.Base(draft.Name())))
-	if _, err := draft.Write(data); err != nil {
-		return err
+	if _, err = file.Write(data); err == nil {
+		err = approve(path.Base(draft))
 	}
-	if err := approve(filepath.Base(draft.Name())); err != nil {
-		return err
+	if err == nil {
+		err = file.Sync()
 	}
-	if err := draft.CloseAtomicallyReplace(); errors.Is(err, fs.ErrNotExist) {
+	if err = cmp.Or(err, file.Close()); err == nil {
+		err = root.Rename(draft, name)
+	}
+	if err == nil {
+		return syncWay(root, name)
+	}
+	_ = root.Remove(draft) // a rival may have deleted it
+	if errors.Is(err, fs.ErrNotExist) {
 		return errDraftGone
-	} else if err != nil {
-		return err
 	}
-	return f.syncParent(name)
+	return err
 }
 
-func (f *folder) makeFolder(root *os.Root, name string) error {
+// makeFolder leaves the syncs to syncWay.
+func makeFolder(root openRoot, name string) error {
 	if _, err := root.Stat(name); name == "." || !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := f.makeFolder(root, path.Dir(name)); err != nil {
+	if err := makeFolder(root, path.Dir(name)); err != nil {
 		return err
 	}
-	if err := root.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := root.createFolder(name); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	share(root, name)
-	return f.syncParent(name)
+	return nil
 }
 
-// share opens a new file or folder to all who may write to the store's own folder, since the commands and the nodes may
-// run as different users. It does what it can: only root may give a file away, and some file systems have no modes.
-func share(root *os.Root, name string) {
-	top, topErr := root.Stat(".")
-	made, err := root.Stat(name)
-	if topErr != nil || err != nil {
-		return
+// syncWay makes a name, or its absence, durable. It syncs every folder on the way there,
+// since whoever made one may have died before its sync, or failed in it, or still be at it.
+func syncWay(root openRoot, name string) error {
+	var syncs errgroup.Group // together they cost the disk about as much as one
+	for parent := path.Dir(name); parent != name; name, parent = parent, path.Dir(parent) {
+		syncs.Go(func() error { return ignoreMissing(root.syncFolder(parent)) })
 	}
-	mode := 0o700 | top.Mode()&fs.ModeSetgid
-	for _, class := range []fs.FileMode{0o070, 0o007} {
-		if top.Mode()&class&0o022 != 0 {
-			mode |= class
-		}
-	}
-	if !made.IsDir() {
-		mode &= 0o666
-	}
-	if wanted, owner := top.Sys().(*syscall.Stat_t), made.Sys().(*syscall.Stat_t); wanted.Uid != owner.Uid || wanted.Gid != owner.Gid {
-		if root.Chown(name, int(wanted.Uid), int(wanted.Gid)) != nil {
-			_ = root.Chown(name, -1, int(wanted.Gid))
-		}
-	}
-	if mode != made.Mode()&^fs.ModeType {
-		_ = root.Chmod(name, mode)
-	}
-}
-
-func (f *folder) syncParent(name string) error {
-	return durable.SyncFolder(vfs.Default, filepath.Join(f.path, path.Dir(name)))
+	return syncs.Wait()
 }
 
 // swapDrafts returns the folder for the drafts of all who swap one file.
@@ -182,11 +170,11 @@ func swapDrafts(name string) string { return path.Join(draftsFolder, url.PathEsc
 // it compares. So no rename comes between another writer's comparison and that writer's rename.
 func (f *folder) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error) {
 	for patience := 5 * time.Millisecond; ; patience = min(2*patience, time.Second) {
-		tag, err := inFolder(ctx, f, func(root *os.Root) (Tag, error) {
+		tag, err := inFolder(ctx, f, func(root openRoot) (Tag, error) {
 			if err := compare(root, name, old); err != nil {
 				return Absent, err // a writer that cannot win disturbs nobody
 			}
-			return tagOf(data), f.write(root, swapDrafts(name), name, data, func(own string) error {
+			return tagOf(data), write(root, swapDrafts(name), name, data, func(own string) error {
 				isRival := func(draft fs.DirEntry) bool { return draft.Name() != own }
 				if err := deleteDrafts(root, swapDrafts(name), isRival); err != nil {
 					return err
@@ -204,7 +192,7 @@ func (f *folder) Swap(ctx context.Context, name string, old Tag, data []byte) (T
 	}
 }
 
-func compare(root *os.Root, name string, expected Tag) error {
+func compare(root openRoot, name string, expected Tag) error {
 	data, err := root.ReadFile(name)
 	switch {
 	case err == nil && tagOf(data) == expected, errors.Is(err, fs.ErrNotExist) && expected == Absent:
@@ -215,7 +203,7 @@ func compare(root *os.Root, name string, expected Tag) error {
 	return err
 }
 
-func deleteDrafts(root *os.Root, drafts string, chosen func(fs.DirEntry) bool) error {
+func deleteDrafts(root openRoot, drafts string, chosen func(fs.DirEntry) bool) error {
 	entries, err := fs.ReadDir(root.FS(), drafts)
 	for _, entry := range entries {
 		if !entry.IsDir() && chosen(entry) {
@@ -233,14 +221,14 @@ func ignoreMissing(err error) error {
 }
 
 func (f *folder) Get(ctx context.Context, name string) ([]byte, Tag, error) {
-	data, err := inFolder(ctx, f, func(root *os.Root) ([]byte, error) {
+	data, err := inFolder(ctx, f, func(root openRoot) ([]byte, error) {
 		data, err := root.ReadFile(name)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, ErrNotFound
 		}
 		// A reader acts on a swap that it sees, though the writer may have died before it synced.
 		if _, neverSwapped := root.Stat(swapDrafts(name)); err == nil && neverSwapped == nil {
-			err = f.syncParent(name)
+			err = syncWay(root, name)
 		}
 		return data, err
 	})
@@ -250,36 +238,50 @@ func (f *folder) Get(ctx context.Context, name string) ([]byte, Tag, error) {
 	return data, tagOf(data), nil
 }
 
+// List syncs what it has read, since nobody writes a listed file again, or deletes an unlisted one.
 func (f *folder) List(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return inOrder(func() ([]string, error) {
-		return inFolder(ctx, f, func(root *os.Root) (names []string, err error) {
+		return inFolder(ctx, f, func(root openRoot) (names []string, err error) {
+			var folders []string
 			err = fs.WalkDir(root.FS(), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
 				switch {
 				case err != nil:
 					return ignoreMissing(err)
 				case name == draftsFolder && prefix != Drafts || name == "lost+found":
 					return fs.SkipDir
-				case !entry.IsDir() && strings.HasPrefix(name, prefix):
+				case entry.IsDir():
+					folders = append(folders, name)
+				case strings.HasPrefix(name, prefix):
 					names = append(names, name)
 				}
 				return nil
 			})
-			return names, err
+			if err != nil {
+				return nil, err
+			}
+			var syncs errgroup.Group
+			syncs.SetLimit(parallelSyncs)
+			for _, name := range folders {
+				syncs.Go(func() error { return ignoreMissing(root.syncFolder(name)) })
+			}
+			return names, errors.Join(syncWay(root, path.Dir(prefix)), syncs.Wait())
 		})
 	})
 }
 
 // Delete also clears away the folder that it empties, and the drafts that crashes have left.
 func (f *folder) Delete(ctx context.Context, name string) error {
-	_, err := inFolder(ctx, f, func(root *os.Root) (any, error) {
-		if err := root.Remove(name); err != nil {
-			return nil, ignoreMissing(err)
+	_, err := inFolder(ctx, f, func(root openRoot) (any, error) {
+		if err := root.Remove(name); errors.Is(err, fs.ErrNotExist) {
+			return nil, syncWay(root, name) // whoever deleted it may not have
+		} else if err != nil {
+			return nil, err
 		}
 		_ = root.Remove(swapDrafts(name)) // most files have no such folder, and one that is in use must stay
 		if parent := path.Dir(name); strings.Count(parent, "/") >= lastingDepth && root.Remove(parent) == nil {
 			name = parent
 		}
-		return nil, errors.Join(ignoreMissing(f.syncParent(name)), deleteDrafts(root, draftsFolder, func(draft fs.DirEntry) bool {
+		return nil, errors.Join(syncWay(root, name), deleteDrafts(root, draftsFolder, func(draft fs.DirEntry) bool {
 			info, err := draft.Info()
 			return err == nil && time.Since(info.ModTime()) > draftLifetime
 		}))

@@ -44,7 +44,7 @@ func makeFolder(fs vfs.FS, dir string) (id uint64, err error) {
 	if err := CheckFormat(fs, dir); err != nil {
 		return 0, err
 	}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeFolder(fs, dir); err != nil {
 		return 0, err
 	}
 	names, err := fs.List(dir)
@@ -64,5 +64,5 @@ func makeFolder(fs vfs.FS, dir string) (id uint64, err error) {
 			return 0, err
 		}
 	}
-	return id, errors.Join(durable.SyncFolder(fs, dir), durable.SyncFolder(fs, fs.PathDir(dir)))
+	return id, durable.SyncFolder(fs, dir)
 }

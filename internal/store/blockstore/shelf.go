@@ -50,7 +50,7 @@ type shelf struct {
 
 // openShelf lists the files and reads none of them.
 func openShelf(dir string, logger *slog.Logger, nudge func(), view func() *catalog.View) (*shelf, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeFolder(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	files, err := os.ReadDir(dir)
@@ -71,7 +71,7 @@ func openShelf(dir string, logger *slog.Logger, nudge func(), view func() *catal
 		}
 	}
 	// A crash may have left names that are listed but not yet durable.
-	return s, errors.Join(err, durable.SyncFolder(vfs.Default, dir), durable.SyncFolder(vfs.Default, filepath.Dir(dir)))
+	return s, errors.Join(err, durable.SyncFolder(vfs.Default, dir))
 }
 
 // find returns the copies, not known to be damaged, of some of the keys, and

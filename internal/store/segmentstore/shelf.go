@@ -104,7 +104,7 @@ func openShelf(config Config, patience time.Duration, onDamage alarm) (*shelf, e
 	s.reader.Patience, s.ahead = patience, segmentsAhead+config.Admission.Cores.Count()
 	s.coldPlaces = semaphore.NewWeighted(int64(min(coldPlacesPerCore*config.Admission.Cores.Count(), mostColdPlaces)))
 	s.prefetches.SetLimit(mostPrefetches)
-	if err := s.disk.MkdirAll(s.dir, 0o700); err != nil {
+	if err := durable.MakeFolder(s.disk, s.dir); err != nil {
 		return nil, err
 	}
 	names, err := s.disk.List(s.dir)
@@ -117,7 +117,7 @@ func openShelf(config Config, patience time.Duration, onDamage alarm) (*shelf, e
 			err = errors.Join(err, s.disk.Remove(s.disk.PathJoin(s.dir, name)))
 		}
 	}
-	return s, errors.Join(err, durable.SyncFolder(s.disk, s.disk.PathDir(s.dir)))
+	return s, err
 }
 
 func newCopy(k key, sizeBytes int64) *fileCopy {

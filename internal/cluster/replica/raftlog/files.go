@@ -3,7 +3,6 @@ package raftlog
 import (
 	"errors"
 	"io"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,22 +34,7 @@ type DiskFolder struct {
 
 // MakeFolder creates a folder and its missing parents, durably.
 func MakeFolder(fs vfs.FS, path string) (DiskFolder, error) {
-	folder := DiskFolder{fs, path}
-	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return folder, err
-	}
-	parent, err := MakeFolder(fs, fs.PathDir(path))
-	if err != nil {
-		return folder, err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return folder, err
-	}
-	if err := parent.Sync(); err != nil {
-		_ = fs.Remove(path) // or the next call would take it for durable
-		return folder, err
-	}
-	return folder, nil
+	return DiskFolder{fs, path}, durable.MakeFolder(fs, path)
 }
 
 func (f DiskFolder) List() ([]string, error) { return f.FS.List(f.Path) }
