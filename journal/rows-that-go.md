@@ -14,7 +14,7 @@ Each stored row that a load removes is matched with a *successor* among the load
 | Any | An equal row |
 | With a key | The row with that key, on any of the load's days, if it is stored |
 | An event without a key | Any other row of that day |
-| A span or a month without a key | One that overlaps it. That also stands for the span's later years, so a span may end sooner. |
+| A span or a month without a key | One that overlaps it, [in any year](bugs/spans-were-paired-year-by-year.md). So a span may start later or end sooner. |
 
 **A load stops if any row has no successor,** unless it has `--allow-fewer` or `--delete`. **A successor gets the place before any lot is drawn.** So a correction can lose its row only by moving it to a day with no room, and that stops too.
 

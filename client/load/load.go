@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -222,6 +223,10 @@ func File(ctx context.Context, cluster *client.Client, dataset, path string, opt
 	report, err := l.deliver(ctx, ticket)
 	if errors.Is(err, ingest.ErrFormChanged) && canReadAgain(path) {
 		return File(ctx, cluster, dataset, path, options) // the form is settled now, so this happens once
+	}
+	if apitypes.HasCode(err, apitypes.CodeSchemaChanged) && options.Resume == "" && canReadAgain(path) && canReadAgain(cmp.Or(options.PatientFile, path)) {
+		l.rows.Close()
+		return File(ctx, cluster, dataset, path, options)
 	}
 	if err != nil && !options.DryRun {
 		return nil, err

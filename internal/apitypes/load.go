@@ -34,6 +34,7 @@ const (
 	CodeStewardOnly   = "steward_only"
 	CodeTooManyStops  = "too_many_stops"
 	CodeNoRoom        = "no_room"
+	CodeSchemaChanged = "schema_changed"
 )
 
 // LoadRefusals has the codes with which the catalog refuses a commit, and their statuses. Such a
@@ -43,7 +44,7 @@ var LoadRefusals = map[string]int{
 	CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
 	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict, CodeFewerRows: http.StatusConflict,
 	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden, CodeTooManyStops: http.StatusForbidden,
-	CodeNoRoom: http.StatusConflict,
+	CodeNoRoom: http.StatusConflict, CodeSchemaChanged: http.StatusConflict,
 }
 
 // LoadRequest begins a load.

@@ -117,6 +117,9 @@ func (a *applier) apply(before *State) error {
 	if err := a.countMoved(); err != nil {
 		return err
 	}
+	if err := a.countRevisedSpans(); err != nil {
+		return err
+	}
 	return a.countCrowdedOut()
 }
 

@@ -71,12 +71,14 @@ func unpair(rows []row) {
 type departures struct {
 	// keys has the rows whose day has no successor for them, each as the tally that counts it. Another day may have one.
 	keys map[patientKey][]*Tally
-	// revisedSpans have no key, and a successor in one year. That stands for their later years too, which it need not reach.
-	revisedSpans map[uint64]bool
+	// spans has, by patient's number, the lasting spans without a key that no row of the load equals. See spansuccessors.go.
+	spans map[uint32][]*goneSpan
+	// busySpans says how many of the load's spans with a spanHash succeed a stored one by being equal, or by their key.
+	busySpans map[uint64]int
 }
 
 func newDepartures() *departures {
-	return &departures{map[patientKey][]*Tally{}, map[uint64]bool{}}
+	return &departures{map[patientKey][]*Tally{}, map[uint32][]*goneSpan{}, map[uint64]int{}}
 }
 
 // mostDepartedKeys bounds the memory of a load that replaces whole days. Any further rows count as removed.
@@ -91,22 +93,21 @@ func (c *chooser) countGone(winners []row, tally *Tally) {
 	unpair(winners)
 	pairOff(c.leaving, winners, c.visitColumns)
 	c.noteBlanked(winners, tally)
-	c.leaving = slices.DeleteFunc(c.leaving, row.isPaired)
 	_, _, lasts := c.load.Table.Ends()
-	for i, r := range c.leaving {
-		c.leaving[i].paired = lasts && c.departed.revisedSpans[c.spanHash(uint64(r.number()), r)]
+	if lasts {
+		c.noteGoneSpans(tally)
 	}
-	pairWhere(c.leaving, winners, hasSameKey)
+	c.leaving = slices.DeleteFunc(c.leaving, row.isPaired)
+	if pairWhere(c.leaving, winners, hasSameKey); lasts {
+		c.noteBusySpans(winners)
+	}
 	pairWhere(c.leaving, winners, c.revises)
 	for _, r := range c.leaving {
-		tally.noteGone(r.source())
-		if r.paired {
-			if c.isUnlike(r, winners) {
-				tally.Unlike++
-			}
-			if tally.Changed++; lasts && r.key() == 0 {
-				c.departed.revisedSpans[c.spanHash(uint64(r.number()), r)] = true
-			}
+		if tally.noteGone(r.source()); r.paired && c.isUnlike(r, winners) {
+			tally.Unlike++
+		}
+		if r.paired && (!lasts || r.key() != 0) { // countRevisedSpans decides on the others
+			tally.Changed++
 			continue
 		}
 		tally.Removed++

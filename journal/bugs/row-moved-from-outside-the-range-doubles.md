@@ -6,7 +6,7 @@
 
 **Cause.** The guard looked only at the load's own days.
 
-**Fix.** A ticket lists the table's earlier ways of reading a day. The command reads each loaded row in those ways too, and sends the other days that they give. The nodes stop the load if such a day got rows in that way, from a source that may be this sender, and keeps them. For days of releases before 0.4.0, one such way is the zone's offset of a year earlier. A load also stops if such an update comes between its start and its commit, since its rows would pass for newly read ones.
+**Fix.** A ticket lists the table's earlier ways of reading a day. The command reads each loaded row in those ways too, and sends the other days that they give. The nodes stop the load if such a day got rows in that way, from a source that may be this sender, and keeps them. For days of releases before 0.4.0, one such way is the zone's offset of a year earlier.
 
 For a source's token, the stop follows from its file and the list of loads alone.
 

@@ -53,6 +53,19 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 	return cmp.Or(formErr, c.checkLoader(dataset), c.checkReading(dataset), c.checkUnnamed(dataset))
 }
 
+// checkReading refuses rows that were coded before an update which has files read in another way.
+// They would undo the values of a load that came between, and later loads would take them for read in the new way.
+func (c *candidate) checkReading(dataset *catalog.Dataset) error {
+	if table := c.table(dataset); !table.IsReadAs(dataset.Schema.Tables[c.Table]) {
+		code := apitypes.CodeSchemaChanged
+		if c.request.LackedColumns == nil { // release 0.4.0 would not know that code for a final one
+			code = apitypes.CodeUnsureRepeats
+		}
+		return stop(code, "an update changed how the files of %s are read after this load began, so it changed nothing: run it again", table.Name)
+	}
+	return nil
+}
+
 // checkLoader refuses dates that the command of release 0.4.0 may have misread. That command is known by its not listing lacked columns.
 func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
 	if c.request.LackedColumns != nil || c.load.Rules == 0 || c.Kind == bucket.Delete {

@@ -13,11 +13,6 @@ import (
 // A row with no key is known only by its patient, its day and its values. An update can change how a file gives the first two,
 // and a stored row that is sent again would then count twice. With a key, checkReach can tell.
 
-// placesRowsAs reports whether two revisions of a table give each row of a file the same day and patient.
-func placesRowsAs(a, b *schema.Schema) bool {
-	return a.DayReading() == b.DayReading() && a.Unit.Source == b.Unit.Source
-}
-
 // earlierReadings lists the other ways in which the table's stored rows may have got their days.
 func (t ticket) earlierReadings(dataset *catalog.Dataset) (readings []schema.DayReading) {
 	table := t.table(dataset)
@@ -50,14 +45,6 @@ func (c *candidate) hasSoundFormerDays(dataset *catalog.Dataset) bool {
 		}
 	}
 	return len(c.request.FormerDays) <= len(dataset.RevisionsUpTo(c.Begun))
-}
-
-// checkReading refuses a load that such an update has overtaken. Later loads would take its rows for placed in the new way.
-func (c *candidate) checkReading(dataset *catalog.Dataset) error {
-	if table := c.table(dataset); !table.HasKey() && !placesRowsAs(table, dataset.Schema.Tables[c.Table]) {
-		return stop(apitypes.CodeUnsureRepeats, "an update changed how the days or patients of %s are read after this load began, so it changed nothing: run it again", table.Name)
-	}
-	return nil
 }
 
 // possibleSenders returns the sources under which the load's rows may have been sent before.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"ration/client/load"
@@ -70,17 +70,29 @@ func TestNoAppendDoublesAMonthThatAnUpdateMovesToAnotherYear(t *testing.T) {
 	c.stopsAsUnsure("would count twice", err)
 }
 
-func TestALoadStopsIfItsDaysAreReadOtherwiseByItsCommit(t *testing.T) {
+func TestAFileIsReadAgainIfAnUpdateOvertakesItsLoad(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: booked"))
-	update := sync.OnceFunc(func() { c.update(visitsByDay, "source: seen") })
-	c.intercept.Store(new(func(r *http.Request, serve func()) {
-		if strings.HasSuffix(r.URL.Path, "/commit") {
-			update()
-		}
-		serve()
-	}))
-	c.header = "id,booked,seen,n"
-	_, err := c.load(t.Context(), 1, true, "1,2020-12-01,2020-12-02,1")
-	c.stopsAsUnsure("run it again", err)
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date%s}, columns: {n: {type: category, other: b, values: [a, b%s}}}"
+	for name, change := range map[string]struct{ day, columns, stored string }{
+		"day":    {", source: seen", "]", "[[] [1]]"},
+		"map":    {"", "], map: {c: a}", "[[0] []]"},
+		"value":  {"", ", c]", "[[2] []]"},
+		"column": {"", "]}, later: {type: boolean, nullable: true", "[[1] []]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterOf(t, fmt.Sprintf(declared, "", "]"))
+			var commits atomic.Int32
+			c.intercept.Store(new(func(r *http.Request, serve func()) {
+				if strings.HasSuffix(r.URL.Path, "/commit") && commits.Add(1) == 1 {
+					c.update(declared, change.day, change.columns)
+				}
+				serve()
+			}))
+			c.header = "id,date,seen,n,later"
+			c.loaded(c.load(t.Context(), 2, true, "1,2020-12-01,2020-12-02,c,true"))
+			c.expect(change.stored)
+			c.equal(commits.Load() > 1, true)
+		})
+	}
 }

@@ -202,3 +202,14 @@ func TestASpanThatIsSentAgainCorrectsNoOther(t *testing.T) {
 	c.loaded(c.loadMembers(load.Options{}, endOf2020, corrected, long))
 	c.equal(fmt.Sprint(c.values(c.catalogs.Catalog(1).View().Dataset("members"), day.Date(2019, 1, 1))), "[2]")
 }
+
+func TestASpanSucceedsOnlyOneAndInAnyOfItsYears(t *testing.T) {
+	t.Parallel()
+	c, payer := newMembers(t, strings.Replace(spansTable, "rows_per_year: 1", "rows_per_year: 3", 1), "id,began,ended"), load.Options{Source: "payer"}
+	const medical, dental = "1,2018-12-15,", "1,2019-03-01,2019-12-31"
+	c.loaded(c.loadMembers(payer, endOf2020, medical, dental))
+	payer.DryRun = true
+	c.wouldRemove(c.loadMembers(payer, endOf2020, "1,2018-12-15,2019-12-31"))
+	c.equal(c.loaded(c.loadMembers(payer, endOf2020, "1,2019-01-01,", dental)).Removed, 0)
+	c.equal(c.loaded(c.loadMembers(payer, endOf2020, "1,2018-12-15,2019-12-31", "1,2020-01-01,")).Removed, 0)
+}

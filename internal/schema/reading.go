@@ -1,6 +1,9 @@
 package schema
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A DayReading is a way in which a table's files give each row its day, or each span its start. An update can change it.
 type DayReading struct {
@@ -17,4 +20,12 @@ func (s *Schema) DayReading() DayReading {
 		return DayReading{Header: start.Sources()[0], Format: cmp.Or(start.Format, s.Day.Format)}
 	}
 	return DayReading{Header: cmp.Or(s.Day.Source, s.Day.Column), Format: s.Day.Format}
+}
+
+// IsReadAs reports whether a later revision of the table makes the same rows of any file that this one takes.
+func (s *Schema) IsReadAs(later *Schema) bool {
+	return s.Day == later.Day && s.Unit.Source == later.Unit.Source && s.PatientKey == later.PatientKey &&
+		slices.EqualFunc(s.Columns, later.Columns, func(a, b Column) bool {
+			return a.IsReadAs(&b) && (a.Other == nil || len(a.Values) == len(b.Values))
+		})
 }
