@@ -16,6 +16,7 @@ A reader of the journal listed these as suspected faults of 0.4.0.
 | The catalog's log is replayed at each start, and an export holds all its records in memory. | True, and no crash was shown. It grows by [about 250 bytes a load](thinning-the-catalog.md#what-is-not-solved). Many updates of a large schema were not tried. | Read `Catalog.Changes`. |
 | After a rollback, a file is found on a node that then deletes it, a trial counts lost rows, or a repeated update follows a load. | Not tried. Each now needs [a rollback that hides its lost time](lost-time.md#what-is-left), whose known issue says that loads can be undone. | Read [the three accounts](regaining-loads.md). |
 | Nobody is warned of a silent node if a handshake with it times out during a stall. | True, and harmless. Each node that uses it finds it silent after 0.5 seconds, where a warning would make that 0.15. | Read `followSilence`. |
+| After `restart-shard`, a job on shared tables got `no_majority` from a sound shard. | [Fixed](bugs/stale-free-answer-says-no-majority.md). The cause is by reading, and the run was not repeated. | `TestAnAnswerFromBeforeARestoreIsWorkedOutAgain` |
 | In bursts above the peak rate, 182 of 64,000 jobs got no reply, and 209 got 429. | Not tried, since it needs a machine to itself. | |
 
 ## Stored counters of slices

@@ -40,6 +40,8 @@ type Dataset struct {
 	Created, Deleted uint64
 	// Closed is the version that stopped all charges so that the dataset could be deleted, or 0. Any load opens it again.
 	Closed uint64
+	// Forfeits are those of every restart of a shard.
+	Forfeits []Forfeit
 
 	schemaJSON    []byte     // Schema as it was logged, to which the next update is a patch
 	earlier       []revision // in order of version

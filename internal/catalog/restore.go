@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
+	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/shipping"
 )
@@ -25,7 +27,33 @@ func (v *View) restore(change *catalogpb.Restore) error {
 	epochs := map[replica.GroupID]shipping.Epoch{}
 	maps.Copy(epochs, v.epochs)
 	epochs[group], v.epochs, v.Restored = epoch, epochs, v.Version
+	if change.Forfeits && group != Group {
+		v.forfeit(ShardOf(group))
+	}
 	return nil
+}
+
+// A Forfeit has days that were loaded when a shard was restarted without its log.
+type Forfeit struct {
+	Shard int
+	Days  day.Range
+}
+
+func (v *View) forfeit(shard int) {
+	v.datasets = slices.Clone(v.datasets)
+	for i, dataset := range v.datasets {
+		altered := *dataset
+		altered.Forfeits = slices.Clip(altered.Forfeits)
+		for _, span := range dataset.Loaded() {
+			altered.Forfeits = append(altered.Forfeits, Forfeit{shard, day.Range{First: span.From, Last: span.To}})
+		}
+		v.datasets[i] = &altered
+	}
+}
+
+// IsForfeited reports whether a day was loaded when a shard was restarted.
+func (d *Dataset) IsForfeited(shard int, of day.Day) bool {
+	return slices.ContainsFunc(d.Forfeits, func(forfeit Forfeit) bool { return forfeit.Shard == shard && forfeit.Days.Contains(of) })
 }
 
 // restoreEntry has the same ID wherever it is made, so it applies once.

@@ -18,8 +18,8 @@
 **Cost.** The command takes as long as a copy of the shard's state.
 
 **Limits.** Nothing is served until the restart, which needs the catalog's majority. Budget that was surely locked is still given up.
-Jobs after the prefix are forgotten, even those in the survivor's log that it did not know to be committed. Nothing tells a retry of one from a new job, so it can get a free answer with other bytes. So can a job that waits in the prefix.
+Jobs after the prefix are forgotten, even those in the survivor's log that it did not know to be committed. Nothing tells a retry of one from a new job, so [neither gets a free answer](forgotten-job-gets-another-answer.md).
 
-**Still open.** A tester killed the node between the catalog's change and the founding, and the jobs were lost as before: `interrupted-restart-deletes-the-survivors-jobs.py`. The survivor would have to keep its state until the new epoch has a leader, and lend it to a second restart. That was not tried.
+At first [an interrupted restart](interrupted-restart-deletes-the-survivors-jobs.md) still lost the jobs.
 
 **Test.** `TestARestartedShardKeepsTheJobsOfItsSurvivor`

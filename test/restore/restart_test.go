@@ -1,25 +1,37 @@
 package restore
 
 import (
+	"bytes"
+	"context"
 	"net/http"
 	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
+	"ration/client"
 	"ration/internal/day"
 	"ration/internal/testing/clustertest"
 )
 
-func TestARestartedShardKeepsTheJobsOfItsSurvivor(t *testing.T) {
-	t.Parallel()
-	cluster, w := start(t, clustertest.Options{Nodes: 5, Shards: 1, Replicas: 3})
+// partShard picks two of the first shard's nodes that the catalog can spare.
+func partShard(cluster *clustertest.Cluster) (lost []int, survivor int) {
 	status := cluster.AwaitHealthy()
-	var lost []int
 	for _, node := range status.Shards[0].Wanted {
 		if len(lost) < 2 && !slices.Contains(status.Catalog.Wanted, node) {
 			lost = append(lost, int(node))
+		} else {
+			survivor = int(node)
 		}
 	}
+	return lost, survivor
+}
+
+func TestARestartedShardKeepsTheJobsOfItsSurvivor(t *testing.T) {
+	t.Parallel()
+	cluster, w := start(t, clustertest.Options{Nodes: 5, Shards: 1, Replicas: 3})
+	lost, _ := partShard(cluster)
 	cluster.Kill(lost[0]) // so the survivor takes part in every commit
 	w.mustAnswer(cluster, late, largeCost)
 	cluster.Run("jobs", "cancel", "none") // the last entry, which the survivor may not know to be committed
@@ -42,5 +54,80 @@ func TestARestartedShardKeepsTheJobsOfItsSurvivor(t *testing.T) {
 	cluster.LoadMore("visits", visitsOn(newDay))
 	w.mustAnswer(cluster, newDay, largeCost)
 	w.checkCaps(cluster, 0)
+	w.checkAudit(cluster)
+}
+
+// freezeAfter has a job answered, and then takes two of the shard's disks. The third misses what forgotten does.
+func freezeAfter(t *testing.T, forgotten func(*clustertest.Cluster)) (cluster *clustertest.Cluster, w *witness, survivor int) {
+	cluster, w = start(t, clustertest.Options{Nodes: 5, Shards: 1, Replicas: 3})
+	lost, survivor := partShard(cluster)
+	cluster.Kill(lost[0])
+	w.mustAnswer(cluster, late, largeCost)
+	cluster.Run("jobs", "cancel", "none")
+	cluster.Restart(lost[0])
+	cluster.AwaitHealthy()
+	cluster.Kill(survivor)
+	forgotten(cluster)
+	each(lost, cluster.Kill)
+	each(lost, func(node int) { must(t, os.RemoveAll(cluster.Node(node).Dir+"/replica")) })
+	each(append(lost, survivor), cluster.Restart)
+	awaitProblem(t, cluster.Admin, "frozen")
+	return cluster, w, survivor
+}
+
+// restartShard repeats the command until the shard runs.
+func restartShard(t *testing.T, cluster *clustertest.Cluster) {
+	await(t, func() error {
+		_, err := cluster.Admin.RestartShard(t.Context(), 0, false)
+		if status, failure := cluster.Admin.Status(t.Context()); failure == nil && status.Shards[0].Leader != 0 {
+			return nil
+		}
+		return err
+	})
+}
+
+func TestAJobThatARestartForgotGetsNoOtherAnswer(t *testing.T) {
+	t.Parallel()
+	request := client.JobRequest{SQL: "SELECT sex, COUNT(*) FROM visits GROUP BY sex", From: late.First, To: late.Last, Rho: smallCost, Reuse: new(false)}
+	cluster, _, _ := freezeAfter(t, func(cluster *clustertest.Cluster) {
+		if reply, err := cluster.Admin.SubmitRaw(t.Context(), "forgotten", request, clustertest.Patience); reply.Status != http.StatusOK {
+			t.Fatalf("got %s, %v", reply.Body, err)
+		}
+	})
+	restartShard(t, cluster)
+	request.Reuse = nil
+	if reply, err := cluster.Admin.SubmitRaw(t.Context(), "forgotten", request, clustertest.Patience); reply.Status != http.StatusUnprocessableEntity {
+		t.Errorf("the retry got %s, %v", reply.Body, err)
+	}
+}
+
+func TestAnInterruptedRestartKeepsTheJobsOfItsSurvivor(t *testing.T) {
+	t.Parallel()
+	cluster, w, survivor := freezeAfter(t, func(*clustertest.Cluster) {})
+	isInCatalog := func() bool {
+		paths, _ := filepath.Glob(cluster.Node(survivor).Dir + "/catalog/*") // the pattern is well formed
+		return slices.ContainsFunc(paths, func(path string) bool {
+			entries, _ := os.ReadFile(path)
+			return bytes.Contains(entries, []byte("restore 1 "))
+		})
+	}
+	await(t, func() error {
+		_, err := cluster.Through(survivor).RestartShard(t.Context(), 0, true)
+		return err
+	})
+	through := cluster.Through(survivor)
+	ctx, end := context.WithCancel(t.Context())
+	go func() {
+		_, _ = through.RestartShard(ctx, 0, false)
+		end()
+	}()
+	for ctx.Err() == nil && !isInCatalog() { // a late kill interrupts nothing, and the test then passes too
+		runtime.Gosched()
+	}
+	cluster.Kill(survivor)
+	end()
+	cluster.Restart(survivor)
+	restartShard(t, cluster)
+	w.checkOldIDs(cluster.Admin)
 	w.checkAudit(cluster)
 }

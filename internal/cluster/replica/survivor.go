@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,14 +26,24 @@ func (b borrowing) receiveChunk(chunk *SnapshotChunk) error {
 	}
 }
 
-// Survivor returns a Filler that copies a node's state of a group in its present epoch. That needs no
-// majority, so the state may lack any number of the group's last entries.
-func (h *Host) Survivor(ctx context.Context, node NodeID, group GroupID) Filler {
+// Ended describes this node's replicas of earlier epochs, each under the ID of its own epoch.
+func (h *Host) Ended() []Status {
+	s := h.session.Load()
+	if s == nil {
+		return nil
+	}
+	return slices.DeleteFunc(s.node.Status(), func(status Status) bool { return status.Group >= h.present(status.Group) })
+}
+
+// Survivor returns a Filler that copies the state of a node's replica, which is named under the ID of its epoch.
+// That needs no majority, so the state may lack any number of the group's last entries.
+func (h *Host) Survivor(ctx context.Context, node NodeID, replica Status) Filler {
 	return func(store kv.Store, flush func()) error {
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)
 		name, b := random(), borrowing{make(chan *SnapshotChunk), ctx.Done()}
-		request, err := proto.Marshal(&SnapshotChunk{Store: name, Wanted: &WantedState{Group: uint32(h.present(group)), Lineage: h.Lineage()}})
+		wanted := &WantedState{Group: uint32(replica.Group), Lineage: h.Lineage(), LeastIndex: replica.Committed}
+		request, err := proto.Marshal(&SnapshotChunk{Store: name, Wanted: wanted})
 		if err != nil {
 			return err
 		}

@@ -98,6 +98,11 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 		if !slices.Contains(view.Forks.ClosedDatasets, dataset.ID) { // without a load, nothing is charged
 			change.Changes = dayChanges(dataset, after)
 		}
+		for _, forfeit := range dataset.Forfeits {
+			if view.Allows(catalog.Release050) {
+				change.Forfeits = append(change.Forfeits, &pb.Forfeit{Shard: uint32(forfeit.Shard), First: int32(forfeit.Days.First), Last: int32(forfeit.Days.Last)})
+			}
+		}
 		configure.Datasets = append(configure.Datasets, change)
 	}
 	for _, user := range view.Users() {

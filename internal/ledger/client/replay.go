@@ -25,13 +25,17 @@ type replayEnvironment struct{ leader.Env }
 func (replayEnvironment) Random(secret []byte) { rand.Read(secret) }
 
 // Forfeit makes a store the first state of a shard that is restarted without a vault. The store is empty, or has any
-// state of the old epoch, whose jobs are then kept. Each of the shard's days that the view has loaded is spent to its cap.
+// state of an earlier epoch, whose jobs are then kept. Each of the shard's days that the view has loaded is spent to its cap.
 func Forfeit(shard int, view *catalog.View, epoch shipping.Epoch, store kv.Store) {
 	machine := NewReplayer(shard, view.Shards, store)
 	version, clockMillis := machine.Progress()
 	if changes := changesAfter(view, version); changes != nil {
 		configure := pb.Encode(&pb.Command{Kind: &pb.Command_Configure{Configure: changes}})
 		machine.Apply(1, 1, pb.EncodeEntry(&pb.Batch{Format: state.FormatV4, ClockMillis: clockMillis, Commands: [][]byte{configure}}))
+	}
+	for begun := machine.Epoch(); begun.Restores()+1 < epoch.Restores(); { // an audit expects each restart that the catalog has
+		begun, _ = begun.Next(0) // there is a later one
+		machine.Restore(begun, nil)
 	}
 	shipping.Restart(machine, store, epoch)
 }

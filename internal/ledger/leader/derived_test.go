@@ -14,7 +14,7 @@ func TestAnAnswerFromBeforeARestoreIsWorkedOutAgain(t *testing.T) {
 	c.run(time.Second)
 	job := newJob("free", 0, 6, 1)
 	job.Derived = &pb.Derived{Answer: []byte("{}"), Restores: new(uint32(0)), SettingsVersion: c.members[0].machine.shard.Dataset(1).SettingsVersion()}
-	if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_BEHIND {
+	if reply := c.await(c.begin(job)); reply.Status != pb.Status_STATUS_STALE { // a node would only resend it if the shard were behind
 		t.Fatalf("got %v", reply)
 	}
 	*job.Derived.Restores++

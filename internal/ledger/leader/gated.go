@@ -52,3 +52,6 @@ func (m *Machine) FoldedByRestore(ceilings []byte) []uint32 { return m.shard.Fol
 
 // Restore turns a replayed log into the first state of a new epoch. With no ceilings, every loaded day is spent to its cap.
 func (m *Machine) Restore(epoch shipping.Epoch, ceilings []byte) { m.shard.Restore(epoch, ceilings) }
+
+// Epoch returns that of the state.
+func (m *Machine) Epoch() shipping.Epoch { return m.shard.Epoch() }

@@ -30,7 +30,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 			d = s.addDataset(change.Id, change.Cap, nil)
 		}
 		d.book.Configure(settingsIn(change))
-		d.settingsVersion, d.isClosed = change.SettingsVersion, change.Closed
+		d.settingsVersion, d.isClosed, d.forfeits = change.SettingsVersion, change.Closed, change.Forfeits
 		for _, days := range change.Changes {
 			if days.PartsPerMillion > 0 {
 				d.book.UnlockEarly(ledger.Days(days.First, days.Last), days.PartsPerMillion)

@@ -37,7 +37,7 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 	case arrives && job.Claim.Analyst == pb.Buyer:
 		return s.decidePurchase(decide)
 	case job.Derived != nil && s.isFromBeforeARestore(job.Derived):
-		return Result{Status: pb.Status_STATUS_BEHIND}
+		return Result{Status: pb.Status_STATUS_STALE}
 	case job.Derived != nil:
 		return s.decideDerived(job, record)
 	case decide.Attempt != nil && decide.SettingsVersion != d.settingsVersion:

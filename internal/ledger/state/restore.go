@@ -79,6 +79,9 @@ func (s *Shard) Restore(epoch shipping.Epoch, ceilings []byte) {
 	s.arrivals.unlocked[s.index] = ledger.NumbersAfter(epoch.Restores())
 }
 
+// Epoch returns the shard's own.
+func (s *Shard) Epoch() shipping.Epoch { return s.epoch }
+
 // Restores counts the restores that have led to this epoch.
 func (s *Shard) Restores() int { return s.epoch.Restores() }
 
@@ -89,6 +92,14 @@ func (s *Shard) isFromBeforeARestore(derived *pb.Derived) bool {
 		restores += shipping.Epoch(epoch).Restores()
 	}
 	return derived.Restores != nil && int(*derived.Restores) < restores
+}
+
+// mayBeForgotten reports whether this home may have answered a job before a restart that forgot it. Such a job's last
+// day is full, so it cannot pay. It must get no free answer either, since that may not be the one that it had.
+func (s *Shard) mayBeForgotten(claim *pb.Claim) bool {
+	return slices.ContainsFunc(s.datasets[claim.Dataset].forfeits, func(forfeit *pb.Forfeit) bool {
+		return int(forfeit.Shard) == s.index && forfeit.First <= claim.Last && claim.Last <= forfeit.Last
+	})
 }
 
 // ChargesAtRestores returns the length of a dataset's charge log at each restore. It is 0 for those before the log began.

@@ -86,7 +86,7 @@ func (s *Shard) scopeOf(job *pb.Job) budget.Reuse {
 }
 
 func (s *Shard) mayReuse(job *pb.Job) bool {
-	if !job.Reuse || s.scopeOf(job) == budget.Reuse_REUSE_OFF {
+	if !job.Reuse || s.scopeOf(job) == budget.Reuse_REUSE_OFF || s.mayBeForgotten(job.Claim) {
 		return false
 	}
 	// A limit of 0 allows nothing. Replicas of release 0.3.0 do not know this rule, so it waits for format 4.

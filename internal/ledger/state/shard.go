@@ -72,8 +72,9 @@ type Dataset struct {
 	charges         chargeLog
 	steppedMillis   int64
 	settingsVersion uint64
-	isClosed        bool     // as in a DatasetChange
-	restores        []uint64 // as in the DatasetHeader
+	isClosed        bool          // as in a DatasetChange
+	forfeits        []*pb.Forfeit // likewise
+	restores        []uint64      // as in the DatasetHeader
 	exactRestores   []uint32
 	loads           loadVersions
 	sharedUses      map[uint64]uint64 // see SharedUses
@@ -117,7 +118,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	for _, stored := range header.Datasets {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
-		d.isClosed = stored.Closed
+		d.isClosed, d.forfeits = stored.Closed, stored.Forfeits
 		d.restores, d.exactRestores = stored.Restores, stored.ExactRestores
 		for _, use := range stored.SharedUses {
 			d.sharedUses[use.Key] = use.Jobs
@@ -182,6 +183,7 @@ func (s *Shard) Savepoint() {
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
 			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, ExactRestores: d.exactRestores, SharedUses: d.SharedUses(), Closed: d.isClosed,
+			Forfeits: d.forfeits,
 		})
 	}
 	s.outcomes.savepoint()

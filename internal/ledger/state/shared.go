@@ -105,7 +105,7 @@ func (s *Shard) decidePurchase(decide *pb.Decide) Result {
 func (s *Shard) decideDerived(job *pb.Job, record *pb.Record) Result {
 	d := s.datasets[job.Claim.Dataset]
 	switch {
-	case job.DataVersion != s.DataVersion(job.Claim) || job.Derived.SettingsVersion < d.settingsVersion:
+	case job.DataVersion != s.DataVersion(job.Claim) || job.Derived.SettingsVersion < d.settingsVersion || s.mayBeForgotten(job.Claim):
 		return Result{Status: pb.Status_STATUS_STALE}
 	case job.Derived.Original != nil && !s.isWholeFor(job, job.Derived.Original.Key()):
 		return Result{Status: pb.Status_STATUS_STALE}

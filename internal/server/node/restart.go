@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -56,10 +57,10 @@ func (n *node) restartShard(ctx context.Context, actor string, view *catalog.Vie
 			return err
 		}
 	}
-	survivor := bestSurvivor(group, n.gather(ctx, view))
+	survivor, remains := bestSurvivor(group.In(view.Epoch(shard)), n.gather(ctx, view))
 	return n.host.Found(replica.Restoration{Group: group, Epoch: epoch, Index: 1, Term: 1, Fill: func(store kv.Store, flush func()) error {
-		if survivor != 0 { // it deletes its replica once the catalog has the new epoch
-			if err := n.host.Survivor(ctx, survivor, group)(store, flush); err != nil {
+		if survivor != 0 { // it deletes its replica once the new epoch has a leader
+			if err := n.host.Survivor(ctx, survivor, remains)(store, flush); err != nil {
 				return apitypes.Errorf(http.StatusServiceUnavailable, "survivor_unavailable", "nothing was changed, since node %d did not give what it has of shard %d: %v", survivor, shard, err)
 			}
 		}
@@ -72,17 +73,25 @@ func (n *node) restartShard(ctx context.Context, actor string, view *catalog.Vie
 	}})
 }
 
-// bestSurvivor returns the node whose replica of a group has applied the most, or 0.
-func bestSurvivor(group replica.GroupID, reports []report) (node transport.NodeID) {
-	var most uint64
+// bestSurvivor returns the node whose replica has got furthest in the latest epoch that is left of a group, or 0.
+func bestSurvivor(present replica.GroupID, reports []report) (node transport.NodeID, best replica.Status) {
 	for i, report := range reports {
+		consider := func(r replica.Status) {
+			if r.Group.Base() == present.Base() && r.Applied > 0 && cmp.Or(cmp.Compare(r.Group, best.Group), cmp.Compare(r.Committed, best.Committed)) > 0 {
+				node, best = transport.NodeID(i+1), r
+			}
+		}
+		for _, r := range report.Ended {
+			consider(r)
+		}
 		for _, r := range report.Replicas {
-			if r.Group == group && r.Applied > most {
-				node, most = transport.NodeID(i+1), r.Applied
+			if r.Group == present.Base() {
+				r.Group = present
+				consider(r)
 			}
 		}
 	}
-	return node
+	return node, best
 }
 
 // checkRestart only keeps an operator from giving up budget for nothing. A restart is safe even if the old group lives.

@@ -32,7 +32,8 @@ const (
 type report struct {
 	Node      apitypes.NodeStatus
 	Replicas  []replica.Status
-	Disk      uint64 // that the replicas are on
+	Ended     []replica.Status // of earlier epochs
+	Disk      uint64           // that the replicas are on
 	Lineage   uint64
 	ConfigDir string // for commands that an operator must run on the node
 	// CatalogEpoch is as of Node.CatalogVersion.
@@ -76,7 +77,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 		r.Node.CertificateEnds = certificate.Leaf.NotAfter
 		r.Node.CertificateSHA256 = fmt.Sprintf("%x", sha256.Sum256(certificate.Leaf.Raw))
 	}
-	r.Disk, r.CatalogEpoch = n.host.Disk(), view.EpochOf(catalog.Group)
+	r.Disk, r.Ended, r.CatalogEpoch = n.host.Disk(), n.host.Ended(), view.EpochOf(catalog.Group)
 	r.Exposed, r.HiddenFolder = n.host.Exposed(), n.hiddenFolder.Load()
 	r.Answers, r.LostDays, r.RowsWhole = n.reportAnswers(), blocks.Lost, blocks.Whole
 	if r.AwaitsMerge = blocks.AwaitsMerge; blocks.Fault != nil {

@@ -30,6 +30,8 @@ type prepared struct {
 	resolved
 	dataVersion uint64
 	meanings    uint64 // see client.Request
+	// isForfeited says that its home may have answered it before a restart, and forgotten that.
+	isForfeited bool
 }
 
 // notInCatalog is a refusal that a node with a newer catalog might not give.
@@ -121,7 +123,7 @@ func (s *Service) prepareOn(ctx context.Context, id uint32, request apitypes.Job
 
 func (s *Service) checkRunnable(view *catalog.View, r resolved) (prepared, error) {
 	version, missing := r.dataset.Version(r.Days)
-	p := prepared{r, version, client.MeaningsOf(view)}
+	p := prepared{r, version, client.MeaningsOf(view), r.dataset.IsForfeited(ledger.Home(r.Days, view.Shards), r.Days.Last)}
 	if refusal := checkLoaded(r.dataset, r.Plan, missing); refusal != nil {
 		return p, notInCatalog{refusal, r.Plan, view.Version}
 	}
@@ -166,7 +168,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 		Wholes: client.Search(wholes), Whole: client.Search(whole),
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
-		Reuse: request.MayReuse(), ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
+		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
 		Fingerprint: p.fingerprint(), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
 	}

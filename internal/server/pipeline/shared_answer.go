@@ -53,7 +53,7 @@ func (p prepared) sharedQuestion(user *catalog.User, request apitypes.JobRequest
 
 func (p prepared) mayShare(user *catalog.User, request apitypes.JobRequest) bool {
 	limit, isLimited := p.dataset.Settings.Limit(budget.Analyst(user.ID))
-	return p.dataset.Settings.GetSharing().GetHasOrdered() && request.MayReuse() && (!isLimited || limit > 0)
+	return p.dataset.Settings.GetSharing().GetHasOrdered() && request.MayReuse() && !p.isForfeited && (!isLimited || limit > 0)
 }
 
 // match returns the best that shared tables can do for a question, which may be nil. It returns nil if they can do nothing.

@@ -82,7 +82,7 @@ func (g *group) takeRequests() []request {
 func (g *group) run(now time.Time) {
 	g.now = now
 	g.foundIfDue()
-	g.deleteIfEnded()
+	isKept := g.deleteIfSucceeded()
 	g.mutex.Lock()
 	events := g.events
 	g.events = g.spareEvents[:0]
@@ -90,7 +90,7 @@ func (g *group) run(now time.Time) {
 	for _, e := range events {
 		if e.action != nil {
 			e.action()
-		} else {
+		} else if !isKept {
 			g.receive(e.from, e.message)
 		}
 	}
@@ -99,7 +99,7 @@ func (g *group) run(now time.Time) {
 
 	ticked := g.ticked.Swap(false)
 	if g.replica != nil {
-		g.replica.advance(now, ticked)
+		g.replica.advance(now, ticked && !isKept)
 	}
 	if g.replica == nil || g.replica.leadership == nil {
 		g.takeRequests() // one can arrive just after a term, and would be carried out in the next, however late

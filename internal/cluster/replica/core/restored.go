@@ -13,7 +13,8 @@ import (
 // never exchange a message with those from after it, however many of them come back.
 //
 // One node founds the new Raft group, as its only voter, and then invites the other wanted nodes as any
-// leader does. A node whose placement names a later epoch deletes its replica of the earlier one.
+// leader does. Once a node's placement names a later epoch, its replica of the earlier one takes no
+// messages and no ticks. It may be the last copy of the group's state, so it stays until the later epoch has a leader.
 
 // A GroupID has the group's number in its low baseBits, and the top of its epoch in the rest.
 // The first epoch is 0, so there the ID is the number.
@@ -82,21 +83,29 @@ func (n *Node) Found(group GroupID, store uint64, at *pb.SnapshotMetadata, done 
 func (g *group) hasEnded() bool { return g.id.hasEnded(*g.node.placement.Load()) }
 
 // hasEnded reports whether a placement names a later epoch of the group.
-func (id GroupID) hasEnded(placement Placement) bool {
+func (id GroupID) hasEnded(placement Placement) bool { return id.latestIn(placement) != id }
+
+// latestIn returns the group's ID in the epoch that a placement names, if that is a later one.
+func (id GroupID) latestIn(placement Placement) GroupID {
 	if placement[id] != nil {
-		return false
+		return id
 	}
 	for placed := range placement {
 		if placed.Base() == id.Base() && placed > id {
-			return true
+			return placed
 		}
 	}
-	return false
+	return id
 }
 
-func (g *group) deleteIfEnded() {
-	if g.replica == nil || !g.hasEnded() {
-		return
+// deleteIfSucceeded reports whether the replica is of an ended epoch and is kept, which one that leads never is.
+func (g *group) deleteIfSucceeded() (isKept bool) {
+	latest := g.id.latestIn(*g.node.placement.Load())
+	if g.replica == nil || latest == g.id {
+		return false
+	}
+	if g.replica.leadership == nil && g.node.Router.Leader(latest) == 0 {
+		return true
 	}
 	g.node.Logger.Warn("deleting a replica from before its group was restored", "group", g.id.Base())
 	store := g.replica.origin.Store
@@ -105,4 +114,5 @@ func (g *group) deleteIfEnded() {
 			g.node.Stores.Drop(store)
 		}
 	})
+	return false
 }

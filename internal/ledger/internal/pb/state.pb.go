@@ -2285,6 +2285,7 @@ type DatasetHeader struct {
 	ExactRestores []uint32     `protobuf:"varint,51,rep,packed,name=exact_restores,json=exactRestores,proto3" json:"exact_restores,omitempty"`
 	SharedUses    []*SharedUse `protobuf:"bytes,45,rep,name=shared_uses,json=sharedUses,proto3" json:"shared_uses,omitempty"`
 	Closed        bool         `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
+	Forfeits      []*Forfeit   `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2381,13 @@ func (x *DatasetHeader) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *DatasetHeader) GetForfeits() []*Forfeit {
+	if x != nil {
+		return x.Forfeits
+	}
+	return nil
 }
 
 // Batch is one log entry.
@@ -3664,7 +3672,9 @@ type DatasetChange struct {
 	Changes         []*DayChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	SettingsVersion uint64       `protobuf:"varint,6,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// No job may be charged, since the dataset is deleted or is about to be.
-	Closed        bool `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
+	// All of them. They are left out until every node runs 0.5.0.
+	Forfeits      []*Forfeit `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3748,6 +3758,74 @@ func (x *DatasetChange) GetClosed() bool {
 	return false
 }
 
+func (x *DatasetChange) GetForfeits() []*Forfeit {
+	if x != nil {
+		return x.Forfeits
+	}
+	return nil
+}
+
+// Forfeit has days that were loaded when a shard was restarted without its log.
+type Forfeit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	First         int32                  `protobuf:"zigzag32,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int32                  `protobuf:"zigzag32,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forfeit) Reset() {
+	*x = Forfeit{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forfeit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forfeit) ProtoMessage() {}
+
+func (x *Forfeit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
+func (*Forfeit) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Forfeit) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Forfeit) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Forfeit) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // DayChange is a load or, with parts_per_million, an early unlock.
 type DayChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -3769,7 +3847,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3859,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3872,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -3864,7 +3942,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3954,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +3967,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -3926,7 +4004,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4016,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4029,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -3987,7 +4065,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4077,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4090,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ceilings) GetEdition() uint64 {
@@ -4040,7 +4118,7 @@ type DatasetCeilings struct {
 
 func (x *DatasetCeilings) Reset() {
 	*x = DatasetCeilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4130,7 @@ func (x *DatasetCeilings) String() string {
 func (*DatasetCeilings) ProtoMessage() {}
 
 func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4143,7 @@ func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
 func (*DatasetCeilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DatasetCeilings) GetId() uint32 {
@@ -4095,7 +4173,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4185,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4198,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Shipped) GetCeilings() []byte {
@@ -4148,7 +4226,7 @@ type Scales struct {
 
 func (x *Scales) Reset() {
 	*x = Scales{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4238,7 @@ func (x *Scales) String() string {
 func (*Scales) ProtoMessage() {}
 
 func (x *Scales) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4251,7 @@ func (x *Scales) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scales.ProtoReflect.Descriptor instead.
 func (*Scales) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Scales) GetGaussian() []float64 {
@@ -4201,7 +4279,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4291,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4304,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Search) GetFingerprints() [][]byte {
@@ -4440,7 +4518,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\xc2\x02\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\xf6\x02\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
@@ -4451,7 +4529,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x0eexact_restores\x183 \x03(\rR\rexactRestores\x129\n" +
 	"\vshared_uses\x18- \x03(\v2\x18.ration.ledger.SharedUseR\n" +
 	"sharedUses\x12\x16\n" +
-	"\x06closed\x18F \x01(\bR\x06closed\"\x95\x01\n" +
+	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
+	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -4547,7 +4626,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breissued\x18\x03 \x01(\bR\breissued\x12*\n" +
 	"\x11access_changed_at\x18Z \x01(\x04R\x0faccessChangedAt\x12!\n" +
-	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\xdc\x01\n" +
+	"\fwithdrawn_at\x18[ \x03(\x04R\vwithdrawnAt\"\x90\x02\n" +
 	"\rDatasetChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x1a\n" +
@@ -4555,7 +4634,12 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06newest\x18\x04 \x01(\x11R\x06newest\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.ration.ledger.DayChangeR\achanges\x12)\n" +
 	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\x12\x16\n" +
-	"\x06closed\x18F \x01(\bR\x06closed\"\xe5\x01\n" +
+	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
+	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\"I\n" +
+	"\aForfeit\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x11R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x11R\x04last\"\xe5\x01\n" +
 	"\tDayChange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x11R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x11R\x04last\x12\x18\n" +
@@ -4614,7 +4698,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -4656,29 +4740,30 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*Fork)(nil),            // 37: ration.ledger.Fork
 	(*Revocation)(nil),      // 38: ration.ledger.Revocation
 	(*DatasetChange)(nil),   // 39: ration.ledger.DatasetChange
-	(*DayChange)(nil),       // 40: ration.ledger.DayChange
-	(*Unlock)(nil),          // 41: ration.ledger.Unlock
-	(*Allowance)(nil),       // 42: ration.ledger.Allowance
-	(*Ceilings)(nil),        // 43: ration.ledger.Ceilings
-	(*DatasetCeilings)(nil), // 44: ration.ledger.DatasetCeilings
-	(*Shipped)(nil),         // 45: ration.ledger.Shipped
-	(*Scales)(nil),          // 46: ration.ledger.Scales
-	(*Search)(nil),          // 47: ration.ledger.Search
-	(*budget.Verdict)(nil),  // 48: ration.budget.Verdict
-	(budget.Crowding)(0),    // 49: ration.budget.Crowding
-	(*budget.Step)(nil),     // 50: ration.budget.Step
+	(*Forfeit)(nil),         // 40: ration.ledger.Forfeit
+	(*DayChange)(nil),       // 41: ration.ledger.DayChange
+	(*Unlock)(nil),          // 42: ration.ledger.Unlock
+	(*Allowance)(nil),       // 43: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 44: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 45: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 46: ration.ledger.Shipped
+	(*Scales)(nil),          // 47: ration.ledger.Scales
+	(*Search)(nil),          // 48: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 49: ration.budget.Verdict
+	(budget.Crowding)(0),    // 50: ration.budget.Crowding
+	(*budget.Step)(nil),     // 51: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	8,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	46, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
-	47, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	47, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	48, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	47, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
-	47, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
+	48, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
+	48, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
 	4,  // 8: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
-	48, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	49, // 9: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 10: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 11: ration.ledger.Record.state:type_name -> ration.ledger.State
 	10, // 12: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
@@ -4695,58 +4780,60 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 23: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
 	21, // 24: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
 	22, // 25: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
-	46, // 26: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
+	47, // 26: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
 	25, // 27: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
 	16, // 28: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
 	37, // 29: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	42, // 30: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	43, // 30: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
 	21, // 31: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
-	49, // 32: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
+	50, // 32: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
 	14, // 33: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
 	7,  // 34: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	28, // 35: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	31, // 36: ration.ledger.Command.end:type_name -> ration.ledger.End
-	16, // 37: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	35, // 38: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
-	3,  // 39: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
-	17, // 40: ration.ledger.Command.list:type_name -> ration.ledger.Listing
-	17, // 41: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	36, // 42: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	41, // 43: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	29, // 44: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	32, // 45: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	33, // 46: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
-	20, // 47: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	45, // 48: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
-	4,  // 49: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
-	49, // 50: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
-	5,  // 51: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 52: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 53: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 54: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 55: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 56: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 57: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 58: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 59: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	34, // 60: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 61: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	32, // 62: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 63: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 64: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	39, // 65: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	38, // 66: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	37, // 67: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	42, // 68: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	40, // 69: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	50, // 70: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	44, // 71: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	46, // 72: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	40, // 35: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
+	28, // 36: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	31, // 37: ration.ledger.Command.end:type_name -> ration.ledger.End
+	16, // 38: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
+	35, // 39: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	3,  // 40: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
+	17, // 41: ration.ledger.Command.list:type_name -> ration.ledger.Listing
+	17, // 42: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
+	36, // 43: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	42, // 44: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	29, // 45: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	32, // 46: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	33, // 47: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	20, // 48: ration.ledger.Command.told:type_name -> ration.ledger.Told
+	46, // 49: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	4,  // 50: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
+	50, // 51: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	5,  // 52: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 53: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 54: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 55: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 56: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 57: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 58: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 59: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 60: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	34, // 61: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 62: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	32, // 63: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 64: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 65: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	39, // 66: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	38, // 67: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	37, // 68: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	43, // 69: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	41, // 70: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	40, // 71: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
+	51, // 72: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	45, // 73: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	47, // 74: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -4782,7 +4869,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
