@@ -11,7 +11,7 @@
 | A copy that was opened with `--everyone` escapes later rules on its original. | True, and meant: it has a rule of its own, which the list shows. That goes once no original has a rule. | Read in `catalog/copies.go` |
 | A contradiction that is too long to prove pays. | True by design, and the answer is right. | Read in `query/impossible.go` |
 | A paid psql query fails once its table's name is ambiguous. `ration up` lists a PostgreSQL address that another cluster holds. A hidden column's name in a comment leaks a bit. | **Not tried** | |
-| Tests click the console's forms until the change shows, and run clients' scripts again on 58000. | **Open.** The product is unchanged, so a stall of four seconds still fails a change or a list of tables. | Sending a form again only after it shows a failure hung the test of a double click. That was undone, and not traced. |
+| Tests click the console's forms until the change shows, and run clients' scripts again on 58000. | [Fixed](bugs/stall-fails-a-consoles-change.md) for the console. A stall of four seconds still fails a statement at PostgreSQL's door. | Its test |
 | The console has no tests of sign-on, several shards, `finishing` or `abandoned`. | It has the first two. The states come only from a stand-in gateway. | Read |
 | A parameter whose type changed pays again after the upgrade. | [Still open](leads-about-answers.md#a-parameter-whose-type-changed-in-the-upgrade), and no code was tried. | |
 

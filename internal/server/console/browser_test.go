@@ -141,16 +141,16 @@ func (b *tab) run() {
 	b.await(`(/outcome is unknown|can't be read/.test(document.querySelector("#result").innerText) && document.querySelector("#run").click(), document.querySelector("#result .card:not(#unknown)"))`)
 }
 
-// submit sends a form until it shows an outcome, since a busy machine may fail a try. It then expects the other texts.
-func (b *tab) submit(form, outcome string, texts ...string) {
+// submit sends a form once, and expects it to show the texts.
+func (b *tab) submit(form string, texts ...string) {
 	b.t.Helper()
-	b.submitUntil(form, form, outcome, texts...)
+	b.submitFor(form, form, texts...)
 }
 
-// submitUntil is submit for a form whose outcome shows in another place.
-func (b *tab) submitUntil(form, place, outcome string, texts ...string) {
+// submitFor is submit for a form whose outcome shows in another place.
+func (b *tab) submitFor(form, place string, texts ...string) {
 	b.t.Helper()
-	b.await(fmt.Sprintf(`document.querySelector(%q).innerText.includes(%q) || document.querySelector(%q).click()`, place, outcome, form+" button"))
+	b.click(form + " button")
 	b.expect(place, texts...)
 }
 

@@ -54,11 +54,11 @@ func TestTheBudgetPage(t *testing.T) {
 		before := sharing(t)
 		b.set("#declare [name=shared]", "count by sex")
 		b.write("#declare [name=rho]", "0,01")
-		b.submitUntil("#declare", "#declare .stack", "ρ a day must be a number")
+		b.submitFor("#declare", "#declare .stack", "ρ a day must be a number")
 		b.write("#declare [name=rho]", "0.01")
 		b.expect("#declare-price", "ρ = 0.01, or ", "% of the cap, on each loaded day")
 		b.write("#declare [name=days]", "1,5")
-		b.submitUntil("#declare", "#declare .stack", "Newest days must be a whole number")
+		b.submitFor("#declare", "#declare .stack", "Newest days must be a whole number")
 		b.write("#bound [name=percent]", "7,5")
 		b.submit("#bound", "must be a whole number")
 		if after := sharing(t); after.Percent != before.Percent || len(after.SharedTables) > 0 {

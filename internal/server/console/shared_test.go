@@ -15,22 +15,21 @@ func checkSharedTables(b *tab) {
 		b.set("#declare [name=shared]", name)
 		b.set("#declare [name=rho]", "0.05")
 		b.set("#declare [name=days]", "7")
-		b.submitUntil("#declare", place, outcome)
+		b.submitFor("#declare", place, outcome)
 	}
 	declare("count by nothing", "#declare", `no column "nothing"`)
 	b.expect("#declare [role=alert]", `no column "nothing"`)
 	declare("count by sex", "#shared", "count by sex")
 	b.expect("#shared", "count by sex", "declared")
 	b.click("#shared td button")
-	b.await(`((drop, failure) => !drop || failure && (failure.remove(), drop.click()))(
-		document.querySelector("#shared td button"), document.querySelector("#shared [role=alert]"))`)
+	b.await(`!document.querySelector("#shared td button")`)
 	declare("count by region", "#shared", "count by region")
 
 	b.set("#bound [name=percent]", "50")
 	b.set("#bound [name=forbidden]", "diagnosis, payer")
-	b.submitUntil("#bound", "#shared", "50% of each day", "none with diagnosis, payer")
+	b.submitFor("#bound", "#shared", "50% of each day", "none with diagnosis, payer")
 	b.set("#bound [name=forbidden]", "payer")
-	b.submitUntil("#bound", "#shared", "none with payer.")
+	b.submitFor("#bound", "#shared", "none with payer.")
 	b.do(chromedp.Evaluate[chromedp.Void](`void document.querySelector("#shared").scrollIntoView()`))
 	b.screenshot("shared")
 }

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"ration/client"
@@ -49,7 +50,7 @@ func TestTheStewardsForms(t *testing.T) {
 
 	run("save-once-on-a-double-click", func(b *tab, _ *gateway, _ string) {
 		b.write("#shares [name=weight]", "2")
-		b.doubleClick("#shares button", func() { b.submit("#shares", "Saved") })
+		b.doubleClick("#shares button", func() { b.expect("#shares", "Saved") })
 		b.expect("#shares", "Saved")
 	})
 
@@ -67,6 +68,19 @@ func TestTheStewardsForms(t *testing.T) {
 		wantForbidden(b.t, analyst)
 		b.submit("#shares", "Saved", analyst+"\t1\t0.5")
 	})
+
+	for _, method := range []string{"GET", "PATCH"} {
+		run("outlast-a-stall-in-"+strings.ToLower(method), func(b *tab, g *gateway, analyst string) {
+			b.write("#shares [name=weight]", "3")
+			g.fail(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/v1/catalog" || r.Method == http.MethodPatch {
+					g.mend()
+				}
+				noMajority(w, r)
+			}, method)
+			b.submit("#shares", "Saved", analyst+"\t3")
+		})
+	}
 
 	run("undo-nothing-by-coming-late", func(b *tab, g *gateway, analyst string) {
 		g.fail(hangUp, "PATCH")

@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { button, el, fill, refill, showFailure, table } from "./dom.js";
 import { count, number, percent as formatPercent, rho, rough } from "./format.js";
 import { howToWrite, numberField, readCount, readNumber } from "./numbers.js";
-import { catalogVersion, change as order, form } from "./steward.js";
+import { catalogVersion, change as order, form, insist } from "./steward.js";
 
 // sharedCards returns the list of the dataset at path, and for a steward the forms that change it,
 // which call changed. It also returns a function that reads the list again.
@@ -83,7 +83,7 @@ export async function sharedCards(path, { cap, mayChange, changed, signal }) {
       body.allow = prefilled.filter((column) => !columns.includes(column));
     }
     const seen = await catalogVersion(signal);
-    show(await fetchList());
+    show(await insist(fetchList, signal));
     if ("percent" in body && ![before.percent, body.percent].includes(shown.percent)) {
       throw new Error(`Nothing was saved, since the percent has been set to ${shown.percent} meanwhile. Save again to replace it.`);
     }

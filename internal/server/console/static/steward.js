@@ -1,6 +1,6 @@
 // A steward's controls: opening budget early, and analysts' weights and limits.
 
-import { call, get, newID } from "./api.js";
+import { call, get, newID, retryPauseMillis, sleep } from "./api.js";
 import { el, fill, notice, showFailure, table } from "./dom.js";
 import { number, range, rho } from "./format.js";
 import { howToWrite, numberField, readNumber } from "./numbers.js";
@@ -14,12 +14,27 @@ export async function stewardCards(path, days, changed, signal) {
   return { cards: el("div.halves", unlockCard(path, days, changed, signal), shares.card), reread: shares.reread };
 }
 
-export const catalogVersion = async (signal) => (await get("/v1/catalog", signal)).version;
+// A change outlasts a stall of the cluster that is this long, as the command's does.
+const retryMillis = 15000;
+
+// insist repeats a request that is safe to repeat, while the cluster is unavailable.
+export async function insist(request, signal) {
+  for (const giveUp = Date.now() + retryMillis; ; await sleep(retryPauseMillis, signal)) {
+    try {
+      return await request();
+    } catch (error) {
+      if (!error.retryable || Date.now() > giveUp) throw error;
+    }
+  }
+}
+
+export const catalogVersion = async (signal) => (await insist(() => get("/v1/catalog", signal), signal)).version;
 
 // change names itself and the version that it was made against, so a copy that arrives twice, or late, undoes nothing.
 export async function change(method, path, seen, body, signal) {
+  const named = `${path}?${new URLSearchParams({ change: newID(), seen })}`;
   try {
-    return await call(method, `${path}?${new URLSearchParams({ change: newID(), seen })}`, { body, signal });
+    return await insist(() => call(method, named, { body, signal }), signal);
   } catch (error) {
     if (!error.retryable || error.reason.code === "not_in_force") throw error;
     throw new Error(`The change may have been made, or may yet be. Make it again to be sure. ${error.message}`);
@@ -92,7 +107,7 @@ function sharesCard(path, policy, analysts, changed, signal) {
     const unreadable = settings.find(({ value }) => Number.isNaN(value));
     if (unreadable) throw new Error(`${unreadable.field.title} must be a number, or empty. ${howToWrite}`);
     const seen = await catalogVersion(signal);
-    await reread();
+    await insist(reread, signal);
     if (settings.some(({ field: { key }, value }) => ![own(shown[key], name), value ?? undefined].includes(own(policy[key], name)))) {
       throw new Error(`Nothing was saved, since that setting of ${name} has been changed meanwhile. See the table, and save again to replace it.`);
     }
