@@ -250,8 +250,10 @@ func (m *model) noteSeed(draw *client.Draw, at *site) {
 	m.count("job: answered in a disaster")
 	m.logf("the seed of %v reaches a node (of a lost site: %v)", j, at.lost)
 	settings := cmp.Or(d.boundSettings[nonce], m.boundSettings)
-	if at.lost {
+	if at.mayActAlone {
 		settings = min(settings, at.lastSettings)
+	}
+	if at.lost {
 		m.count("job: answered by machines that were taken for lost")
 	}
 	m.addAnswer(j, draw.Data.Version, settings)

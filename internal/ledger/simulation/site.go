@@ -16,7 +16,8 @@ type site struct {
 	// other, if it is set, gets half of the messages, as if the two sites' addresses were mixed up.
 	other *site
 	lost  bool
-	// lastSettings were confirmed when it was lost. It can hear of no later ones.
+	// mayActAlone says that it was lost with an allowance, which it spends under lastSettings since it hears of no later ones.
+	mayActAlone  bool
 	lastSettings uint64
 	// restored machines have no order to found a cluster.
 	restored bool
@@ -64,7 +65,7 @@ func (w *world) loseSite(d *disaster) {
 			n.vaultCuts++
 		}
 	}
-	old.lost, old.lastSettings = true, w.model.boundSettings
+	old.lost, old.mayActAlone, old.lastSettings = true, !w.releasesOnlyShipped(), w.model.boundSettings
 	w.openSite()
 	comeBack := func() {
 		w.strays = old.machines
