@@ -28,6 +28,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Means, variances and percentiles from noisy integers](derived-statistics.md)
 - [Intervals for rows that noise picks](picked-rows.md)
 - [Pricing questions about cohorts](cohort-planner.md)
+- [Exact quotients within a patient](exact-quotients.md)
 - [The top ten of a large product of keys](large-products.md)
 - [A table of patients, and enrolment](patients-and-enrolment.md)
 

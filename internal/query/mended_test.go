@@ -324,18 +324,45 @@ func TestAPatientOnAThresholdStaysOnItThroughArithmetic(t *testing.T) {
 	}
 }
 
-func TestKnownNinePlacesStillMissSomeThresholds(t *testing.T) {
+// countOfOnePatient applies a test to a patient with three drugs: a, a and b, each with an amount of 1.
+func countOfOnePatient(test string) string {
 	rows := cohort.Memory{2: nil}
-	for i, code := range []uint32{0, 0, 1} { // each with an amount of 1
+	for i, code := range []uint32{0, 0, 1} {
 		rows[1] = append(rows[1], cohort.Row{Day: wardDays.First + day.Day(30*i), Codes: []uint32{code, 0, 0}})
 	}
-	for _, test := range []string{
-		"FLOOR(3000000 * AVG((code = 'a')::int)) = 2000000",
-		"MAX(LOG(LEAST(amount, 2) + 1)) + MAX(LOG(LEAST(amount, 2) + 4)) + MAX(EXP(-25 - amount::float)) > 1",
+	plan, err := Prepare(must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING "+test+") t")), ward, wardDays, hugeRho)
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprint(runExactly(plan, ward, rows).Rows)
+}
+
+func TestAThresholdIsExactOrRefused(t *testing.T) {
+	const passes, fails, refused = "[[1]]", "[[0]]", "nine decimal places"
+	for _, c := range []struct{ test, want string }{
+		{"FLOOR(3000000 * AVG((code = 'a')::int)) = 2000000", passes},
+		{"FLOOR(3 * (MAX(amount * 20) / NULLIF(AVG(amount * 30000 - 29970), 0))) = 2", passes},
+		{"1.0 * MAX(amount) / SUM(amount * 30000000000) > 0", passes},
+		{"AVG((code = 'a')::int) > 0.666666666", passes},
+		{"SUM(amount / (amount + 2.0)) + MAX(amount / (amount + 2.0)) >= 4 / 3.0", passes},
+		{"SUM(amount * 4.0 / (amount + 8)) >= 4 / 3.0", passes},
+		{"300000 * AVG(amount / (amount + 2.0)) >= 100000", passes},
+		{"FLOOR(3000000 * AVG(amount / (amount + 2.0))) = 1000000", refused},
+		{"MAX(LOG(LEAST(amount, 2) + 1)) + MAX(LOG(LEAST(amount, 2) + 4)) + MAX(EXP(-25 - amount::float)) > 1", refused},
+		{"AVG(1 / (1 + EXP(8 - 1.1 * amount))) >= 0.8", fails},
+		{"AVG(1 / (1 + EXP(-30.5 + amount))) >= 0.8", passes},
+		{"AVG(1 / (1 + EXP(-30.5 + amount))) >= 1", refused},
 	} {
-		plan, err := Prepare(must(Parse("SELECT COUNT(*) FROM (SELECT 1 FROM drugs GROUP BY patient_id HAVING "+test+") t")), ward, wardDays, hugeRho)
-		if err != nil || fmt.Sprint(runExactly(plan, ward, rows).Rows) != "[[0]]" {
-			t.Fatal("the bug has gone, so take it out of the README's known issues:", test, err)
+		if got := countOfOnePatient(c.test); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", c.test, got, c.want)
+		}
+	}
+}
+
+func TestKnownAnInexactValueNextToAThresholdCountsAsOnIt(t *testing.T) {
+	for _, test := range []string{"MAX(LN(amount + 1)) < 0.693147181", "AVG(amount / (amount + 2.0)) > 0.333333333"} {
+		if got := countOfOnePatient(test); got != "[[0]]" {
+			t.Fatal("the bug has gone, so take it out of the README's known issues:", test, got)
 		}
 	}
 	t.Skip("KNOWN BUG: a patient who passes each of these tests is not counted")

@@ -10,6 +10,6 @@
 
 **A tester of that fix** found `copay / mean > 0` false for 1/30,000, since the tolerance could be four units of a quotient with five places. There is now none over a millionth, and none at 0 unless terms were added up (`TestASmallQuotientByAMeanIsNotTakenForZero`). `TRUNC`, `%` and an equality of two computed sides had been left out, and are now covered.
 
-**Limits.** The tolerance stops at a millionth, so a share that is multiplied by over 1,000 after its cut can still miss. A value that truly lies within the tolerance counts as a tie. Where PostgreSQL's own last digit misses a tie, as in `3 * (1/3.0)`, Ration gives what exact arithmetic does.
+**A second tester** found that `FLOOR(3 * (copay / mean))` had lost its tolerance by that repair. Quotients are now [exact fractions](../exact-quotients.md), and the tolerance is only for what has none.
 
-**Test.** `TestAPatientOnAThresholdStaysOnItThroughArithmetic`.
+**Tests.** `TestAPatientOnAThresholdStaysOnItThroughArithmetic`, `TestAThresholdIsExactOrRefused`, `TestRandomThresholdsAgreeWithPostgreSQL`.

@@ -8,4 +8,8 @@ var (
 
 	RoundDown, RoundUp = ofOneNumber["floor"].Function, ofOneNumber["ceil"].Function
 	ToWhole, RoundAt   = toWhole, roundAt
+
+	// These are tabulated, but a program must know where their steps are.
+	Sign, Truncate          = ofOneNumber["sign"].Function, ofOneNumber["trunc"].Function
+	TruncateAt, RoundToEven = truncateAt, roundToEven
 )

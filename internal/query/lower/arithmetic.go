@@ -20,8 +20,8 @@ var arithmetic = map[*expr.Function]func(c compiler, args []value) value{
 	expr.Over:      func(c compiler, args []value) value { return c.quotientOf(args[0], args[1]) },
 	expr.ToFloat:   func(_ compiler, args []value) value { return args[0] },
 	expr.ToNumeric: func(_ compiler, args []value) value { return args[0] },
-	expr.RoundDown: func(c compiler, args []value) value { return c.floorOf(args[0]) },
-	expr.RoundUp:   func(c compiler, args []value) value { return c.ceilingOf(args[0]) },
+	expr.RoundDown: func(c compiler, args []value) value { return c.floorOf(c.forSteps(args[0], 1)) },
+	expr.RoundUp:   func(c compiler, args []value) value { return c.ceilingOf(c.forSteps(args[0], 1)) },
 	expr.ToWhole:   func(c compiler, args []value) value { return c.roundedAt(args[0], cohort.Number(0)) },
 	expr.RoundAt:   func(c compiler, args []value) value { return c.roundedAt(args[0], args[1].number) },
 }
@@ -44,7 +44,8 @@ func applying(kind cohort.Kind) operation {
 
 func inSteps(kind cohort.Kind) func(compiler, []value) value {
 	return func(c compiler, args []value) value {
-		return inCommonUnits(applying(kind))(c, []value{c.onThousandth(args[0]), args[1]})
+		c.refuseSlopIf(args[1].cut && !args[1].ofFunction || args[0].cut && args[0].scale%args[1].scale != 0)
+		return inCommonUnits(applying(kind))(c, []value{c.onStep(args[0], min(args[1].scale, 1000)), args[1]})
 	}
 }
 
@@ -122,10 +123,13 @@ func (c compiler) sumOfTerms(n *expr.Node) (sum value, terms []value) {
 	}
 	left, leftTerms := c.sumOfTerms(n.Args[0])
 	right, rightTerms := c.sumOfTerms(n.Args[1])
-	sum = arithmetic[n.Function](c, []value{left, right})
-	sum.shifted, sum.vanished = sum.loss > 0, vanishedInSum(left, right, n.Function == expr.Minus)
-	sum.slop, sum.cancels = errorOf(left)+errorOf(right), sum.cut
-	return sum, append(leftTerms, rightTerms...)
+	return c.calculated(n.Function, []value{left, right}, func(c compiler, sides []value) value {
+		sum := arithmetic[n.Function](c, sides)
+		sum.shifted, sum.vanished = sum.loss > 0, vanishedInSum(left, right, n.Function == expr.Minus)
+		sum.slop, sum.cancels = errorAmong(left, sum)+errorAmong(right, sum), sum.cut
+		sum.stretch = max(left.stretch, right.stretch)
+		return sum
+	}), append(leftTerms, rightTerms...)
 }
 
 // snapped takes a sum of some terms that were each cut by less than a unit. If that can have moved
@@ -135,9 +139,7 @@ func snapped(sum value, terms *cohort.Expr) value {
 		return sum
 	}
 	const step = 1000
-	nearest := times(rounded(value{sum.number, encoding{scale: step}}, 1).number, step)
-	isNear := all(cohort.Apply(cohort.AtMost, minus(sum.number, nearest), terms), cohort.Apply(cohort.AtMost, minus(nearest, sum.number), terms))
-	sum.number = choose(isNear, nearest, sum.number)
+	sum.number = onMultiple(sum.number, cohort.Number(step), cohort.Apply(cohort.Least, terms, cohort.Number(step/2)))
 	return sum
 }
 
@@ -166,8 +168,9 @@ func (c compiler) roundedAt(v value, places *cohort.Expr) value {
 		syntax.Refuse(syntax.Unsupported, syntax.Nowhere, "in a join or a subquery, ROUND takes a constant number of places from -%d to %[1]d", most)
 	}
 	scale := expr.PowerOfTen(int(max(0, places.Value)))
+	v = c.forSteps(v, 2*scale)
 	if c.checkRounding(v, scale); scale < coarsestScale/10 { // so that the tolerance is far under a step
-		v = c.awayFromZero(v)
+		v = c.awayFromZero(v, scale)
 	}
 	if places.Value >= 0 {
 		return rounded(v, scale)

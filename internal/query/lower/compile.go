@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/cohort"
@@ -175,22 +176,25 @@ func (c compiler) byOperation(n *expr.Node) value {
 	case n.Op == expr.Case:
 		return c.choice(n)
 	case n.Function == expr.Larger && n.Args[1].Function == expr.Minus && n.Args[1].Args[0].Op == expr.Constant && expr.Equal(n.Args[0], n.Args[1].Args[1]):
-		return c.ofOrdered(cohort.Greatest, n.Args[0].Offset, c.nodes(n.Args...)) // ABS, whose two sides are NULL together
+		return c.extreme(cohort.Greatest, n.Args[0].Offset, c.nodes(n.Args...)) // ABS, whose two sides are NULL together
 	case n.Function == expr.Plus || n.Function == expr.Minus:
 		sum, terms := c.sumOfTerms(n)
 		cut := slices.DeleteFunc(terms, func(term value) bool { return !term.cut && sum.scale%term.scale == 0 })
-		if len(cut) > 1 && c.rules.Mends(expr.Sampler050) {
+		if _, isExact := c.fractions[sum]; len(cut) > 1 && !isExact && c.rules.Mends(expr.Sampler050) {
 			return snapped(sum, cohort.Number(int64(len(cut))))
 		}
 		return sum
 	}
 	if operation := arithmetic[n.Function]; operation != nil {
-		return operation(c, c.nodes(n.Args...))
+		return c.calculated(n.Function, c.nodes(n.Args...), operation)
 	}
 	return c.ofOneArgument(n)
 }
 
 func (c compiler) equality(offset int, sides ...value) *cohort.Expr {
+	if test := c.comparedExactly(cohort.Equal, sides); test != nil {
+		return test
+	}
 	c.checkComparable(sides[0], sides[1])
 	c.refuseTieIf(c.mayHideLess(sides[0], sides[1]) || c.mayHideLess(sides[1], sides[0]))
 	given := slices.Clone(sides)
@@ -212,6 +216,9 @@ func isEquality(n *expr.Node) bool {
 
 func (c compiler) comparison(kind cohort.Kind, n *expr.Node) value {
 	sides := c.nodes(n.Args...)
+	if test := c.comparedExactly(kind, sides); test != nil {
+		return value{test, whole}
+	}
 	c.checkComparable(sides[0], sides[1])
 	mayErr := kind == cohort.Less && c.mayHideLess(sides[0], sides[1]) || kind == cohort.AtMost && c.mayHideLess(sides[1], sides[0])
 	given := slices.Clone(sides)
@@ -243,7 +250,7 @@ func (c compiler) choice(n *expr.Node) value {
 	if kind, isExtreme := extremes[arms[1].Function]; isExtreme && isFallback(arms, 0) {
 		a, b := arms[1].Args[0], arms[1].Args[1]
 		if len(arms) == 3 && a.Op == expr.Constant && expr.Equal(arms[2], a) || len(arms) == 5 && isFallback(arms, 2) && expr.Equal(arms[3], a) && expr.Equal(arms[4], b) {
-			return c.ofOrdered(kind, a.Offset, c.nodes(a, b))
+			return c.extreme(kind, a.Offset, c.nodes(a, b))
 		}
 	}
 	var results []value
@@ -251,12 +258,21 @@ func (c compiler) choice(n *expr.Node) value {
 		results = append(results, c.node(arms[i]))
 	}
 	results = append(results, c.node(arms[len(arms)-1]))
-	common := c.alike(results, false, n.Offset)
-	number := results[len(results)-1].number
-	for i, result := range slices.Backward(results[:len(results)-1]) {
-		number = choose(c.node(arms[2*i]).number, result.number, number)
+	return c.oneOf(results, func(i int) *cohort.Expr { return c.node(arms[2*i]).number }, n.Offset)
+}
+
+// oneOf returns the first of some results whose test is true, or else the last, which has none.
+func (c compiler) oneOf(results []value, testOf func(int) *cohort.Expr, offset int) value {
+	r, fractions := c.reckon(results...)
+	common, last := c.alike(results, false, offset), len(results)-1
+	number, exact := results[last].number, fractions[last]
+	for i, result := range slices.Backward(results[:last]) {
+		test := testOf(i)
+		if number = choose(test, result.number, number); !r.failed {
+			exact = r.chosen(test, fractions[i], exact)
+		}
 	}
-	return value{number, common}
+	return r.keep(value{number, common}, exact)
 }
 
 // isFallback reports whether the arm of a CASE at some position is WHEN x IS NOT NULL THEN x.
@@ -295,11 +311,27 @@ func (c compiler) ofOneArgument(n *expr.Node) value {
 	if n.Function == expr.AddMonths && varying[0] == n.Args[0] {
 		return c.monthsLater(function, arguments[0])
 	}
-	v, fits := c.tabulated(function, c.onThousandth(arguments[0]))
+	steps := stepsOf(n)
+	v, fits := c.tabulated(function, c.onStep(c.forSteps(arguments[0], steps), cmp.Or(steps, 1000)))
 	if !fits {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this function's argument has too many values: cap it with LEAST, or band it with FLOOR")
 	}
 	return v
+}
+
+// stepsOf is for forSteps. Only a function with few results, such as SIGN or TRUNC, can be tabulated over a quotient.
+func stepsOf(n *expr.Node) int64 {
+	switch n.Function {
+	case expr.Sign, expr.Truncate:
+		return 1
+	case expr.RoundToEven:
+		return 2
+	case expr.TruncateAt:
+		if places := n.Args[1]; places.Op == expr.Constant && !places.Value.IsNull() {
+			return expr.PowerOfTen(int(min(max(places.Value.Int(), 0), 9)))
+		}
+	}
+	return 0
 }
 
 // monthsLater adds months to a date as a number of days, which varies little, so that the result stays near the date for all to see.

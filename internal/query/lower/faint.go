@@ -1,6 +1,8 @@
 package lower
 
 import (
+	"math"
+
 	"ration/internal/cohort"
 	"ration/internal/query/bounding"
 	"ration/internal/query/expr"
@@ -31,6 +33,7 @@ func (c compiler) productOf(a, b value) value {
 		c.refuseLossIf(result.loss > mostLoss)
 	}
 	result.slop, result.cancels = c.slopOfProduct(result, a, b), a.cancels || b.cancels
+	result.stretch, result.ofFunction = stretchOf(a)*stretchOf(b), a.ofFunction || b.ofFunction
 	result.vanished = c.vanishedTimes(a.vanished, b).or(c.vanishedTimes(b.vanished, a))
 	return result
 }
@@ -39,18 +42,13 @@ func (c compiler) quotientOf(a, b value) value {
 	c.refuseLossIf(c.mayBeLost(b, b.loss))
 	result := c.divide(a, b)
 	if isNumber(b.number) && b.number.Value > 0 { // which cuts nothing
-		result.slop = errorOf(a) / constantOf(b)
+		result.stretch = stretchOf(a) / constantOf(b)
 		result.vanished = c.vanishedTimes(a.vanished, value{cohort.Number(b.scale), encoding{scale: b.number.Value}})
 	} else {
 		result.vanished, result.round = c.vanishedInQuotient(a, b)
-		if a.cut || b.cut { // which takes the divisor to be about 1 or more
-			result.slop = errorOf(a) + errorOf(result)
-		}
+		result.stretch = a.stretch
 	}
-	if result.cancels = a.cancels; b.cut {
-		const usualQuotient = 10 // since its bound is huge if the divisor can be near 0
-		result.slop += float64(errorOf(b) * min(c.size(result), usualQuotient))
-	}
+	result.slop, result.cancels, result.ofFunction = c.slopOfQuotient(result, a, b), a.cancels, a.ofFunction || b.ofFunction
 	if low, _ := c.domainOf(b).Ends(); a.loss > 0 {
 		result.loss, result.shifted = max(1.0/finestScale, a.loss*float64(b.scale)/float64(max(1, low))), a.shifted
 		c.refuseLossIf(result.loss > mostLoss)
@@ -62,7 +60,7 @@ func (c compiler) quotientOf(a, b value) value {
 func (c compiler) ceilingOf(v value) value {
 	c.refuseLossIf(v.loss > 0)
 	c.refuseTieIf(v.vanished.isGone && v.vanished.adds)
-	tolerance := c.tolerance(v.scale, v).Value
+	tolerance := c.toleranceAtSteps(v, 1).Value
 	v.vanished = vanished{}
 	return floorAfterAdding(v, v.scale-1-tolerance)
 }
@@ -74,7 +72,7 @@ func (c compiler) floorOf(v value) value {
 		c.refuseLossIf(v.shifted || low < 0 || high == 0)
 	}
 	c.refuseTieIf(v.vanished.isGone && v.vanished.subtracts)
-	tolerance := c.tolerance(v.scale, v).Value
+	tolerance := c.toleranceAtSteps(v, 1).Value
 	v.loss, v.vanished = 0, vanished{}
 	return floorAfterAdding(v, tolerance)
 }
@@ -94,10 +92,15 @@ func (c compiler) scaleOfAmount(v value) int64 {
 	return scale
 }
 
-// checkComparable refuses a comparison of two numbers that can both be lost.
+// checkComparable refuses a comparison of two numbers that can both be lost, or of quotients whose few places could make them equal.
 func (c compiler) checkComparable(a, b value) {
 	loss := max(a.loss, b.loss)
 	c.refuseLossIf(loss > 0 && c.mayBeLost(a, loss) && c.mayBeLost(b, loss))
+	isCoarse := func(v, other value) bool {
+		mayBeTiny := v.slop == 0 || v.denominator > float64(v.scale) && !math.IsInf(v.denominator, 1)
+		return v.cut && (v.slop == 0 && errorOf(v) > widestTolerance || mayBeTiny && isConstant(other.number, 0))
+	}
+	c.refuseSlopIf(!a.ofFunction && !b.ofFunction && !areKeptApart(a, b) && (isCoarse(a, b) || isCoarse(b, a)))
 }
 
 // told returns a value by which rows are to be sorted or told apart, or of which a function is taken. It refuses one that can be lost.

@@ -70,19 +70,24 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 		r.node.Aggregates = append(r.node.Aggregates, cohort.Aggregate{Function: function, Value: argument, Frame: frame})
 		return cohort.At(first + len(r.node.Aggregates) - 1)
 	}
-	// A mean needs the domain of its sum, which is known only once the node is complete.
-	var means []func()
+	// A mean needs the domain of its sum, and a sum that of its count. Those are known only once the node is complete.
+	var totals []func()
 	for _, column := range calls {
 		function, argument := inside.argumentOf(column.Value)
 		if function == cohort.CountDistinct && r.node.Op == cohort.Window {
 			syntax.Refuse(syntax.Unsupported, column.Value.Offset, "a window cannot count DISTINCT values: count them in a subquery with GROUP BY the patient, and join that")
 		}
-		v := value{add(function, argument.number), argument.encoding}
+		alike := func(e *cohort.Expr) *cohort.Expr { return add(function, e) }
+		v := value{alike(argument.number), argument.encoding}
 		switch function {
 		case cohort.Count, cohort.CountDistinct, cohort.RowNumber, cohort.Rank, cohort.DenseRank:
 			v.encoding = encoding{scale: 1, grows: true}
 		case cohort.Sum:
 			v.grows, v.vanished.isFixed, v.vanished.shrinks = true, false, false
+		case cohort.Min, cohort.Max:
+			inside.carryExtreme(argument, v, alike)
+		default:
+			l.carry(argument, v, alike)
 		}
 		isMean, drifts := column.Value.Text == "avg", function == cohort.Sum && argument.cut && l.rules.Mends(expr.Sampler050)
 		count := value{encoding: whole}
@@ -93,10 +98,15 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 			v = snapped(v, count.number)
 		}
 		if r.values[column] = v; isMean {
-			means = append(means, func() { r.values[column] = inside.amongValuesOf(argument, l.on(r).quotientOf(v, count)) })
+			totals = append(totals, func() {
+				mean := asMeanOf(argument, inside.amongValuesOf(argument, l.on(r).quotientOf(v, count)))
+				r.values[column] = l.on(r).exactMean(mean, v, count, inside, argument)
+			})
+		} else if drifts {
+			totals = append(totals, func() { r.values[column] = asSumOf(argument, v, l.on(r).size(count)) })
 		}
 	}
-	for _, finish := range means {
+	for _, finish := range totals {
 		finish()
 	}
 	return r
@@ -129,6 +139,9 @@ func (c compiler) argumentOf(call *tree.Expr) (cohort.Function, value) {
 		function, argument = cohort.CountDistinct, c.told(argument)
 	}
 	c.noteUndeclared(call)
-	argument.number = choose(c.test(clauses.Filter), argument.number, null)
-	return function, argument
+	passes := c.test(clauses.Filter)
+	filter := func(e *cohort.Expr) *cohort.Expr { return choose(passes, e, null) }
+	passing := value{filter(argument.number), argument.encoding}
+	c.carry(argument, passing, filter)
+	return function, passing
 }

@@ -80,7 +80,8 @@ type lowering struct {
 	bound        map[*tree.Expr]*expr.Node
 	columns      map[int]*tree.Column // by number, once they have been bound
 	sizes        map[*cohort.Expr]int
-	casts        []expr.TextCast // to or from text, which are checked on each value that they meet
+	fractions    map[value]fraction // see exact.go
+	casts        []expr.TextCast    // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
 	drifts       map[*tree.Column][]drift
 	usual        map[*tree.Column]expr.Range
@@ -93,7 +94,7 @@ func newLowering(request Request) *lowering {
 	l := &lowering{
 		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
-		drifts: map[*tree.Column][]drift{}, usual: map[*tree.Column]expr.Range{},
+		drifts: map[*tree.Column][]drift{}, usual: map[*tree.Column]expr.Range{}, fractions: map[value]fraction{},
 		readsSpans: request.Aggregate.Input.Find(func(r *tree.Relation) bool { return r.Op == tree.Table && r.Table.HasSpans() }) != nil,
 	}
 	l.spend = func(more int) {

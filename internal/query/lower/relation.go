@@ -73,6 +73,12 @@ func (l *lowering) union(relation *tree.Relation, above need) rows {
 		arms[i] = l.correlate(arms[i], columns)
 		result.node.Inputs = append(result.node.Inputs, &cohort.Node{Op: cohort.Project, Inputs: []*cohort.Node{arms[i].node}})
 	}
+	field := func(numbers []*cohort.Expr) *cohort.Expr {
+		for i, arm := range result.node.Inputs {
+			arm.Values = append(arm.Values, numbers[i])
+		}
+		return cohort.At(len(result.node.Inputs[0].Values) - 1)
+	}
 	for _, column := range columns {
 		values := make([]value, len(arms))
 		for i, arm := range arms {
@@ -83,11 +89,10 @@ func (l *lowering) union(relation *tree.Relation, above need) rows {
 		if !slices.ContainsFunc(values, func(v value) bool { return v != thePatient }) {
 			continue
 		}
+		given := slices.Clone(values)
 		common := l.unify(values, false, func(i int) bounding.Domain { return l.on(arms[i]).domainOf(values[i]) }, relation.Offset)
-		result.values[column] = value{cohort.At(len(result.node.Inputs[0].Values)), common}
-		for i, arm := range result.node.Inputs {
-			arm.Values = append(arm.Values, values[i].number)
-		}
+		result.values[column] = value{field(numbersOf(values)), common}
+		l.carryUnion(arms, given, result.values[column], field)
 	}
 	return result
 }

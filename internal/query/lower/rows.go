@@ -105,11 +105,16 @@ func (l *lowering) reshaped(op cohort.Operator, r rows, columns, padded []*tree.
 		columns = slices.Concat(columns, l.outer.columns)
 	}
 	c, result := l.on(r), rows{&cohort.Node{Op: op, Inputs: []*cohort.Node{r.node}}, map[*tree.Column]value{}, r.correlated}
+	field := func(e *cohort.Expr) *cohort.Expr {
+		result.node.Values = append(result.node.Values, e)
+		return cohort.At(len(result.node.Values) - 1)
+	}
 	for _, column := range inOrder(slices.Concat(columns, padded)) {
 		v := c.column(column)
 		if v.number.Kind != cohort.Constant || slices.Contains(padded, column) {
-			result.node.Values = append(result.node.Values, v.number)
-			v.number = cohort.At(len(result.node.Values) - 1)
+			if v.number = field(v.number); op == cohort.Project { // a Group would tell 1/2 from 2/4
+				l.carry(c.column(column), v, field)
+			}
 		}
 		result.values[column] = v
 	}
@@ -119,8 +124,10 @@ func (l *lowering) reshaped(op cohort.Operator, r rows, columns, padded []*tree.
 // beside returns the values of two inputs, as an operator that has both sees them.
 func (l *lowering) beside(left, right rows) map[*tree.Column]value {
 	values := map[*tree.Column]value{}
+	move := func(e *cohort.Expr) *cohort.Expr { return shifted(e, l.width(left)) }
 	for column, v := range right.values {
-		values[column] = value{shifted(v.number, l.width(left)), v.encoding}
+		values[column] = value{move(v.number), v.encoding}
+		l.carry(v, values[column], move)
 	}
 	maps.Copy(values, left.values)
 	return values

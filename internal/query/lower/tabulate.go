@@ -46,6 +46,7 @@ func (c compiler) tabulated(n *expr.Node, variable value) (result value, fits bo
 			result.noteResult(t.results[i], number, exact)
 		}
 	}
+	result.vanished.isOnlyRound = result.vanished.exists() && result.round == onlyZero && forNull.IsNull()
 	result.number = mapped(variable.number, t.steps)
 	if n.Type == expr.Boolean && !slices.Contains(t.results, expr.Null) {
 		result.number = among(variable.number, slices.DeleteFunc(t.steps, func(step cohort.Span) bool { return step.Value == 0 }))

@@ -28,8 +28,14 @@ type encoding struct {
 	texts *dictionary
 	// cut is set if digits were dropped, as from a quotient of two columns.
 	cut bool
+	// denominator bounds that of the true value, if it was cut. It is 0 if no bound is known, and can be too low beside a slop.
+	denominator float64
 	// slop bounds the error of a cut value that is not simply the true one with its last digits dropped. See slop.go.
 	slop float64
+	// stretch is by how much constants have multiplied that error, or 0 if they have not.
+	stretch float64
+	// ofFunction is set if the result of a function such as LOG was among what was cut.
+	ofFunction bool
 	// cancels is set if cut terms have been added up. Nothing else can move a value off 0.
 	cancels bool
 	// loss is 0 unless a cut has left fewer than three digits of some result of a function. It is then the error that this can cause. See faint.go.
@@ -129,7 +135,7 @@ func encodingFor(t expr.Type, values []expr.Value) encoding {
 		// A float is taken for the shortest decimal that it is nearest to.
 		for _, exact := e.encode(v); !exact && !e.cut; _, exact = e.encode(v) {
 			if e.scale *= 10; e.scale > finestScale {
-				e.scale, e.cut = finestScale, true
+				e.scale, e.cut, e.ofFunction = finestScale, true, true
 			}
 		}
 	}
@@ -156,6 +162,12 @@ func leastMultiple(a, b int64) int64 { return product(a/expr.GCD(a, b), b) }
 // unify gives some values of one type the same encoding, in place. domainOf returns the domain of the value at an index.
 // If sorted is set, the integers of texts also come to be in the order of the texts.
 func (l *lowering) unify(values []value, sorted bool, domainOf func(int) bounding.Domain, offset int) encoding {
+	denominator, stretch := 0.0, math.Inf(1)
+	for _, v := range values {
+		if denominator = max(denominator, mostDenominator(v)); v.cut {
+			stretch = min(stretch, stretchOf(v))
+		}
+	}
 	cutAlike(values)
 	common, isFirst, merges := values[0].encoding, true, false
 	for _, v := range values {
@@ -171,7 +183,12 @@ func (l *lowering) unify(values []value, sorted bool, domainOf func(int) boundin
 		common.scale, common.cut, common.grows = leastMultiple(common.scale, v.scale), common.cut || v.cut, common.grows || v.grows
 		common.loss, common.shifted = max(common.loss, v.loss), common.shifted || v.shifted
 		common.slop, common.cancels = max(common.slop, v.slop), common.cancels || v.cancels
+		common.ofFunction = common.ofFunction || v.ofFunction
+		common.vanished.isOnlyRound = common.vanished.isOnlyRound && v.vanished.isOnlyRound && values[0].vanished.isOnlyRound
 		merges = merges || v.texts != common.texts || sorted && v.texts != nil && !v.texts.isSorted
+	}
+	if common.cut {
+		common.denominator, common.stretch = denominator, stretch
 	}
 	if merges {
 		common.texts = l.mergeTexts(values, domainOf)
@@ -196,7 +213,9 @@ func cutAlike(values []value) {
 			common := expr.GCD(scale, v.scale)
 			v.number = cohort.Apply(cohort.Divide, times(v.number, scale/common), cohort.Number(v.scale/common))
 			v.round, v.vanished = v.roundScale(), v.vanished.cutAgain()
-			v.scale, v.cut = scale, true
+			if v.scale, v.cut = scale, true; v.slop > 0 {
+				v.slop += 1 / float64(scale)
+			}
 		}
 	}
 }

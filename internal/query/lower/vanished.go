@@ -26,6 +26,10 @@ type vanished struct {
 	// isFixed is set if the value is always rest when that happens, as 1 + EXP(-x) is 1.
 	isFixed bool
 	rest    float64
+	// isOnlyRound adds to isFixed that the value is round nowhere else.
+	isOnlyRound bool
+	// cutTerms counts the cut terms that have been added to them. Two of those can make a round value, as LOG(2) + LOG(5) does.
+	cutTerms int
 }
 
 // onlyZero is the roundScale of a value that is round only when it is 0.
@@ -80,6 +84,7 @@ func (v vanished) or(other vanished) vanished {
 	}
 	v.adds, v.subtracts, v.isGone = v.adds || other.adds, v.subtracts || other.subtracts, v.isGone || other.isGone
 	v.shrinks, v.isFixed = v.shrinks && other.shrinks, v.isFixed && other.isFixed && v.rest == other.rest
+	v.isOnlyRound, v.cutTerms = v.isOnlyRound && other.isOnlyRound, max(v.cutTerms, other.cutTerms)
 	return v
 }
 
@@ -103,7 +108,21 @@ func vanishedInSum(a, b value, subtracts bool) vanished {
 	first.isFixed, first.rest = first.isFixed && isNumber(b.number), first.rest+added
 	second.isFixed, second.rest = second.isFixed && isNumber(a.number), second.rest+constantOf(a)
 	first.shrinks, second.shrinks = false, false
-	return first.or(second)
+	sum := first.or(second)
+	if sum.exists() {
+		sum.cutTerms = cutTermsOf(a) + cutTermsOf(b)
+	}
+	return sum
+}
+
+func cutTermsOf(v value) int {
+	switch {
+	case v.vanished.exists() || !v.cut:
+		return v.vanished.cutTerms
+	case v.cancels || !v.ofFunction && v.slop > 0:
+		return 2
+	}
+	return 1
 }
 
 // vanishedTimes returns what a factor makes of some terms.
@@ -123,7 +142,11 @@ func (c compiler) vanishedInQuotient(a, b value) (_ vanished, roundScale int64) 
 		return vanished{}, roundScaleOfProduct(a.roundScale(), 0)
 	}
 	above, below := c.vanishedTimes(a.vanished, b), c.vanishedTimes(b.vanished.negated(), a)
-	above.isFixed, below.isFixed = above.isFixed && above.rest == 0, false
+	above.isFixed, below.isFixed = above.isFixed && above.rest == 0, b.vanished.isFixed && b.vanished.rest != 0 && isNumber(a.number) && !a.cut
+	if below.isFixed {
+		below.rest = constantOf(a) / b.vanished.rest
+		below.isFixed = below.rest == math.Trunc(below.rest) // or else it is cut
+	}
 	low, _ := c.domainOf(b).Ends()
 	below.shrinks = low > 0 && !b.vanished.subtracts
 	if rest := math.Abs(b.vanished.rest); b.vanished.exists() && b.vanished.isFixed && rest == math.Trunc(rest) {

@@ -102,8 +102,7 @@ func (l *lowering) neighbour(r rows, column *tree.Column) rows {
 	if l.bind(call.Args[0]).Type == expr.Untyped {
 		results[0] = l.on(window).compileAs(call.Args[0], column.Variable.Type)
 	}
-	common := l.on(window).alike(results, false, call.Offset)
-	window.values[column] = value{choose(cohort.At(first), results[0].number, results[1].number), common}
+	window.values[column] = l.on(window).oneOf(results, func(int) *cohort.Expr { return cohort.At(first) }, call.Offset)
 	return window
 }
 

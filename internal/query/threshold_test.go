@@ -1,0 +1,110 @@
+//go:build unix
+
+package query
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"ration/internal/cohort"
+	"ration/internal/day"
+	"ration/internal/query/syntax"
+)
+
+// In these phrases, [x] is a value that is about to meet a threshold, and # follows a dividend. Ration sees neither mark. PostgreSQL rounds
+// its own quotients, so it is told to divide to 80 places and to round to 50 at a threshold, which gives what exact arithmetic does.
+var (
+	forRation   = strings.NewReplacer("[", "(", "]", ")", "#", "::numeric")
+	forPostgres = strings.NewReplacer("[", "ROUND((", "]", ")::numeric, 50)", "#", "::numeric(120, 80)", "NULLIF", "null_at")
+)
+
+var thresholdPhrases = map[string][]string{
+	"figure": {
+		"AVG(amount#)", "AVG(amount#)", "AVG((code = 'a')::int#)", "AVG((amount - 2)#)", "AVG((amount * 30000)#)", "SUM(amount)# / COUNT(*)", "MIN(amount)# / MAX(amount)",
+		"AVG(amount#) FILTER (WHERE code = 'a')", "MAX(2# / amount)", "MIN((amount - 3)# / (amount + 1))", "SUM(1# / amount)", "AVG(2# / amount)",
+	},
+	"each": {"(SELECT patient_id, {figure} x, {figure} y, MAX(amount)::bigint n FROM drugs GROUP BY 1)"},
+	"patients": {
+		"{each} t", "{each} t", "{each} t",
+		"(SELECT a.x, b.y, a.n FROM {each} a JOIN {each} b USING (patient_id)) t",
+		"(SELECT b.x, a.y, a.n FROM {each} a LEFT JOIN {each} b ON a.patient_id = b.patient_id AND b.n > 2) t",
+		"(SELECT x, LAG(x) OVER (PARTITION BY patient_id ORDER BY code) y, n FROM (SELECT patient_id, code, {figure} x, COUNT(*) n FROM drugs GROUP BY 1, 2) s) t",
+		"(SELECT MAX(x) x, MIN(x) y, COUNT(*) n FROM (SELECT patient_id, {figure} x FROM drugs GROUP BY patient_id, code) s GROUP BY patient_id) t",
+		"({each} UNION ALL {each}) t",
+	},
+	"constant": {"0", "1", "1", "2", "3", "0.5", "1.5", "(1# / 3)", "(4# / 3)", "(-1)"},
+	"factor":   {"2", "3", "3", "6", "12", "0.75", "(-3)", "3000000", "n"},
+	"leaf":     {"x", "x", "y", "y", "n"},
+	"term": {
+		"{leaf}", "({factor} * {term})", "({factor} * {term})", "({term} + {term})", "({term} - {term})", "({constant} - {term})", "({term} * {term})",
+		"({term}# / NULLIF({term}, 0))", "({term}# / {factor})", "COALESCE({term}, {constant})", "LEAST({term}, {term})", "GREATEST({term}, {constant})", "ABS({term})",
+		"CASE WHEN n > 2 THEN {term} ELSE {term} END",
+	},
+	"compare": {"<", "<=", "=", ">=", ">", "<>"},
+	"step": {
+		"FLOOR([{term}])", "CEIL([{term}])", "ROUND([{term}]#)", "ROUND([{term}]#, 1) * 10", "TRUNC([LEAST(GREATEST({term}, -9), 9)])", "SIGN([{term}])",
+		"[{term}]::bigint",
+	},
+	"test": {
+		"[{term}] {compare} [{constant}]", "[{term}] {compare} [{constant}]", "[{term}] {compare} [{term}]", "({step})::bigint % 2 = 0", "{step} {compare} 1",
+		"[{term}] IN (1, 2, 0.5)", "[{term}] % 1 = 0",
+	},
+	"question": {"SELECT COUNT(*) FROM {patients} WHERE {test}", "SELECT {test}, COUNT(*) FROM {patients} GROUP BY 1"},
+}
+
+func thresholdPhrase(random *rand.Rand, name string, depth int) (text string) {
+	if name == "term" {
+		if depth--; depth < 0 {
+			name = "leaf"
+		}
+	}
+	forms := thresholdPhrases[name]
+	for rest := forms[random.IntN(len(forms))]; rest != ""; {
+		before, after, found := strings.Cut(rest, "{")
+		name, rest, _ = strings.Cut(after, "}")
+		if text += before; found {
+			text += thresholdPhrase(random, name, depth)
+		}
+	}
+	return text
+}
+
+// patientsOnThresholds have a few small amounts each, so that many of their quotients are halves, thirds or whole.
+func patientsOnThresholds(seed uint64) cohort.Memory {
+	rows, random := make(cohort.Memory, len(ward.Tables)), rand.New(rand.NewPCG(seed, 11))
+	for patient := range uint32(120) {
+		for i := range []int{1, 2, 3, 3, 3, 6}[random.IntN(6)] {
+			amount := []uint32{1, 1, 2, 2, 3, 3, 4, 6, 30}[random.IntN(9)]
+			rows[1] = append(rows[1], cohort.Row{Patient: patient, Day: wardDays.First + day.Day(20*i), Codes: []uint32{random.Uint32N(2), amount - 1, 0}})
+		}
+	}
+	return rows
+}
+
+func TestRandomThresholdsAgreeWithPostgreSQL(t *testing.T) {
+	t.Parallel()
+	var queries []string
+	for i := range *postgresQueries / 5 {
+		queries = append(queries, thresholdPhrase(rand.New(rand.NewPCG(*postgresSeed+i, 12)), "question", 1+int(i%3)))
+	}
+	rows, outcomes := patientsOnThresholds(*postgresSeed), map[string]int{}
+	const nullAt = "CREATE FUNCTION null_at(x numeric, y numeric) RETURNS numeric IMMUTABLE RETURN CASE WHEN ROUND(x, 50) <> y THEN x END;"
+	script := scriptToLoad(ward, wardDays, rows) + nullAt + forPostgres.Replace(strings.Join(append(queries, ""), ";\n\\echo ====\n"))
+	outputs := strings.Split(startPostgres(t)(script), "====\n")
+	for i, marked := range queries {
+		sql := forRation.Replace(marked)
+		err := compareAnswers(ward, wardDays, rows, sql, outputs[i])
+		if refusal, refused := errors.AsType[*Error](err); err == nil {
+			outcomes["compared"]++
+		} else if refused && (refusal.Code == syntax.TooComplex || refusal.Code == syntax.NoRows) {
+			outcomes[refusal.Code]++
+		} else {
+			t.Errorf("%v: %s", err, sql)
+		}
+	}
+	if t.Log(outcomes); outcomes["compared"] < len(queries)*3/4 {
+		t.Error("too few queries were compared")
+	}
+}
