@@ -10,7 +10,8 @@
 | `1e+11` is taken for an exact ID. | A known issue | Reading |
 | A draft picks `PATIENT_CLASS` as the patient. | Mended before | Reading `ofPatient` in `ingest/draft.go` |
 | New zone rules move a reloaded row, and an append without a key doubles it. | [Fixed](bugs/row-moved-from-outside-the-range-doubles.md). It takes a day that a release before 0.4.0 loaded. | An upgrade from 0.3.0 with outdated rules, on real processes |
-| Charges of 0.3.0 left no reserve, and `--restore all` from a short file passes the limit on days. | Both are true, and [stated](../docs/privacy.md). The first is spent already. The second breaks the steward's word, and nothing survives to check that by patient. | Reading; not run |
+| Charges of 0.3.0 left no reserve. | True, and [stated](../docs/privacy.md). It is spent already. | Reading; not run |
+| `--restore all` from a short file passes the limit on days. | [Fixed](bugs/short-restore-passes-the-limit-on-days.md) where the counts show that it is short | Its test |
 | A half-empty column that is not nullable loses rows from `GROUP BY`. | Mended before for empty fields, and [now](bugs/missing-code-drops-rows-from-groups.md) for `missing` | Tests |
 | An unreadable end covers for ever. | Mended before | `TestOneUnreadableEndStopsALoad` |
 | A payer that left keeps its members covered. | Its last load now [stops at an open span](bugs/source-that-has-left-loads-each-year.md). | Its test |

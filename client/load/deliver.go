@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -49,6 +50,9 @@ func (l *loader) deliver(ctx context.Context, coded apitypes.LoadTicket) (report
 		var ticket apitypes.LoadTicket
 		if ticket, err = l.cluster.BeginLoad(ctx, l.dataset, request); err != nil {
 			return nil, l.failed(ctx, err)
+		}
+		if !bytes.Equal(ticket.HashKey, coded.HashKey) {
+			return nil, l.failed(ctx, errors.New("the dataset was deleted meanwhile, and another has its name; run the load again if it is meant for that one"))
 		}
 		report, err = l.attempt(ctx, ticket)
 		if !apitypes.HasCode(err, apitypes.CodeLoadConflict) && !apitypes.HasCode(err, apitypes.CodeLoadIncomplete) {
@@ -100,7 +104,7 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 	}
 	if ticket.IsUpgraded { // an older node refuses a field that it doesn't know
 		request.LackedColumns, request.BesideUnnamed = append([]int{}, l.rows.LackedColumns()...), o.BesideUnnamed
-		request.AllowNulls = o.AllowBadValues
+		request.AllowNulls, request.AllowShortDays = o.AllowBadValues, o.AllowShortDays
 		if o.Repeats != KeepRepeats {
 			request.FormerDays = l.rows.FormerDays()
 		}

@@ -70,6 +70,8 @@ type Options struct {
 	Final bool
 	// Restore is needed, under days_per_year, to replace days that have lost every copy.
 	Restore Restore
+	// AllowShortDays lets RestoreAll or RestorePrepare go on if the file has fewer rows on a lost day than that had. Such a day counts against every patient.
+	AllowShortDays bool
 	// AllowBadValues stores undeclared values as NULL, and lets a load lose any number of values and rows.
 	AllowBadValues bool
 	// DryRun reports what the load would store, or why it would stop, and changes nothing.

@@ -61,6 +61,7 @@ unreadable value becomes NULL. The report of these stays on this machine.`,
 	flags.BoolVar(&options.AllowFewer, "allow-fewer", false, "let the file remove stored rows that it lacks, whoever loaded them")
 	flags.StringVar(&maxLoss, "max-loss", "", "`percent` of a year's rows that may be dropped or clamped from now on; answers quote it (at first 2%)")
 	flags.BoolVar(&options.AllowEmptyDays, "allow-empty-days", false, "let the load create over 1,200 days before the file's first row")
+	flags.BoolVar(&options.AllowShortDays, "allow-short-days", false, "with --restore, count each lost day that the file has too few rows for against every patient")
 	flags.BoolVar(&options.AllowOtherDays, "allow-other-days", false, "let --correct and --delete skip the file's rows outside --from and --to")
 	flags.BoolVar(&options.Final, "final", false, "the source has left, and all of its spans end by the year of --to, so it need not load later years")
 	flags.StringVar((*string)(&options.Restore), "restore", "", "`all` or some: which of the rows that lost days were ever given are in the file; or prepare, which counts all of one table's and stores none")

@@ -100,18 +100,19 @@ type LoadActivity struct {
 
 // CommitRequest publishes a load.
 type CommitRequest struct {
-	IDForm        json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
-	Parts         [][]byte        `json:"parts,omitempty" doc:"What the uploads returned, in order of day."`
-	Clamps        []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
-	AllowFewer    bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
-	AllowNulls    bool            `json:"allow_nulls,omitempty" doc:"Let a column with no value at all remove the stored ones."`
-	SkipRepeats   bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
-	LackedColumns []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: all that an update added."`
-	FormerDays    []FormerDays    `json:"former_days,omitempty" doc:"The load stops if one of these days keeps rows that were read in that way."`
-	BesideUnnamed bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token: the rows that were loaded with no source are another sender's."`
-	Final         bool            `json:"final,omitempty" doc:"The source has left, and all of its spans end within the load's years. It need not load later ones."`
-	Restore       string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
-	MaxLoss       trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
+	IDForm         json.RawMessage `json:"id_form,omitempty" doc:"The form of the dataset's IDs, if this load changes it."`
+	Parts          [][]byte        `json:"parts,omitempty" doc:"What the uploads returned, in order of day."`
+	Clamps         []trim.Clamps   `json:"clamps,omitempty" doc:"One for each of the load's days."`
+	AllowFewer     bool            `json:"allow_fewer,omitempty" doc:"Let the load remove stored rows that it lacks."`
+	AllowNulls     bool            `json:"allow_nulls,omitempty" doc:"Let a column with no value at all remove the stored ones."`
+	SkipRepeats    bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
+	LackedColumns  []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: all that an update added."`
+	FormerDays     []FormerDays    `json:"former_days,omitempty" doc:"The load stops if one of these days keeps rows that were read in that way."`
+	BesideUnnamed  bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token: the rows that were loaded with no source are another sender's."`
+	Final          bool            `json:"final,omitempty" doc:"The source has left, and all of its spans end within the load's years. It need not load later ones."`
+	Restore        string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
+	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`
+	MaxLoss        trim.Bound      `json:"max_loss,omitempty" doc:"The dataset's public bound on losses from now on, as a whole percentage from 2 to 100."`
 }
 
 // LoadCounts say what a load does. The counts that say "sent" add up to the rows that were uploaded, unless the load deletes.

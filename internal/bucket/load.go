@@ -77,6 +77,10 @@ type Load struct {
 	StatedPatients int
 	// Restore is needed only under days_per_year, and while the State has lost days.
 	Restore Restore
+	// Order is for the rule RepeatsChoice. The limit on days goes through these of the load's days first, and in this order.
+	Order []day.Range
+	// ShortDays are lost days of which the load lacks some rows, whatever Restore says. They count against everybody.
+	ShortDays []day.Range
 	// Reread is needed only in a trial. It returns the columns whose files may be read otherwise than when a day got its rows.
 	Reread func(day.Day) []int
 	// Emptied is needed only in a trial. It returns the days, among some, from which earlier loads may have removed rows that still count against their patients.
@@ -154,6 +158,8 @@ type Tally struct {
 	WasLost bool `json:"was_lost,omitempty"`
 	// WasUnrecorded says the same of its record of who was kept.
 	WasUnrecorded bool `json:"was_unrecorded,omitempty"`
+	// ErasedPatients is set if the load has a Restore, and counts all of the bucket's.
+	ErasedPatients int `json:"erased_patients,omitempty"`
 	// Outlasts says that a load which IsFinal has a span that is open, or ends after the load's last year.
 	Outlasts bool `json:"outlasts,omitempty"`
 	// Unread says that the stored rows could not be read, so that Changed, Removed and GoneBySource are unknown.

@@ -189,6 +189,9 @@ func (a *applier) settleLostDays() error {
 	if _, err := a.state.Segments(load.Table.Position, load.Days); err != nil && !replaces {
 		return fmt.Errorf("%w; first replace it, in a load that names no source", err)
 	}
+	if load.Restore != "" {
+		a.state.tallyUnrecorded(load.Days.First, a.tallies)
+	}
 	ranges := rangesOf(a.state.unrecorded)
 	if ranges == nil {
 		return nil
@@ -208,17 +211,55 @@ func (a *applier) settleLostDays() error {
 			"has every row that the lost days were ever given, or else --restore some, which counts those days against every patient "+
 			"for good, and so can drop all rows on them and near them (see --dry-run)", ErrLostDays, all)
 	}
-	for i := range a.tallies {
-		of := load.Days.First + day.Day(i)
-		a.tallies[i].WasUnrecorded = a.state.unrecorded[of.Run()]&maskOfDay(of) != 0
-	}
 	var err error
-	if !load.follows(RepeatsChoice) {
+	if load.follows(RepeatsChoice) {
+		err = a.admitInOrder()
+	} else {
 		err = a.eachRun(a.doubt)
 	}
 	clear(a.state.unrecorded)
 	a.state.prepared = nil
 	return err
+}
+
+// tallyUnrecorded marks the unrecorded days among a trial's, which begin on a day.
+func (s *State) tallyUnrecorded(first day.Day, tallies []Tally) {
+	for i := range tallies {
+		of := first + day.Day(i)
+		tallies[i].WasUnrecorded, tallies[i].ErasedPatients = s.unrecorded[of.Run()]&maskOfDay(of) != 0, len(s.erased.patients)
+	}
+}
+
+// admitInOrder records the days that pass in the load's Order. When the rows are stored, those pass again, and the others still have no room.
+func (a *applier) admitInOrder() error {
+	if len(a.load.Order) == 0 {
+		return nil
+	}
+	// The order comes from the rows, so it must have no say in the patients' numbers.
+	if err := a.eachRun(func(_ day.Run, _ day.Range, sent []DayRows) error {
+		a.number(a.callRoll(sent).visitors)
+		return nil
+	}); err != nil {
+		return err
+	}
+	parcels := parcelReader{load: &a.load, hashes: a.state.hashes, files: a.files, open: map[Name]*parcel{}}
+	for _, next := range a.load.Order {
+		maps.DeleteFunc(parcels.open, func(_ Name, p *parcel) bool { return p.Days.Intersect(next).Len() == 0 })
+		for run, days := range next.Runs() {
+			sent, err := parcels.read(days)
+			if err != nil {
+				return err
+			}
+			visitors := a.callRoll(sent).visitors
+			for i := range visitors {
+				visitors[i].number, _ = a.state.numbers.find(visitors[i].patient)
+			}
+			if err := a.record.admit(run, visitors, 0, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // doubt counts a run's unrecorded days against the patients whom the load's Restore says.
@@ -228,7 +269,8 @@ func (a *applier) doubt(run day.Run, _ day.Range, sent []DayRows) error {
 		if a.state.unrecorded[run]&maskOfDay(rows.Day) == 0 {
 			continue
 		}
-		if sent[i].Doubted = rows.Patients; a.load.Restore == RestoreSome {
+		isShort := slices.ContainsFunc(a.load.ShortDays, func(days day.Range) bool { return days.Contains(rows.Day) })
+		if sent[i].Doubted = rows.Patients; a.load.Restore == RestoreSome || isShort {
 			sent[i].Doubted = []uint64{column.Everybody}
 		}
 	}

@@ -27,6 +27,7 @@ func (s *State) tryPreparing(load Load, files Files) (*State, []Tally, error) {
 	clear(restored.unrecorded)
 	load.Kind = ReplaceAll
 	_, tallies, err := restored.Try(load, files)
+	next.tallyUnrecorded(load.Days.First, tallies)
 	return next, tallies, err
 }
 

@@ -16,6 +16,8 @@ type Delivery struct {
 	Rules  bucket.Rules
 	// Restore is needed only to replace days that have lost every copy.
 	Restore bucket.Restore
+	// Order and ShortDays go with Restore: see bucket.Load. They come from the rows, so they are secret.
+	Order, ShortDays []day.Range
 	// Seed is for any randomness that applying the load needs. It is secret.
 	Seed [16]byte
 	// Parcels hold the load's rows. Each patient and day of the load is in exactly one of them, though
@@ -42,6 +44,7 @@ func countFields(c *apitypes.LoadCounts) [8]*int64 {
 
 func encodeDelivery(d Delivery) *catalogpb.Delivery {
 	encoded := &catalogpb.Delivery{Table: uint32(d.Table), Source: d.Source, Kind: uint32(d.Kind), Rules: uint32(d.Rules), Seed: d.Seed[:], Restore: string(d.Restore)}
+	encoded.Order, encoded.ShortDays = flattenRanges(d.Order), flattenRanges(d.ShortDays)
 	for _, count := range countFields(&d.Counts) {
 		encoded.Counts = append(encoded.Counts, *count)
 	}
@@ -60,6 +63,7 @@ func decodeDelivery(encoded *catalogpb.Delivery) Delivery {
 			*count = encoded.Counts[i]
 		}
 	}
+	d.Order, d.ShortDays = pairUpRanges(encoded.GetOrder()), pairUpRanges(encoded.GetShortDays())
 	copy(d.Seed[:], encoded.GetSeed())
 	for _, p := range encoded.GetParcels() {
 		parcel := Parcel{FirstHash: p.FirstHash, LastHash: p.LastHash, Days: day.Range{First: day.Day(p.FirstDay), Last: day.Day(p.LastDay)}, SizeBytes: p.SizeBytes}
@@ -67,4 +71,18 @@ func decodeDelivery(encoded *catalogpb.Delivery) Delivery {
 		d.Parcels = append(d.Parcels, parcel)
 	}
 	return d
+}
+
+func flattenRanges(ranges []day.Range) (ends []int32) {
+	for _, days := range ranges {
+		ends = append(ends, int32(days.First), int32(days.Last))
+	}
+	return ends
+}
+
+func pairUpRanges(ends []int32) (ranges []day.Range) {
+	for ; len(ends) >= 2; ends = ends[2:] {
+		ranges = append(ranges, day.Range{First: day.Day(ends[0]), Last: day.Day(ends[1])})
+	}
+	return ranges
 }

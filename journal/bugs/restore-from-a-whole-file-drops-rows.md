@@ -20,14 +20,16 @@
 
 The steward says that the file has every row that was given, and the limit has always rested on that word. Let *K* be the patient-days that were kept. They fit the limit, in whatever order they came. A load before the dataset's first day moves each patient's delay earlier, which only loosens the limit on the days that were there.
 
-Go through the days in order, and suppose that the restore has so far kept just those of *K*. A patient-day of *K* passes, since all that counts against it is a part of *K*. It gets at least as many rows as it had. So if any other patient passed on that day, the day would have more rows than before, against 3. The record is thus rebuilt exactly.
+Go through the days in any order, and suppose that the restore has so far kept just those of *K*. A patient-day of *K* passes, since all that counts against it is a part of *K*. It gets at least as many rows as it had. So if any other patient passed on that day, the day would have more rows than before, against 3. The record is thus rebuilt exactly.
+
+**So the order is free to choose.** A day that came late, and found its patient's room used by later ones, gets too many rows in the calendar's order. The restore then tries the order of the days' first loads. After that it puts last the days that get too many rows, which is where a late row was dropped. It stops at five orders in all. Only 3 makes an order safe, so a bad guess costs a trial and nothing else. The load's entry carries the order, and patients get their numbers before it is used, so that no size follows from it.
 
 The first version of this fix also asked for one load of each day, the oldest first, and for equal numbers of dropped rows. The argument needs none of those, and a nightly feed with overlaps or late rows met none.
 
 Which of a patient's rows win a crowded day is drawn afresh. The load folds its days, as any replacement does.
 
-**Cost.** One patient's late row decides whether 3 holds, and so whether all frequent patients get their days back. That is one more [outcome of a load](../stops-that-leak.md) that one patient can decide, and it was first rejected for that reason. But it leaks one bit as a stop does, and lost rows can't be had back. A restore that fails 3 is tried twice.
+**Cost.** One patient's late row decides whether 3 holds, and so whether all frequent patients get their days back. That is one more [outcome of a load](../stops-that-leak.md) that one patient can decide, and it was first rejected for that reason. But it leaks one bit as a stop does, and lost rows can't be had back. A restore that fails 3 is tried up to six times.
 
-**What stays open.** If a day came late and found its patient's room used by later ones, the whole file keeps that day, and 3 fails. The file doesn't say which rows came late, so the four histories remain. Counts can't tell them apart: with four such patients, each of whom lacks another day, every assignment gives the same counts. A file with rows that were since deleted fails 3 too. A vault has the record.
+**What stays open.** If the limit dropped late rows of several days, no one order may suit all patients, and 3 fails. The file doesn't say which rows came late, so the four histories remain. Counts can't tell them apart: with four such patients, each of whom lacks another day, every assignment gives the same counts. A file with rows that were since deleted fails 3 too. A vault has the record.
 
-**Test.** `TestARestoreFromTheSameRowsKeepsTheSameDays`.
+**Tests.** `TestARestoreFromTheSameRowsKeepsTheSameDays` and `TestARestoreKeepsTheSameDaysAfterALateRowWasDropped`.

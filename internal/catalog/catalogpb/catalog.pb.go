@@ -2404,7 +2404,10 @@ type Delivery struct {
 	// The fields of apitypes.LoadCounts, in order. They come from the rows, so they are secret.
 	Counts []int64 `protobuf:"varint,8,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	// See bucket.Rules. They are 0 until every node has release 5.
-	Rules         uint32 `protobuf:"varint,9,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,9,opt,name=rules,proto3" json:"rules,omitempty"`
+	// See bucket.Load. Each has the first and the last day of its ranges in turn, and is empty until every node has release 5.
+	Order         []int32 `protobuf:"zigzag32,10,rep,packed,name=order,proto3" json:"order,omitempty"`
+	ShortDays     []int32 `protobuf:"zigzag32,11,rep,packed,name=short_days,json=shortDays,proto3" json:"short_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2500,6 +2503,20 @@ func (x *Delivery) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *Delivery) GetOrder() []int32 {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *Delivery) GetShortDays() []int32 {
+	if x != nil {
+		return x.ShortDays
+	}
+	return nil
 }
 
 // See catalog.Expectation.
@@ -4073,7 +4090,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\atallies\x18F \x03(\v2\x15.ration.catalog.TallyR\atallies\x12\x19\n" +
 	"\bmax_loss\x18G \x01(\rR\amaxLoss\x124\n" +
 	"\bdelivery\x18H \x01(\v2\x18.ration.catalog.DeliveryR\bdeliveryB\x0f\n" +
-	"\r_base_version\"\xfb\x01\n" +
+	"\r_base_version\"\xb0\x02\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +
@@ -4084,7 +4101,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"sourceName\x12\x18\n" +
 	"\arestore\x18\a \x01(\tR\arestore\x12\x16\n" +
 	"\x06counts\x18\b \x03(\x03R\x06counts\x12\x14\n" +
-	"\x05rules\x18\t \x01(\rR\x05rules\"\xbf\x01\n" +
+	"\x05rules\x18\t \x01(\rR\x05rules\x12\x14\n" +
+	"\x05order\x18\n" +
+	" \x03(\x11R\x05order\x12\x1d\n" +
+	"\n" +
+	"short_days\x18\v \x03(\x11R\tshortDays\"\xbf\x01\n" +
 	"\rExpectSources\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\rR\x05table\x12\x18\n" +

@@ -101,7 +101,7 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkRepeats(), t.checkFormerDays(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
+	return cmp.Or(t.checkFinal(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkFormerDays(), t.checkStrangers(), t.checkReach(), t.checkLosses(), t.checkOwnLosses(), t.checkUnnamedKeys())
 }
 
 // newIDForm returns the form of IDs that the load gives the dataset, or nil if that stays as it is. A load may only

@@ -133,8 +133,9 @@ func TestARestoreFromTheSameRowsKeepsTheSameDays(t *testing.T) {
 		"the same":      {rows, []day.Day{0, 1, 2}, "[[1 9] [2 9] [9]]"},
 		"days twice":    {rows, []day.Day{0, 1, 0, 2, 1}, "[[1 9] [2 9] [9]]"},
 		"a late day":    {rows, []day.Day{1, 0, 2}, "[[1 9] [2 9] [9]]"},
-		"a late row":    {rows[1:], []day.Day{0, 1, 2}, "[[9] [9] [9]]"},
-		"another order": {rows, []day.Day{0, 2, 1}, "[[9] [9] [9]]"},
+		"a late row":    {rows[1:], []day.Day{0, 1, 2}, "[[9] [2 9] [3 9]]"},
+		"more rows":     {rows[2:], []day.Day{0, 1, 2}, "[[9] [9] [9]]"},
+		"another order": {rows, []day.Day{0, 2, 1}, "[[1 9] [9] [3 9]]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -191,4 +192,31 @@ func TestRestoringATableOfPatientsEmptiesNoSoundBucketsWaitingRows(t *testing.T)
 	})
 	loads := c.catalogs.Catalog(1).View().Dataset("members").Loads
 	c.equal(loads[len(loads)-1].Rules&bucket.SparesReserves, bucket.SparesReserves)
+}
+
+func TestARestoreKeepsTheSameDaysAfterALateRowWasDropped(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 2, burst: 2")
+	rows := []string{"a,2020-12-01,1", "a,2020-12-02,2", "a,2020-12-03,3", "b,2020-12-01,9"}
+	c.loaded(c.load(t.Context(), 3, false, rows[1:]...))
+	c.loaded(c.load(t.Context(), 3, true, rows[0]))
+	c.loseEveryDisk()
+	c.options.Restore = load.RestoreAll
+	c.loaded(c.load(t.Context(), 3, false, rows...))
+	c.expect("[[9] [2] [3]]")
+}
+
+func TestARestoreFromAShortFilePassesNoPatientsDays(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 2, burst: 2")
+	rows := []string{"a,2020-12-01,1", "b,2020-12-01,2", "c,2020-12-02,3"}
+	c.loaded(c.load(t.Context(), 2, false, rows...))
+	c.loseEveryDisk()
+	c.options = load.Options{Restore: load.RestoreAll, AllowFewer: true}
+	c.wouldRemove(c.load(t.Context(), 2, false, rows[1:]...))
+	c.options.AllowShortDays = true
+	c.loaded(c.load(t.Context(), 2, false, rows[1:]...))
+	c.options = load.Options{}
+	c.loaded(c.load(t.Context(), 4, true, "a,2020-12-03,1", "a,2020-12-04,1"))
+	c.expect("[[2] [3] [1] []]")
 }

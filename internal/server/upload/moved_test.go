@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"ration/client/load"
+	"ration/internal/budget"
+	"ration/internal/catalog"
 	"ration/internal/schema"
 )
 
@@ -95,4 +97,22 @@ func TestAFileIsReadAgainIfAnUpdateOvertakesItsLoad(t *testing.T) {
 			c.equal(commits.Load() > 1, true)
 		})
 	}
+}
+
+func TestALoadLandsInNoNewDatasetOfTheSameName(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	var tickets atomic.Int32
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if strings.HasSuffix(r.URL.Path, "/loads") && tickets.Add(1) == 2 {
+			old := c.dataset()
+			c.check(c.catalogs.Catalog(1).DeleteDataset(t.Context(), "admin", old, func(*catalog.Dataset) error { return nil }))
+			_, err := c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", old.Schema, budget.DefaultSettings())
+			c.check(err)
+		}
+		serve()
+	}))
+	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
+	c.equal(strings.Contains(fmt.Sprint(err), "deleted meanwhile"), true)
+	c.expect("[]")
 }

@@ -1,8 +1,10 @@
 package upload
 
 import (
+	"context"
 	"slices"
 
+	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/day"
@@ -16,7 +18,7 @@ func (c *candidate) mayRepeatChoice(dataset *catalog.Dataset) bool {
 	if table := c.table(dataset); c.load.Restore != bucket.RestoreAll || c.load.Rules == 0 || !table.HasEvents() || !table.Unit.ProtectsPatient() {
 		return false
 	}
-	if len(slices.Collect(dataset.CommittedIDs)) > len(dataset.Loads) { // the oldest loads are forgotten
+	if hasForgottenLoads(dataset) {
 		return false
 	}
 	for i := range dataset.Loads {
@@ -38,12 +40,121 @@ func mayRepeatAnothers(dataset *catalog.Dataset, load *catalog.Load) bool {
 	})
 }
 
-// repeatsCounts reports whether the load stores as many rows on each day as that day had.
-func (t *trial) repeatsCounts() bool {
-	for i, tally := range t.tallies {
-		if tally.Stored != t.dataset.StoredRows(t.load.Table, t.Days.First+day.Day(i)) {
-			return false
+func hasForgottenLoads(dataset *catalog.Dataset) bool {
+	return len(slices.Collect(dataset.CommittedIDs)) > len(dataset.Loads)
+}
+
+// These bound the search for an order, and the work of applying one.
+const mostOrders, mostOrderedRanges = 5, 1024
+
+// tryRepeatingChoice looks for an order of the days in which the limits give each as many rows as it had. It returns no trial if it finds none.
+// It tries the calendar's, and that in which the days were first loaded. Then it puts last those that get too many rows, as late rows would have come.
+func (s *Service) tryRepeatingChoice(ctx context.Context, dataset *catalog.Dataset, c *candidate) (*trial, error) {
+	usual, order := c.load.Rules, firstLoaded(dataset, c.Days)
+	c.load.Rules |= bucket.RepeatsChoice
+	for attempt := range mostOrders {
+		t, err := s.tryReadable(ctx, dataset, c)
+		if err != nil || !slices.ContainsFunc(order, func(of day.Day) bool { return t.surplus(of) != 0 }) {
+			return t, err
+		}
+		if attempt > 0 || slices.IsSorted(order) {
+			tried := order
+			if order = putLast(tried, func(of day.Day) bool { return t.surplus(of) > 0 }); slices.Equal(order, tried) {
+				break
+			}
+		}
+		if c.load.Order = joinDays(order); len(c.load.Order) > mostOrderedRanges || !t.wasUnrecorded || t.shortDays() != nil {
+			break
 		}
 	}
-	return true
+	c.load.Rules, c.load.Order = usual, nil
+	return nil, nil
+}
+
+// surplus returns how many more rows the load stores on a day than that had.
+func (t *trial) surplus(of day.Day) int64 {
+	return t.tallies[of-t.Days.First].Stored - t.dataset.StoredRows(t.load.Table, of)
+}
+
+// firstLoaded returns some days in the order of their first loads. New ones come last.
+func firstLoaded(dataset *catalog.Dataset, days day.Range) (order []day.Day) {
+	isListed := make([]bool, days.Len())
+	list := func(some day.Range) {
+		for of := some.First; of <= some.Last; of++ {
+			if !isListed[of-days.First] {
+				isListed[of-days.First], order = true, append(order, of)
+			}
+		}
+	}
+	for i := range dataset.Loads {
+		list(dataset.Loads[i].Days.Intersect(days))
+	}
+	list(days)
+	return order
+}
+
+func putLast(order []day.Day, isLate func(day.Day) bool) []day.Day {
+	var early, late []day.Day
+	for _, of := range order {
+		if isLate(of) {
+			late = append(late, of)
+		} else {
+			early = append(early, of)
+		}
+	}
+	return append(early, late...)
+}
+
+// joinDays writes a list of days as ranges, in the same order.
+func joinDays(days []day.Day) (ranges []day.Range) {
+	for i, of := range days {
+		if i > 0 && days[i-1] == of-1 {
+			ranges[len(ranges)-1].Last = of
+		} else {
+			ranges = append(ranges, day.Range{First: of, Last: of})
+		}
+	}
+	return ranges
+}
+
+// checkShortDays refuses a file that is said to have all rows of the lost days, and can't. The patients whom it lacks would get those days back.
+func (t *trial) checkShortDays() error {
+	if short := t.shortDays(); short != nil && t.load.ShortDays == nil {
+		return stop(apitypes.CodeFewerRows, "the file has fewer rows on %s than were stored, so it can't show whom days_per_year must count that day against; find the other rows, "+
+			"or give --allow-short-days once every node is upgraded. That counts each such day against every patient for good, "+
+			"and so can drop all rows on those days and near them (see --dry-run)", short[0].First)
+	}
+	return nil
+}
+
+// shortDays returns the days that have lost their rows and their record, and some of whose rows the load surely lacks. It may lack those of erased patients.
+func (t *trial) shortDays() []day.Range {
+	if t.load.Restore != bucket.RestoreAll && !t.prepares() {
+		return nil
+	}
+	unit, mayCountTwice := t.table(t.dataset).Unit, hasForgottenLoads(t.dataset)
+	for i := range t.dataset.Loads {
+		mayCountTwice = mayCountTwice || mayRepeatAnothers(t.dataset, &t.dataset.Loads[i])
+	}
+	var short []day.Day
+	for i, tally := range t.days {
+		of, most := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Dropped+int64(tally.erasedPatients*unit.RowsPerDay)
+		if tally.wasLost && tally.wasUnrecorded && (!unit.KeepsNewYears || !of.IsNewYear()) && most < t.fewestStoredRows(of, mayCountTwice) {
+			short = append(short, of)
+		}
+	}
+	return joinDays(short)
+}
+
+// fewestStoredRows returns how many rows a day surely had. If a row may be in the totals of both a source and the feed with none, it allows for that.
+func (t *trial) fewestStoredRows(of day.Day, mayCountTwice bool) (rows int64) {
+	var shared int64
+	for source := range uint32(len(t.dataset.Sources) + 1) {
+		for _, stored := range t.dataset.FeedDays(t.load.Table, source, day.Range{First: of, Last: of}) {
+			if rows += max(0, stored.Total.Stored()-shared); source == 0 && mayCountTwice {
+				shared = rows
+			}
+		}
+	}
+	return rows
 }

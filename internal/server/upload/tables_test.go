@@ -75,3 +75,16 @@ func TestALongLoadLeavesEachDayItsOwnOwedSources(t *testing.T) {
 		}
 	}
 }
+
+func TestAPreparationLacksNoRowThatHasWonItsPlace(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 24")
+	var rows []string
+	for i := range 60 {
+		rows = append(rows, fmt.Sprintf("%d,2020-12-01,%d", i%20, i/20))
+	}
+	c.options.Source = "north"
+	c.loaded(c.load(t.Context(), 1, false, rows[:40]...))
+	c.options = load.Options{Restore: load.RestorePrepare}
+	c.loaded(c.load(t.Context(), 1, false, rows...))
+}

@@ -55,16 +55,17 @@ type dayTally struct {
 	unsure, changed, removed, unplaced, erased int
 	replaced, replacedOfNamed, unlike          int
 	// goneOfNamed counts the changed and removed rows that were a named source's.
-	goneOfNamed int
-	isUnread    bool
-	wasLost     bool
-	columns     columnTallies
+	goneOfNamed            int
+	isUnread               bool
+	wasLost, wasUnrecorded bool
+	erasedPatients         int
+	columns                columnTallies
 }
 
 // follow makes the candidate's load the next one after a view's.
 func (c *candidate) follow(view *catalog.View) {
 	c.load.Source, c.load.Rules = view.DatasetByID(c.Dataset).SourceNumber(c.Source), 0
-	if view.Allows(catalog.Release050) && !c.prepares() {
+	if view.Allows(catalog.Release050) {
 		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) {
 			c.load.Rules |= bucket.KeepsApart
 		}
@@ -78,14 +79,19 @@ func (c *candidate) follow(view *catalog.View) {
 }
 
 func (s *Service) try(ctx context.Context, dataset *catalog.Dataset, c *candidate) (*trial, error) {
-	if usual := c.load.Rules; c.mayRepeatChoice(dataset) {
-		c.load.Rules |= bucket.RepeatsChoice
-		if t, err := s.tryReadable(ctx, dataset, c); err != nil || t.repeatsCounts() {
+	c.load.Order, c.load.ShortDays = nil, nil
+	if c.mayRepeatChoice(dataset) {
+		if t, err := s.tryRepeatingChoice(ctx, dataset, c); err != nil || t != nil {
 			return t, err
 		}
-		c.load.Rules = usual
 	}
-	return s.tryReadable(ctx, dataset, c)
+	t, err := s.tryReadable(ctx, dataset, c)
+	if err == nil && c.request.AllowShortDays && c.load.Rules != 0 {
+		if c.load.ShortDays = t.shortDays(); c.load.ShortDays != nil {
+			return s.tryReadable(ctx, dataset, c)
+		}
+	}
+	return t, err
 }
 
 // tryReadable drops the rule that needs the replaced rows, if those can't be read.
@@ -134,6 +140,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	sum.erased, sum.unplaced = sum.erased+tally.Erased, sum.unplaced+tally.Unplaced
 	t.addsRows = t.addsRows || tally.Stored > 0 || guarded.Stored > 0 && !seesCounts(t.user)
 	sum.columns.add(&tally)
+	sum.wasUnrecorded, sum.erasedPatients = sum.wasUnrecorded || tally.WasUnrecorded, sum.erasedPatients+tally.ErasedPatients
 	sum.goneOfNamed += tally.Changed + tally.Removed - tally.GoneBySource[0]
 	sum.isUnread, sum.wasLost = sum.isUnread || tally.Unread, sum.wasLost || tally.WasLost
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed

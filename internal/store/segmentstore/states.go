@@ -284,6 +284,7 @@ func (s *Store) mergedStateAt(files *bucketFiles, at point) (*bucket.State, erro
 func bucketLoad(dataset *catalog.Dataset, version uint64, b bucketID, load catalog.Load) bucket.Load {
 	revision := dataset.SchemaAsOf(version)
 	applied := bucket.Load{Table: revision.Tables[load.Table], Days: load.Days, Source: load.Source, Kind: load.Kind, Rules: load.Rules, Seed: load.Seed, Restore: load.Restore}
+	applied.Order, applied.ShortDays = load.Order, load.ShortDays
 	applied.Stamp = load.ID ^ xxhash.Sum64(load.Seed[:]) // the two tell loads apart, as in isCommitted
 	applied.StatedPatients = min(revision.Size.Patients/b.count(), mostStatedPatients(revision))
 	for _, parcel := range parcelsWithin(&load, b.hashes()) {
