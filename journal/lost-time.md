@@ -29,28 +29,46 @@ Either way the node counts as booted, so its replicas are [unconfirmed](rollback
 interval lies wholly above the old bound. Delay, overload and `SIGSTOP` only widen intervals. Setting the date moves neither clock. Drift gets 500 parts in a
 million, and members of a group compare clocks each minute, so that this allowance stays small.
 
+## A clock that is set forward
+
+Some hypervisors move the guest's uptime on by the time that it lost, so every lead stays as it was. But the node did not run in that time, and it can see that by itself.
+It notes its uptime in the machine's memory while it runs. It counts as booted if:
+
+- its process has not run for over a minute, and was not just sent `SIGCONT`; or
+- it starts over ten minutes after it last ran.
+
+**Why that narrows the case.** Let a snapshot be T old, and let the hypervisor add F to the uptime. The peers' leads grow by T − F, and the node's own gap is at least F.
+So a snapshot of a running node is noticed if T is over 61 seconds, whatever F is. One of a machine whose node was down is noticed if T is over ten minutes and a second. The gap is checked
+in each greeting, so by the argument above no peer is heard first. It takes no peer's clock, so it also holds if the peers have booted, or were put back too.
+
+**Why no single failure waits.** A booted replica is confirmed by its peers in one round trip if they are all up. A cut leaves no gap, nor does a peer's death.
+`SIGCONT` excuses a stop of any length. The wait needs a long absence, *and* a second node that is down when the first returns.
+
+**Why not less.** An overloaded machine stalls for tens of seconds, and a supervisor or a deployment restarts a process within minutes. With a peer dead, either would then stop a group until somebody came.
+Ten minutes is when a cluster gives a dead node up by default, and whoever starts it after that is there to vouch.
+
 ## Options that lost
 
 | Option | Why |
 |---|---|
 | Wait whenever a group has had no majority in touch for a second | It is safe against every restore. But with one node of three dead, each restart or stall of another stops the group until an operator comes, and so does a partition that heals for two of three. |
-| Count a gap in the process's own ticks as a boot | An overloaded node has such gaps, and a stopped node has no ticks. |
+| Count any gap of a second in the process's own ticks as a boot | An overloaded node has such gaps, and so has every restart. |
 | Compare dates | A wrong date is common, and a resumed machine soon has the right one. |
 | The hypervisor's generation counter | Linux has no common way to give it to a program. |
 
 ## What it costs
 
 A new connection takes one more round trip. Fellow members exchange four small frames a minute. A machine that was really paused for over a second, as in a slow live
-migration, restarts its replicas once. If a peer is dead just then, its groups wait as after a boot. A node that meets a new boot with a fast date counts as booted too, if one of its groups has no other majority. `never_rolled_back` turns the comparison of clocks off.
+migration, restarts its replicas once. If a peer is dead just then, its groups wait as after a boot. A node that meets a new boot with a fast date counts as booted too, if one of its groups has no other majority. So does a container that is frozen for over a minute. `never_rolled_back` turns all these checks off.
 
 ## What is left
 
 These still look like a pause of the process, and the proof applies to them:
 
-- A hypervisor that sets the guest's clock of uptime forward by the time that was lost.
+- A hypervisor that sets the guest's clock of uptime forward, if the snapshot is under a minute old, or under ten with its node down, or has its node stopped by a signal.
 - A snapshot that is under a second old, plus 1.8 s for each hour that the peer was away. Or one of a running node that is so recent, about four seconds, that a peer which was cut off all that time has not hung up.
 - Peers that have all booted or joined since the snapshot, and whose dates are behind by the time that was lost.
-- Most of a group, put back together by the same time.
+- Most of a group, put back together with their clocks.
 - A snapshot or a peer of release 0.4.0.
 
 ### Why no wait closes the first of these
@@ -66,8 +84,9 @@ in which every process was killed, as by a bad deployment, and one stays down. T
 | Way to wait less | What is left of it |
 |---|---|
 | Wait only if every replica in reach has restarted | It passes the test's script, and sells the cap twice if C was only cut off. |
+| Trust a peer that saw the third node's port closed throughout | A firewall or a proxy closes ports too. And in both runs above, C was down and saw nothing. |
+| Have the other two spend only up to a ceiling that all three have logged | One dead node then stops the shard at that ceiling, and what lies under it can still be sold twice. |
 | B and C log that B will not serve with A alone for a time T, so that an absence of under T needs no wait | It spares only a quick restart beside a node that was already dead. Two kills at once, or a restart that takes over T, still need an operator. And a failover to A takes T. |
-| Tell a stopped process, by `SIGCONT`, from a stopped machine | It says nothing of a snapshot that was taken while the node was down, and a frozen container would count as booted. |
 
 None was built. A vault closes the case with no wait.
 

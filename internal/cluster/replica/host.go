@@ -157,12 +157,17 @@ func (h *Host) Start() error {
 	network.OnChange(h.nodeChanged)
 	network.OnSilent(h.router.NodeSilent)
 	network.OnQuiet(h.nodeQuiet)
-	if h.config.Memory == raftlog.Memory(h.memory) && h.config.ConfirmWait == 0 {
+	mayBeRolledBack := h.config.Memory == raftlog.Memory(h.memory) && h.config.ConfirmWait == 0
+	if mayBeRolledBack {
+		h.memory.noteRunning()
 		network.OnClock(h.compareClock)
 	}
 	err = h.begin(nil)
 	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
 		return errors.Join(err, h.markFile.Close(), lock.Close())
+	}
+	if mayBeRolledBack {
+		h.watchForAbsence()
 	}
 	h.tasks.Go(h.tick)
 	h.tasks.Go(h.tellWatchers)

@@ -32,6 +32,7 @@ type peerLead struct {
 // compareClock returns only once the replicas can no longer hear the peer, if the machine has lost time.
 func (h *Host) compareClock(peer NodeID, sample uptime.Sample) (mayHear bool) {
 	defer h.stopIfTimeWasLost()
+	h.memory.noteRunning()
 	return h.ctx.Err() != nil || h.memory.compareClock(peer, sample, h.mostOfEachGroup)
 }
 
@@ -118,20 +119,28 @@ func (m *machineMemory) compareClock(peer NodeID, sample uptime.Sample, enough f
 	}
 	if lost > 0 {
 		m.logger.Warn("this machine was paused or resumed from a snapshot, which counts as a boot", "lost", lost, "peer", peer)
-		m.losses.Add(1)
-		m.closeFile() // so Keep does nothing until the next Recall
 		gain := lead.Most - expected.Most
 		for i := range m.leads { // or each other peer would show the same loss again
 			m.leads[i].Most += gain
 		}
-		if err := ClearMemory(m.markFile); err != nil {
-			m.logger.Warn("cannot clear the machine's memory", "error", err)
+		if !m.forget() {
 			return // the old leads will show the next process the same
 		}
 	}
 	m.leads[at].Lead = lead
-	m.saveLeads()
+	m.save(leadsName, m.leads)
 	return true
+}
+
+// forget has the effect of a boot, and reports whether that will also hold for the next process.
+func (m *machineMemory) forget() bool {
+	m.losses.Add(1)
+	m.closeFile() // so Keep does nothing until the next Recall
+	err := ClearMemory(m.markFile)
+	if err != nil {
+		m.logger.Warn("cannot clear the machine's memory", "error", err)
+	}
+	return err == nil
 }
 
 // keptTimeWith reports whether a known peer has shown since the doubt that its clock agrees with this machine's.
@@ -152,16 +161,22 @@ func (m *machineMemory) expectedLead(at int, sample uptime.Sample) (lead uptime.
 }
 
 func (m *machineMemory) loadLeads() {
-	data, _ := os.ReadFile(memoryPrefix(m.markFile) + leadsName) // there is none after a boot
-	_, tail := splitMemoryFile(data)
+	tail := m.load(leadsName)
 	m.leads = make([]peerLead, len(tail)/binary.Size(peerLead{}))
 	_, _ = binary.Decode(tail, binary.LittleEndian, m.leads) // the tail is long enough
 }
 
-// saveLeads gives up the mark if it fails, since the next process could not tell whether to trust that.
-func (m *machineMemory) saveLeads() {
-	data, _ := binary.Append(m.head(raftlog.Mark{}), binary.LittleEndian, m.leads) // their size is fixed
-	path := memoryPrefix(m.markFile) + leadsName
+// load returns the tail of a file that save wrote.
+func (m *machineMemory) load(name string) []byte {
+	data, _ := os.ReadFile(memoryPrefix(m.markFile) + name) // there is none after a boot
+	_, tail := splitMemoryFile(data)
+	return tail
+}
+
+// save gives up the mark if it fails, since the next process could not tell whether to trust that.
+func (m *machineMemory) save(name string, tail any) {
+	data, _ := binary.Append(m.head(raftlog.Mark{}), binary.LittleEndian, tail) // its size is fixed
+	path := memoryPrefix(m.markFile) + name
 	if makeMemoryFolder() != nil {
 		return // there is no mark either
 	}

@@ -63,6 +63,7 @@ type machineMemory struct {
 	// These uptimes are when dates suggested lost time, and when each known peer last showed its clock.
 	doubtedAt time.Duration
 	checkedAt map[NodeID]time.Duration
+	pulse     pulse
 }
 
 // A file's own record of when it was written is at most stampSlack before the kernel's.

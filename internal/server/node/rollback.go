@@ -57,7 +57,7 @@ func checkConfirmed(node catalog.Node, reports []report, groups []apitypes.Group
 		}
 	}
 	if len(waiting) > 0 {
-		found.add(nothing, "node %d has booted or been upgraded, and does not vote yet in %s: it waits for more of its peers to show that it was not rolled back. "+
+		found.add(nothing, "node %d has booted or been upgraded, and does not vote yet in %s: it waits for more of its peers to show that it was not rolled back, as after any long absence. "+
 			`Start them. If you can't, and its machine was not put back from a snapshot or a backup, run "ration disk vouch --config %s" there`,
 			node.ID, strings.Join(waiting, ", "), cmp.Or(r.ConfigDir, "DIR"))
 	}

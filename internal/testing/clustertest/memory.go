@@ -33,9 +33,10 @@ func NeedTimeNamespaces(t testing.TB) {
 }
 
 // LoseTime puts the uptime of a stopped node's machine back by whole seconds, as resuming a snapshot does. It works once for a node.
+// A negative loss sets it forward.
 func (c *Cluster) LoseTime(id int, lost time.Duration) {
 	p := c.processes[id]
-	p.Command = append([]string{"unshare", "--time", fmt.Sprint("--monotonic=-", int(lost.Seconds()))}, p.Command...)
+	p.Command = append([]string{"unshare", "--time", fmt.Sprint("--monotonic=", -int(lost.Seconds()))}, p.Command...)
 }
 
 // CopyMemory takes the part of a machine's snapshot that is not on its disks. Put back with
@@ -46,7 +47,7 @@ func CopyMemory(t testing.TB, configDir string) (restore func()) {
 	return func() {
 		restoreFiles()
 		for _, path := range replica.MemoryFiles(MarkFile(configDir)) {
-			if !strings.Contains(path, "-leads") { // a mark with no stamp passes, as one with its old change time would
+			if !strings.Contains(path, "-leads") && !strings.Contains(path, "-pulse") { // a mark with no stamp passes, as one with its old change time would
 				Must(t, os.Truncate(path, int64(raftlog.MarkBytes+len(MarkFile(configDir)))))
 			}
 		}

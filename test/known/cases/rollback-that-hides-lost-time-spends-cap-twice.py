@@ -1,6 +1,7 @@
 """A machine that is rolled back with its memory lets a cap be spent twice, if the peer that knows is away.
 
 The hypervisor must set the machine's clock of uptime forward, or the node notices the time that it lost.
+The snapshot must also be under ten minutes old.
 lib/rollback.py has the steps. The control doesn't restore the snapshot.
 """
 
