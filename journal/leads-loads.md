@@ -6,7 +6,8 @@
 | `--repeats skip` turns off the stop for corrections of other days. | [Fixed](bugs/correction-outside-the-range-is-skipped.md) | Its test |
 | A feed with no source stops at each replacement of shared patients. | [Fixed](bugs/unnamed-feed-stops-at-waiting-rows.md), unless jobs see a source's row | Its test |
 | The eight leads about rows of the testers of 0.4.0 | [Followed before](rows-that-go.md#leads-that-were-followed) | Not run again |
-| One row of another width above the header is dropped. | True, and a known issue. A title can have the same bytes. | Its script |
+| One row of another width above the header is dropped. | [Fixed](bugs/one-row-above-the-header-is-dropped.md), unless a title can have its bytes | Its test |
+| A replacement stops if a keyed span now ends before the first loaded year. | True, and kept: the stored span goes, as an event does that moves out of the range. `--correct` or `--allow-fewer` loads it. The manual was wrong, and is mended. | A tester's script, which was only read |
 | `1e+11` is taken for an exact ID. | A known issue | Reading |
 | A draft picks `PATIENT_CLASS` as the patient. | Mended before | Reading `ofPatient` in `ingest/draft.go` |
 | New zone rules move a reloaded row, and an append without a key doubles it. | [Fixed](bugs/row-moved-from-outside-the-range-doubles.md). It takes a day that a release before 0.4.0 loaded. | An upgrade from 0.3.0 with outdated rules, on real processes |

@@ -64,10 +64,10 @@ const markBytes = 6
 // Of a pipe, or a file that can't be read again, it knows only how many rows each day has.
 func (l *loader) mark(id string) string {
 	hash, o := sha256.New(), l.options
-	fmt.Fprintln(hash, id, string(l.hashKey), l.days, o.Table, o.Source, o.Correct, o.Delete, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
+	fmt.Fprintln(hash, id, string(l.hashKey), l.days, o.Table, o.Source, o.OnlyUnnamed, o.Correct, o.Delete, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
 		o.DateFormat, o.DecimalMark, o.Encoding, o.PatientsDateFormat, o.PatientsDecimalMark, o.PatientsEncoding)
-	for of := l.days.First; of <= l.days.Last; of++ {
-		fmt.Fprintln(hash, l.rows.Bytes(of))
+	if !canReadAgain(l.path) {
+		fmt.Fprintln(hash, l.rows.Counts())
 	}
 	copyFiles(hash, l.path)
 	if o.PatientFile != "" {

@@ -25,7 +25,7 @@ const (
 func (l *loader) request() apitypes.LoadRequest {
 	o := l.options
 	request := apitypes.LoadRequest{
-		From: &l.days.First, To: &l.days.Last, Table: o.Table, Source: o.Source, Append: o.Append, KeepRepeats: o.Repeats == KeepRepeats,
+		From: &l.days.First, To: &l.days.Last, Table: o.Table, Source: o.Source, OnlyUnnamed: o.OnlyUnnamed, Append: o.Append, KeepRepeats: o.Repeats == KeepRepeats,
 		Correct: o.Correct, Delete: o.Delete, IDRules: schema.OneFormIDRules, SendsAllRows: true, DryRun: o.DryRun, Resumes: l.resumes,
 	}
 	if o.Undated {

@@ -217,7 +217,7 @@ func (c *chooser) fillPlaces(patient uint64, of day.Day, tally *Tally) []row {
 	if isCrowded {
 		c.rankRivals(patient, of, taken)
 	}
-	if isCrowded && c.load.follows(KeepsPlaces) && c.load.Table.HasSpans() {
+	if isCrowded && c.load.follows(KeepsPlaces) && len(c.leaving) > len(claims) {
 		c.preferRevisions()
 	}
 	c.rivals = slices.Insert(c.rivals, 0, claims...)
@@ -251,6 +251,7 @@ func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 	switch {
 	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):
 		tally.Unsure += pairOff(c.staying, c.rivals, nil)
+		tally.MayHaveOldKeys = tally.MayHaveOldKeys || c.mayHaveOldKeys(of)
 	case c.load.Kind == Append && c.load.Table.Unit.RowsPerDay > 1:
 		if len(c.ownColumns) < len(c.visitColumns) {
 			tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)

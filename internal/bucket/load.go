@@ -128,6 +128,8 @@ type Tally struct {
 	// Unsure counts rows that may be a correction of a stored row which stays. Such a row has that row's key, or
 	// is appended and differs from it only in columns that come from the patient file, or in values that an update has added.
 	Unsure int `json:"unsure,omitempty"`
+	// MayHaveOldKeys says that a patient has both a new key and a row that stays, on a day from before an update changed how keys are read.
+	MayHaveOldKeys bool `json:"may_have_old_keys,omitempty"`
 	// Unnamed counts the stored rows without a source, which Replace can't remove though its sender may have loaded them.
 	// MeetsUnnamed says that the load has a row of the same patient as one of those.
 	Unnamed      int  `json:"unnamed,omitempty"`

@@ -12,17 +12,26 @@ import (
 
 // countRecoded counts the rivals that a stored row, which stays, may have turned into through an update.
 func (c *chooser) countRecoded(of day.Day) (count int) {
-	reread, isKnown := c.reread[of]
-	if !isKnown && c.load.Reread != nil {
-		reread = c.load.Reread(of)
-		c.reread[of] = reread
-	}
+	reread := c.rereadOn(of)
 	for _, rival := range c.rivals {
 		if !rival.paired && slices.ContainsFunc(c.staying, func(stored row) bool { return c.mayBeRecoded(stored, rival, reread) }) {
 			count++
 		}
 	}
 	return count
+}
+
+func (c *chooser) rereadOn(of day.Day) []int {
+	if _, isKnown := c.reread[of]; !isKnown && c.load.Reread != nil {
+		c.reread[of] = c.load.Reread(of)
+	}
+	return c.reread[of]
+}
+
+// mayHaveOldKeys reports whether a rival with a new key may be a stored row, which stays, and whose key was read in another way.
+func (c *chooser) mayHaveOldKeys(of day.Day) bool {
+	isSingle := func(r row) bool { return !r.paired }
+	return slices.ContainsFunc(c.staying, isSingle) && slices.ContainsFunc(c.rivals, isSingle) && slices.Contains(c.rereadOn(of), c.load.Table.Index(c.load.Table.Key))
 }
 
 func (c *chooser) mayBeRecoded(a, b row, reread []int) bool {

@@ -29,12 +29,24 @@ func (c *chooser) takeClaims(patient uint64) []row {
 	return c.claims
 }
 
-// preferRevisions moves to the front the ranked rivals that revise a leaving span.
+// preferRevisions moves to the front the ranked rivals that revise a leaving row without a key.
+// The most alike are paired first, so a row that an update has had read in another way keeps its place.
 func (c *chooser) preferRevisions() {
 	unpair(c.rivals)
-	pairWhere(c.leaving, c.rivals, c.revises)
+	for most := range len(c.visitColumns) + 1 {
+		pairWhere(c.leaving, c.rivals, func(stored, sent row) bool { return c.differences(stored, sent) <= most && c.revises(stored, sent) })
+	}
 	others := slices.DeleteFunc(slices.Clone(c.rivals), row.isPaired)
 	c.rivals = append(slices.DeleteFunc(c.rivals, func(r row) bool { return !r.paired }), others...)
+}
+
+func (c *chooser) differences(a, b row) (columns int) {
+	for _, column := range c.visitColumns {
+		if a.value(column) != b.value(column) {
+			columns++
+		}
+	}
+	return columns
 }
 
 func hasSameKey(stored, sent row) bool { return stored.key() != 0 && stored.key() == sent.key() }

@@ -128,8 +128,9 @@ func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTal
 		tally.beyondDays += len(sent)
 		return nil, sent
 	}
+	var unclaimed []twinRow
 	if load.follows(KeepsPlaces) && w.mistake != "a row that comes again draws lots" {
-		winners, sent, _ = claims(leaving, sent)
+		winners, sent, unclaimed = claims(leaving, sent)
 	}
 	if load.Kind != AppendRepeats {
 		comparable, _ := divide(staying, func(r twinRow) bool {
@@ -146,7 +147,7 @@ func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTal
 		equal, _ := divide(sent[:i], func(other twinRow) bool { return other == r })
 		byLot[twinLot(r, len(equal), len(staying))] = r
 	}
-	for _, lot := range slices.Sorted(maps.Keys(byLot)) {
+	for _, lot := range revisionsFirst(byLot, unclaimed) {
 		if len(staying)+len(winners) < load.Table.Unit.RowsPerDay {
 			winners = append(winners, byLot[lot])
 		} else {
@@ -155,6 +156,29 @@ func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTal
 	}
 	tally.beyondRows += len(losers)
 	return winners, losers
+}
+
+// revisionsFirst orders the lots. Those of rows that revise a leaving row without a key come first, and the most alike rows are paired first.
+func revisionsFirst(byLot map[uint64]twinRow, leaving []twinRow) (lots []uint64) {
+	slices.SortFunc(leaving, func(a, b twinRow) int { return slices.Compare(a.values[:], b.values[:]) })
+	others := slices.Sorted(maps.Keys(byLot))
+	for most := range len(twinRow{}.values) + 1 {
+		others = slices.DeleteFunc(others, func(lot uint64) bool {
+			i := slices.IndexFunc(leaving, func(old twinRow) bool {
+				differences := 0
+				for column, value := range old.values {
+					differences += int(min(1, value^byLot[lot].values[column]))
+				}
+				return old.key == 0 && differences <= most
+			})
+			if i >= 0 {
+				leaving, lots = slices.Delete(leaving, i, i+1), append(lots, lot)
+			}
+			return i >= 0
+		})
+	}
+	slices.Sort(lots)
+	return append(lots, others...)
 }
 
 // twinLot is the lot of release 0.3.0, for rows that such a release could hold. Both tables start with two columns of two values.

@@ -175,6 +175,9 @@ func (d *Days) readVisits(ctx context.Context, plan *plan, patients *patientTabl
 // Bytes returns the most that a day's rows take when encoded.
 func (d *Days) Bytes(of day.Day) int { return d.spill.codedBytes(of) }
 
+// Counts returns how many rows each day has.
+func (d *Days) Counts() []int { return d.spill.rows }
+
 // Rows returns all of a day's rows as they are uploaded. It may be called concurrently, and gives the same order each time.
 func (d *Days) Rows(of day.Day) (column.Rows, error) {
 	rows, _, err := d.spill.read(of)

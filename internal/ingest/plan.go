@@ -218,6 +218,7 @@ func (p *plan) open(l *layout, path string) (err error) {
 	}
 	if !p.options.AllowBadValues {
 		options.IsSurelyRecord = l.isSurelyRecord
+		options.HoldsRecord = func(fields, ids []string) bool { return p.holdsRecord(l, fields, ids) }
 	}
 	if p.schema.Unit.IDRules == schema.OneFormIDRules {
 		options.ID = l.key // earlier rules hash the bytes

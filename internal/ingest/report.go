@@ -59,6 +59,7 @@ const (
 	NoDay
 	NoPatient
 	Unended
+	Title
 	Backward
 	UnknownPatient
 	NoColumn
@@ -83,6 +84,7 @@ var problems = [problemCount]struct{ code, outcome string }{
 	OtherDate:      {"other_date", "unreadable, and perhaps a date in another format: stored as the schema's other"},
 	MissingCode:    {"missing_code", "out of bounds, and perhaps a code for no value: clamped"},
 	Unended:        {"no_line_end", "no line end after it: check that the file was not cut short"},
+	Title:          {"title", "above the header: skipped as a title"},
 	Backward:       {"ends_before_start", "the span ends before it starts: stored so, in the year of its start"},
 	UnknownPatient: {"unknown_patient", "not in the patient file: its columns stored as NULL"},
 	NoColumn:       {"no_column", "the file lacks this column: stored as NULL"},
@@ -146,6 +148,9 @@ func (f *findings) note(problem Problem, line int64, value []byte) {
 // whole leaves its numbers, dates or IDs in doubt, or would lose too much.
 func (d *Days) gather(coders []*coder) error {
 	layout, options := coders[0].layout, &d.plan.options
+	for _, line := range layout.file.Titles {
+		coders[0].ofRows().note(Title, line, nil)
+	}
 	var found []Finding
 	for subject, first := range coders[0].findings {
 		for problem := range problemCount {

@@ -6,7 +6,7 @@ Found by a trial of loads. Of two joined exports, the first had 90 rows and one 
 
 **Fix.** Two rows of one width, with any delimiter, stop the load if each has a date, and a digit in a field that is no date. `TestRowsOfAnyWidthAboveTheHeaderAreNoTitles` shows it.
 
-**Limits.** A single such row still passes for a title, since `Report 7,2026-12-01` looks the same. The patient file need have no date, so the rule is not for it:
+**Limits.** A single such row needed [another rule](one-row-above-the-header-is-dropped.md). The patient file need have no date, so the rule is not for it:
 the report counts the visits of patients that it lacks.
 
 **Cost.** Two titles of that form [need a flag](dated-titles-stop-load.md).

@@ -212,6 +212,9 @@ func (f *File) split(send func(piece) bool) error {
 				return err
 			}
 		}
+		for _, line := range current.titles {
+			f.Titles = append(f.Titles, linesBefore+line)
+		}
 		var reading sync.WaitGroup
 		sent := true
 		lines, err := current.split(func(read piece) bool {

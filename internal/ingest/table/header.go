@@ -76,7 +76,7 @@ func (p *part) findHeader(head []byte) (header, error) {
 	return best, nil
 }
 
-// checkAbove refuses a row that is no title. It reads as a record under the header, or it and a later
+// checkAbove notes the titles, and refuses a row that is none. Such a row has a record's values, or it and a later
 // one of its width each have a date, and a digit in a field that is no date.
 func (p *part) checkAbove(under header, rows []header) error {
 	const problem = "line %d is a row of data above the header, which is on line %d; " +
@@ -85,7 +85,8 @@ func (p *part) checkAbove(under header, rows []header) error {
 		dialect dialect
 		width   int
 	}
-	dated := map[layout]int64{}
+	const orTitle = "; if it is a title, take it out or give --allow-bad-values"
+	dated, keys := map[layout]int64{}, p.keysBelow(under, rows)
 	for _, row := range rows {
 		if row.dialect.newline != under.dialect.newline || row.line >= under.line {
 			continue
@@ -93,15 +94,35 @@ func (p *part) checkAbove(under header, rows []header) error {
 		if row.dialect == under.dialect && p.isRecord(row.names, under) {
 			return fmt.Errorf(problem, row.line, under.line)
 		}
+		if p.options.HoldsRecord != nil && p.options.HoldsRecord(row.names, keys) {
+			return fmt.Errorf(problem+orTitle, row.line, under.line)
+		}
+		if row.dialect == under.dialect {
+			p.titles = append(p.titles, row.line)
+		}
 		if p.hasDateAndID(row.names) {
 			like := layout{row.dialect, len(row.names)}
 			if line, found := dated[like]; found {
-				return fmt.Errorf(problem+"; if it is a title, take it out or give --allow-bad-values", line, under.line)
+				return fmt.Errorf(problem+orTitle, line, under.line)
 			}
 			dated[like] = row.line
 		}
 	}
 	return nil
+}
+
+// keysBelow returns the first values of Options.Key.
+func (p *part) keysBelow(above header, rows []header) (keys []string) {
+	wanted := slices.Index(p.options.Wanted, p.options.Key)
+	if wanted < 0 || above.positions[wanted] == inPath {
+		return nil
+	}
+	for _, row := range rows {
+		if row.dialect == above.dialect && row.line > above.line && len(row.names) == len(above.names) {
+			keys = append(keys, row.names[above.positions[wanted]])
+		}
+	}
+	return keys
 }
 
 func (p *part) hasDateAndID(fields []string) bool {

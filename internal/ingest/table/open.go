@@ -22,8 +22,9 @@ type part struct {
 
 	header    []string
 	top       []Row
-	positions []int  // of the wanted columns in header, or inPath
-	kinds     []Kind // of the wanted columns
+	titles    []int64 // the lines above the header
+	positions []int   // of the wanted columns in header, or inPath
+	kinds     []Kind  // of the wanted columns
 
 	file          *os.File
 	readBytes     *atomic.Int64

@@ -44,6 +44,8 @@ type Options struct {
 	IsSurelyRecord func(values [][]byte) bool
 	// IsRecord reports whether values of the wanted columns look like a row's, and not like a title's.
 	IsRecord func(values [][]byte) bool
+	// HoldsRecord, if set, reports whether some of a row's fields, in any order, look like a record's. keys are those of the first records.
+	HoldsRecord func(fields, keys []string) bool
 	// IsDate, if set, tells a field that every row has, so that rows with other columns than the header's are known too.
 	IsDate func(field []byte) bool
 }
@@ -92,6 +94,8 @@ type File struct {
 	// Top holds the first rows of CSV by their lines, if no columns are wanted. Which of them
 	// is the header is then for the caller to say.
 	Top []Row
+	// Titles has, after Scan, the lines that were skipped above a header. They count as those of a Batch do.
+	Titles []int64
 
 	path      string
 	options   Options

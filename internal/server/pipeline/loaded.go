@@ -67,6 +67,8 @@ func checkSpans(dataset *catalog.Dataset, reads []query.TableDays) *apitypes.Err
 		command := fmt.Sprintf("ration load %s FILE --table %s --from %s --to %s", dataset.Schema.Name, table, (runs[0].First - 1).NewYear(1), runs[len(runs)-1].Last)
 		if source != "" {
 			command += " --source " + source
+		} else if len(dataset.Sources) > 0 {
+			command += " --only-unnamed"
 		}
 		return apitypes.Errorf(http.StatusUnprocessableEntity, scheduler.CodeDayNotLoaded,
 			"The answer could lack spans of %s that are open on %s, since %s has not loaded that year. Start in another year, or ask a steward to load that source's latest file again, with --final if it has left: %s",

@@ -88,6 +88,8 @@ func (c *candidate) mayOwnUnnamed() bool {
 // checkUnnamed stands for the checks of values against the rows without a source, in a load by a source's own token. Those would tell it the rows' values.
 func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 	switch {
+	case c.replacesOnlyUnnamed() && (c.load.Rules == 0 || c.request.Restore != ""):
+		return stop(apitypes.CodeFewerRows, "--only-unnamed works once every node is upgraded, and restores no lost day")
 	case !c.mayOwnUnnamed() || c.Kind == bucket.AppendRepeats:
 	case dataset.HasFed(c.load.Table, 0, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
@@ -145,13 +147,16 @@ func (t *trial) checkReplaced() error {
 				"so they would be lost; check their dates, or give --allow-fewer", t.quote(int64(tally.unplaced)), t.quoteDay(of))
 		case t.Kind == bucket.Replace && tally.removed > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %s of the rows that %s has on %s, and would remove them; give --append to keep them, "+
-				"or --allow-fewer if the file has all that this source should have on these days", t.quote(int64(tally.removed)), t.Source, t.quoteDay(of))
+				"or --allow-fewer if the file has all that this source should have on these days", t.quote(int64(tally.removed)), cmp.Or(t.Source, "the unnamed source"), t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.isUnread && t.request.Restore == "":
 			return stop(apitypes.CodeFewerRows, `the stored rows of %s can't be read, so this load might remove some; check the nodes with "ration status", or give --allow-fewer`, of)
 		case t.Kind == bucket.ReplaceAll && t.load.IsUndated() && tally.goneOfNamed > 0:
 			return stop(apitypes.CodeFewerRows, "a load with no source replaces the rows of every source, so %d stored rows would go; "+
 				"give --source, or --correct --repeats skip, to keep the sources' rows, behind which this file's then wait, or --allow-fewer if the file has all that this table should hold", gone)
-		case t.Kind == bucket.ReplaceAll && gone > 0:
+		case t.Kind == bucket.ReplaceAll && tally.goneOfNamed > 0 && t.dataset.MayHaveRows(t.load.Table, 0):
+			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source to keep them, "+
+				"--only-unnamed to replace just the rows that have no source, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
+		case (t.Kind == bucket.ReplaceAll || t.replacesOnlyUnnamed()) && gone > 0:
 			return stop(apitypes.CodeFewerRows, "the file lacks %d of the rows that earlier loads stored on %s, and would remove them; give --append or --source "+
 				"to keep them, or --allow-fewer if the file has all that these days should hold, from every sender", gone, t.quoteDay(of))
 		case t.Kind == bucket.ReplaceAll && tally.replacedOfNamed > 0 && !restores:
@@ -173,6 +178,9 @@ func (t *trial) replacesLostDays() bool {
 
 // checkLostDays refuses to give up lost rows that the file doesn't bring again, since they may only be on a disk that is late.
 func (t *trial) checkLostDays() error {
+	if t.replacesOnlyUnnamed() && t.replacesLostDays() {
+		return stop(apitypes.CodeDayLost, "some of these days are lost for every source; replace them from a file with all of their rows, without --only-unnamed")
+	}
 	if t.request.AllowFewer || t.load.Restore == bucket.RestoreSome {
 		return nil
 	}
@@ -189,8 +197,8 @@ func (t *trial) checkLostDays() error {
 		if tally.wasLost && t.load.Restore != bucket.RestoreAll && t.dataset.HasUnmeasuredRows(day.Range{First: of, Last: of}) {
 			return stop(apitypes.CodeFewerRows, "%s is lost, and was loaded by a release that did not count its rows, so the file may lack some%s", of, advice)
 		}
-		if tally.wasLost && sent < t.dataset.StoredRows(t.load.Table, of) {
-			return stop(apitypes.CodeFewerRows, "the file has fewer rows on %s than the senders had loaded before that day was lost%s", of, advice)
+		if tally.wasLost && sent < t.dataset.StoredRows(t.load.Table, of)-t.waitingRows() {
+			return stop(apitypes.CodeFewerRows, "the file has fewer rows on %s than the senders had loaded before it was lost%s", t.quoteDay(of), advice)
 		}
 	}
 	return nil
@@ -208,8 +216,11 @@ func (t *trial) checkReach() error {
 	case t.unreached != nil && t.unreached.IsOwn:
 		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the patient and the key of a stored row of %s, which would stay; "+
 			"to change that row, have its day within --from and --to and don't give --append", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
+	case t.mayHaveOldKeys && (t.Kind == bucket.Append || t.Kind == bucket.Correct && !t.request.SkipRepeats):
+		return stop(apitypes.CodeUnsureRepeats, "an update changed how keys are read, so some of the file's rows may be stored under other keys; "+
+			"load their days whole with --allow-fewer. If they are further rows, give --append --repeats keep, or --correct --repeats skip")
 	case t.request.SkipRepeats || !seesCounts(t.user): // see checkUnnamed
-	case t.meetsUnnamed && lacked > 0:
+	case t.meetsUnnamed && lacked > 0 && t.Source != "":
 		return stop(apitypes.CodeUnsureRepeats, "the file has patients and days in common with rows that were loaded without --source, and lacks %s of those rows. "+
 			"It can't replace them, so a corrected row would count twice. If they came from %s, load their days without --source, and give --source only for later days. "+
 			"If they are all to stay, give --repeats skip", t.quote(lacked), t.Source)

@@ -220,3 +220,24 @@ func TestARestoreFromAShortFilePassesNoPatientsDays(t *testing.T) {
 	c.loaded(c.load(t.Context(), 4, true, "a,2020-12-03,1", "a,2020-12-04,1"))
 	c.expect("[[2] [3] [1] []]")
 }
+
+func TestALostTableOfPatientsNeedsOneRowOfThoseWhomTwoSourcesSent(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, patientsTable, "id,date,n")
+	send := func(source string, rows ...string) (*load.Report, error) {
+		return load.File(t.Context(), c.client, "members", c.write(rows), load.Options{Undated: true, Source: source})
+	}
+	c.loaded(c.load(t.Context(), 1, false, "a,2020-12-01,1"))
+	for range 2 {
+		c.loaded(send("north", "1,,1", "2,,1"))
+		c.loaded(send("south", "2,,1", "3,,1"))
+	}
+	c.loseEveryDisk()
+	clustertest.Await(t, func() error { // this dataset's loss may be found later than the other's
+		if _, err := send("", "1,,1", "2,,1"); !apitypes.HasCode(err, apitypes.CodeFewerRows) {
+			return fmt.Errorf("a short file gave %w", err)
+		}
+		return nil
+	})
+	c.loaded(send("", "1,,1", "2,,1", "3,,1"))
+}

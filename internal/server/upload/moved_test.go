@@ -10,6 +10,7 @@ import (
 	"ration/client/load"
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -67,7 +68,7 @@ func TestNoAppendDoublesAMonthThatAnUpdateMovesToAnotherYear(t *testing.T) {
 	const table = `{span: {start: month, end: month}, rows_per_year: 12, columns: {month: {type: date, min: 2015-01-01, max: 2030-12-31, source: %s}}}`
 	c := newMembers(t, fmt.Sprintf(table, "billed"), "id,billed,covered")
 	c.loaded(c.loadMembers(load.Options{}, endOf2020, "1,2018-12-01,2019-01-01"))
-	c.update(`{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: `+table+`}}`, "covered")
+	c.update(membersWith(table), "covered")
 	_, err := c.loadMembers(load.Options{Append: true}, endOf2020, "1,2018-12-01,2019-01-01")
 	c.stopsAsUnsure("would count twice", err)
 }
@@ -115,4 +116,46 @@ func TestALoadLandsInNoNewDatasetOfTheSameName(t *testing.T) {
 	_, err := c.load(t.Context(), 1, false, "a,2020-12-01,1")
 	c.equal(strings.Contains(fmt.Sprint(err), "deleted meanwhile"), true)
 	c.expect("[]")
+}
+
+func TestARowThatComesAgainAfterAnUpdateKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"span: {start: began, end: ended}, rows_per_year: 1", "day: {column: date}, rows_per_day: 1"} {
+		table := `{` + kind + `, columns: {n: {type: integer, min: 0, max: 9}, began: ` + dateColumn + `, ended: ` + dateColumn + `%s}}`
+		c, of := newMembers(t, fmt.Sprintf(table, ""), "id,date,n,began,ended,later"), day.Date(2018, 1, 1)
+		var rows []string
+		for i := range 40 {
+			rows = append(rows, fmt.Sprintf("%d,%s,%d,%[2]s,2018-1%[3]d-01,true", i%20, of, i/20))
+		}
+		c.loaded(c.loadMembers(load.Options{}, of, rows[:20]...))
+		c.update(membersWith(table), ", later: {type: boolean, nullable: true}")
+		c.loaded(c.loadMembers(load.Options{MaxLossPercent: 100}, of, rows...))
+		c.equal(fmt.Sprint(c.values(c.members(), of)), fmt.Sprint(make([]int, 20)))
+	}
+}
+
+func TestAnUpdateOfTheKeysHeaderDoublesNoRow(t *testing.T) {
+	t.Parallel()
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date}, key: visit, " +
+		"columns: {n: {type: integer, min: 0, max: 9}, visit: {type: id, source: %s}}}"
+	c := newClusterOf(t, fmt.Sprintf(declared, "old"))
+	c.header = "id,date,n,old,new"
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,1,V1,E1", "2,2020-12-01,2,V2,V2"))
+	c.update(declared, "new")
+	for _, c.options.Correct = range []bool{false, true} {
+		_, err := c.load(t.Context(), 1, !c.options.Correct, "1,2020-12-01,1,V1,E1")
+		c.stopsAsUnsure("other keys", err)
+		c.loaded(c.load(t.Context(), 1, !c.options.Correct, "2,2020-12-01,2,V2,V2", "2,2020-12-01,3,V3,V3"))
+	}
+	c.expect("[[1 2 3]]")
+}
+
+func TestALoadIsResumedAfterAnUpdate(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, fmt.Sprintf(visitsByDay, "source: date"))
+	c.options.Repeats = load.KeepRepeats
+	c.loseCommit(true, true, "1,2020-12-01,1")
+	c.update(strings.Replace(visitsByDay, "columns: {", "columns: {later: {type: boolean, nullable: true}, ", 1), "source: date")
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,1"))
+	c.expect("[[1]]")
 }

@@ -158,3 +158,25 @@ func (t *trial) fewestStoredRows(of day.Day, mayCountTwice bool) (rows int64) {
 	}
 	return rows
 }
+
+// waitingRows estimates the rows that the totals of a table of patients count, though they wait behind another source's.
+func (t *trial) waitingRows() (rows int64) {
+	if !t.load.IsUndated() {
+		return 0
+	}
+	bySource := map[uint32]int64{}
+	for i := range t.dataset.Loads {
+		if load := &t.dataset.Loads[i]; load.IsUndated() && load.Table == t.load.Table {
+			if load.Kind == bucket.ReplaceAll && load.Rules&bucket.SparesReserves == 0 {
+				clear(bySource)
+			} else if load.Kind == bucket.ReplaceAll || load.Kind == bucket.Replace {
+				delete(bySource, load.Source)
+			}
+			bySource[load.Source] = max(bySource[load.Source], load.Counts.BeyondRows) // appends may bring the same ones again
+		}
+	}
+	for _, waiting := range bySource {
+		rows += waiting
+	}
+	return rows
+}

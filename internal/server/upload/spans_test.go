@@ -9,6 +9,7 @@ import (
 	"ration/internal/admission/admissiontest"
 	"ration/internal/apitypes"
 	"ration/internal/budget"
+	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/schema"
 )
@@ -21,10 +22,16 @@ const (
 	patientsTable = `{one_row_per: patient, columns: {n: {type: integer, min: 0, max: 9}}}, visits: {day: {column: date}, rows_per_day: 1}`
 )
 
+func membersWith(table string) string {
+	return `{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: ` + table + `}}`
+}
+
+func (c *cluster) members() *catalog.Dataset { return c.catalogs.Catalog(1).View().Dataset("members") }
+
 // newMembers returns a cluster that also has the dataset members, with a table of that name.
 func newMembers(t *testing.T, table, header string) *cluster {
 	c := newCluster(t)
-	declared, err := schema.ParseDataset([]byte(`{name: members, cap: {rho: 1}, unit: {column: id, days_per_year: 24}, tables: {members: ` + table + `}}`))
+	declared, err := schema.ParseDataset([]byte(membersWith(table)))
 	c.check(err)
 	_, err = c.catalogs.Catalog(1).CreateDataset(t.Context(), "admin", declared, budget.DefaultSettings())
 	c.check(err)
@@ -212,4 +219,25 @@ func TestASpanSucceedsOnlyOneAndInAnyOfItsYears(t *testing.T) {
 	c.wouldRemove(c.loadMembers(payer, endOf2020, "1,2018-12-15,2019-12-31"))
 	c.equal(c.loaded(c.loadMembers(payer, endOf2020, "1,2019-01-01,", dental)).Removed, 0)
 	c.equal(c.loaded(c.loadMembers(payer, endOf2020, "1,2018-12-15,2019-12-31", "1,2020-01-01,")).Removed, 0)
+}
+
+func TestAMonthAfterTheRangeIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, monthsTable, "id,month")
+	report := c.loaded(c.loadMembers(load.Options{}, day.Date(2018, 3, 1), "1,2018-03-01", "1,2018-04-01"))
+	c.equal([2]int64{report.Kept, report.OtherDays}, [2]int64{1, 1})
+}
+
+func TestSpansWithNoSourceReachANewYearBesideASources(t *testing.T) {
+	t.Parallel()
+	c := newMembers(t, spansTable, "id,began,ended")
+	c.loaded(c.loadMembers(load.Options{}, day.Date(2019, 12, 31), "1,2018-02-01,"))
+	c.loaded(c.loadMembers(load.Options{Source: "south"}, endOf2020, "2,2018-02-01,"))
+	_, err := c.loadMembers(load.Options{}, endOf2020, "1,2018-02-01,2020-06-30")
+	c.equal(strings.Contains(fmt.Sprint(err), "--only-unnamed"), true)
+	c.wouldRemove(c.loadMembers(load.Options{OnlyUnnamed: true}, endOf2020))
+	c.loaded(c.loadMembers(load.Options{OnlyUnnamed: true}, endOf2020, "1,2018-02-01,2020-06-30"))
+	_, isLacking := c.members().SourceWithoutYear(0, endOf2020.NewYear(0))
+	c.equal(isLacking, false)
+	c.equal(len(c.values(c.members(), endOf2020.NewYear(0))), 2)
 }

@@ -97,6 +97,8 @@ func kindOf(request apitypes.LoadRequest) (bucket.Kind, error) {
 	switch {
 	case request.Append && (request.Correct || request.Delete) || request.Correct && request.Delete:
 		return 0, apitypes.Errorf(http.StatusBadRequest, "bad_request", "give at most one of --append, --correct and --delete")
+	case request.OnlyUnnamed && request.Source != "":
+		return 0, apitypes.Errorf(http.StatusBadRequest, "bad_request", "--only-unnamed is for a load that has no source")
 	case request.Correct:
 		return bucket.Correct, nil
 	case request.Delete:
@@ -105,7 +107,7 @@ func kindOf(request apitypes.LoadRequest) (bucket.Kind, error) {
 		return bucket.AppendRepeats, nil
 	case request.Append:
 		return bucket.Append, nil
-	case request.Source != "":
+	case request.Source != "" || request.OnlyUnnamed:
 		return bucket.Replace, nil
 	}
 	return bucket.ReplaceAll, nil
@@ -133,8 +135,7 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 	case dataset.KeepsBlocks():
 		return apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
 			`%s takes loads again once every node is upgraded and its rows have migrated: see "ration status"`, dataset.Schema.Name)
-	case declared == nil || int(t.Table) >= len(declared.Tables) || t.Kind > bucket.ReplaceAll ||
-		t.Kind == bucket.ReplaceAll && t.Source != "" || t.Kind == bucket.Replace && t.Source == "":
+	case declared == nil || int(t.Table) >= len(declared.Tables) || t.Kind > bucket.ReplaceAll || t.Kind == bucket.ReplaceAll && t.Source != "":
 		return errUnknownLoad
 	case t.Kind.GoesByKey() && !t.table(dataset).HasKey():
 		return apitypes.Errorf(http.StatusBadRequest, "no_key", "--correct and --delete find rows by their key, and the schema of %s declares none", t.table(dataset).Name)
@@ -160,6 +161,9 @@ func (t ticket) check(dataset *catalog.Dataset) error {
 func (t ticket) table(dataset *catalog.Dataset) *schema.Schema {
 	return dataset.SchemaAt(t.Revision).Tables[t.Table]
 }
+
+// replacesOnlyUnnamed reports whether the load treats the rows with no source as one source's.
+func (t ticket) replacesOnlyUnnamed() bool { return t.Kind == bucket.Replace && t.Source == "" }
 
 // loadID hashes the whole ticket, which therefore needs no signature: an altered ticket is another load, with no parcels yet.
 func (t ticket) loadID() uint64 {

@@ -38,14 +38,15 @@ type trial struct {
 	excess   *trim.Excess
 
 	// These are for all of the load's days: see bucket.Tally.
-	unnamed       int64
-	meetsUnnamed  bool
-	unreached     *bucket.Unreached
-	hasKeyTwice   bool
-	crowdedOut    int64
-	telling       int
-	wasUnrecorded bool
-	outlasts      bool
+	unnamed        int64
+	meetsUnnamed   bool
+	unreached      *bucket.Unreached
+	hasKeyTwice    bool
+	mayHaveOldKeys bool
+	crowdedOut     int64
+	telling        int
+	wasUnrecorded  bool
+	outlasts       bool
 	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
 	addsRows bool
 }
@@ -146,6 +147,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
 	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
 	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
+	t.mayHaveOldKeys = t.mayHaveOldKeys || tally.MayHaveOldKeys
 	t.crowdedOut, t.telling = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling
 
 	counts := &t.load.Counts

@@ -1,0 +1,13 @@
+# After an update, a row that was sent again could lose its place
+
+**Found by** a tester of loads, for spans. Events without a key had it too.
+
+**How it showed.** An update added a column. The next file had every stored span, and one more of some members who were at their limit. The new spans took the places of 15 stored ones, with no flag.
+
+**Cause.** Only an equal row claimed a place. With the new column none was equal, so any rival passed for the revision.
+
+**Fix.** Where places are short, each leaving row without a key is paired with the rival that differs from it in the fewest columns, and those rivals come first. That still goes by one patient's rows alone.
+
+**Cost.** If a file corrects a crowded day, rows like the stored ones are now more likely to stay than others.
+
+**Tests.** `TestARowThatComesAgainAfterAnUpdateKeepsItsPlace`, and the bucket's twin, which has the rule too.

@@ -1,0 +1,8 @@
+# Two needless stops of loads
+
+**Found by** a tester of loads.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A lost table of patients refused a file with every patient. | The sources' totals each count a patient whom both sent. | The rows that their last loads left waiting are taken off. | `TestALostTableOfPatientsNeedsOneRowOfThoseWhomTwoSourcesSent` |
+| After an update added a column, `--resume` called its own ID mistyped. | The ID hashed the size of the coded rows. | It hashes the files, or a pipe's counts of rows. | `TestALoadIsResumedAfterAnUpdate` |

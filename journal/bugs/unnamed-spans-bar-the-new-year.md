@@ -1,0 +1,11 @@
+# Spans with no source barred the new year once a source had joined
+
+**Found by** a tester of loads.
+
+**How it showed.** A payer's spans had no source, and a second payer joined. Jobs of the next year were then refused, and no load could end that without deleting the second payer's spans.
+
+**Cause.** Only a replacement opens a year, and one with no source replaces every source's rows.
+
+**Fix.** With `--only-unnamed`, it replaces just those that have none. The job's refusal and the load's stop both name the flag. It can't be the default, since a steward's file of all senders would then leave their old rows beside its corrections.
+
+**Test.** `TestSpansWithNoSourceReachANewYearBesideASources`.
