@@ -8,7 +8,7 @@ A reader of the journal listed these as suspected faults of 0.4.0.
 | Holds stayed in doubt for 40 seconds in one run of the growth test. | Not reproduced. The machine had a load of 400 on 16 cores, and the record is gone. The slow claim above is one way to get there. | Read `slowattempt.go` and `recovery.go`: a sound home ends a hold within 29 seconds. Nothing was run under such a load. |
 | A shard forgets retired days at a restart, since it stores a load only while some day has its version. | Refuted. | Read. An erasure and a load of patients cover only `OpenDays`, a reclaim refuses retired days, and a later retirement covers the earlier one. A loss marks retired days, and then repeats the retirement. |
 | An ID that 0.4.0 answered twice changes its answer after restores. | One cause is [fixed](bugs/twice-answered-id-switches.md). The run that showed it was not repeated. | Read `askEveryHome`. |
-| During an upgrade, a waiting job that needs the new release keeps others out. | True, and a known issue. Leaving such a job out of passes for 30 seconds, in `leader.competes`, let the other job run in that test. It has not been tried on an upgrade. | `TestKnownAJobThatAwaitsTheUpgradeKeepsOthersOut` |
+| During an upgrade, a waiting job that needs the new release keeps others out. | [Fixed](bugs/job-that-awaits-the-upgrade-keeps-others-out.md). | An upgrade of four nodes from 0.4.0 |
 | A shut-out analyst's request waits in a stalled node until the rule is lifted, and is then charged. | No fault. It is checked when it is decided, and a request that the network delays does the same. Cancelling the ID prevents it. | Read `leader.cancel`. `TestNoRouteUndoesAnythingIfItsRequestsArriveLate` delivers a job after its cancellation. |
 | Each analyst may always queue 100 jobs at each shard, whatever the memory. | True, and no crash was shown. A waiting job takes about 2 KiB, so on 16 shards it takes some 300 analysts with full queues to use 1 GiB. | Read `mayQueueNoMore`, with [the earlier measurement](bugs/waiting-jobs-pass-memory.md). |
 | A log with over one damaged bit, and one more lost disk, freeze a shard of three. | True, and the known issue of lost disks: that log may have had [the only copy of a charge](what-no-node-can-know.md). A restart now [keeps the survivor's jobs](bugs/restart-deletes-surviving-jobs.md). | Read |

@@ -3,24 +3,10 @@ package leader
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/slicing"
 )
-
-func TestKnownAJobThatAwaitsTheUpgradeKeepsOthersOut(t *testing.T) {
-	c := newCluster(t, 1, locked())
-	old, later := newJob("old", 0, 6, 600), newJob("later", 0, 6, 700)
-	old.Sampler = mendable
-	c.wantState(c.submit(old), pb.State_STATE_WAITING)
-	c.wantState(c.submit(later), pb.State_STATE_WAITING)
-	c.unlockEarly(1_000_000)
-	if c.run(time.Minute); c.lookup(later).State != pb.State_STATE_WAITING {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: each pass gives the room to a job that cannot use it until the upgrade ends")
-}
 
 func TestKnownStoredCountersDoNotShrinkToFitTheNodesMemory(t *testing.T) {
 	const mostBytes = 64 << 10

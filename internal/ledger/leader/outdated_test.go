@@ -49,6 +49,17 @@ func TestAJobThatWaitedThroughAnUpgradeIsMendedOrEndsUncharged(t *testing.T) {
 	}
 }
 
+func TestAJobThatAwaitsTheUpgradeKeepsNoOtherOut(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	old, later := newJob("old", 0, 6, 600), newJob("later", 0, 6, 700)
+	old.Sampler = mendable
+	c.wantState(c.submit(old), pb.State_STATE_WAITING)
+	c.wantState(c.submit(later), pb.State_STATE_WAITING)
+	c.unlockEarly(1_000_000)
+	c.run(20 * time.Second)
+	c.wantState(c.lookup(later), pb.State_STATE_ANSWERED)
+}
+
 func TestAMendedJobTakesNoOldAnswerAndGivesItsOwnFree(t *testing.T) {
 	c := newCluster(t, 1, locked())
 	wrong, first, second := newJob("wrong", 0, 6, 300), newJob("first", 0, 6, 300), newJob("second", 0, 6, 300)

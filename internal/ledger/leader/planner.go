@@ -19,6 +19,7 @@ const (
 	nudgePatience = 4 * time.Second
 	// Passes rest restFactor times as long as they ran, up to nudgeInterval.
 	restFactor = 4
+	benchLife  = 30 * time.Second
 
 	maxPasses = 16 // at once on one leader, each for its own dataset
 	// maxGrantedRunning keeps a long queue that is unlocked from delaying new jobs by more than a few entries.
@@ -55,11 +56,15 @@ type plan struct {
 	unanswered time.Time // when to stop waiting for one; zero if none is awaited
 	alone      bool      // it needs a pass of its own
 	doomed     []uint64  // the tickets, yet to be tried, that the last sweep found can never fit
+	// benched tickets compete again at the next version of the catalog, or once none has been added for benchLife.
+	benched      map[uint64]bool
+	benchedAt    time.Time
+	benchVersion uint64
 }
 
 func (l *leader) planFor(dataset uint32) *plan {
 	if l.plans[dataset] == nil {
-		l.plans[dataset] = &plan{}
+		l.plans[dataset] = &plan{benched: map[uint64]bool{}}
 	}
 	return l.plans[dataset]
 }
@@ -72,6 +77,10 @@ func (l *leader) tickPlans() {
 		central := d.Book().Newest().Run().Shard(l.shards)
 		for l.isDown(central) {
 			central = (central + l.shards - 1) % l.shards
+		}
+		if p.benchVersion != l.CatalogVersion() || !l.recently(p.benchedAt, benchLife) {
+			clear(p.benched)
+			p.benchVersion = l.CatalogVersion()
 		}
 		l.nudge(id, p, central)
 		l.refuseDoomed(p)
@@ -181,7 +190,22 @@ func (l *leader) competes(waiter *pb.Waiter) bool {
 	if running := l.attempts[waiter.Key()]; running != nil && !running.probe {
 		return false
 	}
-	return !l.stillLacksData(waiter)
+	return !l.stillLacksData(waiter) && !l.planFor(waiter.Claim.Dataset).benched[waiter.Ticket]
+}
+
+// benchIfOutdated leaves a granted job out of the next passes if it turns out to wait for an upgrade, so that others get its room.
+func (l *leader) benchIfOutdated(waiter *pb.Waiter) {
+	a, p := l.attempts[waiter.Key()], l.planFor(waiter.Claim.Dataset)
+	replanner, plans := l.env.(Replanner)
+	if a == nil || !plans {
+		return
+	}
+	a.then(func() {
+		metNoObstacle := len(a.asked) == 0 && a.obstacle.SizeVT() == 0
+		if metNoObstacle && l.Waiter(a.key) != nil && replanner.IsOutdated(pb.Decode[pb.Job](a.encoded).Sampler) {
+			p.benched[waiter.Ticket], p.benchedAt = true, l.now
+		}
+	})
 }
 
 func (l *leader) acceptGrant(grant *pb.Grant) {
@@ -233,6 +257,7 @@ func (l *leader) startGranted() {
 		if running := l.attempts[key]; running == nil {
 			l.noteOn(key).granted = false
 			l.retryInTurn(key, false)
+			l.benchIfOutdated(waiter)
 		} else {
 			running.then(func() { l.granted.add(waiter, l.shards) })
 		}
