@@ -47,6 +47,8 @@ type Request struct {
 	Derived *Derived
 	// Mark is as in apitypes.JobRequest.
 	Mark uint32
+	// Cells is the size of its result, if a node may have too little memory for that. Otherwise it is 0.
+	Cells int
 }
 
 // Revision returns that of the schema that the job was planned under. It follows the hash in Plan, unless it is 0.
@@ -176,7 +178,7 @@ func (r *Request) message(user *catalog.User) *pb.Job {
 		Fingerprint: r.Fingerprint, Searches: r.searchMessages(), Scales: scales, Reuse: r.Reuse, PatienceMillis: r.Patience.Milliseconds(),
 		Noise: r.Noise, NoiseSize: r.NoiseSize, Sampler: r.Sampler,
 		DataVersion: r.Data.Version, DataHistory: r.Data.History, Plan: r.Plan, Owner: ownerOf(user), Derived: r.Derived,
-		Wholes: r.Wholes.message(), Whole: r.Whole.message(), Meanings: r.Meanings, Mark: r.Mark,
+		Wholes: r.Wholes.message(), Whole: r.Whole.message(), Meanings: r.Meanings, Mark: r.Mark, Cells: uint32(r.Cells),
 	}
 }
 
@@ -203,7 +205,7 @@ func requestOf(job *pb.Job) Request {
 	return Request{
 		ID: job.Id, Dataset: job.Claim.Dataset, Claim: job.Claim.Budget(), Text: job.Request,
 		Reuse: job.Reuse, Patience: time.Duration(job.PatienceMillis) * time.Millisecond,
-		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark,
+		Noise: job.Noise, Sampler: job.Sampler, Plan: job.Plan, Mark: job.Mark, Cells: int(job.Cells),
 	}
 }
 

@@ -15,6 +15,7 @@ type Stuck struct {
 	Dataset uint32
 	Claim   budget.Claim
 	Data    Pin
+	Cells   int // as in Request
 }
 
 // Stuck lists such jobs, from the shards that answer. It fails as well if one that is not frozen does not.
@@ -26,7 +27,7 @@ func (c *Client) Stuck(ctx context.Context) (jobs []Stuck, err error) {
 			silent = append(silent, shard)
 		}
 		for _, job := range reply.GetStuck() {
-			jobs = append(jobs, Stuck{job.Id, job.Claim.Dataset, job.Claim.Budget(), Pin{job.Pin.Version, job.Pin.History}})
+			jobs = append(jobs, Stuck{job.Id, job.Claim.Dataset, job.Claim.Budget(), Pin{job.Pin.Version, job.Pin.History}, int(job.Cells)})
 		}
 	}
 	if lacking := c.withoutFrozen(ctx, silent); len(lacking) > 0 {

@@ -59,6 +59,7 @@ type lease struct {
 	dueAt     time.Time
 	reminded  bool // the node was asked for a sign of life
 	failures  int
+	cells     uint32 // its job's, once a node has given it back
 	inherited bool   // from an earlier leader
 	stored    []byte // an encoded Stored that is proposed, and not yet applied
 	watchers  watchers
@@ -165,6 +166,7 @@ func (l *leader) noteUnable(from caller, key pb.Key) {
 	if e == nil || e.node != from.node || e.stored != nil {
 		return
 	}
+	e.cells = l.Record(key).Job.Cells
 	others := slices.DeleteFunc(slices.Clone(l.env.Nodes()), func(node uint32) bool { return node == from.node })
 	if e.handed || len(others) == 0 || l.canSleep(e) {
 		l.fail(e)
@@ -352,6 +354,7 @@ func (f *finisher) stuck(limit int) (jobs []*pb.Unfinished) {
 		for _, e := range leases {
 			if (e.failures > 0 || inherited && e.inherited) && !e.job.Finished() && !listed[e] && len(jobs) < limit {
 				listed[e], jobs = true, append(jobs, e.job.Message())
+				jobs[len(jobs)-1].Cells = e.cells
 			}
 		}
 	}

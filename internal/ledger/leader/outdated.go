@@ -10,7 +10,7 @@ import (
 
 // A job can wait through an upgrade that mends its query. So before the home charges a waiting job of an older sampler,
 // or gives it a stored answer, it has the job planned again. The job then gets an answer that is right, or is cancelled.
-// The same goes for a job whose days have since been loaded with values that its schema lacks.
+// The same goes for a job whose days have since been loaded with values that its schema lacks, or that only a large node can answer.
 
 // Replanner is what an Env also does if its node can plan queries.
 type Replanner interface {
@@ -57,7 +57,7 @@ func (l *leader) recallSearches(job *pb.Job) bool {
 func (l *leader) startWaiting(a *attempt, job *pb.Job) {
 	replanner, plans := l.env.(Replanner)
 	a.checkedVersion = l.DataVersion(job.Claim)
-	if l.isPast(job.UntilMillis) || !plans || !replanner.IsOutdated(job.Sampler) && !replanner.PredatesValues(job, a.checkedVersion) {
+	if l.isPast(job.UntilMillis) || !plans || job.Cells == 0 && !replanner.IsOutdated(job.Sampler) && !replanner.PredatesValues(job, a.checkedVersion) {
 		l.startOrExcerpt(a, job)
 		return
 	}

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/shipping"
+	"ration/internal/store/scanning"
 	"ration/internal/store/segmentstore"
 )
 
@@ -35,6 +38,7 @@ type report struct {
 	Ended     []replica.Status // of earlier epochs
 	Disk      uint64           // that the replicas are on
 	Lineage   uint64
+	MostCells int    // 0 from release 0.4.0, which sets no limit
 	ConfigDir string // for commands that an operator must run on the node
 	// CatalogEpoch is as of Node.CatalogVersion.
 	CatalogEpoch shipping.Epoch
@@ -83,6 +87,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, _ []byte) ([]b
 	if r.AwaitsMerge = blocks.AwaitsMerge; blocks.Fault != nil {
 		r.RowsFault = diskFault(blocks.Fault)
 	}
+	r.MostCells = scanning.MostCells(n.admission)
 	r.Node.AnswersMissing = r.Answers.Missing
 	r.OutOfTouch = !n.catalog.IsRecent()
 	r.Vault, r.Shipping, r.Lineage = n.reportVault(), n.host.Shipping(), n.host.Lineage()
@@ -108,6 +113,16 @@ func (n *node) gather(ctx context.Context, view *catalog.View) []report {
 	}
 	calls.Wait()
 	return reports
+}
+
+// mostCellsOfAny is that of pipeline.Config.
+func (n *node) mostCellsOfAny(ctx context.Context) (most int) {
+	view := n.catalog.View()
+	reports := n.gather(ctx, view)
+	for id := range view.Peers() {
+		most = max(most, cmp.Or(reports[id-1].MostCells, math.MaxInt))
+	}
+	return most
 }
 
 // Status describes the cluster as its nodes do right now.
@@ -151,7 +166,7 @@ func (n *node) Status(ctx context.Context, wait apitypes.HealthWait) apitypes.St
 		found.add(nothing, "some shards could not be asked for their holds in doubt")
 	}
 	if stranded > 0 {
-		found.add(nothing, `%d charged jobs can never be answered, as their rows are lost: a steward can give them up with "ration abandon"`, stranded)
+		found.add(nothing, `%d charged jobs can never be answered, as their rows are lost or no node has the memory for them: a steward can give them up with "ration abandon"`, stranded)
 	}
 	if unsure > 0 {
 		found.add(nothing, "%d charged jobs wait for rows that node %d has yet to find", unsure, n.transport.Self())

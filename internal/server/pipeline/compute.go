@@ -20,6 +20,8 @@ import (
 // stackBytes is a frame that makes the runtime choose a stack of 16 KiB.
 const stackBytes = 10 << 10
 
+var errNeedsMemory = errors.New("the job was taken by a node with more memory, and needs such a one")
+
 // computeCharged starts on a job that this request was charged for, and ends its turn.
 // The work is put off only if the token is revoked.
 func (s *Service) computeCharged(charged *client.Job, plan *query.Plan, t *turn) *client.Computation {
@@ -57,7 +59,7 @@ func (s *Service) prepareCharged(draw *client.Draw, t *turn) (plan *query.Plan, 
 		plan, err = s.replan(t.ctx, draw)
 	}
 	if err == nil && plan.Cells > scanning.MostCells(s.Admission) {
-		err = errors.New("the job was taken by a node with more memory, and needs such a one")
+		err = errNeedsMemory
 	}
 	if err == nil {
 		err = s.reserveMemory(t.ctx, t, plan)

@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query/syntax"
@@ -52,4 +54,38 @@ func TestANodeLeavesAChargedProductThatItHasNoMemoryForToOthers(t *testing.T) {
 			t.Errorf("a node of %d GiB says %v", gibibytes, err)
 		}
 	}
+}
+
+// submitForALargerNode logs a job as if a node that has since gone had taken it.
+func (f *fixture) submitForALargerNode() {
+	p, err := f.nodes[0].prepare(f.t.Context(), f.user, count())
+	f.must(err)
+	request := p.request(f.user, "job")
+	request.Cells, request.Patience = f.nodes[0].Admission.MostCells()+1, 365*24*time.Hour
+	_, err = f.nodes[0].Ledger.Submit(f.t.Context(), f.user, request)
+	f.must(err)
+}
+
+func TestAWaitingJobThatNoNodeHasMemoryForEndsUncharged(t *testing.T) {
+	f := newFixture(t, 1, &budget.Settings{Policy: budget.PolicyDPFT, Parameter: 30_000_000})
+	if p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest()); err != nil || p.request(f.user, "giant").Cells != p.Cells {
+		t.Fatalf("a giant job does not state its size: %v", err)
+	}
+	f.submitForALargerNode()
+	f.await("its cancellation", func() bool {
+		job, err := f.nodes[1].Ledger.Find(t.Context(), f.user, "job")
+		return err == nil && job.State == client.Cancelled
+	})
+	f.wantSpent("0")
+}
+
+func TestAChargedJobThatNoNodeHasMemoryForCanBeAbandoned(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.lost.Store(1)
+	f.unaware.Store(true) // so every node gives it back, and none knows of lost rows
+	f.submitForALargerNode()
+	f.await("an abandoned job", func() bool {
+		abandoned, _ := f.nodes[1].Abandon(t.Context(), f.catalog.View().UserNamed("admin"))
+		return len(abandoned.Jobs) == 1
+	})
 }

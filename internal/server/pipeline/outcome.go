@@ -153,7 +153,7 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 	case client.Charged, client.Reused:
 		return nil
 	case client.Abandoned:
-		return &apitypes.Reason{Code: "abandoned", Message: "The job can never be answered: its rows were lost and a steward gave it up, " +
+		return &apitypes.Reason{Code: "abandoned", Message: "The job can never be answered: its rows were lost, or no node had the memory for it, and a steward gave it up, " +
 			"or else a node's log says why it cannot be computed. Any charge stays. Send it again with a new ID."}
 	case client.Cancelled:
 		if stored.Unsent {
@@ -161,7 +161,7 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 		}
 		if stored.Obstacle.Outdated {
 			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade, after which its query is refused or has another price, " +
-				"or its days were loaded again after a column that it reads had gained values. Nothing was charged. Send it again with a new ID."}
+				"or its days were loaded again after a column that it reads had gained values, or no node has the memory for it any more. Nothing was charged. Send it again with a new ID."}
 		}
 		if stored.Revoked {
 			return &apitypes.Reason{Code: "cancelled", Message: "The token that sent the job was revoked, or expired, while it waited, " +

@@ -14,6 +14,7 @@ import (
 	"ration/internal/privacy"
 	"ration/internal/query"
 	"ration/internal/schema"
+	"ration/internal/store/scanning"
 )
 
 var errUpgrading = apitypes.Errorf(http.StatusServiceUnavailable, catalog.CodeUpgrading,
@@ -57,6 +58,9 @@ var errMissesRows = errors.New("the job's days may have values that its schema l
 
 func (w worker) Replan(job *client.Request, dataVersion uint64) bool {
 	err := replanWaiting(w.Catalog.View(), job, dataVersion)
+	if err == nil && job.Cells > scanning.MostCells(w.Admission) && job.Cells > w.MostCellsOfAny(w.ctx) {
+		err = errNeedsMemory
+	}
 	if err != nil {
 		w.Logger.Debug("a job that has waited cannot be answered rightly", "analyst", job.Claim.Analyst, "job", job.ID)
 	}

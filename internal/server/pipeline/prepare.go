@@ -16,6 +16,7 @@ import (
 	"ration/internal/bug"
 	"ration/internal/canonical"
 	"ration/internal/catalog"
+	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
@@ -164,8 +165,12 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 			wholes = query.Search{}
 		}
 	}
+	var cells int
+	if p.Cells > column.MaxCells030 {
+		cells = p.Cells
+	}
 	return &client.Request{
-		Wholes: client.Search(wholes), Whole: client.Search(whole),
+		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: cells,
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),

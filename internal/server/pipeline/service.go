@@ -57,6 +57,8 @@ type Config struct {
 	Accounts  *account.Service
 	Registry  prometheus.Registerer // may be nil
 	Logger    *slog.Logger
+	// MostCellsOfAny asks the nodes for the largest result that any may work on. A silent one may work on any.
+	MostCellsOfAny func(context.Context) int
 }
 
 // Service is safe for concurrent use. Its errors are *apitypes.Error, *admission.Error or *catalog.Error.

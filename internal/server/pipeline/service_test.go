@@ -73,6 +73,7 @@ func newFixture(t *testing.T, shards int, settings *budget.Settings) *fixture {
 		service := New(Config{
 			Admission: admissiontest.New(2), Catalog: f.catalog, Rows: f, Answers: f, Ledger: f.ledger.Client(node),
 			Accounts: account.New(f.catalog, f.ledger.Client(node)), Logger: slog.New(slog.DiscardHandler),
+			MostCellsOfAny: func(context.Context) int { return admissiontest.New(2).MostCells() },
 		})
 		t.Cleanup(service.Close)
 		f.nodes = append(f.nodes, service)

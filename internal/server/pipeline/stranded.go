@@ -3,13 +3,14 @@ package pipeline
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 )
 
-// Stranded lists the charged jobs whose data is known to be lost. With an error there may be more.
+// Stranded lists the charged jobs whose data is known to be lost, or that no node has the memory for. With an error there may be more.
 func (s *Service) Stranded(ctx context.Context) (apitypes.StrandedJobs, error) {
 	found, err := s.sortStuck(ctx)
 	return s.describe(found.stranded), err
@@ -40,7 +41,7 @@ func (s *Service) Abandon(ctx context.Context, steward *catalog.User) (apitypes.
 
 // stuckJobs sorts the charged jobs that no node has finished, by what this node knows of their rows.
 type stuckJobs struct {
-	stranded []client.Stuck // their rows are lost
+	stranded []client.Stuck // they can never be answered
 	unsure   int            // their rows are neither in reach nor known to be lost
 	others   int
 }
@@ -50,14 +51,14 @@ func (s *Service) sortStuck(ctx context.Context) (found stuckJobs, _ error) {
 	if len(stuck) > 0 {
 		s.Catalog.Refresh(ctx)
 	}
-	view := s.Catalog.View()
+	view, mostCells := s.Catalog.View(), sync.OnceValue(func() int { return s.MostCellsOfAny(ctx) })
 	for _, job := range stuck {
 		if view.Version < job.Data.Version {
 			found.unsure++
 			continue
 		}
 		switch dataset, err := client.PinnedData(view, job.Dataset, job.Claim.Days, job.Data); {
-		case err != nil || s.Rows.Lost(dataset, job.Claim.Days):
+		case err != nil || s.Rows.Lost(dataset, job.Claim.Days) || job.Cells > 0 && job.Cells > mostCells():
 			found.stranded = append(found.stranded, job)
 		case !s.Rows.ReachableByAny(dataset, job.Claim.Days):
 			found.unsure++

@@ -425,7 +425,9 @@ type Job struct {
 	// The home that claimed the ID for this request under an earlier meaning, if the job takes that claim over.
 	MovedFrom *uint32 `protobuf:"varint,61,opt,name=moved_from,json=movedFrom,proto3,oneof" json:"moved_from,omitempty"`
 	// A number by which its sender tells it from others' copies with the same ID, or 0.
-	Mark          uint32 `protobuf:"varint,60,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark uint32 `protobuf:"varint,60,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The size of its result, if a node may have too little memory for that. Otherwise it is 0.
+	Cells         uint32 `protobuf:"varint,62,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +640,13 @@ func (x *Job) GetMovedFrom() uint32 {
 func (x *Job) GetMark() uint32 {
 	if x != nil {
 		return x.Mark
+	}
+	return 0
+}
+
+func (x *Job) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
 	}
 	return 0
 }
@@ -1266,8 +1275,10 @@ type Unfinished struct {
 	CatalogVersion uint64                 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	RevokedAt      uint64                 `protobuf:"varint,4,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	// From format 3 on: its data, and its place in the charge log, counted from 1.
-	Pin           *Pin   `protobuf:"bytes,5,opt,name=pin,proto3" json:"pin,omitempty"`
-	Place         uint64 `protobuf:"varint,6,opt,name=place,proto3" json:"place,omitempty"`
+	Pin   *Pin   `protobuf:"bytes,5,opt,name=pin,proto3" json:"pin,omitempty"`
+	Place uint64 `protobuf:"varint,6,opt,name=place,proto3" json:"place,omitempty"`
+	// Its job's, only in a list of stuck ones.
+	Cells         uint32 `protobuf:"varint,7,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1351,13 @@ func (x *Unfinished) GetPin() *Pin {
 func (x *Unfinished) GetPlace() uint64 {
 	if x != nil {
 		return x.Place
+	}
+	return 0
+}
+
+func (x *Unfinished) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
 	}
 	return 0
 }
@@ -4344,7 +4362,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x95\a\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xab\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4375,7 +4393,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bmeanings\x18\x13 \x01(\x04R\bmeanings\x12\"\n" +
 	"\n" +
 	"moved_from\x18= \x01(\rH\x00R\tmovedFrom\x88\x01\x01\x12\x12\n" +
-	"\x04mark\x18< \x01(\rR\x04markB\r\n" +
+	"\x04mark\x18< \x01(\rR\x04mark\x12\x14\n" +
+	"\x05cells\x18> \x01(\rR\x05cellsB\r\n" +
 	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xff\x01\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
@@ -4430,7 +4449,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bobstacle\x18\x06 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x121\n" +
 	"\boriginal\x18\a \x01(\v2\x15.ration.ledger.JobKeyR\boriginal\x12'\n" +
 	"\x0fcatalog_version\x18\b \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
-	"\arevoked\x18\t \x01(\bR\arevoked\"\xcc\x01\n" +
+	"\arevoked\x18\t \x01(\bR\arevoked\"\xe2\x01\n" +
 	"\n" +
 	"Unfinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
@@ -4439,7 +4458,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"revoked_at\x18\x04 \x01(\x04R\trevokedAt\x12$\n" +
 	"\x03pin\x18\x05 \x01(\v2\x12.ration.ledger.PinR\x03pin\x12\x14\n" +
-	"\x05place\x18\x06 \x01(\x04R\x05place\"6\n" +
+	"\x05place\x18\x06 \x01(\x04R\x05place\x12\x14\n" +
+	"\x05cells\x18\a \x01(\rR\x05cells\"6\n" +
 	"\x04Head\x12\x18\n" +
 	"\acharges\x18\x01 \x01(\x04R\acharges\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xdd\x01\n" +

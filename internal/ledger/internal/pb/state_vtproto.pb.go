@@ -276,6 +276,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Cells != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cells))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MovedFrom != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MovedFrom))
 		i--
@@ -1052,6 +1059,11 @@ func (m *Unfinished) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cells != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cells))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Place != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Place))
@@ -4220,6 +4232,9 @@ func (m *Job) SizeVT() (n int) {
 	if m.MovedFrom != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MovedFrom))
 	}
+	if m.Cells != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cells))
+	}
 	if m.Scales != nil {
 		l = m.Scales.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4479,6 +4494,9 @@ func (m *Unfinished) SizeVT() (n int) {
 	}
 	if m.Place != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Place))
+	}
+	if m.Cells != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cells))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6891,6 +6909,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MovedFrom = &v
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
+			}
+			m.Cells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cells |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scales", wireType)
@@ -8621,6 +8658,25 @@ func (m *Unfinished) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Place |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
+			}
+			m.Cells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cells |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17019,6 +17075,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MovedFrom = &v
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
+			}
+			m.Cells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cells |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scales", wireType)
@@ -18726,6 +18801,25 @@ func (m *Unfinished) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Place |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
+			}
+			m.Cells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cells |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,13 @@
+# A job that only a removed node had memory for never ended
+
+**Found by** a tester of the newest repairs.
+
+**How it showed.** A top ten of 6 million totals waited, sent through the one large node. That node was removed. The job was then charged, and neither answered nor abandoned, and it kept an erasure from completing.
+
+**Cause.** Each node declined it for a larger one, and nothing asked whether there was any.
+
+**Fix.** Such a job states its size, and each node's report states the largest that it can work on. Once every node says that it is too small, a waiting job is cancelled uncharged. A charged one is named in the status, and `ration abandon` takes it. That is left to a steward, since more memory would still answer it.
+
+**Limits.** A silent node counts as large enough, so a job may be charged and wait until that node is back or removed. A job that 0.4.0 queued states no size, and needs the memory.
+
+**Tests.** `TestAWaitingJobThatNoNodeHasMemoryForEndsUncharged`, `TestAChargedJobThatNoNodeHasMemoryForCanBeAbandoned`
