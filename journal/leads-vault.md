@@ -9,7 +9,7 @@ These follow [the first ones](leads-about-the-vault.md).
 | A returning node interrupts a restore. | [Fixed](bugs/interrupted-restore-waits.md) |
 | Tests of restores wait until the vault has everything. | Those with no allowance no longer do, and pass. Two with an allowance still do, since its outages may rightly forget jobs. |
 | A slow leader may lead again after another node's stall. | Left, by reading. Any node may win an election. |
-| A job on loads that a rollback lost is stranded, though the rows are regained. | Not for an answered job, since answers are stored first. That job is back in `TestARollbackOfTheCatalogLosesNoEarlierRow`, and its retry gets the same bytes. One that is unanswered at the rollback was not tried. |
+| A job on loads that a rollback lost is stranded, though the rows are regained. | Not for an answered job, since answers are stored first. That job is back in `TestARollbackOfTheCatalogLosesNoEarlierRow`, and its retry gets the same bytes. One that is unanswered at the rollback was stranded, and that is [fixed](bugs/job-on-regained-loads-is-stranded.md). |
 | Confirmed loads are not regained if the older files are whole. | True, by reading `Catalog.regain`. It is part of the known issue of unnoticed rollbacks with no vault, and the status names the lost loads. No fix was tried. |
 | A snapshot from before the vault loses a reclaim, and after any change the running nodes refuse the restore. | Not run. [The earlier trials](regaining-loads.md#a-reclaim-needs-a-vault) stand, and there is still no test of it on real processes. |
 | Replacing a zone puts majorities in one zone. | The placement is sound: see `TestReplacingADeadZoneSpreadsEveryGroupAgain`. The way there was not, and is [fixed](bugs/replacement-gives-one-zone-a-majority.md). |
@@ -17,8 +17,9 @@ These follow [the first ones](leads-about-the-vault.md).
 | Old machines that are cut off from a restored cluster and its vault serve a stale policy. | Not run. By reading, they can't tell that from an outage of the vault, in which reads go on. The manual says to switch them off. |
 | Jobs wait in an outage although an allowance covers them: on a shard that was just restored, or whose leader died before it shipped a higher ceiling. | Not run. A restore writes off only the ceilings that the vault has, so spending beyond them could sell a cap twice. |
 | The status ends an outage before its jobs are shipped. | Mended earlier. `TestAfterRandomFaultsOfTheVaultHealthyMeansRestorable` passes. |
-| With one replica, an answer lands on a node as it is removed. | Refuted for a running node, which refuses it: see `TestADrainedNodeNeverTakesAnAnswersOnlyCopy`. |
-| With `disks: temporary`, answers on a bare mount point are hidden by the mount. | Not tried |
+| With one replica, an answer lands on a node as it is removed. | Refuted for a running node, which refuses it: see `TestADrainedNodeNeverTakesAnAnswersOnlyCopy`. With several replicas and two drained nodes it was true, and is [fixed](bugs/answer-lands-on-two-drained-nodes.md). |
+| With `disks: temporary`, answers on a bare mount point are hidden by the mount. | Reproduced, and [fixed](bugs/late-mount-hides-answers.md) for a running node |
+| A second fault delays a paid job while another table's file is lost. | True, and [fixed](bugs/paid-job-waits-for-another-tables-file.md#after-a-second-fault) |
 | An erasure's rewrite can fill the vault, and a migration the disks. | Not tried |
 | Some states end only by hand. | Not tried, but for the interrupted restore |
 | A vault in a folder may confirm a file whose new folder is not synced. | Reproduced under `durabletest`, and [fixed](bugs/folder-that-exists-counts-as-synced.md) |

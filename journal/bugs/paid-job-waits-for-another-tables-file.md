@@ -11,3 +11,11 @@
 **Cost.** A real outage of an hour uses seven numbers on each node that tries. On three nodes the delay that follows is then about 120 times a first scan's.
 
 **Tests.** `TestAPaidJobIsTriedThoughItsDaysLackSomeFile` and `TestALongOutageOfRowsUsesUpFewNumbers`.
+
+## After a second fault
+
+A reader saw that the pauses also grew while some other fault failed the job's scans. When that had passed, the job still waited for up to an hour, since the other table's file stayed lost.
+
+A job now pauses only if it lacks a file that a scan of its own tables reads. That still includes another table's segment which an unmerged load changes, and days that were given up as lost.
+
+The tests are `TestAnotherTablesLostFilePutsNoPauseBetweenAJobsTries` and `TestAPaidJobWaitsOnlyForTheSegmentsOfItsTables`. It was not run on real processes.

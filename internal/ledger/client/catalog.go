@@ -27,6 +27,12 @@ func PinnedData(view *catalog.View, datasetID uint32, days day.Range, pin Pin) (
 	if dataset == nil {
 		return nil, ErrOtherData
 	}
+	if pin.Version <= view.Forks.Healed { // a load that was regained has its history again, under a new version
+		regained := dataset.LoadsAfter(pin.Version)
+		if i := slices.IndexFunc(regained, func(load catalog.Load) bool { return load.History == pin.History }); i >= 0 {
+			pin.Version = regained[i].Version
+		}
+	}
 	version, missing := dataset.Version(days)
 	if version > pin.Version { // these very days were loaded again
 		dataset = dataset.AsOf(pin.Version)

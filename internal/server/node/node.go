@@ -225,6 +225,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	defer n.segments.Close()
 	n.catalog.RegainLoads(n.segments.FindsAllFiles)
 	n.migrator = n.newMigrator()
+	defer n.holdAnswers(disks)()
 	n.answers, err = answerstore.Open(answerstore.Config{
 		Cores: n.admission.Cores, Dir: answersFolder, Transport: n.transport, Catalog: n.catalog, Vault: n.vault,
 		Linger: answerstore.DefaultLinger, Logger: n.logger,

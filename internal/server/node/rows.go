@@ -62,6 +62,13 @@ func (r rows) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
 	return r.of(dataset).ReachableByAny(dataset, days)
 }
 
+func (r rows) CanRead(dataset *catalog.Dataset, days day.Range, tables []int) bool {
+	if dataset.KeepsBlocks() {
+		return r.blocks.ReachableByAny(dataset, days)
+	}
+	return r.segments.CanRead(dataset, days, tables)
+}
+
 func (r rows) Lost(dataset *catalog.Dataset, days day.Range) bool {
 	return r.of(dataset).Lost(dataset, days)
 }

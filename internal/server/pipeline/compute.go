@@ -130,7 +130,8 @@ func (s *Service) compute(draw *client.Draw, plan *query.Plan, t *turn) (answer 
 	if err != nil {
 		return answer, err
 	}
-	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(draw.Data.Version))
+	version, _ := dataset.Version(draw.Request.Claim.Days) // the pin's, unless its loads were regained
+	scanned := binary.BigEndian.AppendUint64(nil, dataset.History(version))
 	notes := append(dataNotes(dataset, plan), laterValuesNotes(dataset, draw)...)
 	err = s.Admission.Cores.Compute(t.ctx, plan.Work.ReleaseTime, func() {
 		answer.JSON = plan.ReleaseParts(exact, *draw.Seed, scanned, notes...)

@@ -18,7 +18,11 @@ import (
 func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *query.Plan, t *turn) (exact []*column.Partial, err error) {
 	var number uint64
 	if !t.madeCharge {
-		if !s.Rows.ReachableByAny(dataset, draw.Request.Claim.Days) && !s.longShots.mayTry(draw) {
+		var tables []int
+		for _, read := range plan.Reads() {
+			tables = append(tables, read.Table)
+		}
+		if !s.Rows.CanRead(dataset, draw.Request.Claim.Days, tables) && !s.longShots.mayTry(draw) {
 			return nil, client.ErrFinishing
 		}
 		if number, err = s.Ledger.NumberComputation(t.ctx, draw); err != nil {
@@ -67,8 +71,8 @@ func (f *firstScans) of(plan *query.Plan, number uint64) *column.Scan {
 	return kept.first
 }
 
-// longShots spaces out a node's tries at jobs whose days lack some file, since a scan that fails still uses
-// up a number. It must not stop them: the job may not read that file, or the vault may have it.
+// longShots spaces out a node's tries at jobs that lack some file, since a scan that fails still uses
+// up a number. It must not stop them: the vault may have that file, or the job may skip its days.
 type longShots struct {
 	mutex   sync.Mutex
 	byNonce map[string]longShot

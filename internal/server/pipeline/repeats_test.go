@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"ration/internal/catalog"
 	"ration/internal/column"
+	"ration/internal/day"
 	"ration/internal/ledger/client"
 	"ration/internal/store/answerstore"
 )
@@ -106,6 +108,32 @@ func TestAPaidJobIsTriedThoughItsDaysLackSomeFile(t *testing.T) {
 	f.reachable.Store(0)
 	if _, err := f.nodes[0].scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, &turn{ctx: t.Context()}); err != nil {
 		t.Error(err)
+	}
+}
+
+// lackingAnotherTable has all files of the first table.
+type lackingAnotherTable struct{ *fixture }
+
+func (lackingAnotherTable) CanRead(_ *catalog.Dataset, _ day.Range, tables []int) bool {
+	return slices.Equal(tables, []int{0})
+}
+
+func TestAnotherTablesLostFilePutsNoPauseBetweenAJobsTries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, immediate())
+	f.answered(0, "job", count())
+	config := f.nodes[0].Config
+	config.Rows = lackingAnotherTable{f}
+	node := New(config)
+	t.Cleanup(node.Close)
+	stored, err := node.Ledger.Find(t.Context(), f.user, "job")
+	f.must(err)
+	plan, err := node.replan(t.Context(), stored.Draw)
+	f.must(err)
+	f.reachable.Store(0)
+	for range 5 {
+		_, err := node.scanParts(stored.Draw, f.catalog.View().Dataset("visits"), plan, &turn{ctx: t.Context()})
+		f.must(err)
 	}
 }
 

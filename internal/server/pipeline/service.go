@@ -34,6 +34,8 @@ type Rows interface {
 	Reachable(dataset *catalog.Dataset, days day.Range) bool
 	// ReachableByAny is also true if only other nodes can use the copies.
 	ReachableByAny(dataset *catalog.Dataset, days day.Range) bool
+	// CanRead is also true if a scan of some tables reads none of the files that are out of reach.
+	CanRead(dataset *catalog.Dataset, days day.Range, tables []int) bool
 	// Advanced reports whether any scan has made progress since the last call.
 	Advanced() bool
 	// Lost is true once every node has said that it has no copy of some day.

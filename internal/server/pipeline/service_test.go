@@ -136,6 +136,10 @@ func (f *fixture) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool 
 	return f.Reachable(dataset, days) || f.othersReach.Load()
 }
 
+func (f *fixture) CanRead(dataset *catalog.Dataset, days day.Range, _ []int) bool {
+	return f.ReachableByAny(dataset, days)
+}
+
 func (f *fixture) Put(_ context.Context, millis int64, hash [sha256.Size]byte, answer []byte) (answerstore.Key, int, error) {
 	f.storing.RLock()
 	defer f.storing.RUnlock()

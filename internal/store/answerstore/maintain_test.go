@@ -175,6 +175,28 @@ func TestADrainedNodeNeverTakesAnAnswersOnlyCopy(t *testing.T) {
 	}
 }
 
+func TestADrainedNodeTakesNoWriteWhoseOtherCopyMayHaveBeenRemoved(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.setState(catalog.Draining, 4, 5)
+	c.settle()
+	key, answer := testAnswer(rand.New(rand.NewPCG(1, 1)), 100)
+	writeToDrained := func(view *catalog.View) (result error) {
+		w := &write{record: newRecord(key.recordKey(), answer), end: func(err error) { result = err }, synced: []transport.NodeID{4}, untried: []transport.NodeID{5}}
+		b := c.stores[5].newBatch(view, nil)
+		b.addNode(w)
+		b.call()
+		b.receive(<-b.outcomes)
+		return result
+	}
+	before := c.Catalog(5).View()
+	must(t, writeToDrained(before))
+	c.setState(catalog.Removed, 4)
+	must(t, c.Catalog(5).Await(t.Context(), c.Catalog(1).View().Version))
+	if err := writeToDrained(before); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("a write to a removed node and a drained one gave %v", err)
+	}
+}
+
 func TestNoCopyIsDroppedWhileAKeeperLacksIt(t *testing.T) {
 	c := newCluster(t, 4, 3)
 	c.put(1, 200)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/catalog"
 	"ration/internal/cluster/transport"
 	pb "ration/internal/store/answerstore/answerstorepb"
 	"ration/internal/store/layout"
@@ -107,10 +108,7 @@ func (s *Store) nextStripe() uint16 {
 }
 
 func (s *Store) send(writes []*write) {
-	b := &batch{
-		store: s, layout: s.layoutOf(s.config.Catalog.View()), writes: writes, hurried: s.outgoing.isHurried(),
-		unsent: map[transport.NodeID][]*write{}, outcomes: make(chan outcome), cause: transport.ErrUnreachable,
-	}
+	b := s.newBatch(s.config.Catalog.View(), writes)
 	s.sending.Add(1)
 	s.tasks.Go(func() {
 		defer s.sending.Add(-1)
@@ -125,12 +123,20 @@ func (s *Store) send(writes []*write) {
 type batch struct {
 	store    *Store
 	layout   *layout.Layout
+	version  uint64 // of the catalog, as the batch began
 	writes   []*write
 	hurried  bool
 	unsent   map[transport.NodeID][]*write
 	flying   int
 	outcomes chan outcome
 	cause    error // of the last failure
+}
+
+func (s *Store) newBatch(view *catalog.View, writes []*write) *batch {
+	return &batch{
+		store: s, layout: s.layoutOf(view), version: view.Version, writes: writes, hurried: s.outgoing.isHurried(),
+		unsent: map[transport.NodeID][]*write{}, outcomes: make(chan outcome), cause: transport.ErrUnreachable,
+	}
 }
 
 type outcome struct {
@@ -193,7 +199,7 @@ func (b *batch) call() {
 				for _, w := range sent {
 					records = append(records, w.record...)
 				}
-				_, err := b.store.call(b.store.ctx, node, &pb.Request{Verb: pb.Request_STORE, Records: records, Hurried: b.hurried})
+				_, err := b.store.call(b.store.ctx, node, &pb.Request{Verb: pb.Request_STORE, Records: records, Hurried: b.hurried, CatalogVersion: b.version})
 				b.outcomes <- outcome{node, sent, err}
 			}()
 		}

@@ -67,7 +67,7 @@ func (s *Store) carryOut(ctx context.Context, request *pb.Request) (*pb.Reply, e
 		if request.Hurried {
 			s.incoming.hurry()
 		}
-		return reply, s.accept(ctx, request.Records)
+		return reply, s.accept(ctx, request.Records, request.CatalogVersion)
 	}
 	keys := decodeKeys(request.Keys)
 	chosen := selection{firstMillis: request.FirstMillis, lastMillis: request.LastMillis}
@@ -131,8 +131,8 @@ type arrival struct {
 }
 
 // accept returns once the records are durable here.
-func (s *Store) accept(ctx context.Context, data []byte) error {
-	if err := s.checkStaying(); err != nil {
+func (s *Store) accept(ctx context.Context, data []byte, begun uint64) error {
+	if err := s.checkStaying(begun); err != nil {
 		return err
 	}
 	records, err := splitRecords(data)
@@ -149,7 +149,7 @@ func (s *Store) accept(ctx context.Context, data []byte) error {
 	}
 	select {
 	case err := <-a.result:
-		return cmp.Or(err, s.checkStaying())
+		return cmp.Or(err, s.checkStaying(begun))
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-s.ctx.Done():
@@ -161,11 +161,13 @@ func (s *Store) accept(ctx context.Context, data []byte) error {
 // as it is found empty. It is asked after a write too, since the node may be found so meanwhile.
 //
 // A draining node may still vote, so it takes any write that needs a second copy. Nodes are removed
-// one at a time, and a node that has the second copy is examined only after this one has gone.
-func (s *Store) checkStaying() error {
+// one at a time, and a node that has the second copy is examined only after this one has gone. That copy may
+// be gone already if the write began before a removal, so begun is its writer's version of the catalog, or 0 if that is unknown.
+func (s *Store) checkStaying(begun uint64) error {
 	view := s.config.Catalog.View()
 	self := view.Node(s.self)
-	if self == nil || self.State == catalog.Active || self.State == catalog.Draining && s.layoutOf(view).Quorum > 1 || s.awaitsRelief(view) {
+	hasSecondCopy := func() bool { return s.layoutOf(view).Quorum > 1 && (begun == 0 || view.StillHasCopiesOf(begun)) }
+	if self == nil || self.State == catalog.Active || self.State == catalog.Draining && hasSecondCopy() || s.awaitsRelief(view) {
 		return nil
 	}
 	return fmt.Errorf("node %d is %s", s.self, self.State)

@@ -331,7 +331,7 @@ func TestAnAnswerThatWasStripedByItsHashIsFoundAndMoved(t *testing.T) {
 	for range 20 {
 		key, answer := testAnswer(random, 100)
 		c.answers[key] = answer
-		must(t, c.stores[1].accept(t.Context(), newRecord(recordKey{key.Millis, key.SHA256}, answer)))
+		must(t, c.stores[1].accept(t.Context(), newRecord(recordKey{key.Millis, key.SHA256}, answer), 0))
 	}
 	c.getAll(3)
 	c.setState(catalog.Draining, 1)
@@ -420,7 +420,7 @@ func TestAStandInReportsItsCopyOnceItHasConfirmedIt(t *testing.T) {
 		key, answer = testAnswer(random, 100)
 	}
 	c.isolate(4, true) // so that it can hand nothing over
-	must(t, c.stores[4].accept(t.Context(), newRecord(key.recordKey(), answer)))
+	must(t, c.stores[4].accept(t.Context(), newRecord(key.recordKey(), answer), 0))
 	if status := c.stores[4].Status(); status.Surplus == 0 {
 		t.Errorf("the node with the only copy reports %+v", status)
 	}

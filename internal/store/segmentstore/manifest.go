@@ -19,6 +19,7 @@ type liveFile struct {
 	// days are those of a segment, of a record of kept days, or of a parcel's whole load. Other files have none.
 	days      day.Range
 	isSegment bool
+	table     int   // of a segment
 	sizeBytes int64 // is 0 for a manifest
 }
 
@@ -49,7 +50,7 @@ func newManifest(dataset uint32, state *bucket.State, born func(key) uint64) *ma
 	m := &manifest{state: state, givenUp: state.LostDays()}
 	for _, file := range state.Files() {
 		k := key{name: file.Name, dataset: dataset}
-		m.files = append(m.files, liveFile{k, born(k), file.Days, file.Kind == bucket.SegmentFile, file.SizeBytes})
+		m.files = append(m.files, liveFile{k, born(k), file.Days, file.Kind == bucket.SegmentFile, file.Table, file.SizeBytes})
 	}
 	return m
 }

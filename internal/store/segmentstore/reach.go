@@ -128,14 +128,28 @@ func (s *Store) needs(dataset *catalog.Dataset, b bucketID, at point, days day.R
 	return those(append(files, parcelsOf(dataset.ID, b, loads...)...), s.shelf.lacks), isGivenUp
 }
 
+// A need is a file that some days depend on.
+type need struct {
+	liveFile
+	dataset *catalog.Dataset
+	at      point
+	isRead  bool // by some scan of those days
+}
+
+// isReadFor reports whether a scan of some tables reads the file. It reads another table's segment only to apply an unmerged load.
+func (n need) isReadFor(tables []int) bool {
+	isApplied := func(load catalog.Load) bool { return overlap(load.Days, n.days) || load.Kind.Withdraws() }
+	return n.isRead && (!n.isSegment || slices.Contains(tables, n.table) || slices.ContainsFunc(n.at.loads(n.dataset), isApplied))
+}
+
 // anyNeed reports whether a scan of some days needs a day that was given up, or a file that passes a test. It may read
 // any table of patients too. The Dataset value may be an earlier one. While all is well, anyNeed only reads one number.
-func (s *Store) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(doubt, key) bool) bool {
+func (s *Store) anyNeed(pinned *catalog.Dataset, days day.Range, passes func(doubt, need) bool) bool {
 	return s.anyNeedOf(pinned, days, days, passes) || s.anyNeedOf(pinned, days, day.UndatedRange, passes)
 }
 
 // anyNeedOf is anyNeed for the files of some stored days, as of the last load of the scan's days.
-func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passes func(doubt, key) bool) bool {
+func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passes func(doubt, need) bool) bool {
 	if s.doubts.count.Load() == 0 {
 		return false
 	}
@@ -148,7 +162,7 @@ func (s *Store) anyNeedOf(pinned *catalog.Dataset, days, stored day.Range, passe
 	return s.anyNeedAt(dataset, at, stored, passes)
 }
 
-func (s *Store) anyNeedAt(dataset *catalog.Dataset, at point, stored day.Range, passes func(doubt, key) bool) bool {
+func (s *Store) anyNeedAt(dataset *catalog.Dataset, at point, stored day.Range, passes func(doubt, need) bool) bool {
 	return slices.ContainsFunc(bucketsOf(dataset), func(b bucketID) bool {
 		d := s.doubts.of(bucketKey{dataset.ID, b})
 		if d.since.IsZero() {
@@ -158,7 +172,7 @@ func (s *Store) anyNeedAt(dataset *catalog.Dataset, at point, stored day.Range, 
 		return isGivenUp || slices.ContainsFunc(absent, func(file liveFile) bool {
 			// A scan at a checkpoint reads only segments. But without a bucket's other files, their days can't take another load.
 			isRead := file.isSegment || file.kind == manifestFile || at.isDerived()
-			return (isRead || d.lost[file.key]) && passes(d, file.key)
+			return (isRead || d.lost[file.key]) && passes(d, need{file, dataset, at, isRead})
 		})
 	})
 }
@@ -183,15 +197,22 @@ func (s *Store) mayAwaitRegaining(id uint32) bool {
 }
 
 // isOutOfReach is for a file that this node lacks. A manifest that is newer than the search may name the unfound files, or be gone like them.
-func (d doubt) isOutOfReach(k key) bool {
-	return d.alarms > 0 || d.unfound[k] || len(d.unfound) > 0 && k.kind == manifestFile
+func (d doubt) isOutOfReach(file need) bool {
+	return d.alarms > 0 || d.unfound[file.key] || len(d.unfound) > 0 && file.kind == manifestFile
 }
 
 // ReachableByAny is also true if only this node's own links are at fault, so that another can scan the days.
 func (s *Store) ReachableByAny(dataset *catalog.Dataset, days day.Range) bool {
-	return !s.mayAwaitRegaining(dataset.ID) && !s.anyNeed(dataset, days, func(d doubt, k key) bool {
-		return d.isOutOfReach(k) && (d.via == 0 || !s.config.Network.Up(d.via))
-	})
+	return !s.mayAwaitRegaining(dataset.ID) && !s.anyNeed(dataset, days, s.isBeyondAll)
+}
+
+// CanRead is ReachableByAny for a job that has paid, and so waits only for the files that a scan of its tables reads.
+func (s *Store) CanRead(dataset *catalog.Dataset, days day.Range, tables []int) bool {
+	return !s.anyNeed(dataset, days, func(d doubt, file need) bool { return s.isBeyondAll(d, file) && file.isReadFor(tables) })
+}
+
+func (s *Store) isBeyondAll(d doubt, file need) bool {
+	return d.isOutOfReach(file) && (d.via == 0 || !s.config.Network.Up(d.via))
 }
 
 // Lost reports whether every node has said that it has no sound copy of a file that some days need.
@@ -202,7 +223,7 @@ func (s *Store) Lost(dataset *catalog.Dataset, days day.Range) bool {
 	return released != nil || s.anyNeed(dataset, days, doubt.hasLost)
 }
 
-func (d doubt) hasLost(k key) bool { return d.lost[k] }
+func (d doubt) hasLost(file need) bool { return d.lost[file.key] }
 
 // needsLostFile reports whether the rows that are stored under some days need a lost file.
 func (s *Store) needsLostFile(dataset *catalog.Dataset, stored day.Range) bool {

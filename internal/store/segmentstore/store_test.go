@@ -228,6 +228,20 @@ func TestDaysAreOutOfReachWhileABucketsHoldersAreAway(t *testing.T) {
 	}, withoutShardCopies)
 }
 
+func TestAPaidJobWaitsOnlyForTheSegmentsOfItsTables(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		files, _ := c.node(1).store.liveFiles(c.dataset(), firstBucket)
+		c.must(c.node(1).Remove(c.node(1).store.shelf.path(those(files, func(file liveFile) bool { return file.isSegment })[0].key)))
+		s := c.node(1).store
+		c.eventually("the loss is known", func() bool { return s.Lost(c.dataset(), allDays) })
+		if s.CanRead(c.dataset(), allDays, []int{0, 1}) {
+			c.t.Error("the table can be read without its segment")
+		}
+		c.eventually("another table can be read", func() bool { return s.CanRead(c.dataset(), allDays, []int{1}) })
+	})
+}
+
 func TestLostDaysAreNamedUntilTheyAreLoadedAgain(t *testing.T) {
 	t.Parallel()
 	for name, lost := range map[string]day.Range{"one segment": oldDays, "every disk": allDays} {

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+
+	"ration/internal/store/answerstore"
+)
+
+// holdAnswers is for a node with temporary disks, which stores answers on the mount point of a disk that is only late. If all of
+// their keepers do, the mounts hide every copy. So it returns a function that takes them along to that disk, once the store is closed.
+func (n *node) holdAnswers(d *disks) (takeAlong func()) {
+	if n.config.Disks != TemporaryDisks {
+		return func() {}
+	}
+	held, err := os.OpenRoot(answersFolder)
+	if err != nil {
+		return func() {} // the store reports it
+	}
+	return func() {
+		defer held.Close()
+		label := filepath.Join(answersFolder, d.label)
+		if !exists(label) || !isReplaced(d.held[d.path(label)], label) {
+			return
+		}
+		if err := answerstore.Adopt(answersFolder, held.FS()); err != nil {
+			n.logger.Error("cannot copy the answers that a mount has hidden: see docs/recovery.md", "error", err)
+		}
+	}
+}

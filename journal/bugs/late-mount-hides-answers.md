@@ -1,0 +1,13 @@
+# A late mount hid the answers of temporary disks
+
+**Found by** [a trial of disks](../trying-disks-and-upgrades.md). With `disks: temporary`, all keepers started before their disks of answers were mounted. The mounts then hid every copy of the newest answers, and their retries got 503.
+
+**Cause.** A node that notices a mount starts again, with whatever the new folder has.
+
+**Fix.** It keeps the old folder open, and first copies that one's answers to the new one, if that has its label. An answer never changes, so a spare copy harms nothing.
+
+**Cost.** That restart takes as long as the copy, which was not timed.
+
+A disk that is mounted while its node is stopped replaces one that the operator had called new, and no process can see what lies under it. The status reports such a loss, and the manual says how to copy the files back.
+
+**Test.** `TestALateMountHidesNoAnswerOfATemporaryDisk`, in which two renames stand for the mount.
