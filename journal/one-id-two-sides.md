@@ -19,6 +19,13 @@ The proof uses only that nothing from either side, sent after that side's reques
 sides are down in turn, and if the cut began while A's ID was on its way to Q: a protocol that waited for Q's reply would have had to give up within five minutes, and charge A.
 Making the ID name its shard, or letting a side refuse, would change the API or promise 5.
 
+So there are just two fixes, and both cost more than the bug, which passes no cap and gives each request its own right answer.
+
+| Fix | What it breaks |
+|---|---|
+| A job waits until its analyst's index has logged its ID. | One shard's outage stops that shard's analysts on every day. A job may need only its own shards. |
+| With several shards, only [bound IDs](../docs/api.md#binding-an-id-to-its-request) are taken. | Every program that names its own jobs, as with `--id nightly-report`. Whoever wants the guarantee can bind their IDs now. |
+
 ## What Ration does short of that
 
 Let A be logged first, at P. Then B gets 409 at Q in each of these cases.

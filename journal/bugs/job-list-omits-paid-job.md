@@ -25,8 +25,12 @@ Any rule that lists during the second lists wrongly during the first.
 Programs that ignore the field work as before. `TestAListThatMayLackJobsSaysSo` shows it. It costs a lookup at every shard, and up to a second while one is away.
 
 Each shard now also says whether it has jobs that the index has yet to take. So a list without `incomplete` has every job that was logged before it was asked for.
+If every shard answers, the list waits up to a second for the index to take them: `TestAListWaitsForItsIndexToCatchUp`.
 
 **Still open.** The job is still missing from a list that has `incomplete`, and no protocol can show it. Let the home's nodes be cut off from all others. In one run they charge a job, as promise 5 requires, and in another none is sent.
 A node on the other side receives the same in both, so it gives the same list, and cannot name the job. It can only say that it may lack some, or give no list until the cut ends. The second tells the analyst less.
+
+That holds however long the *list* may wait. The only wait that helps is the *job's*, until its index has logged it. Every shard is some analysts' index, so one shard's outage would then stop those analysts on all days, which promise 5 forbids.
+A surviving minority of the home might know of the job. Nothing asks it, and in the runs above there is none.
 
 **Test.** `test/known/cases/job-list-omits-paid-job.py`, which is expected to fail.

@@ -24,4 +24,15 @@ no filter and no reuse. All those jobs are modest, and nobody is new. If all ran
 
 So there are two schedulers to choose from. One refuses the first job, though it fits a day that is wholly unlocked and unused, against promise 5. The other refuses some modest job. Ration is the second.
 
-The proof forces a refusal only once more than a share is unlocked. The script's day is fresh, and lending nothing ahead of the unlocking would pass it. The same ten jobs would then fail on any day that has a quarter unlocked, and every job above a share would wait for that. It was not built.
+The proof forces a refusal only once more than a share is unlocked. The script's day is fresh, and lending nothing ahead of the unlocking would pass it. The same ten jobs would then fail on any day that has a quarter unlocked, and every job above a share would wait for that.
+
+That was tried, by taking the loans out of `terms.room`. The average analyst's answered jobs, with `ration trace NAME --seed 201`, fell on all four traces that were run. It was not kept.
+
+| Trace | With loans | Without |
+|---|---|---|
+| `sprint` | 45.7% | 31.1% |
+| `weekly` | 34.0% | 29.5% |
+| `pilot` | 43.0% | 28.1% |
+| `equals` | 74.1% | 63.1% |
+
+Every modest job of those traces ran within five minutes either way.

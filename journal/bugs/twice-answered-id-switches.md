@@ -4,8 +4,8 @@
 
 **Cause.** A read follows the ID's first claim at the index. While the index is silent, as it is during its restore, the read asks every shard. It took the first job that had claimed the ID, by the shards' numbers, and both had.
 
-**Fix.** It takes the earlier job, as the index does.
+**Fix.** It takes the earlier job. A second tester found that the index did not, if it had missed both jobs and heard of the later one first. So a read now compares the jobs of all claims, by the same rule.
 
-**Limit.** If the earlier job's home is silent too, the read gives the later job. Both answers are paid for, and both are right.
+**Limit.** If the earlier job's home is silent, and the index is too or has yet to hear of that job, the read gives the later job. Both answers are paid for, and both are right.
 
-**Test.** `TestOfTwoJobsThatClaimedOneIDTheEarlierStands`
+**Tests.** `TestOfTwoJobsThatClaimedOneIDTheEarlierStands`, `TestTheEarlierJobStandsThoughItsIndexHeardOfItLast`

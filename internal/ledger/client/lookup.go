@@ -66,17 +66,30 @@ func (c *Client) claimsOf(ctx context.Context, user *catalog.User, id string) []
 }
 
 func (c *Client) findAmong(ctx context.Context, user *catalog.User, id string, claims []*pb.Listing) (*Job, error) {
-	for _, claim := range claims {
-		if job, err := c.lookUp(ctx, user, int(claim.Home), id); job != nil && !job.Unsent || err != nil {
-			return job, err
-		}
+	job, err := standingAmong(claims, func(home int) (*Job, error) { return c.lookUp(ctx, user, home, id) })
+	if job != nil || err != nil {
+		return job, err
 	}
-	job, err := c.askEveryHome(ctx, lookupRequest(user, id, false))
+	job, err = c.askEveryHome(ctx, lookupRequest(user, id, false))
 	if errors.Is(err, errPartlyCancelled) {
 		// A fault cut it short. Its job may have been told that it is cancelled, and that must stay true.
 		return c.askEveryHome(ctx, cancelRequest(user, id))
 	}
 	return job, err
+}
+
+// standingAmong returns the job that stands for an ID, if any of its claims has one.
+// The claims' order is only that in which the index has heard of them.
+func standingAmong(claims []*pb.Listing, lookUp func(home int) (*Job, error)) (best *Job, _ error) {
+	for _, claim := range claims {
+		switch job, err := lookUp(int(claim.Home)); {
+		case err != nil && (best == nil || best.Unlisted):
+			return nil, err
+		case job != nil && !job.Unsent && (best == nil || job.standsBefore(best)):
+			best = job
+		}
+	}
+	return best, nil
 }
 
 // askEveryHome sends every shard a request about one ID.
@@ -108,7 +121,7 @@ func (c *Client) askEveryHome(ctx context.Context, request *pb.Request) (*Job, e
 	return nil, cmp.Or(err, error(ErrUnknownJob))
 }
 
-// standsBefore orders two jobs with one ID as their index does. Both can have claimed it under release 0.4.0.
+// standsBefore orders two jobs with one ID. Both can have claimed it under release 0.4.0.
 func (j *Job) standsBefore(other *Job) bool {
 	if j.Unlisted != other.Unlisted {
 		return other.Unlisted
@@ -171,8 +184,8 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 }
 
 // ListIsWhole reports whether every shard says that it has told a user's index of all its jobs.
-func (c *Client) ListIsWhole(ctx context.Context, user *catalog.User) bool {
+func (c *Client) ListIsWhole(ctx context.Context, user *catalog.User) (bool, error) {
 	replies, err := c.askEach(ctx, c.everyShard(), required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, ListLacking: true}))
 	index := uint32(ledger.IndexShard(user.ID, c.Shards()))
-	return err == nil && !slices.ContainsFunc(replies, func(reply *pb.Reply) bool { return slices.Contains(reply.Lacking, index) })
+	return err == nil && !slices.ContainsFunc(replies, func(reply *pb.Reply) bool { return slices.Contains(reply.Lacking, index) }), err
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/day"
@@ -109,8 +110,8 @@ const (
 	jobsPerStep = 25
 	// pageBytes ends a page of long queries early.
 	pageBytes = 2 << 20
-	// rollCall is how long a list waits to hear from every shard.
-	rollCall = time.Second
+	// rollCall is how long a list waits to hear from every shard that its index has all of their jobs.
+	rollCall, rollCallPause = time.Second, 100 * time.Millisecond
 )
 
 // listIsWhole reports whether the user's index is sure to have all of their jobs.
@@ -120,7 +121,11 @@ func (s *Service) listIsWhole(ctx context.Context, user *catalog.User) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollCall)
 	defer cancel()
-	return s.Ledger.ListIsWhole(ctx, user)
+	for {
+		if isWhole, err := s.Ledger.ListIsWhole(ctx, user); isWhole || err != nil || admission.Sleep(ctx, rollCallPause) != nil {
+			return isWhole
+		}
+	}
 }
 
 // List returns a page of the user's jobs, newest first. Given waitingOn, it has only those that

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"ration/internal/budget"
 	"ration/internal/day"
@@ -55,5 +56,19 @@ func TestTheJobsThatWaitForSomeDaysAreListedAlone(t *testing.T) {
 	}
 	if slices.Sort(got); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAListWaitsForItsIndexToCatchUp(t *testing.T) {
+	f := newFixture(t, 2, immediate())
+	request := count()
+	request.From = request.To // of shard 1
+	f.ledger.Cut(0)
+	f.answered(0, "paid", request)
+	f.ledger.Heal(0)
+	began := time.Now()
+	list, err := f.nodes[1].List(t.Context(), f.user, nil, "", 10)
+	if hadTime := time.Since(began) < rollCall; err != nil || hadTime && (len(list.Jobs) != 1 || list.Incomplete != "") {
+		t.Errorf("the list is %+v, with %v", list, err)
 	}
 }

@@ -60,10 +60,11 @@ func (s *Service) retryOfOtherMeaning(ctx context.Context, user *catalog.User, i
 		return nil, refusal
 	}
 	stored, err := s.inTurn(ctx, user, id, s.Ledger.Find)
-	if errors.Is(err, client.ErrUnknownJob) || err == nil && stored.Unsent {
+	switch {
+	case errors.Is(err, client.ErrUnknownJob) || err == nil && stored.Unsent && !isConflict:
 		return nil, refusal
-	} else if err != nil {
-		return nil, err
+	case err != nil || stored.Unsent: // the conflict was with a claim that never became a job, and may be this request's own
+		return stored, err
 	}
 	if isRetry, err := s.isRetryOf(ctx, stored, request); !isRetry {
 		return nil, cmp.Or(err, refusal)

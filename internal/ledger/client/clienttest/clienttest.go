@@ -44,8 +44,11 @@ func New(t *testing.T, view func() *catalog.View, nodes int) *Ledger {
 // Client returns that of a node, counted from 1.
 func (l *Ledger) Client(node int) *client.Client { return l.clients[node-1] }
 
-// Cut puts a shard out of everybody's reach for good.
+// Cut puts a shard out of everybody's reach.
 func (l *Ledger) Cut(shard int) { l.cut.Store(shard, true) }
+
+// Heal ends that.
+func (l *Ledger) Heal(shard int) { l.cut.Delete(shard) }
 
 func lead(ctx context.Context, machine core.Machine, inbox chan []byte) {
 	const term = 1
