@@ -44,7 +44,7 @@ func Check(tables []*schema.Schema, given *Program) (*Checked, error) {
 	return check(tables, given, false)
 }
 
-// LeastTime estimates one core's time for a program, if each table has so many rows a day and no patient has two in one.
+// LeastTime estimates one core's time for a program, if each table of events has so many rows a day and no patient has two in one.
 // So it counts the rows that a program makes of each stored one, and no pairs of a patient's rows.
 func LeastTime(tables []*schema.Schema, given *Program, rowsPerDay int64) (time.Duration, error) {
 	c, err := check(tables, given, true)
@@ -53,7 +53,10 @@ func LeastTime(tables []*schema.Schema, given *Program, rowsPerDay int64) (time.
 	}
 	var passing int64
 	for _, r := range c.readings {
-		if hasDays(r.Table) {
+		if r.Table.HasSpans() {
+			const eventsPerSpan = 12
+			passing += r.passing(rowsPerDay * int64(r.Days.Len()) / eventsPerSpan)
+		} else if hasDays(r.Table) {
 			passing += r.passing(rowsPerDay * int64(r.Days.Len()))
 		}
 	}

@@ -59,7 +59,7 @@ func (s *boundStatement) needsProgram(a *tree.Aggregate) bool {
 
 func (s *boundStatement) requestToLower(a *tree.Aggregate, days day.Range) lower.Request {
 	countsByDay := s.limits.RowsPerDay > 0 || s.limits.Days > 0 || s.limits.Groups > 0 && s.rules.Mends(expr.Sampler050)
-	return lower.Request{Dataset: s.dataset, Aggregate: a, Days: days, CountsByDay: countsByDay, Rules: &s.rules, Spend: s.pauser.count}
+	return lower.Request{Dataset: s.dataset, Aggregate: a, Days: days, CountsByDay: countsByDay, OmitsGroups: s.isPart, Rules: &s.rules, Spend: s.pauser.count}
 }
 
 // cohortPlanner lowers an aggregate, and returns the planner of its derived table. The zero range of days is for Describe, which needs only types.

@@ -1,11 +1,13 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"ration/internal/column"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
+	"ration/internal/query/tree"
 )
 
 // A flat SELECT lists every declared value of its keys, as it always has. Where that would be too many rows, and in every other
@@ -18,6 +20,27 @@ func (p *Plan) mostGroups() int {
 		return column.MaxCells
 	}
 	return MaxGroups
+}
+
+func readsSeveralColumns(e *tree.Expr) bool {
+	var first *tree.Column
+	return e.Find(func(part *tree.Expr) bool {
+		first = cmp.Or(first, tree.ColumnOf(part))
+		return tree.ColumnOf(part) != nil && tree.ColumnOf(part) != first
+	}) != nil
+}
+
+// codesWithRows returns a set that holds a variable's code in every row that is counted.
+func (p *planner) codesWithRows(variable int) []column.Span {
+	codes := p.allowed(p.where, variable)
+	if source, isDerived := p.source.(*derivedRows); isDerived && variable == dayVariable && source.derived.DaysWithRows != nil {
+		var days []column.Span
+		for _, span := range source.derived.DaysWithRows {
+			days = append(days, column.Span{First: uint32(span.First - int64(p.Days.First)), Last: uint32(span.Last - int64(p.Days.First))})
+		}
+		return intersection(codes, days)
+	}
+	return codes
 }
 
 // someCodes returns the dimension of a plain column, with a group for each of some codes, or false if those are too many.

@@ -83,7 +83,7 @@ func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d dimension, ok bo
 	d.key = p.plainKey(variable - 1)
 	if p.omitsGroups {
 		all := complement(nil, uint32(d.key.Groups))
-		if codes := intersection(all, p.allowed(p.where, variable)); len(codes) > 0 && !slices.Equal(codes, all) {
+		if codes := intersection(all, p.codesWithRows(variable)); len(codes) > 0 && !slices.Equal(codes, all) {
 			return p.someCodes(variable, codes)
 		}
 	}
@@ -94,7 +94,7 @@ func dimensionOf(p *planner, keys []*expr.Node, slots []int) (d dimension, ok bo
 func omitRuledOut(p *planner, classes []class, variable int) {
 	var allowed []column.Span
 	if variable >= 0 {
-		allowed = p.allowed(p.where, variable)
+		allowed = p.codesWithRows(variable)
 	}
 	for i := range classes {
 		c := &classes[i]

@@ -304,7 +304,59 @@ func TestAPatientsRowWithANewerCodeIsLeftOut(t *testing.T) {
 
 func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 	const length, totals = "end_day - start_day + 1", " FROM (SELECT SUM(end_day - start_day) n FROM enrolment GROUP BY patient_id) t"
+	const (
+		spans  = " FROM (SELECT *, LAG(end_day) OVER w prior, LEAD(start_day) OVER w next, LEAD(start_day, 1, '9999-12-31') OVER w later FROM enrolment WINDOW w AS (PARTITION BY patient_id ORDER BY start_day)) t"
+		ends   = " FROM (SELECT MIN(start_day) s, MIN(end_day) first, MAX(end_day) last, AVG(end_day - start_day) mean, SUM(amount) total FROM enrolment GROUP BY patient_id) t"
+		months = " FROM enrolment, generate_series(date_trunc('month', start_day), end_day, '1 month') m"
+	)
 	for tail, refused := range map[string]bool{
+		"AVG(" + length + ")" + spans + " WHERE start_day - prior > 1":                                                                                    true,
+		"AVG(" + length + ")" + spans + " WHERE prior IS NULL":                                                                                            true,
+		"AVG(" + length + ")" + spans + " WHERE end_day < '2027-01-01'":                                                                                   false,
+		"AVG(prior - start_day)" + spans + " WHERE end_day < '2027-01-01'":                                                                                true,
+		"AVG(start_day - prior)" + spans + " WHERE start_day > prior":                                                                                     false,
+		"AVG(last - s)" + ends + " WHERE first <= '2026-12-31'":                                                                                           true,
+		"AVG(first - s)" + ends + " WHERE last <= '2026-12-31'":                                                                                           false,
+		"AVG(n) FROM (SELECT start_day - LAG(end_day) OVER (PARTITION BY patient_id ORDER BY start_day) n FROM enrolment WHERE end_day < '2027-01-01') t": false,
+		"AVG(a.end_day - a.start_day) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE a.end_day <= b.end_day":                                  true,
+		"AVG(" + length + ") FROM enrolment WHERE CASE WHEN code = 'a' THEN end_day ELSE start_day END < '2027-01-01'":                                    true,
+
+		"COUNT(*)" + spans + " WHERE end_day < COALESCE(next, '9999-12-31')":      true,
+		"COUNT(*)" + spans + " WHERE end_day + 2 <= COALESCE(next, '9999-12-31')": true,
+		"COUNT(*)" + spans + " WHERE later - end_day > 45":                        true,
+		"COUNT(*)" + spans + " WHERE end_day <= COALESCE(next, '9999-12-31')":     false,
+		"COUNT(*)" + spans + " WHERE end_day < LEAST(later, '2026-12-31')":        false,
+		"COUNT(*)" + spans + " WHERE LEAST(end_day, '2026-12-31') < later":        false,
+
+		"COUNT(*) FROM enrolment e JOIN visits v USING (patient_id) WHERE v.end_day + 470 <= e.end_day": true,
+		"COUNT(*) FROM enrolment e JOIN visits v USING (patient_id) WHERE v.end_day + 365 <= e.end_day": false,
+
+		"AVG(LEAST(end_day, COALESCE(next, '9999-12-31')) - start_day)" + spans:                                                                                                          true,
+		"AVG(last - s)" + ends + " WHERE CASE WHEN last <= '2026-12-31' THEN 1 ELSE 0 END = 1":                                                                                           false,
+		"end_day - date_trunc('month', LEAST(end_day, '2027-01-01'))::date > 9, COUNT(*) FROM enrolment GROUP BY 1":                                                                      false,
+		"COUNT(*) FROM enrolment WHERE (EXTRACT(year FROM end_day) - EXTRACT(year FROM start_day)) * 12 + EXTRACT(month FROM end_day) > 6":                                               false,
+		"COUNT(*) FROM enrolment WHERE (start_day, COALESCE(end_day, '2099-12-31')) OVERLAPS (DATE '2026-01-01', DATE '2026-07-01')":                                                     false,
+		"COUNT(*) FROM enrolment a JOIN enrolment b USING (patient_id) WHERE (a.start_day, COALESCE(a.end_day, '2099-12-31')) OVERLAPS (b.start_day, COALESCE(b.end_day, '2099-12-31'))": false,
+
+		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '9999-12-31'), start_day) t": true,
+		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '2099-12-31')) t":            true,
+		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '9999-12-31')) t":            false,
+		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, end_day, start_day) t":                         false,
+
+		"COUNT(*)" + ends + " WHERE mean > 400":                       true,
+		"COUNT(*)" + ends + " WHERE mean > 60":                        false,
+		"COUNT(*)" + ends + " WHERE last - s > 10 * total":            true,
+		"COUNT(*)" + ends + " WHERE last - s > total":                 false,
+		"COUNT(*) FROM enrolment WHERE (end_day - start_day) % 7 = 0": true,
+		"MAX(" + length + ") FROM enrolment":                          true,
+
+		"COUNT(*)" + months: true,
+		"COUNT(*)" + months + " WHERE EXTRACT(month FROM m) = 1":                                              true,
+		"m, COUNT(*)" + months + " WHERE m < '2027-01-01' GROUP BY 1":                                         false,
+		"COUNT(*)" + months + " WHERE end_day < '2028-06-30'":                                                 false,
+		"COUNT(*)" + months + " WHERE m < start_day + 90":                                                     false,
+		"m, COUNT(*)" + strings.Replace(months, "end_day", "LEAST(end_day, '2026-12-31')", 1) + " GROUP BY 1": false,
+
 		"SUM(" + length + ") FROM enrolment":                                                                                      true,
 		"AVG(COALESCE(end_day, '2026-12-31') - start_day) FROM enrolment":                                                         true,
 		"SUM(CASE WHEN code = 'a' THEN GREATEST(" + length + ", 0) END) FROM enrolment":                                           true,
@@ -355,9 +407,9 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"end_day, COUNT(*) FROM enrolment GROUP BY 1":                                                            true,
 		"to_char(end_day, 'YYYY-MM'), COUNT(*) FROM enrolment GROUP BY 1":                                        true,
 		"code, EXTRACT(YEAR FROM end_day), COUNT(*) FROM enrolment GROUP BY ROLLUP (1, 2)":                       true,
-		"n / 365, COUNT(*)" + totals + " GROUP BY 1":                                                             false,
+		"n / 365, COUNT(*)" + totals + " GROUP BY 1":                                                             true,
 		"PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY end_day) FROM enrolment":                                    true,
-		"MEDIAN(" + length + ") FROM enrolment":                                                                  false,
+		"MEDIAN(" + length + ") FROM enrolment":                                                                  true,
 		"MAX(end_day) FROM enrolment":                                                                            true,
 		"MIN(last) FROM (SELECT MAX(end_day) last FROM enrolment GROUP BY patient_id) t":                         true,
 		"SUM(end_day - DATE '2026-01-01') FROM (SELECT end_day FROM enrolment GROUP BY 1 HAVING COUNT(*) > 5) t": true,
@@ -383,10 +435,32 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownATestOfAPatientsMeanLengthSeesMax(t *testing.T) {
-	const sql = "SELECT COUNT(*) FROM (SELECT 1 FROM enrolment GROUP BY patient_id HAVING AVG(end_day - start_day) > 400) t"
-	if _, err := Prepare(must(Parse(sql)), members, memberDays, hugeRho); err != nil {
+func TestKnownATestAgainstADateNearMaxSeesMax(t *testing.T) {
+	const sql = "SELECT COUNT(*) FROM enrolment e JOIN visits v USING (patient_id) WHERE v.end_day + 30 <= e.end_day"
+	dataset, visits := *members, *members.Tables[0]
+	visits.Columns = slices.Clone(visits.Columns)
+	visits.Columns[3].Max = int64(day.Date(2028, 6, 30))
+	dataset.Tables = append([]*schema.Schema{&visits}, members.Tables[1:]...)
+	if _, err := Prepare(must(Parse(sql)), &dataset, day.Range{First: memberDays.First, Last: day.Date(2025, 12, 31)}, hugeRho); err != nil {
 		t.Fatal("the bug has gone, so take it out of the README's known issues:", err)
 	}
-	t.Skip("KNOWN BUG: this runs, though a short span and an open one of 479 stored days fail it")
+	t.Skip("KNOWN BUG: this runs, though an open span fails it for a stay that ends in June 2028")
+}
+
+func TestAYearsMemberMonthsAreNotTooSlow(t *testing.T) {
+	dataset := must(schema.ParseDataset([]byte(`{name: health, cap: {rho: 1}, unit: {column: patient_id, days_per_year: 24}, tables: {enrolment: {span: {start: s, end: e},
+		rows_per_year: 2, columns: {s: {type: date, min: 2000-01-01, max: 2039-12-31}, e: {type: date, min: 2000-01-01, max: 2039-12-31, nullable: true}}}}}`)))
+	const sql = "SELECT COUNT(*) FROM enrolment, generate_series(date_trunc('month', GREATEST(s, '2026-01-01')), LEAST(e, '2026-12-31'), '1 month') m"
+	if _, err := Prepare(must(Parse(sql)), dataset, day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}, hugeRho); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACohortsAggregateCanAddAnInterval(t *testing.T) {
+	t.Parallel()
+	const soon, each = "latest <= earliest + INTERVAL '30 days'", " FROM (SELECT MIN(day) earliest, MAX(day) latest FROM visits GROUP BY patient_id) t"
+	requireAnswers(t, ward, wardDays, randomPatients(ward, wardDays, 50, 1), []string{
+		"SELECT COUNT(*) FILTER (WHERE " + soon + ")" + each, "SELECT " + soon + ", COUNT(*)" + each + " GROUP BY 1",
+		"SELECT SUM((latest > earliest + 2 * '1 month'::interval)::int), SUM((latest > earliest + INTERVAL '3' DAY)::int)" + each,
+	})
 }

@@ -349,6 +349,10 @@ func TestAThresholdIsExactOrRefused(t *testing.T) {
 		{"300000 * AVG(amount / (amount + 2.0)) >= 100000", passes},
 		{"FLOOR(3000000 * AVG(amount / (amount + 2.0))) = 1000000", refused},
 		{"MAX(LOG(LEAST(amount, 2) + 1)) + MAX(LOG(LEAST(amount, 2) + 4)) + MAX(EXP(-25 - amount::float)) > 1", refused},
+		{"1 / (1 + EXP(2 - 0.5 * COUNT(*) - 0.01 * MAX(amount))) > 0.3", passes},
+		{"LN(1 + SQRT(COUNT(*) + MAX(amount))) > 1", passes},
+		{"TRUNC(2 * LOG(SQRT(COUNT(*) + 7 * MAX(amount)))) = 1", passes},
+		{"ROUND(100 * SQRT(COUNT(*) + MAX(amount))) = 200", passes},
 		{"AVG(1 / (1 + EXP(8 - 1.1 * amount))) >= 0.8", fails},
 		{"AVG(1 / (1 + EXP(-30.5 + amount))) >= 0.8", passes},
 		{"AVG(1 / (1 + EXP(-30.5 + amount))) >= 1", refused},
@@ -374,4 +378,32 @@ func TestASmallQuotientByAMeanIsNotTakenForZero(t *testing.T) {
 	if refusal := compareWithPostgres(t, ward, wardDays, randomPatients(ward, wardDays, 100, 1), []string{sql})[0]; refusal != nil {
 		t.Error(refusal)
 	}
+}
+
+func TestAnOuterQueryCountsNoGroupThatWhereRulesOut(t *testing.T) {
+	for _, c := range []struct {
+		key, where string
+		groups     int
+	}{
+		{"day", "EXTRACT(dow FROM day) = 0", 17},
+		{"date_trunc('month', day)", "EXTRACT(month FROM day) IN (11, 3)", 2},
+		{"COALESCE(end_day, day)", "COALESCE(end_day, day) BETWEEN '2027-01-01' AND '2027-01-31'", 31},
+		{"(amount > 5)::int + (code = 'a')::int", "(amount > 5)::int + (code = 'a')::int = 1", 1},
+		{"NULLIF(code, 'a')", "NULLIF(code, 'a') = 'b'", 1},
+	} {
+		for _, source := range []string{"visits", "visits JOIN (SELECT DISTINCT patient_id FROM drugs) d USING (patient_id)"} {
+			sql := fmt.Sprintf("SELECT COUNT(*), SUM(n) FROM (SELECT %s, COUNT(*) n FROM %s WHERE %s GROUP BY 1) t", c.key, source, c.where)
+			if got := runExactly(planWard(sql, Limits{}), ward, make(cohort.Memory, len(ward.Tables))).Rows[0][0]; got != float64(c.groups) {
+				t.Errorf("%s: got %v", sql, got)
+			}
+		}
+	}
+}
+
+func TestKnownAnOuterQueryCountsBandsThatWhereRulesOut(t *testing.T) {
+	const sql = "SELECT COUNT(*), SUM(n) FROM (SELECT (a.amount + b.amount) / 10, COUNT(*) n FROM drugs a JOIN drugs b USING (patient_id) WHERE a.amount + b.amount BETWEEN 30 AND 39 GROUP BY 1) t"
+	if got := runExactly(planWard(sql, Limits{}), ward, make(cohort.Memory, len(ward.Tables))).Rows[0][0]; got == 1.0 {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: WHERE allows one band, and the others are counted too")
 }

@@ -49,9 +49,11 @@ func (r *result) rows(added int) []tree.Row {
 			widths[i] = together.totalMargin(r.Noises)
 		}
 	}
-	rows := make([]tree.Row, r.groups)
-	for group := range rows {
-		r.loadKeys(group)
+	rows := make([]tree.Row, 0, r.groups)
+	for group := range r.groups {
+		if r.loadKeys(group); r.having != nil && !r.having.Eval(r.values).IsTrue() { // which in a part tests only keys
+			continue
+		}
 		r.loadAggregates(group)
 		row := tree.Row{Values: make([]expr.Value, len(r.outputs)), Ranges: make([]expr.Range, len(r.outputs)), Partial: r.isPartial()}
 		for i, o := range r.outputs {
@@ -64,7 +66,7 @@ func (r *result) rows(added int) []tree.Row {
 			}
 		}
 		row.Occupied = r.hasPickedIntervals() && !r.mayBeEmpty(int32(group))
-		rows[group] = row
+		rows = append(rows, row)
 	}
 	return rows
 }

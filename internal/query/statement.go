@@ -151,5 +151,10 @@ func (s *boundStatement) plannerOf(a *tree.Aggregate, days day.Range) *planner {
 	if s.needsProgram(a) {
 		return s.cohortPlanner(a, days)
 	}
+	if s.isPart {
+		narrowed, selected := *a, *a.Select
+		narrowed.Select, selected.Having = &selected, a.HavingWithTestsOfKeys(&s.rules, readsSeveralColumns)
+		a = &narrowed
+	}
 	return s.newPlanner(a, days)
 }

@@ -11,3 +11,5 @@
 **Limit.** A spelling that only a column's `map` names is not checked.
 
 **Test.** `TestAJoinWithAnySpellingThatLoadingChangesIsRefused`.
+
+**A tester of that** found that a lookup's code `3E2` was refused beside a declared `300`, and that one `.` or `1.5` in a lookup turned the check of `9201.0` off. Now an exponent counts only as R or Java writes it, and `250.0` is a code of its own only beside `250.1`, or among a majority of such codes (`TestAJoinWithAnySpellingThatLoadingChangesIsRefused`).

@@ -20,7 +20,7 @@
 
 **Cost.** A table whose spans have all ended also needs `LEAST`, or a bound in `WHERE`.
 
-**Still open.** A length as a key or in a percentile counts an open span until `max` (`length-of-an-open-span-ends-at-max`).
+**Lengths** as keys and in percentiles were at first let through, and stayed wrong. They are now refused too, as in the first option: a free refusal with a remedy is better than a paid answer that may be wrong. The two sample questions are asked with `LEAST`.
 
 **Test.** `TestWhatAnOpenEndWouldDecideIsRefused`. `TestRandomQueriesOfMembersAgreeWithPostgreSQL` failed on seeds that drew such a refusal. It now takes the refusal's advice, and compares that answer.
 

@@ -10,6 +10,19 @@
 
 A tester then found `OVERLAPS` of two spans refused under `COALESCE(end_date, '9999-12-31')`. That constant now counts as an open end, and not as a date that a closed span can have.
 
-**Limits.** Other stored dates are taken to lie on or before the job's last day, or `discharge + 30 <= end_date` would always be refused. A side with no known bound, such as a patient's total, is let through. A patient's mean is taken to be as large as their open span.
+**More ways past the check,** of which a later tester found the last four:
+
+| Query | Cause | Now |
+|---|---|---|
+| A test against a patient's total | A side with no known bound was let through. | Totals and lookups have their bounds, and an unknown side can be anything. |
+| A test of a patient's mean length | It was taken to be as large as their open span. | It is diluted by the most spans that a patient can have. |
+| `AVG(end_date - start_date)` where `LAG(end_date)` or `MIN(end_date)` is bounded | A bound on any value of the column ended all its drifts. | A drift knows which windows and aggregates it has passed. |
+| `end_date < COALESCE(death_date, '9999-12-31')` | The constant was taken for NULL. | It is tried as a case of its own. |
+| A count over a span's own `generate_series` | No count was checked. | The series has the drift of its end. |
+| `ORDER BY COALESCE(end_date, '9999-12-31'), start_date` | No order was checked. | It is refused. `ORDER BY end_date` runs. |
+
+**Cost.** Some sound queries are refused, such as `LEAST(end_date, death_date)` under `death_date IS NOT NULL`. A further cap makes them run. Of a tester's 175 queries, four that 0.4.0 answers rightly are refused so.
+
+**Still open.** Other stored dates are taken to lie at most two years after the job's last day. Their whole declared range was tried. It passed the sample questions, but it must refuse `discharge + 30 <= end_date` wherever both columns have one `max`, which is plain use. No rule on stored rows can be right for both, since a span that ends on `max` and one that ends on 9999-12-31 are stored alike.
 
 **Test.** `TestWhatAnOpenEndWouldDecideIsRefused`.

@@ -3,6 +3,7 @@ package expr
 import (
 	"crypto/sha256"
 	"slices"
+	"sync"
 
 	"ration/internal/query/syntax"
 )
@@ -43,6 +44,17 @@ func ComputedFunction(name string, results *Node, of func(Value) Value) *Compute
 	function, digest := unary(of, nil), sha256.Sum256([]byte(name))
 	function.results, function.name = results, string(digest[:])
 	return &Computed{Name: function.name, node: Node{Op: Apply, Type: results.Type, Function: function, places: results.places}}
+}
+
+// Spanning tells a ComputedFunction how to find a range that holds all its results.
+func (c *Computed) Spanning(span func() Range) { c.node.Function.span = sync.OnceValue(span) }
+
+// Span returns that range, if n applies such a function.
+func (n *Node) Span() (_ Range, known bool) {
+	if n.Op != Apply || n.Function.span == nil {
+		return Range{}, false
+	}
+	return n.Function.span(), true
 }
 
 // Name stands for n's long set, or for a function that was made for its query. It is empty if n has neither.

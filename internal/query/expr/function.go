@@ -20,6 +20,8 @@ type Function struct {
 	Periodic bool
 	// results, unless it is nil, is a variable that can hold every result. See ComputedFunction.
 	results *Node
+	// span, unless it is nil, returns a range that holds every result.
+	span func() Range
 	// name stands for a function that is made for one query, and steps is its work beyond the usual.
 	name  string
 	steps int

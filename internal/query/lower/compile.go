@@ -1,7 +1,6 @@
 package lower
 
 import (
-	"cmp"
 	"slices"
 
 	"ration/internal/cohort"
@@ -311,15 +310,17 @@ func (c compiler) ofOneArgument(n *expr.Node) value {
 	if n.Function == expr.AddMonths && varying[0] == n.Args[0] {
 		return c.monthsLater(function, arguments[0])
 	}
-	steps := stepsOf(n)
-	v, fits := c.tabulated(function, c.onStep(c.forSteps(arguments[0], steps), cmp.Or(steps, 1000)))
+	if steps := stepsOf(n); steps > 0 {
+		arguments[0] = c.onStep(c.forSteps(arguments[0], steps), steps)
+	}
+	v, fits := c.tabulated(function, arguments[0])
 	if !fits {
 		syntax.Refuse(syntax.TooComplex, n.Offset, "this function's argument has too many values: cap it with LEAST, or band it with FLOOR")
 	}
 	return v
 }
 
-// stepsOf is for forSteps. Only a function with few results, such as SIGN or TRUNC, can be tabulated over a quotient.
+// stepsOf returns the steps in 1 of a function such as TRUNC, or 0 for a smooth one.
 func stepsOf(n *expr.Node) int64 {
 	switch n.Function {
 	case expr.Sign, expr.Truncate:

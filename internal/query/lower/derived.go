@@ -62,6 +62,11 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	unit.RowsPerDay = 1
 	d.table = &schema.Schema{Name: l.dataset.Name, Cap: l.dataset.Cap, Unlock: l.dataset.Unlock, Unit: unit, Day: schema.Day{Column: derivedDay}}
 	derived := &Derived{Program: d.program, TableDays: d.chooseDay(counted)}
+	if c := d.on(root); d.day != nil && l.omitsGroups {
+		if spans := c.domainOf(c.column(d.day)).Spans; len(spans) > 1 && l.rules.Mends(expr.Sampler050) {
+			derived.DaysWithRows = spans
+		}
+	}
 	derived.CountsByDay = counted != nil && d.day == counted
 
 	s := *original
@@ -72,7 +77,7 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	s.GroupBy = nil
 	for _, key := range d.keys {
-		d.checkClosed(ofEndsAlone(d.driftsOfExpr(key)), key.Offset)
+		d.checkClosed(d.driftsOfExpr(key), key.Offset)
 		s.GroupBy = append(s.GroupBy, d.ofRow(key, asKey))
 	}
 	for i := range s.Items {
@@ -80,6 +85,13 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	for i := range s.OrderBy {
 		s.OrderBy[i].Expr = d.ofGroup(d.withPlaces(s.OrderBy[i].Expr))
+	}
+	if l.omitsGroups {
+		isExact := func(key *tree.Expr) bool {
+			v := d.on(root).compile(key)
+			return !v.cut && (v.scale == 1 || d.bind(key).Type != expr.Float)
+		}
+		s.Having = l.aggregate.HavingWithTestsOfKeys(l.rules, isExact)
 	}
 	s.Having = d.ofGroup(d.withPlaces(s.Having))
 
@@ -118,7 +130,7 @@ func (d *deriver) chooseDay(counted *tree.Column) day.Range {
 // withPlaces writes out the places of each decimal that becomes text. Its derived column has only those that its values need.
 func (d *deriver) withPlaces(e *tree.Expr) *tree.Expr {
 	return e.Rewrite(func(part *tree.Expr) *tree.Expr {
-		if part.Kind != syntax.Cast && !isOperator(part, "||") && part.Text != "concat" || part.Find(tree.IsAggregate) != nil || d.bind(part).Type != expr.Text {
+		if (part.Kind != syntax.Cast || part.Text == "interval") && !isOperator(part, "||") && part.Text != "concat" || part.Find(tree.IsAggregate) != nil || d.bind(part).Type != expr.Text {
 			return nil
 		}
 		return part.Map(func(arg *tree.Expr) *tree.Expr {
@@ -154,7 +166,7 @@ func (d *deriver) ofAggregate(call *tree.Expr) *tree.Expr {
 		purpose := asAmount
 		if clausesOf(call).Within != nil || call.Text == "median" || call.Text == "min" || call.Text == "max" {
 			purpose = asRank
-			d.checkClosed(ofEndsAlone(d.driftsOfCall(call)), call.Offset)
+			d.checkClosed(d.driftsOfCall(call), call.Offset)
 		} else if call.Text != "count" && len(call.Args) == 1 {
 			d.checkClosed(d.driftsOfCall(call), call.Offset)
 			d.noteWideBound(call.Args[0])

@@ -108,10 +108,10 @@ func (c compiler) comparedExactly(kind cohort.Kind, sides []value) *cohort.Expr 
 }
 
 // forSteps takes the argument of a function that changes only at multiples of 1/steps, as FLOOR does at those of 1.
-// If its fraction is known, it returns a value for which that function has the exact result. 0 stands for any other function.
+// If its fraction is known, it returns a value for which that function has the exact result.
 func (c compiler) forSteps(v value, steps int64) value {
 	r, f := c.reckon(v)
-	if r.failed || steps == 0 || v.scale%steps == 0 && keepsApart(v, float64(steps)) {
+	if r.failed || v.scale%steps == 0 && keepsApart(v, float64(steps)) {
 		return v
 	}
 	exact := r.between(f[0], steps)

@@ -35,6 +35,7 @@ func (l *lowering) attachFirstRow(r rows, top *tree.Relation, kind tree.JoinKind
 		}
 		return d
 	}
+	l.checkOpenOrder(top.Order)
 	for _, term := range top.Order {
 		number := m.both.told(m.both.ordered(term.Expr)).number
 		if term.Descending {

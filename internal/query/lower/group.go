@@ -109,6 +109,12 @@ func (l *lowering) aggregated(r rows, first int, inside compiler, calls []*tree.
 	for _, finish := range totals {
 		finish()
 	}
+	for _, column := range calls {
+		if v := r.values[column]; l.readsSpans && v.grows {
+			low, high := l.on(r).domainOf(v).Ends()
+			l.totals[column] = expr.Between(v.decode(low), v.decode(high))
+		}
+	}
 	return r
 }
 

@@ -32,6 +32,8 @@ type Request struct {
 	Days day.Range
 	// CountsByDay asks that the derived rows keep the day of the rows that are counted, for limits on rows and days to go by.
 	CountsByDay bool
+	// OmitsGroups asks to leave out the groups that the conditions rule out, since an outer query would count them.
+	OmitsGroups bool
 	Rules       *expr.Rules
 	// Spend is told of each step of work.
 	Spend func(steps int)
@@ -46,6 +48,8 @@ type Derived struct {
 	// Aggregate is the same aggregate, of the program's derived table. That table's day lies in TableDays.
 	Aggregate *tree.Aggregate
 	TableDays day.Range
+	// DaysWithRows are those of TableDays that the conditions allow. It is nil unless they have gaps, and OmitsGroups was set.
+	DaysWithRows []cohort.Span
 	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
 	CountsByDay bool
 	// Rounded names the columns that hold their values only to the nearest unit.
@@ -63,16 +67,17 @@ type Undeclared struct {
 
 // lowering is the state of one translation.
 type lowering struct {
-	dataset    *schema.Dataset
-	aggregate  *tree.Aggregate
-	days       day.Range
-	seeksDays  bool // see Days
-	readsSpans bool
-	rules      *expr.Rules
-	analysis   *bounding.Analysis
-	spend      func(steps int)
-	outer      outerQuery // around the relation that is being lowered
-	notes      []string
+	dataset     *schema.Dataset
+	aggregate   *tree.Aggregate
+	days        day.Range
+	seeksDays   bool // see Days
+	readsSpans  bool
+	omitsGroups bool
+	rules       *expr.Rules
+	analysis    *bounding.Analysis
+	spend       func(steps int)
+	outer       outerQuery // around the relation that is being lowered
+	notes       []string
 
 	undeclared Undeclared
 
@@ -84,17 +89,20 @@ type lowering struct {
 	casts        []expr.TextCast    // to or from text, which are checked on each value that they meet
 	links        map[*tree.Relation]link
 	drifts       map[*tree.Column][]drift
+	driftsByNode map[*expr.Node][]drift
 	usual        map[*tree.Column]expr.Range
-	comparisons  []*expr.Node  // that have been bound, if readsSpans
-	dictionaries []*dictionary // of stored columns
+	totals       map[*tree.Column]expr.Range // of the counts and sums that have been lowered, if readsSpans
+	comparisons  []*expr.Node                // that have been bound, if readsSpans
+	dictionaries []*dictionary               // of stored columns
 }
 
 func newLowering(request Request) *lowering {
 	steps := 0
 	l := &lowering{
-		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules,
+		dataset: request.Dataset, aggregate: request.Aggregate, days: request.Days, rules: request.Rules, omitsGroups: request.OmitsGroups,
 		bound: map[*tree.Expr]*expr.Node{}, columns: map[int]*tree.Column{}, links: map[*tree.Relation]link{}, sizes: map[*cohort.Expr]int{},
-		drifts: map[*tree.Column][]drift{}, usual: map[*tree.Column]expr.Range{}, fractions: map[value]fraction{},
+		drifts: map[*tree.Column][]drift{}, driftsByNode: map[*expr.Node][]drift{},
+		usual: map[*tree.Column]expr.Range{}, totals: map[*tree.Column]expr.Range{}, fractions: map[value]fraction{},
 		readsSpans: request.Aggregate.Input.Find(func(r *tree.Relation) bool { return r.Op == tree.Table && r.Table.HasSpans() }) != nil,
 	}
 	l.spend = func(more int) {

@@ -1,9 +1,9 @@
 package lower
 
 import (
-	"cmp"
 	"slices"
 
+	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
@@ -18,15 +18,12 @@ import (
 type drift struct {
 	end   *tree.Column
 	rises bool
-	// isLength says that the end has been computed with another column, such as the span's start.
-	isLength bool
+	// via lists the aggregates, windows and series that the end has passed through, each of which can take it to another row.
+	via []*tree.Column
+	// isPartial says that a CASE or a FILTER keeps some open spans from moving the value.
+	isPartial bool
 	// stored bounds the value on an open span, and actual is what it would be with an end of 9999-12-31.
 	stored, actual expr.Range
-}
-
-// ofEndsAlone is for the drifts of a key or a percentile. Those of lengths are let through: see journal/bugs/open-end-shows-as-max.md.
-func ofEndsAlone(drifts []drift) []drift {
-	return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool { return d.isLength })
 }
 
 // checkClosed takes the drifts of a key or an aggregate across patients, and refuses it unless the query's conditions end them all.
@@ -35,23 +32,30 @@ func (l *lowering) checkClosed(drifts []drift, offset int) {
 		return
 	}
 	ofKeys := slices.DeleteFunc(termsOf(l.aggregate.Select.Having), func(term *tree.Expr) bool { return term.Find(tree.IsAggregate) != nil })
-	conditions := append(termsOf(l.aggregate.Select.Where), ofKeys...)
-	for r := range l.aggregate.Input.Walk {
-		isOnTheLeft := func(d drift) bool {
-			return r.Inputs[1].Find(func(under *tree.Relation) bool { return under == d.end.Of }) == nil
-		}
-		if filtersAllInputs(r) || r.Op == tree.Join && r.Kind == tree.Left && !slices.ContainsFunc(drifts, isOnTheLeft) {
-			conditions = append(conditions, r.Conditions...)
-		}
-	}
-	for _, condition := range conditions {
+	for _, condition := range append(termsOf(l.aggregate.Select.Where), ofKeys...) {
 		drifts = l.given(drifts, l.bind(condition), true)
+	}
+	for r := range l.aggregate.Input.Walk {
+		isOnTheLeft := func(d drift) bool { return !holds(r.Inputs[1], d.end) }
+		if !filtersAllInputs(r) && (r.Op != tree.Join || r.Kind != tree.Left || slices.ContainsFunc(drifts, isOnTheLeft)) {
+			continue
+		}
+		for _, condition := range r.Conditions {
+			drifts = slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool {
+				d.via = slices.DeleteFunc(slices.Clone(d.via), func(c *tree.Column) bool { return !holds(r, c) }) // as the condition sees it
+				return holds(r, d.end) && len(l.given([]drift{d}, l.bind(condition), true)) == 0
+			})
+		}
 	}
 	if len(drifts) > 0 && l.rules.Mends(expr.Sampler050) {
 		end := l.endIn(drifts[0].end)
 		syntax.Refuse(syntax.Unsupported, offset, "%s stores every later date, such as 9999-12-31, as %v, so this would count open spans until then: "+
 			"count only the days up to some date, as with LEAST(%[1]s, '%[3]v'), or only the spans with %[1]s < '%[2]v'", end.Name, day.Day(end.Max), l.days.Last)
 	}
+}
+
+func holds(r *tree.Relation, c *tree.Column) bool {
+	return r.Find(func(under *tree.Relation) bool { return under == c.Of }) != nil
 }
 
 // driftsOfCall is for a call of an aggregate or a window function.
@@ -85,12 +89,20 @@ func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
 		if _, end, lasts := c.Of.Table.Ends(); lasts && c.Position == tree.FirstDeclared+end {
 			drifts = []drift{{end: c, rises: true, stored: expr.Only(expr.Whole(c.Of.Table.Columns[end].Max)), actual: expr.Only(expr.Whole(int64(expr.LastDay)))}}
 		}
+	case c.Until != nil:
+		drifts = l.driftsOfSeries(c)
 	case c.Value == nil:
 		for _, arm := range c.Of.Arms {
 			drifts = together(drifts, l.driftsOfExpr(arm[c.Position]))
 		}
 	case c.Of.Op == tree.Window || tree.IsAggregate(c.Value):
-		drifts = l.driftsOfCall(c.Value)
+		drifts = passing(l.driftsOfCall(c.Value), c)
+		if clausesOf(c.Value).Filter != nil {
+			drifts = partial(drifts)
+		}
+		if c.Value.Text == "avg" {
+			l.dilute(drifts, c)
+		}
 	default:
 		drifts = l.driftsOfExpr(c.Value)
 	}
@@ -98,12 +110,23 @@ func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
 	return drifts
 }
 
-func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
+func (l *lowering) driftsOf(n *expr.Node) []drift {
+	drifts, known := l.driftsByNode[n]
+	if !known {
+		drifts = l.findDrifts(n)
+		l.driftsByNode[n] = drifts
+	}
+	return drifts
+}
+
+func (l *lowering) findDrifts(n *expr.Node) (drifts []drift) {
 	switch l.spend(1); {
 	case isTest(n) || n.Reads == expr.NoVariable:
 		return nil
 	case n.Op == expr.Variable:
 		return l.driftsOfColumn(l.columns[n.Reads])
+	case l.readsOnlyAnEnd(n) && n.Type != expr.Date && l.atEnd(n, l.endIn(l.columns[n.Reads]).Max) == l.atEnd(n, int64(expr.LastDay)):
+		return nil
 	case n.Op == expr.Case:
 		return l.driftsOfChoice(n.Args)
 	case n.Function == expr.Smaller || n.Function == expr.Larger:
@@ -111,29 +134,17 @@ func (l *lowering) driftsOf(n *expr.Node) (drifts []drift) {
 	}
 	isNegative := func(arg *expr.Node) bool { return arg.Op == expr.Constant && arg.Value.Float() < 0 }
 	negates := (n.Function == expr.Times || n.Function == expr.Over) && slices.ContainsFunc(n.Args, isNegative)
-	meetsAnother := false
 	for i, arg := range n.Args {
-		own := l.driftsOf(arg)
-		meetsAnother = meetsAnother || len(own) == 0 && arg.Reads != expr.NoVariable && !slices.ContainsFunc(n.Args, func(other *expr.Node) bool {
-			return other != arg && expr.Equal(dateIn(other), dateIn(arg))
-		})
-		for _, d := range own {
-			d.rises = d.rises != (negates || n.Function == expr.Minus && i == 1)
-			d = d.through(n, i, l.usualRanges(n.Args))
-			if _, isSingle := d.stored.Single(); !isSingle || !isKnown(d.stored) || d.stored != d.actual { // the month may be the same at both dates
-				drifts = together(drifts, []drift{d})
+		for _, own := range l.driftsOf(arg) {
+			own.rises = own.rises != (negates || i == 1 && (n.Function == expr.Minus || n.Function == expr.Over || n.Function == expr.Quotient))
+			for _, others := range l.rangesBeside(n, i) {
+				if d := l.throughBoth(own, n, i, others); !d.isSettled() {
+					drifts = together(drifts, []drift{d})
+				}
 			}
 		}
 	}
-	for i := range drifts {
-		drifts[i].isLength = drifts[i].isLength || meetsAnother && n.Reads == expr.ManyVariables && n.Type != expr.Date && n.Type != expr.Text
-	}
 	return drifts
-}
-
-// dateIn returns the first date that a value is taken from, or else the value.
-func dateIn(n *expr.Node) *expr.Node {
-	return cmp.Or(n.Find(func(part *expr.Node) bool { return part.Type == expr.Date }), n)
 }
 
 // driftsOfExtreme is for LEAST or GREATEST of two values. One caps the other unless it drifts the same way, or lies beyond the stored end.
@@ -145,9 +156,7 @@ func (l *lowering) driftsOfExtreme(n *expr.Node) (drifts []drift) {
 			switch usual := l.usualRanges(n.Args); {
 			case !meetsCap(d):
 				d = d.through(n, i, usual)
-			case slices.ContainsFunc(sides[1-i], meetsCap):
-			case len(sides[1-i]) == 0 && d.fallsShortOf(usual[1-i]):
-				d.isLength = false // since it seems to be capped
+			case slices.ContainsFunc(sides[1-i], meetsCap), len(sides[1-i]) == 0 && d.fallsShortOf(usual[1-i].Union(l.rangeAtLastDay(n.Args[1-i]))):
 			default:
 				continue
 			}
@@ -157,9 +166,16 @@ func (l *lowering) driftsOfExtreme(n *expr.Node) (drifts []drift) {
 	return drifts
 }
 
-// readsOnlyAnEnd reports whether an expression is of a stored end alone, so that atEnd can try it.
+// readsOnlyAnEnd reports whether an expression is of a stored end alone, or of a patient's latest, so that atEnd can try it.
 func (l *lowering) readsOnlyAnEnd(n *expr.Node) bool {
-	return n.Reads >= 0 && l.columns[n.Reads].Of.Op == tree.Table && l.endIn(l.columns[n.Reads]) != nil
+	if n.Reads < 0 {
+		return false
+	}
+	c := l.columns[n.Reads]
+	if c.Value != nil && c.Value.Text == "max" && tree.IsAggregate(c.Value) {
+		c = tree.ColumnOf(c.Value.Args[0])
+	}
+	return c != nil && c.Of.Op == tree.Table && l.endIn(c) != nil
 }
 
 func (l *lowering) atEnd(n *expr.Node, date int64) expr.Value {
@@ -186,7 +202,13 @@ func (l *lowering) driftsOfChoice(arms []*expr.Node) []drift {
 		}
 		return drifts
 	}
-	return together(l.given(l.driftsOf(arms[1]), arms[0], true), l.given(l.driftsOfChoice(arms[2:]), arms[0], false))
+	taken := func(drifts []drift, outcome bool) []drift {
+		if drifts = l.given(drifts, arms[0], outcome); len(l.given(drifts, arms[0], !outcome)) > 0 {
+			return partial(drifts)
+		}
+		return drifts
+	}
+	return together(taken(l.driftsOf(arms[1]), true), taken(l.driftsOfChoice(arms[2:]), false))
 }
 
 // isExtreme recognises the arms of LEAST or GREATEST. See choice.
@@ -244,7 +266,10 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 		}
 	case test.Op == expr.Variable && outcome:
 		if call := l.columns[test.Reads].Value; call != nil && (call.Text == "bool_and" || call.Text == "every") && tree.IsAggregate(call) && clausesOf(call).Filter == nil {
-			return l.given(drifts, l.bind(call.Args[0]), true)
+			return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool {
+				d.via = before(d.via, l.columns[test.Reads].Of)
+				return len(l.given([]drift{d}, l.bind(call.Args[0]), true)) == 0
+			})
 		}
 	case test.Function == expr.Not:
 		return l.given(drifts, test.Args[0], !outcome)
@@ -261,19 +286,68 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 	case test.Op == expr.IsNull && outcome:
 		limited = l.driftsOf(test.Args[0])
 	case test.Op == expr.In && outcome:
-		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return d.decides(test, 0, l.usualRanges(test.Args)) })
+		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return l.decides(d, test, 0) })
 	case test.Function == expr.Less || test.Function == expr.AtMost:
 		for i, side := range test.Args {
 			isLower := (i == 0) == outcome
 			mayPass := func(d drift) bool {
-				return d.rises != isLower || d.fallsShortOf(l.usualRange(test.Args[1-i])) || d.decides(test, i, l.usualRanges(test.Args))
+				keepsPace := func(other drift) bool { return other.rises == d.rises }
+				liesBeyond := func(ranges []expr.Range) bool { return d.fallsShortOf(ranges[1-i]) }
+				return d.rises != isLower || slices.ContainsFunc(l.driftsOf(test.Args[1-i]), keepsPace) ||
+					slices.ContainsFunc(l.rangesBeside(test, i), liesBeyond) || l.decides(d, test, i)
 			}
 			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), mayPass)...)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool {
-		return slices.ContainsFunc(limited, func(other drift) bool { return other.end == d.end })
+		return slices.ContainsFunc(limited, func(other drift) bool { return other.bounds(d) })
 	})
+}
+
+// bounds reports whether a limit on the value that has one drift shows that another's end is not open. The end of the span before, or
+// a patient's earliest end, says nothing of this span's. Their latest end does.
+func (d drift) bounds(other drift) bool {
+	if d.end != other.end || d.isPartial && !other.isPartial {
+		return false
+	} else if slices.Equal(d.via, other.via) {
+		return true
+	} else if len(d.via) == 0 {
+		return other.via[0].Until != nil && len(other.via) == 1
+	}
+	last := d.via[len(d.via)-1]
+	if last.Value == nil || d.isPartial {
+		return false
+	}
+	function, over := functions[last.Value.Text], clausesOf(last.Value).Over
+	seesAll := function == cohort.Sum || function == cohort.Max && d.rises
+	if over != nil {
+		return seesAll && over.From <= 0 && over.To >= 0 && slices.Equal(d.via[:len(d.via)-1], other.via)
+	}
+	return seesAll && slices.Equal(before(d.via, last.Of), before(other.via, last.Of))
+}
+
+// before returns the part of a drift's way that lies under an operator.
+func before(via []*tree.Column, r *tree.Relation) []*tree.Column {
+	if i := slices.IndexFunc(via, func(c *tree.Column) bool { return c.Of == r }); i >= 0 {
+		return via[:i]
+	}
+	return via
+}
+
+func passing(drifts []drift, c *tree.Column) (passed []drift) {
+	for _, d := range drifts {
+		d.via = append(slices.Clip(d.via), c)
+		passed = append(passed, d)
+	}
+	return passed
+}
+
+func partial(drifts []drift) (marked []drift) {
+	for _, d := range drifts {
+		d.isPartial = true
+		marked = append(marked, d)
+	}
+	return marked
 }
 
 // together returns a new list with the drifts of both, each once.
@@ -281,7 +355,7 @@ func together(a, b []drift) []drift {
 	both := slices.Clone(a)
 	for _, d := range b {
 		if i := slices.IndexFunc(both, func(other drift) bool {
-			return other.end == d.end && other.rises == d.rises && other.isLength == d.isLength
+			return other.end == d.end && other.rises == d.rises && other.isPartial == d.isPartial && slices.Equal(other.via, d.via)
 		}); i < 0 {
 			both = append(both, d)
 		} else {

@@ -12,6 +12,7 @@ import (
 // sorted returns a Window or a Top over r. Constants, such as the patient, divide and sort nothing.
 func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, order []syntax.Order) rows {
 	c, node := l.on(r), &cohort.Node{Op: op}
+	l.checkOpenOrder(order)
 	if r.correlated {
 		for _, column := range l.outer.columns {
 			partition = append(slices.Clip(partition), column.At(0))

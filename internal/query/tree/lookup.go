@@ -131,6 +131,13 @@ func (b *binder) functionsOf(r *Relation, x *index, key, argument *Expr) (values
 			}
 			return expr.Null
 		})
+		function.Spanning(func() expr.Range {
+			span := expr.Only(expr.Null)
+			for _, row := range rows {
+				span = span.Union(expr.Only(row[position]))
+			}
+			return span
+		})
 		function.Timestamp = column.timestamp
 		values = append(values, function.Of(argument.Offset, argument))
 	}

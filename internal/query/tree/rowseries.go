@@ -30,6 +30,9 @@ func (b *binder) rowSeries(s *syntax.FromItem, outer, beside *scope) (_ *Relatio
 	whole.Call, call.Args = &call, []*Expr{b.constantLike(first, earliest), b.constantLike(last, latest), call.Args[2]}
 	r, names := b.source(&whole, outer, beside)
 	each := names.columns[0].Expr
+	if len(r.Rows) > 0 {
+		r.Columns[0].Until, r.Columns[0].Latest = last, r.Rows[len(r.Rows)-1][0]
+	}
 	return r, names, []*Expr{operator(">=", each, first), operator("<=", each, last)}
 }
 

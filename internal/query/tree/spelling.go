@@ -21,7 +21,7 @@ import (
 const maxSpellingSteps = 10 * maxSteps
 
 // throughNumber matches a whole number as data frames write it, such as 9201.0 or 1e+05.
-var throughNumber = regexp.MustCompile(`^(?:(-?\d+)(?:\.0*|,0)|\d(?:\.\d+)?[eE]\+?\d\d?)$`)
+var throughNumber = regexp.MustCompile(`^(?:(-?\d+)(?:\.0*|,0)|\d(?:\.\d+)?e\+?\d\d?|\d\.\d+E\+?\d\d?)$`)
 
 func isUnusual(text string) bool {
 	return strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
@@ -49,7 +49,10 @@ func looseKey(text string, how reading) string {
 		return match[1]
 	}
 	number, _ := strconv.ParseFloat(text, 64) // the pattern has matched it
-	return strconv.FormatFloat(number, 'f', -1, 64)
+	if full := strconv.FormatFloat(number, 'f', -1, 64); len(full) > len(text) || strings.Contains(text, ".") {
+		return full
+	}
+	return text // no program writes 300 as 3e2
 }
 
 // reading says how loading reads a category.
@@ -65,9 +68,20 @@ var spellingOf = memo.Of(func(c *schema.Column) spelling {
 // respeltAmong returns those of some values that loading would respell, by their looseKey.
 func respeltAmong(values []expr.Value, how reading) map[string]string {
 	texts := map[string]string{}
-	how.hasPoints = how.hasPoints || slices.ContainsFunc(values, func(v expr.Value) bool { return hasPoint(v.Text()) && !throughNumber.MatchString(v.Text()) })
+	// The lookup's 250.0 is a code of its own beside its 250.1, or if most of its numbers with a point are not whole.
+	hasFraction, surplus := map[string]bool{}, 0
 	for _, value := range values {
-		if key := looseKey(value.Text(), how); key != value.Text() {
+		if whole, _, _ := strings.Cut(value.Text(), "."); whole == "" || !hasPoint(value.Text()) {
+			continue
+		} else if throughNumber.MatchString(value.Text()) {
+			surplus--
+		} else {
+			hasFraction[whole], surplus = true, surplus+1
+		}
+	}
+	for _, value := range values {
+		whole, _, _ := strings.Cut(value.Text(), ".")
+		if key := looseKey(value.Text(), reading{how.ignoresCase, how.hasPoints || surplus > 0 || hasFraction[whole]}); key != value.Text() {
 			texts[key] = value.Text()
 		}
 	}

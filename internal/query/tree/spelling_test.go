@@ -94,6 +94,10 @@ func TestAJoinWithAnySpellingThatLoadingChangesIsRefused(t *testing.T) {
 		{"9201 unknown", "9201.0 unknown", true},
 		{"Qu\u00e9bec", "Qu\u00e9bec Quebec", false},
 		{"250 401", "250.0 250.1 401", false},
+		{"300 7", "3E2 3e2 7", false},
+		{"9201 7", "9201.0 .", true},
+		{"9201 7", "9201.0 1.5", true},
+		{"428 7", "428.0 401.9 250.1", false},
 		{"1E5 100000", "1E5", false},
 	} {
 		if err := refusalOf("SELECT COUNT(*) FROM visits JOIN codes ON code = region", withCodes(c.declared, c.listed, false), expr.Sampler050); (err != nil) != c.refused {

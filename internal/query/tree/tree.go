@@ -143,6 +143,9 @@ type Column struct {
 	Of       *Relation // that adds it
 	Position int       // in Of.Columns
 	Value    *Expr     // nil unless Of is a Compute, a Group or a Window
+	// Until is where a row's own generate_series ends, if the column is one. Latest is the last value that the schema allows it.
+	Until  *Expr
+	Latest expr.Value
 
 	timestamp bool
 	paddings  int // the outer joins above it that can make it NULL
