@@ -21,7 +21,7 @@ func init() {
 	register(groupOperator, func() *cobra.Command {
 		return parent("cluster", "Add, drain, replace and remove nodes, raise the replicas, and renew keys",
 			newAddNodeCommand(), newDrainCommand(), newResumeCommand(), newRemoveNodeCommand(), newReplicasCommand(),
-			newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand(), newRestartShardCommand())
+			newRotateKeyCommand(), newRenewCommand(), newAcknowledgeCommand(), newRestartShardCommand(), newRestartCatalogCommand())
 	})
 }
 

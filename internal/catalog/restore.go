@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/replica"
@@ -19,7 +20,7 @@ func (v *View) EpochOf(group replica.GroupID) shipping.Epoch { return v.epochs[g
 // Epoch returns the epoch that a shard is in.
 func (v *View) Epoch(shard int) shipping.Epoch { return v.EpochOf(ShardGroup(shard)) }
 
-func (v *View) restore(change *catalogpb.Restore) error {
+func (v *View) restore(change *catalogpb.Restore, at time.Time) error {
 	group, epoch := replica.GroupID(change.Group), shipping.Epoch(change.Epoch)
 	if epoch.Restores() <= v.EpochOf(group).Restores() {
 		return refuse(CodeConflict, "%s has been restored meanwhile", GroupName(group))
@@ -27,7 +28,9 @@ func (v *View) restore(change *catalogpb.Restore) error {
 	epochs := map[replica.GroupID]shipping.Epoch{}
 	maps.Copy(epochs, v.epochs)
 	epochs[group], v.epochs, v.Restored = epoch, epochs, v.Version
-	if change.Forfeits && group != Group {
+	if change.Forfeits && group == Group {
+		v.windDown(at)
+	} else if change.Forfeits {
 		v.forfeit(ShardOf(group))
 	}
 	return nil
@@ -64,6 +67,8 @@ func restoreEntry(group replica.GroupID, epoch shipping.Epoch, forfeits bool) *c
 
 func describeRestore(change *catalogpb.Restore) string {
 	switch group := replica.GroupID(change.Group); {
+	case group == Group && change.Forfeits:
+		return "any changes that no node's copy had, all later loads, sign-on, and the tokens of operators and stewards"
 	case group == Group:
 		return "any changes that the catalog had not confirmed"
 	case change.Forfeits:
@@ -81,9 +86,12 @@ func (c *Catalog) RecordRestore(ctx context.Context, actor string, shard int, ep
 
 // Restore makes the catalog's own restore its next change.
 func (m *machine) Restore(epoch shipping.Epoch, _ []byte) {
-	entry := restoreEntry(Group, epoch, false)
+	m.decideRestore(restoreEntry(Group, epoch, false), Release040)
+}
+
+func (m *machine) decideRestore(entry *catalogpb.Entry, release Release) {
 	// Every replay must give the same entry, so it has no clock to read. It takes the time of the change before it.
-	entry.Actor, entry.Release, entry.UnixMillis = ClusterActor, uint32(Release040), m.catalog.config.Founding.UnixMillis
+	entry.Actor, entry.Release, entry.UnixMillis = ClusterActor, uint32(release), m.catalog.config.Founding.UnixMillis
 	if last := m.store.Get(entryKey(m.view.Version)); last != nil {
 		entry.UnixMillis = decodeEntry(last).UnixMillis
 	}

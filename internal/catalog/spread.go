@@ -148,8 +148,8 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 			break
 		}
 		if isShared, err := c.sharesHistory(reply); !isShared {
-			if err == nil && reply.AgeMillis != nil && *reply.AgeMillis < recentAge.Milliseconds() && c.Age() > recentAge {
-				c.noteFork() // the group has a leader, and it is on the peer's side
+			if err == nil && c.yieldsTo(reply) {
+				c.noteFork()
 			}
 			break
 		}
@@ -171,6 +171,14 @@ func (c *Catalog) fetch(peer transport.NodeID) time.Duration {
 		return age
 	}
 	return unknownAge
+}
+
+// yieldsTo reports whether a peer's other history is the cluster's: it alone was restarted, or the group has a leader on its side.
+func (c *Catalog) yieldsTo(peer *catalogpb.Exchange) bool {
+	if peer.WindsDown != c.View().WindsDown {
+		return peer.WindsDown
+	}
+	return peer.AgeMillis != nil && *peer.AgeMillis < recentAge.Milliseconds() && c.Age() > recentAge
 }
 
 func (c *Catalog) exchange(ctx context.Context, peer transport.NodeID, timeout time.Duration, request []byte) (*catalogpb.Exchange, error) {
@@ -211,7 +219,7 @@ func (c *Catalog) serve(ctx context.Context, from transport.NodeID, payload []by
 	if at := *c.confirmedAt.Load(); !at.IsZero() && !c.forked.Load() { // read first: the version only grows
 		reply.AgeMillis = new(time.Since(at).Milliseconds())
 	}
-	reply.Version = c.View().Version
+	reply.WindsDown, reply.Version = c.View().WindsDown, c.View().Version
 	err := c.log().fill(reply, max(1, min(request.Version, reply.Version)), replyBytes)
 	// The call may have begun before its sender's removal, and the next entry may be a new key.
 	if node := c.View().Node(from); node != nil && node.State == Removed {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,6 +39,8 @@ type View struct {
 	Arranged uint64
 	// Restored is the version at which a group last began a new epoch.
 	Restored uint64
+	// WindsDown is true once the catalog has been restarted without a vault.
+	WindsDown bool
 	// Release is the oldest among the nodes.
 	Release Release
 	// RemovedNodeHasKey is true from a node's removal until the receipt key is rotated.
@@ -145,7 +148,7 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 	case *catalogpb.Entry_SetAllowance:
 		err = next.setAllowance(change.SetAllowance)
 	case *catalogpb.Entry_Restore:
-		err = next.restore(change.Restore)
+		err = next.restore(change.Restore, time.UnixMilli(entry.UnixMillis))
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")
 	}

@@ -3330,7 +3330,7 @@ type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Epoch uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The group was restarted without a vault, so its days that are loaded by now are spent.
+	// The group was restarted without a vault, so its days that are loaded by now are spent. A catalog then winds down.
 	Forfeits      bool `protobuf:"varint,3,opt,name=forfeits,proto3" json:"forfeits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3802,7 +3802,9 @@ type Exchange struct {
 	// The hashes of tokens whose revocation is decided, and waits for the vault.
 	BarredTokens [][]byte `protobuf:"bytes,55,rep,name=barred_tokens,json=barredTokens,proto3" json:"barred_tokens,omitempty"`
 	// For each of those, the version at which its user was last revoked before.
-	BarredAfter   []uint64 `protobuf:"varint,56,rep,packed,name=barred_after,json=barredAfter,proto3" json:"barred_after,omitempty"`
+	BarredAfter []uint64 `protobuf:"varint,56,rep,packed,name=barred_after,json=barredAfter,proto3" json:"barred_after,omitempty"`
+	// As in the sender's View.
+	WindsDown     bool `protobuf:"varint,30,opt,name=winds_down,json=windsDown,proto3" json:"winds_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3884,6 +3886,13 @@ func (x *Exchange) GetBarredAfter() []uint64 {
 		return x.BarredAfter
 	}
 	return nil
+}
+
+func (x *Exchange) GetWindsDown() bool {
+	if x != nil {
+		return x.WindsDown
+	}
+	return false
 }
 
 var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
@@ -4200,7 +4209,7 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xfd\x01\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\x9c\x02\n" +
 	"\bExchange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
@@ -4209,7 +4218,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x0eanchor_version\x18\x04 \x01(\x04R\ranchorVersion\x12\x1b\n" +
 	"\tanchor_id\x18\x05 \x01(\fR\banchorId\x12#\n" +
 	"\rbarred_tokens\x187 \x03(\fR\fbarredTokens\x12!\n" +
-	"\fbarred_after\x188 \x03(\x04R\vbarredAfterB\r\n" +
+	"\fbarred_after\x188 \x03(\x04R\vbarredAfter\x12\x1d\n" +
+	"\n" +
+	"winds_down\x18\x1e \x01(\bR\twindsDownB\r\n" +
 	"\v_age_millisB#Z!ration/internal/catalog/catalogpbb\x06proto3"
 
 var (

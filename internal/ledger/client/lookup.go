@@ -189,3 +189,9 @@ func (c *Client) ListIsWhole(ctx context.Context, user *catalog.User) (bool, err
 	index := uint32(ledger.IndexShard(user.ID, c.Shards()))
 	return err == nil && !slices.ContainsFunc(replies, func(reply *pb.Reply) bool { return slices.Contains(reply.Lacking, index) }), err
 }
+
+// CatalogVersionOf returns how much of the catalog a shard has logged.
+func (c *Client) CatalogVersionOf(ctx context.Context, shard int) (uint64, error) {
+	reply, err := c.ask(ctx, shard, required, &pb.Request{Kind: &pb.Request_Lookup{Lookup: &pb.Lookup{}}})
+	return reply.GetCatalogVersion(), err
+}

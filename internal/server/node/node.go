@@ -269,6 +269,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })
 	loops.Go(func() { n.followVouchFile(ctx) })
+	loops.Go(func() { n.followCatalogRestarts(ctx) })
 	loops.Go(func() { n.followCertificateFiles(ctx) })
 	loops.Go(func() { n.watchAnswers(ctx) })
 	loops.Go(func() { n.watchDisks(ctx, disks, stop) })

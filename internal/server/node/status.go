@@ -242,8 +242,12 @@ func summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		id, fault := replica.GroupID(i), groupFault(group)
 		switch {
 		case group.Leader == 0 && frozen(view, id, reports):
+			advice := restoreAdvice(view, reports)
+			if advice == "" && id == catalog.Group {
+				advice = `: see "ration cluster restart-catalog"`
+			}
 			// It never moves again, and what is left of it is the last record of its spend.
-			found.addOn(memberNodes(group), replicas, "%s has no leader, and is frozen: it has lost the disks of too many replicas%s", catalog.GroupName(id), restoreAdvice(view, reports))
+			found.addOn(memberNodes(group), replicas, "%s has no leader, and is frozen: it has lost the disks of too many replicas%s", catalog.GroupName(id), advice)
 		case fault != "":
 			found.add(replicas, "%s %s", catalog.GroupName(id), fault)
 		}

@@ -49,11 +49,14 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	return reply, err
 }
 
-// explainCommit is explain, and also makes it final that a retirement has overtaken the load.
+// explainCommit is explain, and also makes it final that a retirement or a restart of the catalog bars the load.
 func (s *Service) explainCommit(t ticket, err error) error {
 	refusal, ok := errors.AsType[*catalog.Error](err)
 	if ok && refusal.Code == catalog.CodeInvalid && s.catalog.View().DatasetByID(t.Dataset).CheckNotRetired(t.Days) != nil {
 		return stop(apitypes.CodeLoadConflict, "%s", refusal.Message)
+	}
+	if ok && refusal.Message == catalog.ErrWindingDown.Error() {
+		return stop(apitypes.CodeNoRoom, "%s", refusal.Message)
 	}
 	return explain(err)
 }

@@ -15,17 +15,27 @@ import (
 	"ration/internal/durable"
 )
 
-// No token can be issued while the vault is lost. So a rebuild can also be ordered on a node's machine,
+// No token can be issued while the vault or the catalog is lost. So their repair can be ordered on a node's machine,
 // by a file in the recoveryFolder. The node deletes that, and replies in another: with an error's text, or none.
 const (
-	rebuildOrderPrefix = "rebuild-order."
-	rebuildReplyPrefix = "rebuild-reply."
+	// A file's name is the order's kind, one of these, and an ID.
+	orderInfix, replyInfix = "-order.", "-reply."
+	rebuildOrder           = "rebuild"
 	// An older order was left by a command that was killed, and may no longer be meant.
-	rebuildOrderLifetime = 10 * time.Second
+	orderLifetime = 10 * time.Second
 )
 
 // OrderRebuild has the running node of a configuration folder rebuild the vault.
 func OrderRebuild(ctx context.Context, dir string, order apitypes.Rebuild) error {
+	return placeOrder(ctx, dir, rebuildOrder, order)
+}
+
+func (n *node) obeyRebuildOrders(ctx context.Context) {
+	obeyOrders(n, rebuildOrder, func(order apitypes.Rebuild) error { return n.RebuildVault(ctx, catalog.ClusterActor, order) })
+}
+
+// placeOrder returns the outcome of an order to the running node of a configuration folder.
+func placeOrder(ctx context.Context, dir, kind string, order any) error {
 	disks, err := readDisks(dir)
 	if err != nil {
 		return err
@@ -35,7 +45,7 @@ func OrderRebuild(ctx context.Context, dir string, order apitypes.Rebuild) error
 		return err
 	}
 	folder, id := recoveryFolder(dir, disks.config.DataDir), rand.Text()
-	path, replyPath := filepath.Join(folder, rebuildOrderPrefix+id), filepath.Join(folder, rebuildReplyPrefix+id)
+	path, replyPath := filepath.Join(folder, kind+orderInfix+id), filepath.Join(folder, kind+replyInfix+id)
 	if err := durable.WriteFile(path, text); err != nil {
 		return err
 	}
@@ -47,33 +57,33 @@ func OrderRebuild(ctx context.Context, dir string, order apitypes.Rebuild) error
 		} else if err == nil {
 			return nil
 		}
-		if time.Since(began) > rebuildOrderLifetime && os.Remove(path) == nil {
+		if time.Since(began) > orderLifetime && os.Remove(path) == nil {
 			return errors.New("nothing was changed: the node must be running, as the same user as this command")
 		}
 	}
 	return errors.New(`the node has not replied: see "ration status", and repeat this command`)
 }
 
-// obeyRebuildOrders carries out those that OrderRebuild has left.
-func (n *node) obeyRebuildOrders(ctx context.Context) {
+// obeyOrders carries out those of a kind that placeOrder has left.
+func obeyOrders[T any](n *node, kind string, obey func(order T) error) {
 	folder := recoveryFolder(n.vault.dir, n.config.DataDir)
 	files, _ := os.ReadDir(folder) // after an error the command gives up, and says so
 	for _, file := range files {
-		id, isOrder := strings.CutPrefix(file.Name(), rebuildOrderPrefix)
+		id, isOrder := strings.CutPrefix(file.Name(), kind+orderInfix)
 		if !isOrder {
 			continue
 		}
-		var order apitypes.Rebuild
+		var order T
 		path := filepath.Join(folder, file.Name())
 		info, statErr := file.Info()
 		text, err := os.ReadFile(path)
-		if errors.Join(statErr, err, json.Unmarshal(text, &order)) != nil || os.Remove(path) != nil || time.Since(info.ModTime()).Abs() > rebuildOrderLifetime {
+		if errors.Join(statErr, err, json.Unmarshal(text, &order)) != nil || os.Remove(path) != nil || time.Since(info.ModTime()).Abs() > orderLifetime {
 			continue
 		}
 		var reply []byte
-		if err = n.RebuildVault(ctx, catalog.ClusterActor, order); err != nil {
+		if err = obey(order); err != nil {
 			reply = []byte(err.Error())
 		}
-		n.logger.Warn("a rebuild of the vault was ordered on this machine", "error", errors.Join(err, durable.WriteFile(filepath.Join(folder, rebuildReplyPrefix+id), reply)))
+		n.logger.Warn("a repair was ordered on this machine", "kind", kind, "error", errors.Join(err, durable.WriteFile(filepath.Join(folder, kind+replyInfix+id), reply)))
 	}
 }

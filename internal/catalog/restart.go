@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"ration/internal/catalog/catalogpb"
+	"ration/internal/kv"
+	"ration/internal/shipping"
+)
+
+// A catalog that has lost its majority and has no vault goes on from a node's copy. That may lack
+// any number of changes, so it goes on only to wind the cluster down (journal/restarting-the-catalog.md).
+
+// ErrWindingDown refuses a load for good.
+var ErrWindingDown = refuse(CodeInvalid, "this cluster's catalog was restarted without a vault, so it takes no more rows: load later days into a new cluster")
+
+// Restart makes an empty store the first state of a new epoch, from the node's copy.
+func (c *Catalog) Restart(epoch shipping.Epoch, store kv.Store, flush func()) error {
+	entries, err := c.log().after(1, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for _, encoded := range entries {
+		entry := decodeEntry(encoded)
+		store.Set(entryKey(entry.Version), encoded)
+		store.Set(outcomeKey(entry.Id), encode(&catalogpb.Outcome{Id: entry.Id, Version: entry.Version}))
+		flush()
+	}
+	shipping.Restart(restarter{NewReplayer(c.config.Founding, store)}, store, epoch)
+	return nil
+}
+
+type restarter struct{ Replayer }
+
+func (r restarter) Restore(epoch shipping.Epoch, _ []byte) {
+	r.decideRestore(restoreEntry(Group, epoch, true), Release050)
+}
+
+// windDown applies a restart, which has the time of the change before it.
+func (v *View) windDown(lastChange time.Time) {
+	v.WindsDown = true
+	for _, user := range v.users {
+		if user.Roles.Has(Operator) || user.Roles.Has(Steward) {
+			v.setTokens(user, nil, v.Version)
+		}
+	}
+	v.setProvider(&catalogpb.SetProvider{})
+	v.reportLoss(&catalogpb.ReportLoss{Loss: fmt.Sprintf(
+		"the catalog was restarted, and lacks any change after %s, so repeat later revocations, rules, erasures and removals", lastChange.UTC().Format(time.RFC3339))})
+}
