@@ -13,4 +13,4 @@
 
 ## A parameter whose type changed in the upgrade
 
-`described-parameter-pays-again-after-the-upgrade` is **open**, and no code was tried. Finding the old job needs its text, and so the inference of 0.4.0, which planned each parameter nine times. It also needs a proof that both texts have one answer, since the old types were what made some answers wrong, and plans are compared only by their words.
+This is [fixed](bugs/parameter-pays-again-after-the-upgrade.md).

@@ -13,7 +13,7 @@
 | A paid psql query fails once its table's name is ambiguous. `ration up` lists a PostgreSQL address that another cluster holds. A hidden column's name in a comment leaks a bit. | **Not tried** | |
 | Tests click the console's forms until the change shows, and run clients' scripts again on 58000. | [Fixed](bugs/stall-fails-a-consoles-change.md) for the console. A stall of four seconds still fails a statement at PostgreSQL's door. | Its test |
 | The console has no tests of sign-on, several shards, `finishing` or `abandoned`. | It has the first two. The states come only from a stand-in gateway. | Read |
-| A parameter whose type changed pays again after the upgrade. | [Still open](leads-about-answers.md#a-parameter-whose-type-changed-in-the-upgrade), and no code was tried. | |
+| A parameter whose type changed pays again after the upgrade. | [Fixed](bugs/parameter-pays-again-after-the-upgrade.md) | Its script across a real upgrade, and its test |
 
 ## Real drivers
 
@@ -31,4 +31,4 @@ Four new seeds ran 15,000 queries of each generator against PostgreSQL, before t
 
 ## Planted panics
 
-The pipeline's tests plant one in planning for a job, a quote, a dry run, PostgreSQL's door and a waiting job, and one in a scan. `scanning` plants one on each core. None is planted in a cohort's program, the planning of a charged job, an excerpt or a purchase, though each of those has its boundary.
+The pipeline's tests plant one in planning for a job, a quote, a dry run, PostgreSQL's door and a waiting job, and one in a scan. `scanning` plants one on each core. They also plant one in a cohort's program and in the planning of a charged job, which are abandoned, in the reading of an excerpt's answer, which charges nothing, and in a purchase, which is not bought again. None of those four showed a fault.

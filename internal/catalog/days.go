@@ -23,6 +23,7 @@ import (
 type loadedDay struct {
 	first, last *Load   // nil if the day is not loaded
 	folds       []*Load // by table: the last load that did more than append, or nil
+	firsts      []*Load // by table: the first load of any kind, or nil
 	lasts       []*Load // by table: the last load of any kind, or nil
 	arrived     feedSet // the feeds that have loaded the day
 	owed        feedSet // see owedOnNewDays
@@ -73,7 +74,7 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 
 func (l *loadedDay) add(of day.Day, load *Load, feed int, isMeasured bool) {
 	if !l.hasTable(load.Table) {
-		l.owed = l.owed.union(load.owedOn(of))
+		l.owed, l.firsts = l.owed.union(load.owedOn(of)), withLoad(l.firsts, load)
 	}
 	l.first, l.last = cmp.Or(l.first, load), load
 	if load.Kind != bucket.Delete {

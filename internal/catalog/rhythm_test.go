@@ -79,3 +79,14 @@ func TestADayAwaitsTheSourcesThatLoadedTheDaysBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestATablesFirstLoadOfADayIsNeitherAnothersNorItsLast(t *testing.T) {
+	l, start := newFeedLog(t), time.Now().Truncate(time.Second)
+	for hour, table := range []int{1, 0, 0} {
+		l.now = start.Add(time.Duration(hour) * time.Hour)
+		l.load(table, "", bucket.Append, nights(0, 6))
+	}
+	if got := l.dataset().FirstLoadOf(0, nights(6, 6).First); !got.Equal(start.Add(time.Hour)) {
+		t.Errorf("got %v after the start", got.Sub(start))
+	}
+}

@@ -19,6 +19,16 @@ func (d *Dataset) LastLoadOf(table int, of day.Day) (history uint64, at time.Tim
 	return 0, at
 }
 
+// FirstLoadOf returns when a table was first loaded on a day, or the zero time.
+func (d *Dataset) FirstLoadOf(table int, of day.Day) (at time.Time) {
+	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
+		if loaded.hasTable(table) {
+			at = time.UnixMilli(loaded.firsts[table].unixMillis)
+		}
+	}
+	return at
+}
+
 // FirstLoadedAt returns when a day came to exist, or the zero time.
 func (d *Dataset) FirstLoadedAt(of day.Day) (at time.Time) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {

@@ -3,9 +3,11 @@ package query
 import (
 	"slices"
 
+	"ration/internal/cohort"
 	"ration/internal/column"
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/bounding"
 	"ration/internal/schema"
 )
 
@@ -40,8 +42,10 @@ func (p *Plan) MayMissRows(statement *Statement, planned, later *schema.Dataset,
 		if at.in(later).Nullable && !at.in(planned).Nullable {
 			last, unknown = at.in(later).Null(), at.in(planned).Null()
 		}
-		return slices.ContainsFunc(knowing.Parts(), func(part *Plan) bool { return !part.rulesOut(at, size, last) }) ||
-			slices.ContainsFunc(p.Parts(), func(part *Plan) bool { return !part.rulesOut(at, unknown, size+1) })
+		return !slices.EqualFunc(knowing.Parts(), p.Parts(), func(knowing, running *Plan) bool {
+			handlings := knowing.handlings(at, column.Span{First: size, Last: last})
+			return !slices.Contains(handlings, usesCodes) && slices.Equal(handlings, running.handlings(at, column.Span{First: unknown, Last: size + 1}))
+		})
 	})
 }
 
@@ -64,9 +68,59 @@ func (at place) in(dataset *schema.Dataset) *schema.Column {
 	return &dataset.Tables[at.table].Columns[at.column]
 }
 
-// rulesOut reports whether one of the conditions of a plain scan fails for each of a column's codes from first to last.
-func (p *Plan) rulesOut(at place, first, last uint32) bool {
-	return p.Program == nil && p.table.Position == at.table && slices.ContainsFunc(p.conditions(), func(f *column.Filter) bool {
-		return f.Op == column.OpIn && f.Column == at.column && len(intersection(f.Spans, []column.Span{{First: first, Last: last}})) == 0
+// A handling is what one reading of a table does with the rows that have some codes in a column.
+type handling uint8
+
+const (
+	ignoresColumn handling = iota
+	dropsRows
+	usesCodes
+)
+
+// handlings returns that of a plain scan, or those of all of a program's Reads.
+func (p *Plan) handlings(at place, codes column.Span) (handlings []handling) {
+	if p.Program == nil {
+		if p.table.Position == at.table && rulesOut(p.conditions(), at.column, codes) {
+			return []handling{dropsRows}
+		}
+		return []handling{usesCodes}
+	}
+	for _, parent := range bounding.Nodes(&cohort.Node{Op: cohort.Project, Inputs: []*cohort.Node{p.Program.Root}}) {
+		for _, read := range parent.Inputs {
+			if read.Op != cohort.Read || read.Table != at.table {
+				continue
+			}
+			field := slices.Index(read.Columns, at.column)
+			switch {
+			case read.Stored != nil && rulesOut([]*column.Filter{read.Stored}, at.column, codes), parent.Op == cohort.Filter && failsFor(parent.Where, field, codes):
+				handlings = append(handlings, dropsRows)
+			case field >= 0 || read.Stored != nil && testsColumn(read.Stored, at.column):
+				handlings = append(handlings, usesCodes)
+			default:
+				handlings = append(handlings, ignoresColumn)
+			}
+		}
+	}
+	return handlings
+}
+
+// rulesOut reports whether one of some conditions fails for each of a column's codes in a span.
+func rulesOut(conditions []*column.Filter, position int, codes column.Span) bool {
+	return slices.ContainsFunc(conditions, func(f *column.Filter) bool {
+		return f.Op == column.OpAnd && rulesOut(f.Children, position, codes) ||
+			f.Op == column.OpIn && f.Column == position && len(intersection(f.Spans, []column.Span{codes})) == 0
 	})
+}
+
+// failsFor is rulesOut for a program's test, which is all that a table of patients has.
+func failsFor(test *cohort.Expr, field int, codes column.Span) bool {
+	if test.Kind == cohort.And {
+		return slices.ContainsFunc(test.Args, func(term *cohort.Expr) bool { return failsFor(term, field, codes) })
+	}
+	return test.Kind == cohort.In && test.Args[0].Kind == cohort.Field && test.Args[0].Value == int64(field) &&
+		!bounding.Between(int64(codes.First), int64(codes.Last)).Within(bounding.Domain{Spans: test.Spans}).HasValues()
+}
+
+func testsColumn(f *column.Filter, position int) bool {
+	return f.Op == column.OpIn && f.Column == position || slices.ContainsFunc(f.Children, func(child *column.Filter) bool { return testsColumn(child, position) })
 }

@@ -12,6 +12,6 @@ A tester of that fix sent the query again at once, and the new session joined th
 
 **Cost.** A query that is sent again after a lost connection has lost its place in the queue.
 
-**Still open.** A node that dies or is cut off cancels nothing. One that is stopped leaves its jobs on purpose, and tells their clients to go to another.
+**A node that dies** cancels nothing, so its job still paid. Such jobs now have a mark. Before their home tries one that nobody watches, it asks the nodes whether a connection waits for it, and otherwise cancels it (`leader/unawaited.go`). A session that joins just then submits the next one, as above. A job from before the upgrade has no mark, and a node that dies within a moment of the charge still leaves it paid (`TestTheJobOfADeadNodesConnectionIsNotCharged`).
 
 **Test.** `TestClosingAConnectionCancelsItsWaitingJob`.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"ration/internal/day"
 	"ration/internal/lab/synth"
@@ -102,6 +103,39 @@ func TestClosingAConnectionCancelsItsWaitingJob(t *testing.T) {
 	_, err := c.Frontend().Receive() // the notice that it waits
 	clustertest.Must(t, err)
 	clustertest.Must(t, c.Conn().Close())
+	f.awaitCancelledJob(t)
+}
+
+func TestTheJobOfADeadNodesConnectionIsNotCharged(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Paced)
+	c := f.connect(1, "SET ration.rho = 8000").PgConn()
+	c.Frontend().Send(&pgproto3.Query{String: count})
+	clustertest.Must(t, c.Frontend().Flush())
+	_, err := c.Frontend().Receive() // the notice that it waits
+	clustertest.Must(t, err)
+	f.Kill(1)
+	f.Restart(1)
+	f.Run("dataset", "unlock", "visits", "--from", "2024-01-01", "--to", "2024-01-07", "--fraction", "1")
+	f.awaitCancelledJob(t)
+	f.expectSpent("0")
+	f.expect(f.connect(1, "SET ration.rho = 8000"), count, "")
+	f.expectSpent("8000")
+}
+
+func TestAQueryWhoseParameterHasChangedItsTypePaysOnce(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	f.Run("dataset", "policy", "visits", "--reuse", "off")
+	c := f.connect(1, "SET ration.rho = 1")
+	const sql = "SELECT sex, COUNT(*)" + week + "AND date_trunc('month', visit_date) < $1 AND date_part('year', visit_date) < $2 GROUP BY 1 HAVING COUNT(*) > $3"
+	_, before := f.withValues(c, sql, "2100-01-01|2100|10", pgtype.DateOID, pgtype.NumericOID, pgtype.Int4OID) // as release 0.4.0 described them
+	_, after := f.withValues(c, sql, "2100-01-01|2100|10")
+	clustertest.Must(t, errors.Join(before, after))
+	f.expectSpent("1")
+}
+
+func (f *fixture) awaitCancelledJob(t *testing.T) {
 	clustertest.Await(t, func() error {
 		jobs := f.Command("jobs")
 		jobs.Env = append(jobs.Env, "RATION_TOKEN="+f.token)

@@ -105,7 +105,7 @@ func (l *leader) retry(key pb.Key, probe bool) *attempt {
 	record := l.Record(key)
 	job := record.Job
 	job.UntilMillis = l.tokenEnd(job)
-	l.startWaiting(&attempt{encoded: pb.Encode(job), given: l.waitForPurchase(record), probe: probe, ordered: l.noteOn(key).clashed}, job)
+	l.startIfAwaited(&attempt{encoded: pb.Encode(job), given: l.waitForPurchase(record), probe: probe, ordered: l.noteOn(key).clashed}, job)
 	return l.attempts[key]
 }
 

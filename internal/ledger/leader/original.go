@@ -88,23 +88,27 @@ func (l *leader) readOriginal(node uint32, paid *pb.Draw, done func(readable, he
 
 // mayWaitForCheck reports whether a job whose check met silence is to wait for another. Silence is no reason to pay.
 func (l *leader) mayWaitForCheck(a *attempt) bool {
-	if l.Waiter(a.key) == nil {
-		return true
-	}
+	return l.Waiter(a.key) == nil || l.isUncheckedFor(a, ledger.LongestWaitForFree)
+}
+
+// isUncheckedFor notes that a job's check has failed, and reports whether that first happened within some time, under this leader.
+func (l *leader) isUncheckedFor(a *attempt, longest time.Duration) bool {
 	note := l.noteOn(a.key)
 	if note.uncheckedSince.IsZero() {
 		note.uncheckedSince = l.now
 	}
-	return l.recently(note.uncheckedSince, ledger.LongestWaitForFree)
+	return l.recently(note.uncheckedSince, longest)
 }
 
 // mayWaitForCopy is the same for an answer that nodes have failed to read. It goes by logged times, so that no new leader starts the wait again.
+// A job that has used its time up, as during an outage of its shard, still gets a short wait.
 func (l *leader) mayWaitForCopy(a *attempt, paid *pb.Record) bool {
 	if l.Waiter(a.key) == nil {
 		return true
 	}
 	since := time.UnixMilli(max(l.Record(a.key).SubmittedMillis, paid.Draw.ChargedMillis))
-	return l.now.Sub(since).Abs() < ledger.LongestWaitForFree
+	const leastWait = 20 * time.Second
+	return l.isUncheckedFor(a, leastWait) || l.now.Sub(since).Abs() < ledger.LongestWaitForFree
 }
 
 // waitForPurchase returns an obstacle for a job that was queued because a shared table could not be read, until it has waited

@@ -103,3 +103,16 @@ func TestANewLeaderStartsNoNewWaitForALostAnswer(t *testing.T) {
 	c.run(time.Minute)
 	c.wantBalance(0, 6, 0, 20)
 }
+
+func TestAJobThatHasLongBeenQueuedStillWaitsForALostAnswer(t *testing.T) {
+	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
+	c.notifyStored(first, c.submit(first).Draw.Nonce)
+	again.Fingerprint, again.Reuse, c.unreadable = first.Fingerprint, true, true
+	c.wantState(c.submit(again), pb.State_STATE_WAITING)
+	c.run(ledger.LongestWaitForFree - time.Second)
+	c.members[0].restart()
+	c.run(15 * time.Second)
+	c.unreadable = false
+	c.run(time.Minute)
+	c.wantState(c.lookup(again), pb.State_STATE_REUSED)
+}

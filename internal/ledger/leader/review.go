@@ -19,6 +19,7 @@ type review struct {
 	reviewedAt       time.Time
 	replanning       replanning
 	excerpting       int // see mostExcerpting
+	asking           int // see mostAsking
 	rechecks         rechecks
 }
 

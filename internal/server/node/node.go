@@ -28,6 +28,7 @@ import (
 	"ration/internal/server/console"
 	"ration/internal/server/door/signon"
 	"ration/internal/server/httpapi"
+	"ration/internal/server/pgwire"
 	"ration/internal/server/pipeline"
 	"ration/internal/server/restore"
 	"ration/internal/server/upload"
@@ -64,6 +65,7 @@ type node struct {
 	ledger    *client.Client
 	accounts  *account.Service
 	jobs      *pipeline.Service
+	waiters   *pgwire.Waiters
 	signOn    *signon.Service
 	host      *replica.Host
 	restores  restore.Restorer
@@ -235,10 +237,11 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	}
 	defer n.answers.Close()
 	n.answerChecker = n.answers.NewChecker()
+	n.waiters = pgwire.NewWaiters(n.catalog, n.transport)
 	n.jobs = pipeline.New(pipeline.Config{
 		Admission: n.admission,
 		Catalog:   n.catalog, Rows: rows{n.store, n.segments}, Answers: n.answers, Ledger: n.ledger, Accounts: n.accounts,
-		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.mostCellsOfAny,
+		Registry: n.metrics.registry, Logger: n.logger, MostCellsOfAny: n.mostCellsOfAny, IsAwaited: n.waiters.KeepOrGiveUp,
 	})
 	defer n.jobs.Close()
 	n.signOn = &signon.Service{Catalog: n.catalog, Logger: n.logger}

@@ -19,8 +19,8 @@ func isFinishing(err error) bool { return apitypes.HasCode(err, apitypes.CodeFin
 // await follows a job to its end. Until the job has paid, it is cancelled once no session wants it.
 func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome pipeline.Outcome, err error) {
 	job := awaitedJob{User: s.user.Name, ID: id}
-	s.waiters.add(job, 1)
-	leave := sync.OnceValue(func() int { return s.waiters.add(job, -1) })
+	s.Waiters.add(job, 1)
+	leave := sync.OnceValue(func() int { return s.Waiters.add(job, -1) })
 	defer leave()
 	for {
 		if isPaid {
@@ -35,10 +35,10 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 		switch {
 		case wanted.Err() == nil && !isGone:
 			outcome, isCut, err = s.waitOnce(wanted, id)
-		case leave() > 0 || s.isAwaitedElsewhere(job):
+		case leave() > 0 || s.Waiters.isAwaitedElsewhere(s.request.ctx, job):
 			return pipeline.Outcome{}, refuse(stateCancelled, "the query was cancelled here, but job %s goes on for another of your connections, and may be charged", id)
 		default:
-			s.waiters.giveUp(job)
+			s.Waiters.giveUp(job)
 			if outcome, err = s.Jobs.Cancel(s.request.ctx, s.user, id); !isFinishing(err) {
 				return outcome, err
 			}

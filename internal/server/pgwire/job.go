@@ -67,6 +67,7 @@ func (s *session) answer(q question, columns []query.Column, meanings uint64) ([
 	if timeout, _ := timeoutOf(s.settings.get("statement_timeout")); timeout > 0 {
 		defer time.AfterFunc(timeout, interrupt).Stop()
 	}
+	q = s.asPaidFor(q)
 	var c cut
 	var outcome pipeline.Outcome
 	request, err := s.requestOf(q.sql)

@@ -18,6 +18,8 @@ type question struct {
 	sql   string
 	whole string // without the LIMIT at its end
 	limit int
+	// earlier has only those three, as release 0.4.0 may have written them. It is nil if that makes no difference.
+	earlier *question
 
 	implied                 implied
 	moves                   moves

@@ -58,7 +58,11 @@ func (s *session) questionIn(sql tokens) (question, error) {
 	if err != nil {
 		return question{}, err
 	}
-	q := questionOf(withNamespaces(sql, parsed.namespaces))
+	sql = withNamespaces(sql, parsed.namespaces)
+	q := questionOf(sql)
+	if earlier := withEarlierTypes(sql); earlier != nil {
+		q.earlier = new(questionOf(earlier))
+	}
 	q.implied, q.moves = parsed.implied, moved
 	err = s.compute(sql, func() {
 		if parsed.tree.Limit == 0 || query.DropsEveryRow(parsed.tree) {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"ration/internal/admission"
-	"ration/internal/cluster/transport"
 	"ration/internal/server/door"
 	"ration/internal/server/door/signon"
 	"ration/internal/server/pipeline"
@@ -24,9 +23,9 @@ import (
 // Server serves one node's sessions.
 type Server struct {
 	door.Checks
-	SignOn    *signon.Service
-	Jobs      *pipeline.Service
-	Transport *transport.Transport
+	SignOn  *signon.Service
+	Jobs    *pipeline.Service
+	Waiters *Waiters
 	// TLS is nil on a node that listens only on loopback.
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -34,7 +33,6 @@ type Server struct {
 	Refused func(token string, from net.Addr)
 
 	sessions sync.Map // from a cancelKey to its *session
-	waiters  waiters
 }
 
 // acceptPause follows a failure to accept, such as for want of file descriptors.
@@ -42,7 +40,6 @@ const acceptPause = 50 * time.Millisecond
 
 // Serve takes connections from a listener of admission's. It returns once ctx and all sessions have ended.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	s.Transport.Serve(transport.Waiters, s.waiters.serve)
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/bug"
+	"ration/internal/day"
+	"ration/internal/privacy"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
 )
@@ -91,5 +94,74 @@ func TestAPanicOfThePlannerIsAnErrorOnEveryOtherPath(t *testing.T) {
 		if _, err := plan(); !strings.Contains(fmt.Sprint(err), "a bug in Ration") {
 			t.Errorf("%s: got %v", path, err)
 		}
+	}
+}
+
+func (f *fixture) awaitAbandoned(id string) {
+	f.await("the job's end", func() bool {
+		outcome, _ := f.nodes[0].Get(f.t.Context(), f.user, id, 0)
+		return outcome.State == apitypes.Abandoned
+	})
+}
+
+func TestAPanicInACohortsProgramAbandonsItsJobAndNoOther(t *testing.T) {
+	f, request := newFixture(t, 2, immediate()), count()
+	request.SQL = "SELECT COUNT(*) FROM (SELECT 1 FROM visits GROUP BY patient HAVING COUNT(*) > 1) t"
+	p, err := f.nodes[0].prepareWith(t.Context(), f.catalog.View(), f.user, request)
+	if !errors.Is(err, errMigrating) { // which the fixture's rows do not need
+		t.Fatal(err)
+	}
+	f.panicsIn.Store("Run")
+	charged, err := f.nodes[0].Ledger.Submit(t.Context(), f.user, p.request(f.user, "job"))
+	f.must(err)
+	f.nodes[0].Ledger.Finish(charged.Draw, f.nodes[0].backgroundWork(charged.Draw))
+	f.awaitAbandoned("job")
+	f.answered(0, "next", count())
+	f.wantSpent("1")
+}
+
+func TestAPanicInPlanningAChargedJobAbandonsItAndNoOther(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	request.SQL = "SELECT SUM(n) FROM (SELECT sex, COUNT(*) n FROM visits GROUP BY sex) t"
+	f.reachable.Store(0)
+	_, err := f.submit(0, "job", request)
+	f.must(err)
+	f.breakPlanner()
+	f.reachable.Store(1)
+	f.awaitAbandoned("job")
+	f.answered(0, "next", count())
+	f.wantSpent("1")
+}
+
+func TestAPanicInAnExcerptChargesNothingAndKeepsNoPlace(t *testing.T) {
+	f, request := newFixture(t, 1, immediate()), count()
+	f.answered(0, "whole", request)
+	f.awaitStored("whole")
+	request.SQL = "SELECT COUNT(*) FROM visits WHERE sex = 'F'"
+	f.panicsIn.Store("Get")
+	for range moreThanAWindow {
+		if _, err := f.submit(0, "row", request); !strings.Contains(fmt.Sprint(err), "a bug in Ration") {
+			t.Fatalf("got %v", err)
+		}
+	}
+	f.panicsIn.Store("")
+	f.answered(0, "row", request)
+	f.wantSpent("0.5")
+}
+
+func TestAPanicInAPurchaseIsPaidForOnce(t *testing.T) {
+	settings := immediate()
+	settings.Sharing = &budget.Sharing{Percent: 50, HasOrdered: true, Declared: []*budget.Order{{Name: "count by sex", Cost: int64(privacy.One), Days: 1}}}
+	f := newFixture(t, 1, settings)
+	f.panicsIn.Store("Scan")
+	buyer := round{Service: f.nodes[0], dataset: f.catalog.View().Dataset("visits")}
+	for range 3 {
+		f.must(buyer.buyAll(t.Context()))
+	}
+	f.panicsIn.Store("")
+	f.answered(0, "next", count())
+	balances, err := f.nodes[0].Accounts.Budget(t.Context(), f.user, buyer.dataset, day.Range{First: loaded.Last, Last: loaded.Last})
+	if f.must(err); balances.Blocks[0].Spent.String() != "1.5" || balances.Blocks[0].Held != 0 {
+		t.Errorf("the day is %+v", balances.Blocks[0])
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -30,6 +32,7 @@ import (
 func (s *Service) SubmitUnnamed(ctx context.Context, user *catalog.User, request apitypes.JobRequest) (Outcome, error) {
 	var asked apitypes.JobRequest
 	var number int
+	request.Mark = ledger.ConnectionMark
 	id := func(whole apitypes.JobRequest) string {
 		if whole.Days() != asked.Days() { // another range is another series
 			number = 0
@@ -82,9 +85,18 @@ func (s *Service) StateOfUnnamed(ctx context.Context, user *catalog.User, reques
 	return states[stored.State], nil
 }
 
+var _ client.Awaiter = worker{}
+
+func (w worker) IsAwaited(analyst uint32, id string) bool {
+	user := w.Catalog.View().User(analyst)
+	return user == nil || w.Config.IsAwaited == nil || !strings.HasPrefix(id, seriesPrefix) || w.Config.IsAwaited(w.ctx, user.Name, id)
+}
+
+const seriesPrefix = "pg-"
+
 func idInSeries(request apitypes.JobRequest, number int) string {
 	hash := sha256.Sum256(identityOf(request))
-	return apitypes.BindID(fmt.Sprintf("pg-%x-%d", hash[:10], number), request)
+	return apitypes.BindID(fmt.Sprintf("%s%x-%d", seriesPrefix, hash[:10], number), request)
 }
 
 // findInSeries returns nil if the ID is unused. It is bound to its days, so their home alone can say.

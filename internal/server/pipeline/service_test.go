@@ -95,7 +95,8 @@ func (f *fixture) load(id uint64) {
 	f.must(err)
 }
 
-func (*fixture) Run(_ context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
+func (f *fixture) Run(_ context.Context, dataset *catalog.Dataset, program *cohort.Program) (*column.Partial, error) {
+	f.mayPanic("Run")
 	return cohort.Run(dataset.Schema.Tables, program, make(cohort.Memory, len(dataset.Schema.Tables)))
 }
 
@@ -158,6 +159,7 @@ func (f *fixture) PutThen(ctx context.Context, millis int64, hash [sha256.Size]b
 func (*fixture) Hurry() {}
 
 func (f *fixture) Get(_ context.Context, key answerstore.Key) ([]byte, error) {
+	f.mayPanic("Get")
 	answer, found := f.answers.Load(key)
 	if !found {
 		return nil, answerstore.ErrLost

@@ -43,11 +43,8 @@ func (r *round) firstDayOf(order *budget.Order, earlier *catalog.Dataset) *int32
 	}
 	before, hadDays := NewestDayOf(earlier, shared.Position())
 	after, _ := NewestDayOf(r.dataset, shared.Position())
-	_, earlierAt := earlier.LastLoadOf(shared.Position(), before)
+	earlierAt := earlier.FirstLoadOf(shared.Position(), before)
 	_, loadedAt := r.dataset.LastLoadOf(shared.Position(), after)
-	if len(r.dataset.Schema.Tables) == 1 { // or else the day's first load may be another table's
-		earlierAt = r.dataset.FirstLoadedAt(before)
-	}
 	waited := float64(loadedAt.Sub(earlierAt)) / float64(r.dataset.DayLength())
 	if !hadDays || !endsHistory(before, after, day.Date(time.Now().UTC().Date()), waited) {
 		return nil
