@@ -1,0 +1,237 @@
+package upload_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"ration/client/load"
+	"ration/internal/apitypes"
+	"ration/internal/day"
+)
+
+var modelHistories = flag.Int("model.histories", 2, "how many random histories each kind of table gets")
+
+const mostUpdates = 3
+
+// A history takes a real table and a plain one through the same random steps.
+type history struct {
+	*cluster
+	plainTable
+	store    *memoryStore
+	random   *rand.Rand
+	serials  int
+	outcomes map[string]int
+}
+
+func TestEveryKindOfTableAgreesWithAPlainOne(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"events", "keyed events", "spans", "keyed spans", "months", "keyed months", "keyed patients"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			kind, hasKey := strings.CutPrefix(name, "keyed ")
+			outcomes := map[string]int{}
+			for seed := *modelSeed; seed < *modelSeed+uint64(*modelHistories) && !t.Failed(); seed++ {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					h := &history{random: rand.New(rand.NewPCG(seed, 3)), outcomes: outcomes}
+					if h.plainTable = (plainTable{kind: kind, hasKey: hasKey, places: []int{12, 2, 12, 3}[seed%4], lastPeriod: 2}); kind == "patients" {
+						h.places, h.lastPeriod = len(modelSources), 0
+					}
+					h.cluster, h.store = newMemoryCluster(t, h.declared())
+					h.run(cmp.Or(*modelSteps, 40))
+				})
+			}
+			if t.Log(outcomes); min(outcomes["loaded"], outcomes["stopped"]) == 0 {
+				t.Error("the loads tried too little")
+			}
+		})
+	}
+}
+
+func (h *history) declared() string {
+	table := map[string]string{
+		"events": "day: {column: date}, rows_per_day: ", "spans": "span: {start: began, end: ended}, rows_per_year: ", "months": "span: {start: began, end: began}, rows_per_year: ",
+	}[h.kind] + strconv.Itoa(h.places)
+	columns := `serial: {type: integer, min: 0, max: 99999}, edition: {type: integer, min: 0, max: 9}, code: {type: category, values: [c0` +
+		", c1, c2, c3"[:4*h.updates] + `]}, began: ` + dateColumn + `, ended: ` + dateColumn
+	if h.kind == "patients" {
+		table = "one_row_per: patient"
+	} else if h.hasKey {
+		table += ", key: visit"
+	}
+	columns += ", visit: {type: id}"
+	for added := range h.updates {
+		columns += fmt.Sprintf(", added%d: {type: boolean, nullable: true}", added)
+	}
+	return membersWith("{" + table + ", columns: {" + columns + "}}, others: {day: {column: date}, rows_per_day: 1}")
+}
+
+// dayOf returns the first day of a period.
+func (h *history) dayOf(period int) day.Day {
+	if h.kind == "spans" || h.kind == "months" {
+		return day.Date(firstModelYear+period, 1, 1)
+	}
+	return first + day.Day(period)
+}
+
+func (h *history) run(steps int) {
+	h.header = "id,date"
+	h.loaded(load.File(h.Context(), h.client, "members", h.write(nil), load.Options{Table: "others", From: h.dayOf(0), To: h.dayOf(0) + 2}))
+	h.check(h.send(plainLoad{last: h.lastPeriod}))
+	h.stored()
+	rare := []func(){h.retire, h.erase, h.erase, h.extend, h.extend, h.extend}
+	for step, draw := range h.random.Perm(steps) {
+		if draw < len(rare) {
+			rare[draw]()
+			h.expectSame(step)
+			continue
+		}
+		l := h.randomLoad()
+		if err := h.send(l); err != nil {
+			if !apitypes.HasCode(err, apitypes.CodeFewerRows) && !apitypes.HasCode(err, apitypes.CodeUnsureRepeats) || !h.mayStop(l) {
+				h.Fatalf("step %d: %v\nstored: %v\nload: %+v", step, err, h.copies, l)
+			}
+			h.outcomes["stopped"]++
+			h.expectSame(step)
+			continue
+		}
+		dropped, err := h.accept(l, h.stored())
+		if err != nil {
+			h.Fatalf("step %d: %v\nstored: %v\nload: %+v\nthen: %v", step, err, h.copies, l, h.stored())
+		}
+		h.outcomes["loaded"]++
+		h.outcomes["dropped"] += dropped
+	}
+}
+
+func (h *history) expectSame(step int) {
+	if stored := h.stored(); len(minus(stored, h.copies))+len(minus(h.copies, stored)) > 0 {
+		h.Fatalf("step %d left %v, want %v", step, stored, h.copies)
+	}
+}
+
+func (h *history) retire() {
+	_, err := h.client.RetireDays(h.Context(), "members", h.dayOf(1)-1)
+	if h.check(err); h.kind != "patients" {
+		h.firstPeriod, h.copies = 1, where(h.copies, func(c plainCopy) bool { return c.period > 0 })
+	}
+}
+
+func (h *history) erase() {
+	patient := h.random.IntN(plainPatients)
+	h.header = "id"
+	_, err := load.Erase(h.Context(), h.client, "members", h.write([]string{strconv.Itoa(patient + 1), ""}), load.EraseOptions{})
+	h.check(err)
+	h.erased, h.copies = append(h.erased, patient), where(h.copies, func(c plainCopy) bool { return c.patient() != patient })
+}
+
+func (h *history) extend() {
+	h.updates++
+	h.update("%s", h.declared())
+}
+
+// randomLoad has most of a source's stored rows, some of them changed or moved, and some new ones.
+func (h *history) randomLoad() plainLoad {
+	source, kind := h.random.IntN(len(modelSources)), h.random.IntN(12)
+	l := plainLoad{first: h.firstPeriod, last: h.lastPeriod, Options: load.Options{
+		Source: modelSources[source], Correct: h.hasKey && kind < 3, Delete: h.hasKey && kind == 3, AllowFewer: kind == 4, Append: kind > 9,
+		OnlyUnnamed: source == 0 && h.random.IntN(2) == 0,
+	}}
+	if h.kind != "spans" && h.random.IntN(4) == 0 {
+		l.first += h.random.IntN(l.last - l.first + 1)
+		l.last -= h.random.IntN(l.last - l.first + 1)
+	}
+	own := where(h.rowsOf(h.copies), func(r plainRow) bool { return r.source() == l.Source })
+	slices.SortFunc(own, func(a, b plainRow) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	for _, r := range own {
+		switch r.added = h.updates; h.random.IntN(4 + 2*len(own)) {
+		case 0:
+			continue
+		case 1:
+			h.place(&r)
+		case 2, 3:
+			r.edition = h.random.IntN(10)
+		case 4:
+			if !h.hasKey {
+				l.file = append(l.file, r)
+			}
+		}
+		l.file = append(l.file, r)
+	}
+	for range h.random.IntN(4) {
+		if h.serials += 1 + h.random.IntN(plainPatients); h.kind == "patients" {
+			h.serials %= plainPatients
+		}
+		r := plainRow{serial: h.serials*len(modelSources) + source, code: h.random.IntN(h.updates + 1), added: h.updates}
+		if h.place(&r); len(l.file) < 12 && !slices.ContainsFunc(l.file, func(other plainRow) bool { return other.serial == r.serial }) {
+			l.file = append(l.file, r)
+		}
+	}
+	return l
+}
+
+func (h *history) place(r *plainRow) {
+	r.first = h.random.IntN(h.lastPeriod + 1)
+	if r.last = r.first; h.kind == "spans" {
+		r.first -= h.random.IntN(2)
+		r.last = r.first + h.random.IntN(3)
+	}
+}
+
+func (h *history) send(l plainLoad) error {
+	h.header = "id,date,serial,edition,code,began,ended,visit,added0,added1,added2"
+	var rows []string
+	for _, r := range l.file {
+		rows = append(rows, fmt.Sprintf("%d,%s,%d,%d,c%d,%d-03-01,%d-09-30,V%[3]d", r.patient()+1, h.dayOf(r.first), r.serial, r.edition, r.code,
+			firstModelYear+r.first, firstModelYear+r.last)+strings.Repeat(",true", mostUpdates))
+	}
+	l.From, l.To, l.Undated = h.dayOf(l.first), h.dayOf(l.last+1)-1, h.kind == "patients"
+	l.Repeats, l.MaxLossPercent, l.AllowOtherDays = load.SkipRepeats, 100, true
+	_, err := load.File(h.Context(), h.client, "members", h.write(append(rows, "")), l.Options)
+	return err
+}
+
+// stored returns the real table's copies. Those of patients include the waiting ones.
+func (h *history) stored() (copies []plainCopy) {
+	h.check(h.store.catchUp(h.members(), h.random.IntN(10) == 0))
+	if h.kind != "patients" {
+		for period := range h.lastPeriod + 1 {
+			copies = append(copies, h.storedOn(h.dayOf(period), period)...)
+		}
+		return copies
+	}
+	shown := h.storedOn(day.Undated, 0)
+	copies = slices.Concat(shown, h.storedOn(day.Undated+1, 0))
+	if slices.ContainsFunc(copies, func(c plainCopy) bool { return taken(shown, c) != 1 }) {
+		h.Fatalf("of %v, jobs see %v", copies, shown)
+	}
+	return copies
+}
+
+func (h *history) storedOn(of day.Day, period int) (copies []plainCopy) {
+	parts, err := h.store.state.Load().Segments(0, day.Range{First: of, Last: of})
+	if h.check(err); len(parts) == 0 {
+		return nil
+	}
+	built, err := parts[0].Build(h.store)
+	h.check(err)
+	rows, err := built.Rows(of)
+	h.check(err)
+	for i := range rows.Patients {
+		var codes [6 + mostUpdates]int // of which NULL has -1
+		for column := range codes {
+			if codes[column] = -1; column < len(rows.Values) && len(rows.Values[column]) > 0 {
+				codes[column] += int(rows.Values[column][i])
+			}
+		}
+		periodOf := func(code int) int { return (day.Date(2015, 1, 1) + day.Day(code)).Time().Year() - firstModelYear }
+		added := len(where(codes[6:], func(code int) bool { return code >= 0 }))
+		copies = append(copies, plainCopy{plainRow{codes[0], codes[1], codes[2], periodOf(codes[3]), periodOf(codes[4]), added}, period})
+	}
+	return copies
+}

@@ -1,0 +1,183 @@
+package upload_test
+
+import (
+	"fmt"
+	"slices"
+
+	"ration/client/load"
+)
+
+// A plain table says what the manual does about loads, for every kind of table. Its rows lie in periods, which are
+// the days of events, the years of spans and months, and for patients just one.
+type plainTable struct {
+	kind   string
+	hasKey bool
+	places int // of a patient in a period
+
+	firstPeriod, lastPeriod int // loaded, and not retired
+	copies                  []plainCopy
+	erased                  []int
+	updates                 int // each adds a column and a code
+	// hasUnnamedParts says that the rows with no source may have come in several files.
+	hasUnnamedParts bool
+}
+
+const plainPatients = 4
+
+type plainRow struct {
+	serial        int // its key. It also fixes its patient and its source.
+	edition, code int
+	first, last   int // periods
+	added         int // how many of the added columns have a value
+}
+
+func (r plainRow) patient() int   { return r.serial / len(modelSources) % plainPatients }
+func (r plainRow) source() string { return modelSources[r.serial%len(modelSources)] }
+
+// A plainCopy is a row in one of its periods.
+type plainCopy struct {
+	plainRow
+	period int
+}
+
+type plainLoad struct {
+	load.Options
+	first, last int // periods
+	file        []plainRow
+}
+
+func where[T any](all []T, test func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(one T) bool { return !test(one) })
+}
+
+// minus takes one equal element away for each of some others.
+func minus[T comparable](all, others []T) []T {
+	all = slices.Clone(all)
+	for _, other := range others {
+		if i := slices.Index(all, other); i >= 0 {
+			all = slices.Delete(all, i, i+1)
+		}
+	}
+	return all
+}
+
+// rowsOf returns the rows that a job on all periods sees in some copies.
+func (p *plainTable) rowsOf(copies []plainCopy) (rows []plainRow) {
+	for _, c := range copies {
+		if c.period == max(c.first, p.firstPeriod) {
+			rows = append(rows, c.plainRow)
+		}
+	}
+	return rows
+}
+
+// divide returns the stored copies that a load leaves alone, those that it takes away, and those that it adds if there is room.
+func (p *plainTable) divide(l plainLoad) (staying, leaving, coming []plainCopy) {
+	named := map[int]bool{}
+	for _, r := range l.file {
+		named[r.serial] = p.kind == "spans" || l.first <= r.first && r.first <= l.last
+		for period := max(r.first, l.first); period <= min(r.last, l.last) && !l.Delete && !slices.Contains(p.erased, r.patient()); period++ {
+			coming = append(coming, plainCopy{r, period})
+		}
+	}
+	leaving = where(p.copies, func(c plainCopy) bool {
+		switch {
+		case l.Append || c.period < l.first || c.period > l.last:
+			return false
+		case l.Correct || l.Delete:
+			return named[c.serial]
+		}
+		return c.source() == l.Source || l.replacesAll() && (l.AllowFewer || p.kind != "patients")
+	})
+	staying = minus(p.copies, leaving)
+	return staying, leaving, minus(coming, staying)
+}
+
+func (l plainLoad) replaces() bool    { return !l.Append && !l.Correct && !l.Delete }
+func (l plainLoad) replacesAll() bool { return l.replaces() && l.Source == "" && !l.OnlyUnnamed }
+
+// allSucceeded reports whether each leaving row comes again, or has a successor of its own among the other coming ones.
+func (p *plainTable) allSucceeded(leaving, coming []plainCopy) bool {
+	var pairAll func(gone, others []plainRow) bool
+	pairAll = func(gone, others []plainRow) bool {
+		return len(gone) == 0 || slices.ContainsFunc(others, func(r plainRow) bool {
+			succeeds := p.hasKey && r.serial == gone[0].serial || !p.hasKey && r.first <= gone[0].last && gone[0].first <= r.last
+			return succeeds && pairAll(gone[1:], minus(others, []plainRow{r}))
+		})
+	}
+	for patient := range plainPatients {
+		isOwn := func(r plainRow) bool { return r.patient() == patient }
+		if old, sent := where(p.rowsOf(leaving), isOwn), where(p.rowsOf(coming), isOwn); !pairAll(minus(old, sent), minus(sent, old)) {
+			return false
+		}
+	}
+	return true
+}
+
+// taken counts the copies that share a patient and a period with one.
+func taken(copies []plainCopy, with plainCopy) int {
+	return len(where(copies, func(c plainCopy) bool { return c.period == with.period && c.patient() == with.patient() }))
+}
+
+// mayStop reports whether the manual has a reason for a load to stop.
+func (p *plainTable) mayStop(l plainLoad) bool {
+	staying, leaving, coming := p.divide(l)
+	for _, old := range staying {
+		mayDouble := func(c plainCopy) bool {
+			return old.serial == c.serial && (p.hasKey || l.Append && old.period == c.period && old.added < c.added)
+		}
+		hasItsKey := func(r plainRow) bool {
+			return l.Delete && old.serial == r.serial || p.kind == "patients" && l.Append && old.patient() == r.patient() && (old.source() == "") != (l.Source == "")
+		}
+		if slices.ContainsFunc(coming, mayDouble) || slices.ContainsFunc(l.file, hasItsKey) {
+			return true
+		}
+	}
+	if l.AllowFewer || l.Append || l.Delete {
+		return false
+	}
+	changes, isNamed := len(minus(leaving, coming)) > 0, func(c plainCopy) bool { return c.source() != "" && l.first <= c.period && c.period <= l.last }
+	isCrowded := slices.ContainsFunc(coming, func(c plainCopy) bool { return taken(staying, c)+taken(coming, c) > p.places })
+	return l.replaces() && !p.allSucceeded(leaving, coming) || l.replacesAll() && slices.ContainsFunc(p.copies, isNamed) ||
+		changes && (isCrowded && (p.hasKey || p.kind == "spans") || l.replaces() && l.Source == "" && p.hasUnnamedParts)
+}
+
+// accept checks the copies that a load has left, and takes them for the table's. Which of too many get a place is not its business.
+func (p *plainTable) accept(l plainLoad, after []plainCopy) (dropped int, _ error) {
+	staying, leaving, coming := p.divide(l)
+	added := minus(after, staying)
+	if lost, strange := minus(staying, after), minus(added, coming); len(lost)+len(strange) > 0 {
+		return 0, fmt.Errorf("it lost %v, and added %v", lost, strange)
+	}
+	if evicted := minus(minus(leaving, minus(leaving, coming)), added); len(evicted) > 0 {
+		return 0, fmt.Errorf("%v came again, and lost their places", evicted)
+	}
+	missing := minus(coming, added)
+	for _, c := range missing {
+		if taken(after, c) < p.places && !slices.Contains(missing, plainCopy{c.plainRow, c.period - 1}) {
+			return 0, fmt.Errorf("%v had room", c)
+		}
+	}
+	var earlier []plainCopy
+	for _, c := range after {
+		if c.period > max(c.first, p.firstPeriod) {
+			earlier = append(earlier, plainCopy{c.plainRow, c.period - 1})
+		}
+		if taken(after, c) > p.places || p.hasKey && len(where(p.rowsOf(after), func(r plainRow) bool { return r.serial == c.serial })) > 1 {
+			return 0, fmt.Errorf("%v passes the limit, or has a key twice", c)
+		}
+	}
+	if gaps := minus(earlier, after); len(gaps) > 0 {
+		return 0, fmt.Errorf("%v are missing, and their next years are not", gaps)
+	}
+	if l.Correct { // a span whose new dates are outside the table's years goes
+		leaving = where(leaving, func(old plainCopy) bool {
+			return slices.ContainsFunc(coming, func(c plainCopy) bool { return c.serial == old.serial })
+		})
+	}
+	if !l.AllowFewer && !l.Delete && (!p.allSucceeded(leaving, added) || slices.ContainsFunc(leaving, func(c plainCopy) bool { return c.source() != l.Source })) {
+		return 0, fmt.Errorf("some of %v went with no flag", leaving)
+	}
+	p.copies, p.hasUnnamedParts = after, p.hasUnnamedParts || l.Source == "" && !l.replaces()
+	return len(missing), nil
+}
