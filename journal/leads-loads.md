@@ -33,7 +33,10 @@
 | `TestRandomLoadsRemoveOnlyWhatTheirFlagsSay` | Keyed events | Loads and corrections, with the guards | Rows |
 | `TestRandomLoadsOfSpansRemoveOnlyWhatTheirFlagsSay` | Keyed spans | The same | Spans in a year |
 | `TestATableOfPatientsShowsARowForAsLongAsAnySourceHasOne` | Patients | Loads, corrections, erasures | One row |
+| `TestEveryKindOfTableAgreesWithAPlainOne` | Events, spans and months, each with and without keys, and patients | Loads, corrections, deletions, updates, retirements and erasures, with the guards | Rows |
 
-The first found nothing in 1,000 new histories, nor the last in 5,000 steps of a new seed, before it had erasures. The other two passed 150 steps of two new seeds. That took the model of spans over eight minutes on a busy machine, so CI still runs 16.
+The first found nothing in 1,000 new histories, nor the fourth in 5,000 steps of a new seed, before it had erasures. The two between passed 150 steps of two new seeds. That took the model of spans over eight minutes on a busy machine, so CI still runs 16.
 
-**No model has** spans without keys, months, an update of spans or patients, or a retirement or an erasure of spans. Only single cases test those.
+The last runs the command's code, the guards, the catalog and one bucket in memory. It also checks that each stop has a reason in the manual. It found one fault, in the new `--only-unnamed`, which took a change to its own waiting row of a patient for a source's.
+
+**No model has** a source's token, an update of how a column is read, a load that adds a year of spans, or a limit on days that spans meet. Only single cases test those.

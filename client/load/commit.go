@@ -51,7 +51,7 @@ func isRefusal(err error) bool {
 // earlierTry returns the ID of the ticket that Options.Resume names.
 func (l *loader) earlierTry() (string, error) {
 	id := l.options.Resume[min(2*markBytes, len(l.options.Resume)):]
-	if l.mark(id)+id != l.options.Resume {
+	if l.mark(id)+id != l.options.Resume && l.markOf040(id)+id != l.options.Resume {
 		return "", errors.New("this command did nothing, as the ID after --resume is mistyped, or is of a load with " +
 			"another dataset, files, days or flags; give it to the command that printed it")
 	}
@@ -63,11 +63,30 @@ const markBytes = 6
 // mark tells this load, under a ticket's ID, from any other, which must not pass for it.
 // Of a pipe, or a file that can't be read again, it knows only how many rows each day has.
 func (l *loader) mark(id string) string {
+	if canReadAgain(l.path) {
+		return l.markWith(id, nil)
+	}
+	return l.markWith(id, l.rows.Counts())
+}
+
+// markOf040 is the mark of release 0.4.0, which an update of the schema can change.
+func (l *loader) markOf040(id string) string {
+	var sizes []int
+	for of := l.days.First; of <= l.days.Last; of++ {
+		sizes = append(sizes, l.rows.Bytes(of))
+	}
+	return l.markWith(id, sizes)
+}
+
+func (l *loader) markWith(id string, sizes []int) string {
 	hash, o := sha256.New(), l.options
-	fmt.Fprintln(hash, id, string(l.hashKey), l.days, o.Table, o.Source, o.OnlyUnnamed, o.Correct, o.Delete, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
+	fmt.Fprintln(hash, id, string(l.hashKey), l.days, o.Table, o.Source, o.Correct, o.Delete, o.Append, o.Repeats == KeepRepeats, o.ExactIDs, o.INT96, o.Quotes, o.Multiline, o.Midnight,
 		o.DateFormat, o.DecimalMark, o.Encoding, o.PatientsDateFormat, o.PatientsDecimalMark, o.PatientsEncoding)
-	if !canReadAgain(l.path) {
-		fmt.Fprintln(hash, l.rows.Counts())
+	if o.OnlyUnnamed {
+		fmt.Fprintln(hash, "only unnamed")
+	}
+	for _, size := range sizes {
+		fmt.Fprintln(hash, size)
 	}
 	copyFiles(hash, l.path)
 	if o.PatientFile != "" {

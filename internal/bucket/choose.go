@@ -257,6 +257,7 @@ func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 			tally.Unsure += pairOff(c.staying, c.rivals, c.ownColumns)
 		}
 		tally.Unsure += c.countRecoded(of)
+		c.noteSharedMonths(tally)
 	}
 }
 

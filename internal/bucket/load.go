@@ -130,6 +130,8 @@ type Tally struct {
 	Unsure int `json:"unsure,omitempty"`
 	// MayHaveOldKeys says that a patient has both a new key and a row that stays, on a day from before an update changed how keys are read.
 	MayHaveOldKeys bool `json:"may_have_old_keys,omitempty"`
+	// SharedMonths has the months in which an append gives some patient a row without a key, beside a stored one that it doesn't repeat.
+	SharedMonths []day.Range `json:"shared_months,omitempty"`
 	// Unnamed counts the stored rows without a source, which Replace can't remove though its sender may have loaded them.
 	// MeetsUnnamed says that the load has a row of the same patient as one of those.
 	Unnamed      int  `json:"unnamed,omitempty"`

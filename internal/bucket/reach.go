@@ -257,7 +257,7 @@ func (k *keySearch) suspectDays(prints []uint64, run day.Run) (days dayMask) {
 
 // mayHaveSent reports whether a source's rows can have come from the load's sender. A row or a load without a source can be anybody's.
 func (c *chooser) mayHaveSent(source uint32) bool {
-	return source == c.load.Source || source == 0 && !c.load.follows(KeepsApart) || c.load.Source == 0
+	return source == c.load.Source || !c.load.follows(KeepsApart) && (source == 0 || c.load.Source == 0)
 }
 
 // countUnnamed counts a day's rows that were loaded without a source.

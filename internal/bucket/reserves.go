@@ -63,7 +63,9 @@ func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32,
 	}
 	load, table := a.load, *a.load.Table
 	load.Table, table.Unit.RowsPerDay = &table, before.len()+len(numbers)
-	load.Rules |= KeepsApart
+	if load.Source != 0 {
+		load.Rules |= KeepsApart
+	}
 	if load.Kind == AppendRepeats { // a source has one row of a patient
 		load.Kind = Append
 	}
@@ -71,10 +73,10 @@ func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32,
 	if c.keys, c.keyedPatients = a.chooser.keys, a.chooser.keyedPatients; a.tallies != nil {
 		c.departed = newDepartures()
 	}
-	own := Tally{Blanked: tally.Blanked, Wiped: tally.Wiped}
+	own := Tally{Blanked: tally.Blanked, Wiped: tally.Wiped, GoneBySource: tally.GoneBySource}
 	after, _ := c.choose(before, sent, numbers, &own)
 	tally.Unsure, tally.Changed, tally.Removed = tally.Unsure+own.Unsure, tally.Changed+own.Changed, tally.Removed+own.Removed
-	tally.Blanked, tally.Wiped = own.Blanked, own.Wiped
+	tally.Blanked, tally.Wiped, tally.GoneBySource = own.Blanked, own.Wiped, own.GoneBySource
 	return after
 }
 

@@ -8,7 +8,7 @@ type Rules uint32
 const (
 	// KeepsPlaces gives a removed row's place to the row that brings it again, or corrects it. ReplaceAll must then read what it removes.
 	KeepsPlaces Rules = 1 << iota
-	// KeepsApart takes the rows without a source for another sender's, so that the load is never compared with them.
+	// KeepsApart takes the rows without a source for one more source's, so that the load is compared only with its own.
 	KeepsApart
 	// KeepsSpansWhole drops a span from all years after one that has no room for it. A void span then uses no day.
 	KeepsSpansWhole

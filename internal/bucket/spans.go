@@ -99,3 +99,16 @@ func (c *chooser) leaveOutLostSpans(patient uint64, tally *Tally) {
 		return true
 	})
 }
+
+// noteSharedMonths adds one patient's rivals to a tally's SharedMonths.
+func (c *chooser) noteSharedMonths(tally *Tally) {
+	if !c.load.Table.HasSpans() || c.spanColumns[0] != c.spanColumns[1] {
+		return
+	}
+	for _, rival := range c.rivals {
+		month := c.datesOf(rival)
+		if !slices.Contains(tally.SharedMonths, month) && slices.ContainsFunc(c.staying, func(stored row) bool { return c.datesOf(stored) == month }) {
+			tally.SharedMonths = append(tally.SharedMonths, month)
+		}
+	}
+}

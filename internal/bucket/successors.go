@@ -33,20 +33,26 @@ func (c *chooser) takeClaims(patient uint64) []row {
 // The most alike are paired first, so a row that an update has had read in another way keeps its place.
 func (c *chooser) preferRevisions() {
 	unpair(c.rivals)
-	for most := range len(c.visitColumns) + 1 {
-		pairWhere(c.leaving, c.rivals, func(stored, sent row) bool { return c.differences(stored, sent) <= most && c.revises(stored, sent) })
+	for most := range 2*len(c.visitColumns) + 1 {
+		pairWhere(c.leaving, c.rivals, func(stored, sent row) bool { return c.distance(stored, sent) <= most && c.revises(stored, sent) })
 	}
 	others := slices.DeleteFunc(slices.Clone(c.rivals), row.isPaired)
 	c.rivals = append(slices.DeleteFunc(c.rivals, func(r row) bool { return !r.paired }), others...)
 }
 
-func (c *chooser) differences(a, b row) (columns int) {
+// distance counts 2 for each stored value that would change, and 1 if any NULL would get a value, as in an added column.
+func (c *chooser) distance(stored, sent row) int {
+	changed, filled := 0, 0
 	for _, column := range c.visitColumns {
-		if a.value(column) != b.value(column) {
-			columns++
+		switch stored.value(column) {
+		case sent.value(column):
+		case 0:
+			filled = 1
+		default:
+			changed++
 		}
 	}
-	return columns
+	return 2*changed + filled
 }
 
 func hasSameKey(stored, sent row) bool { return stored.key() != 0 && stored.key() == sent.key() }

@@ -134,7 +134,7 @@ func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTal
 	}
 	if load.Kind != AppendRepeats {
 		comparable, _ := divide(staying, func(r twinRow) bool {
-			return r.source == load.Source || r.source == 0 && !load.follows(KeepsApart) || load.Source == 0 || w.mistake == "two sources repeat each other"
+			return r.source == load.Source || (r.source == 0 || load.Source == 0) && !load.follows(KeepsApart) || w.mistake == "two sources repeat each other"
 		})
 		fresh := without(sent, comparable)
 		tally.repeated, sent = tally.repeated+len(sent)-len(fresh), fresh
@@ -162,14 +162,16 @@ func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTal
 func revisionsFirst(byLot map[uint64]twinRow, leaving []twinRow) (lots []uint64) {
 	slices.SortFunc(leaving, func(a, b twinRow) int { return slices.Compare(a.values[:], b.values[:]) })
 	others := slices.Sorted(maps.Keys(byLot))
-	for most := range len(twinRow{}.values) + 1 {
+	for most := range 2*len(twinRow{}.values) + 1 {
 		others = slices.DeleteFunc(others, func(lot uint64) bool {
 			i := slices.IndexFunc(leaving, func(old twinRow) bool {
-				differences := 0
+				var changed, filled uint32
 				for column, value := range old.values {
-					differences += int(min(1, value^byLot[lot].values[column]))
+					if value != byLot[lot].values[column] {
+						changed, filled = changed+min(1, value), filled|(1-min(1, value))
+					}
 				}
-				return old.key == 0 && differences <= most
+				return old.key == 0 && int(2*changed+filled) <= most
 			})
 			if i >= 0 {
 				leaving, lots = slices.Delete(leaving, i, i+1), append(lots, lot)

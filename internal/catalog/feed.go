@@ -33,35 +33,39 @@ type FeedDay struct {
 	Version uint64 // of the last of those loads
 	// removed is the version of the last that may have removed rows, and cleared of the last that replaced every source's.
 	removed, cleared uint64
+	replaced         uint64 // of the last that removed all of this feed's
 	// Sender is the ID of the user whose file is all that the feed holds on the day, or 0 if it holds several files.
 	Sender uint32
 	Total  trim.Total // it comes from the rows, so it is secret
 }
 
 func (f FeedDay) appendTo(data []byte) []byte {
-	for _, number := range [...]uint64{f.Version, f.Version - f.removed, f.cleared, uint64(f.Sender)} {
+	for _, number := range [...]uint64{f.Version, f.Version - f.removed, f.cleared, f.Version - f.replaced, uint64(f.Sender)} {
 		data = binary.AppendUvarint(data, number)
 	}
 	return f.Total.AppendTo(data)
 }
 
 func decodeFeedDay(data []byte) FeedDay {
-	var numbers [4]uint64
+	var numbers [5]uint64
 	for i := range numbers {
 		number, length := binary.Uvarint(data)
 		numbers[i], data = number, data[length:]
 	}
-	return FeedDay{numbers[0], numbers[0] - numbers[1], numbers[2], uint32(numbers[3]), trim.DecodeTotal(data)}
+	return FeedDay{numbers[0], numbers[0] - numbers[1], numbers[2], numbers[0] - numbers[3], uint32(numbers[4]), trim.DecodeTotal(data)}
 }
 
 // versionsAfter returns the versions that a feed's day has after a load. encoding is what it had before, if anything.
 func versionsAfter(encoding []byte, load *Load) (f FeedDay) {
 	if len(encoding) > 0 && load.Kind != bucket.ReplaceAll {
 		before := decodeFeedDay(encoding)
-		f.removed, f.cleared = before.removed, before.cleared
+		f.removed, f.cleared, f.replaced = before.removed, before.cleared, before.replaced
 	}
 	if f.Version = load.Version; !load.Appends {
 		f.removed = load.Version
+	}
+	if !load.Appends && load.replaces() {
+		f.replaced = load.Version
 	}
 	if load.Kind == bucket.ReplaceAll {
 		f.cleared = load.Version
@@ -110,6 +114,17 @@ func (d *Dataset) FeedDays(table int, source uint32, days day.Range) iter.Seq2[d
 func (d *Dataset) HasFed(table int, source uint32, days day.Range) bool {
 	for range d.FeedDays(table, source, days) {
 		return true
+	}
+	return false
+}
+
+// MayHaveTakenRows reports whether the rows with no source may include a source's, since one load replaced both on one of some days. That is public.
+func (d *Dataset) MayHaveTakenRows(table int, source uint32, days day.Range) bool {
+	unnamed := maps.Collect(d.FeedDays(table, 0, days))
+	for of, own := range d.FeedDays(table, source, days) {
+		if own.cleared != 0 && own.cleared == unnamed[of].replaced {
+			return true
+		}
 	}
 	return false
 }
@@ -177,7 +192,7 @@ func (d *Dataset) recordFeedDays(load Load, sender uint32, totals []trim.Total) 
 					next.Sender, next.Total = sender, totals[of-load.Days.First]
 					*encoding = next.appendTo(make([]byte, 0, 64))
 				} else if len(*encoding) > 0 {
-					*encoding = FeedDay{Version: load.Version, removed: load.Version}.appendTo(nil)
+					*encoding = FeedDay{Version: load.Version, removed: load.Version, cleared: load.Version, replaced: load.Version}.appendTo(nil)
 				}
 			}
 			return joinFeedPage(&encodings)

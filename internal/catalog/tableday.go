@@ -53,9 +53,9 @@ func (d *Dataset) ColumnsSparedBy(table int, version uint64) (numbers []uint32) 
 	return numbers
 }
 
-// ReadUnder returns the revisions of a table under which a feed may have got the rows that it has on a day. The table must have no key.
+// ReadUnder returns the revisions of a table under which a feed may have got the rows that it has on a day.
 func (d *Dataset) ReadUnder(table int, of day.Day, stored FeedDay) (tables []*schema.Schema) {
-	since := stored.removed
+	since := stored.replaced
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		since = max(since, loaded.first.Version)
 	}

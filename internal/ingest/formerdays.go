@@ -20,8 +20,7 @@ import (
 type formerReading struct {
 	schema.DayReading
 	column int // in a batch, where it is empty if the file lacks the header
-	// given has the format of Options.DateFormat, which an earlier load may have had too.
-	given, declared *dates.Parser
+	dates  *dates.Parser
 }
 
 type daySet map[day.Day]bool
@@ -40,32 +39,29 @@ func (p *plan) wantFormers(options *table.Options) (err error) {
 		former.column = slices.IndexFunc(options.Wanted, func(header string) bool { return schema.Identifier(header) == schema.Identifier(reading.Header) })
 		if former.column < 0 {
 			former.column = len(options.Wanted)
-			options.Wanted, options.Optional = append(options.Wanted, reading.Header), append(options.Optional, true)
+			options.Wanted, options.Spare = append(options.Wanted, reading.Header), options.Spare+1
 		}
-		then := schema.Day{Zone: p.schema.Day.Zone, Format: reading.Format}
-		if former.declared, err = then.Parser(""); err != nil {
-			return err
+		// An earlier load may have had this one's flag, or none.
+		for _, format := range slices.Compact([]string{reading.Format, cmp.Or(p.options.DateFormat, reading.Format)}) {
+			if former.dates, err = (schema.Day{Zone: p.schema.Day.Zone}).Parser(format); err != nil {
+				return err
+			}
+			if !reading.OldZoneRules || format == cmp.Or(p.options.DateFormat, reading.Format) {
+				p.formers = append(p.formers, former)
+			}
 		}
-		if former.given, err = then.Parser(cmp.Or(p.options.DateFormat, reading.Format)); err != nil {
-			return err
-		}
-		p.formers = append(p.formers, former)
 	}
 	return nil
 }
 
 // formerDay returns the day that a text had.
 func (p *plan) formerDay(former *formerReading, text []byte) (_ day.Day, isReadable bool) {
-	text = plainText(text)
-	reading, err := former.given.Read(text)
-	if err != nil {
-		reading, err = former.declared.Read(text)
-	}
+	reading, err := former.dates.Read(plainText(text))
 	switch {
 	case err != nil || !reading.Zoned:
 		return reading.Day, err == nil
 	case former.OldZoneRules:
-		reading.Day = former.declared.InstantByLastYearsRules(reading.UnixSeconds)
+		reading.Day = former.dates.InstantByLastYearsRules(reading.UnixSeconds)
 	}
 	if reading = p.inMidnightZone(reading); reading.Midnight && p.takesMidnightsForDates() {
 		return reading.Written, true
@@ -110,7 +106,13 @@ func gatherFormerDays(workers []*visitCoder) []daySet {
 
 // FormerDays returns the other days that Options.EarlierReadings give to the loaded rows.
 func (d *Days) FormerDays() (all []apitypes.FormerDays) {
-	for i, days := range d.formerDays {
+	for _, reading := range d.plan.options.EarlierReadings {
+		days := daySet{}
+		for i, former := range d.plan.formers {
+			if former.DayReading == reading {
+				maps.Copy(days, d.formerDays[i])
+			}
+		}
 		var spans []apitypes.Span
 		for _, of := range slices.Sorted(maps.Keys(days)) {
 			if days[of-1] {
@@ -120,7 +122,7 @@ func (d *Days) FormerDays() (all []apitypes.FormerDays) {
 			}
 		}
 		if spans != nil {
-			all = append(all, apitypes.FormerDays{Reading: d.plan.formers[i].DayReading, Days: spans})
+			all = append(all, apitypes.FormerDays{Reading: reading, Days: spans})
 		}
 	}
 	return all

@@ -57,9 +57,7 @@ func (v *visitCoder) selectYears() error {
 			last = min(last, max(day.Day(start), day.Day(end)))
 		}
 		years := day.Range{First: first, Last: last}.NewYears()
-		if _, _, lasts := declared.Ends(); !lasts && day.Day(start) > days.Last && !v.plan.options.OnlyKeys {
-			years = 0
-		} else if lasts && years == 0 && v.plan.options.NeedsKeys && days.Len() > 0 {
+		if _, _, lasts := declared.Ends(); lasts && years == 0 && v.plan.options.NeedsKeys && days.Len() > 0 {
 			first, years, v.outside = days.First, 1, append(v.outside, int32(row))
 		}
 		if end != noDate && day.Day(end) < day.Day(start) && day.Day(start) <= days.Last && !v.plan.options.OnlyKeys {

@@ -227,7 +227,7 @@ func (p *plan) open(l *layout, path string) (err error) {
 		options.Wanted = append(options.Wanted, field.header)
 		options.Optional = append(options.Optional, field.optional)
 	}
-	options.Wanted, options.Optional = append(options.Wanted, l.key), append(options.Optional, false)
+	options.Wanted = append(options.Wanted, l.key)
 	if !l.ofPatients {
 		if err := p.wantFormers(&options); err != nil {
 			return err

@@ -10,9 +10,8 @@ import (
 
 // holdsRecord reports whether one of some texts is like the IDs below the header, and the others have that row's values.
 func (p *plan) holdsRecord(l *layout, texts, ids []string) bool {
-	texts = slices.DeleteFunc(slices.Clone(texts), func(text string) bool { return isBlank([]byte(text)) })
 	for i, text := range texts {
-		if !slices.ContainsFunc(ids, func(id string) bool { return outlineOf(id) == outlineOf(text) }) {
+		if isBlank([]byte(text)) || !slices.ContainsFunc(ids, func(id string) bool { return outlineOf(id) == outlineOf(text) }) {
 			continue
 		}
 		isAboutAsLong := slices.ContainsFunc(ids, func(id string) bool { return len(id)-1 <= len(text) && len(text) <= len(id)+1 })
@@ -23,10 +22,12 @@ func (p *plan) holdsRecord(l *layout, texts, ids []string) bool {
 	return false
 }
 
-// findValues reports whether texts have a day that is being loaded, and a value for each column that needs one, or else nothing but values.
+// findValues reports whether texts have a day that is being loaded, and a field for each column, or else nothing but values.
 // hasCode says that one of them is a category's, which a title hardly has.
 func (p *plan) findValues(l *layout, texts []string) (hasValues, hasCode bool) {
-	hasAll, before := true, len(texts)
+	all := len(texts)
+	texts = slices.DeleteFunc(texts, func(text string) bool { return isBlank([]byte(text)) })
+	hasAll, before, blanks := true, len(texts), all-len(texts)
 	for position := range l.fields {
 		f, isDay := &l.fields[position], position == 0 && !l.ofPatients
 		if isDay && p.schema.IsUndated() {
@@ -42,7 +43,10 @@ func (p *plan) findValues(l *layout, texts []string) (hasValues, hasCode bool) {
 			texts = slices.Delete(texts, i, i+1)
 		case isDay:
 			return false, false
-		case !f.nullable && f.other == nil:
+		case f.optional || f.other != nil:
+		case f.nullable && blanks > 0:
+			blanks--
+		default:
 			hasAll = false
 		}
 	}

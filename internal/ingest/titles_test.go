@@ -22,3 +22,11 @@ func TestOneRowAboveTheHeaderIsToldFromATitle(t *testing.T) {
 		}
 	}
 }
+
+func TestAControlRecordThatLacksANullableColumnIsATitle(t *testing.T) {
+	const table = "id,date,kind\n17,2026-12-02,stay\n"
+	s := testSchema(t, "columns: {kind: {type: category, values: [stay], nullable: true}}")
+	expectTwin(t, s, write(t, "HDR,NORTH,20261201,1\n"+table), Options{}, table)
+	_, _, err := readDays(s, write(t, "x,,20261201,1\n"+table), Options{Days: december})
+	expectError(t, err, "above the header")
+}

@@ -10,6 +10,6 @@
 
 Counting the codes in the command would also have stopped each overlapping night of a sender that never has that column.
 
-**Cost.** Emptying a column on purpose needs `--allow-bad-values` or `--allow-fewer`. The guard starts once every node is upgraded. A trial counts the values of each replaced row in all columns, which was not timed. A file that keeps some values on each day is a correction, as before.
+**Cost.** Emptying a column on purpose needs `--allow-bad-values`. At first `--allow-fewer` did too, which a tester found that full exports always give. The guard starts once every node is upgraded. A trial counts the values of each replaced row in all columns, which was not timed. A file that keeps some values on each day is a correction, as before.
 
 **Test.** `TestNoSpellingOfNullWipesAColumn`.

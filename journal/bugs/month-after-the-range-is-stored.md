@@ -6,8 +6,10 @@
 
 **Cause.** A month was selected by its year alone.
 
-**Fix.** It is skipped if it begins after `--to`, as an event is. A span with an end of its own is still stored for the whole year, since a feed of changes sends it only once.
+**Tried and undone.** Skipping such months, as events are, lost rows. A tester showed that payers send next month's members in advance and only once, and no `--to` can name an empty day after today.
 
-**Cost.** A script that relied on the old way must give a later `--to`. Its report counts those rows as on other days.
+**Fix.** They are still stored, and the manual says so. An append stops if it gives a member another row in a month that none of its source's ranges has reached.
 
-**Test.** `TestAMonthAfterTheRangeIsSkipped`.
+**Cost.** A member's true second row of such a month needs `--repeats keep`. Once a range has reached the month, an appended correction is a further row, as on any day.
+
+**Test.** `TestAMonthThatCameInAdvanceIsKeptAndNotDoubled`.

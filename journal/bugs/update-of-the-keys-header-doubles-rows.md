@@ -10,6 +10,6 @@
 
 **Limit.** A row whose day changes together with its key is not found, as [one without a key](row-moved-from-outside-the-range-doubles.md) is not.
 
-**Cost.** After a mere renaming, a patient's late second visit of such a day needs a flag.
+**Cost.** After a mere renaming, a patient's late second visit of such a day needs a flag, until the day is loaded whole. At first that did not end the stop, as a tester found.
 
 **Test.** `TestAnUpdateOfTheKeysHeaderDoublesNoRow`.

@@ -28,7 +28,7 @@ func (c *columnTallies) add(tally *bucket.Tally) {
 // checkColumns refuses a file that would remove stored values from a column which it seems to have lost.
 // It goes by the coded rows, so it doesn't matter how the file spells NULL.
 func (t *trial) checkColumns() error {
-	if t.request.AllowFewer || t.Kind == bucket.Delete {
+	if t.Kind == bucket.Delete {
 		return nil
 	}
 	var valued bucket.RowSet
@@ -44,9 +44,11 @@ func (t *trial) checkColumns() error {
 			of, found := t.Days.First+day.Day(i), &t.days[i].columns
 			switch wiped := found.wiped[position]; {
 			case !found.blanked.Has(position):
+			case t.request.AllowFewer && (mayLack || wiped == 0 || t.request.LackedColumns == nil): // the command of 0.4.0 has no other word
 			case mayLack:
 				return stop(apitypes.CodeFewerRows, "the file lacks a column, or values in it, and would remove the stored ones on %s; "+
 					"export that column too, or give --allow-fewer", t.quoteDay(of))
+			case wiped == 0 && t.table(t.dataset).HasSpans() && t.Kind == bucket.Correct: // the span has left that year
 			case t.load.Rules == 0 || t.request.AllowNulls: // older nodes gather no evidence
 			case !valued.Has(position) && sent >= fewRows, !found.valued.Has(position) && wiped >= fewRows && 2*wiped > t.days[i].replaced:
 				return stop(apitypes.CodeFewerRows, "%s has no value in any of the file's rows of %s, where it would remove the stored ones; "+

@@ -104,7 +104,9 @@ func TestNoSpellingOfNullWipesAColumn(t *testing.T) {
 			c.loaded(send(1, 1))
 			c.loaded(send(1, 0))
 			c.wouldRemove(send(0, 0))
-			c.options.AllowBadValues = true
+			c.options.AllowFewer = true
+			c.wouldRemove(send(0, 0))
+			c.options = load.Options{AllowBadValues: true}
 			c.loaded(send(0, 0))
 		})
 	}

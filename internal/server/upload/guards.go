@@ -90,6 +90,9 @@ func (c *candidate) checkUnnamed(dataset *catalog.Dataset) error {
 	switch {
 	case c.replacesOnlyUnnamed() && (c.load.Rules == 0 || c.request.Restore != ""):
 		return stop(apitypes.CodeFewerRows, "--only-unnamed works once every node is upgraded, and restores no lost day")
+	case !seesCounts(c.user) && c.Kind != bucket.AppendRepeats && !c.load.IsUndated() && dataset.MayHaveTakenRows(c.load.Table, c.load.Source, c.Days):
+		return stop(apitypes.CodeUnsureRepeats, "a load without --source has since replaced this source's rows of some of these days, so they may be stored with no source, "+
+			"and would count twice; load only other days, or have a steward load the file, or first take them out with --only-unnamed --allow-fewer")
 	case !c.mayOwnUnnamed() || c.Kind == bucket.AppendRepeats:
 	case dataset.HasFed(c.load.Table, 0, c.Days):
 		return stop(apitypes.CodeUnsureRepeats, "some of these rows may have been loaded before without --source, and a source's token can't compare its file with "+
@@ -216,7 +219,7 @@ func (t *trial) checkReach() error {
 	case t.unreached != nil && t.unreached.IsOwn:
 		return stop(apitypes.CodeUnsureRepeats, "a row of %s has the patient and the key of a stored row of %s, which would stay; "+
 			"to change that row, have its day within --from and --to and don't give --append", t.quoteDay(t.unreached.SentDay), t.quoteDay(t.unreached.Day))
-	case t.mayHaveOldKeys && (t.Kind == bucket.Append || t.Kind == bucket.Correct && !t.request.SkipRepeats):
+	case t.mayHaveOldKeys() && (t.Kind == bucket.Append || t.Kind == bucket.Correct && !t.request.SkipRepeats):
 		return stop(apitypes.CodeUnsureRepeats, "an update changed how keys are read, so some of the file's rows may be stored under other keys; "+
 			"load their days whole with --allow-fewer. If they are further rows, give --append --repeats keep, or --correct --repeats skip")
 	case t.request.SkipRepeats || !seesCounts(t.user): // see checkUnnamed
@@ -255,6 +258,12 @@ func (t *trial) checkRepeats() error {
 			return stop(apitypes.CodeUnsureRepeats, "%s rows of %s differ from stored ones only in a column that counts from a date "+
 				"in the patient file, or in one that is read otherwise since an update or an upgrade, so they may be the same visits; "+
 				"load the whole day without --append, or append only further visits, with --repeats keep", t.quote(int64(tally.unsure)), of)
+		}
+	}
+	for _, month := range t.sharedMonths {
+		if !slices.ContainsFunc(t.possibleSenders(), func(source uint32) bool { return t.dataset.HasFed(t.load.Table, source, month) }) {
+			return stop(apitypes.CodeUnsureRepeats, "an earlier file brought the month of %s in advance, with other values for some of these patients, who would count twice; "+
+				"load the whole year without --append, or append only further rows, with --repeats keep", t.quoteDay(month.First))
 		}
 	}
 	if of, found := t.mayRepeatElsewhere(); found {

@@ -93,7 +93,8 @@ func (h *history) run(steps int) {
 		}
 		l := h.randomLoad()
 		if err := h.send(l); err != nil {
-			if !apitypes.HasCode(err, apitypes.CodeFewerRows) && !apitypes.HasCode(err, apitypes.CodeUnsureRepeats) || !h.mayStop(l) {
+			isGuard := apitypes.HasCode(err, apitypes.CodeFewerRows) || apitypes.HasCode(err, apitypes.CodeUnsureRepeats)
+			if isRight := isGuard && h.mayStop(l) || l.hasEveryRowTwice() && strings.Contains(err.Error(), "one export twice"); !isRight {
 				h.Fatalf("step %d: %v\nstored: %v\nload: %+v", step, err, h.copies, l)
 			}
 			h.outcomes["stopped"]++
@@ -140,7 +141,7 @@ func (h *history) randomLoad() plainLoad {
 	source, kind := h.random.IntN(len(modelSources)), h.random.IntN(12)
 	l := plainLoad{first: h.firstPeriod, last: h.lastPeriod, Options: load.Options{
 		Source: modelSources[source], Correct: h.hasKey && kind < 3, Delete: h.hasKey && kind == 3, AllowFewer: kind == 4, Append: kind > 9,
-		OnlyUnnamed: source == 0 && h.random.IntN(2) == 0,
+		OnlyUnnamed: source == 0 && 3 < kind && kind <= 9 && h.random.IntN(2) == 0,
 	}}
 	if h.kind != "spans" && h.random.IntN(4) == 0 {
 		l.first += h.random.IntN(l.last - l.first + 1)

@@ -3,6 +3,7 @@ package upload_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -240,4 +241,20 @@ func TestALostTableOfPatientsNeedsOneRowOfThoseWhomTwoSourcesSent(t *testing.T) 
 		return nil
 	})
 	c.loaded(send("", "1,,1", "2,,1", "3,,1"))
+}
+
+func TestAnErasedPatientExcusesNoMoreRowsThanTheLimitsKeep(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, "days_per_year: 2, burst: 2")
+	c.loaded(c.load(t.Context(), 3, false, slices.Concat(visits(first, 1, 2, 1), visits(first+1, 3, 2, 1), visits(first+2, 5, 2, 1))...))
+	erase := func(restores bool) {
+		_, err := load.Erase(t.Context(), c.client, "visits", c.write([]string{"9,,"}), load.EraseOptions{Restore: restores})
+		c.check(err)
+	}
+	erase(false)
+	c.loseEveryDisk()
+	erase(true)
+	c.options = load.Options{Restore: load.RestoreAll, AllowFewer: true}
+	c.wouldRemove(c.load(t.Context(), 3, false))
+	c.loaded(c.load(t.Context(), 3, false, visits(first, 1, 2, 1)...))
 }

@@ -40,6 +40,9 @@ func TestNoLoadDoublesARowThatAnUpdateMovesIntoItsRange(t *testing.T) {
 				c.stopsAsUnsure("would count twice", err)
 			}
 		}
+		c.options.DateFormat = "DD/MM/YYYY"
+		_, err := c.loadDay(moved, false, []string{change.row})
+		c.stopsAsUnsure("would count twice", err)
 		c.options.AllowFewer = true
 		c.loaded(c.load(t.Context(), 1, false, change.row))
 		c.loaded(c.loadDay(moved, true, []string{change.row}))
@@ -125,7 +128,7 @@ func TestARowThatComesAgainAfterAnUpdateKeepsItsPlace(t *testing.T) {
 		c, of := newMembers(t, fmt.Sprintf(table, ""), "id,date,n,began,ended,later"), day.Date(2018, 1, 1)
 		var rows []string
 		for i := range 40 {
-			rows = append(rows, fmt.Sprintf("%d,%s,%d,%[2]s,2018-1%[3]d-01,true", i%20, of, i/20))
+			rows = append(rows, fmt.Sprintf("%d,%s,%d,%[2]s,2018-1%[4]d-01,%s", i%20, of, i/20, i/36, []string{"true", ""}[i/20]))
 		}
 		c.loaded(c.loadMembers(load.Options{}, of, rows[:20]...))
 		c.update(membersWith(table), ", later: {type: boolean, nullable: true}")
@@ -148,6 +151,9 @@ func TestAnUpdateOfTheKeysHeaderDoublesNoRow(t *testing.T) {
 		c.loaded(c.load(t.Context(), 1, !c.options.Correct, "2,2020-12-01,2,V2,V2", "2,2020-12-01,3,V3,V3"))
 	}
 	c.expect("[[1 2 3]]")
+	c.options = load.Options{AllowFewer: true}
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V1,E1"))
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,4,V4,E4"))
 }
 
 func TestALoadIsResumedAfterAnUpdate(t *testing.T) {
@@ -158,4 +164,14 @@ func TestALoadIsResumedAfterAnUpdate(t *testing.T) {
 	c.update(strings.Replace(visitsByDay, "columns: {", "columns: {later: {type: boolean, nullable: true}, ", 1), "source: date")
 	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,1"))
 	c.expect("[[1]]")
+}
+
+func TestAReloadEndsTheDoubtAboutAColumnsFormat(t *testing.T) {
+	t.Parallel()
+	const table = `{span: {start: month, end: month}, rows_per_year: 12, columns: {month: {type: date, min: 2015-01-01, max: 2030-12-31, format: %s}}}`
+	c := newMembers(t, fmt.Sprintf(table, "YYYYMM"), "id,month")
+	c.loaded(c.loadMembers(load.Options{}, day.Date(2018, 1, 31), "1,201801"))
+	c.update(membersWith(table), "YYYY-MM")
+	c.loaded(c.loadMembers(load.Options{}, day.Date(2018, 1, 31), "1,2018-01"))
+	c.loaded(c.loadMembers(load.Options{Append: true}, day.Date(2018, 2, 28), "1,2018-02"))
 }

@@ -96,6 +96,11 @@ func (p *plainTable) divide(l plainLoad) (staying, leaving, coming []plainCopy) 
 func (l plainLoad) replaces() bool    { return !l.Append && !l.Correct && !l.Delete }
 func (l plainLoad) replacesAll() bool { return l.replaces() && l.Source == "" && !l.OnlyUnnamed }
 
+func (l plainLoad) hasEveryRowTwice() bool {
+	rows := where(l.file, func(r plainRow) bool { return r.first <= l.last && l.first <= r.last })
+	return len(rows) > 0 && !slices.ContainsFunc(rows, func(r plainRow) bool { return !slices.Contains(minus(rows, []plainRow{r}), r) })
+}
+
 // allSucceeded reports whether each leaving row comes again, or has a successor of its own among the other coming ones.
 func (p *plainTable) allSucceeded(leaving, coming []plainCopy) bool {
 	var pairAll func(gone, others []plainRow) bool

@@ -136,12 +136,24 @@ func (t *trial) shortDays() []day.Range {
 	for i := range t.dataset.Loads {
 		mayCountTwice = mayCountTwice || mayRepeatAnothers(t.dataset, &t.dataset.Loads[i])
 	}
-	var short []day.Day
+	// An erased patient may have had a full day's rows on any day, but only on so many days.
+	var lacking, short []day.Day
+	var lacked, erasedDaily int64
 	for i, tally := range t.days {
-		of, most := t.Days.First+day.Day(i), t.tallies[i].Stored+t.tallies[i].Dropped+int64(tally.erasedPatients*unit.RowsPerDay)
-		if tally.wasLost && tally.wasUnrecorded && (!unit.KeepsNewYears || !of.IsNewYear()) && most < t.fewestStoredRows(of, mayCountTwice) {
+		of := t.Days.First + day.Day(i)
+		if !tally.wasLost || !tally.wasUnrecorded || unit.KeepsNewYears && of.IsNewYear() {
+			continue
+		}
+		rows := t.fewestStoredRows(of, mayCountTwice) - t.tallies[i].Stored - t.tallies[i].Dropped
+		if rows > int64(tally.erased) {
+			lacking, lacked = append(lacking, of), lacked+rows
+		}
+		if erasedDaily = int64(tally.erasedPatients * unit.RowsPerDay); rows > erasedDaily {
 			short = append(short, of)
 		}
+	}
+	if lacked > erasedDaily*int64(unit.MostDays(t.Days.Len())) {
+		return joinDays(lacking)
 	}
 	return joinDays(short)
 }

@@ -332,3 +332,32 @@ func TestASpansKeyAllowsOneRowInEachYear(t *testing.T) {
 	c.stopsAsUnsure("another patient's", send(load.Options{Correct: true}, "2,A,2018-03-01,"))
 	c.check(send(load.Options{Correct: true}, closed))
 }
+
+func TestOnlyUnnamedRowsRepeatNoSources(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for _, c.options = range []load.Options{{Source: "south"}, {OnlyUnnamed: true}} {
+		c.loaded(c.load(t.Context(), 1, false, "a,2020-12-01,1"))
+	}
+	c.expect("[[1 1]]")
+}
+
+func TestATokenDoublesNoRowThatHasLostItsSource(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	steward := c.client
+	c.useSourcesToken()
+	token := c.client
+	send := func(as *client.Client, options load.Options, rows ...string) error {
+		c.client, c.options = as, options
+		_, err := c.load(t.Context(), 1, false, rows...)
+		return err
+	}
+	const row = "a,2020-12-01,1"
+	c.check(send(token, load.Options{}, row))
+	c.check(send(steward, load.Options{AllowFewer: true}, row))
+	c.stopsAsUnsure("has since replaced", send(token, load.Options{BesideUnnamed: true}, row))
+	c.check(send(steward, load.Options{OnlyUnnamed: true, AllowFewer: true}))
+	c.check(send(token, load.Options{BesideUnnamed: true}, row))
+	c.expect("[[1]]")
+}

@@ -196,7 +196,7 @@ func TestACorrectionWithNoEndAtAllAddsSpansAndReopensNone(t *testing.T) {
 	c.loaded(correct(load.Options{}, ""))
 	c.loaded(correct(load.Options{}, "2018-06-30"))
 	c.wouldRemove(correct(load.Options{}, ""))
-	c.loaded(correct(load.Options{AllowFewer: true}, ""))
+	c.loaded(correct(load.Options{AllowBadValues: true}, ""))
 }
 
 func TestASpanThatIsSentAgainCorrectsNoOther(t *testing.T) {
@@ -221,11 +221,13 @@ func TestASpanSucceedsOnlyOneAndInAnyOfItsYears(t *testing.T) {
 	c.equal(c.loaded(c.loadMembers(payer, endOf2020, "1,2018-12-15,2019-12-31", "1,2020-01-01,")).Removed, 0)
 }
 
-func TestAMonthAfterTheRangeIsSkipped(t *testing.T) {
+func TestAMonthThatCameInAdvanceIsKeptAndNotDoubled(t *testing.T) {
 	t.Parallel()
-	c := newMembers(t, monthsTable, "id,month")
-	report := c.loaded(c.loadMembers(load.Options{}, day.Date(2018, 3, 1), "1,2018-03-01", "1,2018-04-01"))
-	c.equal([2]int64{report.Kept, report.OtherDays}, [2]int64{1, 1})
+	c, appends := newMembers(t, strings.Replace(monthsTable, "columns: {", "columns: {final: {type: boolean}, ", 1), "id,month,final"), load.Options{Append: true}
+	c.equal(c.loaded(c.loadMembers(appends, day.Date(2018, 2, 1), "1,2018-02-01,true", "1,2018-03-01,false")).Kept, int64(2))
+	_, err := c.loadMembers(appends, day.Date(2018, 3, 1), "1,2018-03-01,true")
+	c.stopsAsUnsure("in advance", err)
+	c.loaded(c.loadMembers(appends, day.Date(2018, 3, 1), "1,2018-02-01,false", "2,2018-03-01,true"))
 }
 
 func TestSpansWithNoSourceReachANewYearBesideASources(t *testing.T) {
@@ -240,4 +242,15 @@ func TestSpansWithNoSourceReachANewYearBesideASources(t *testing.T) {
 	_, isLacking := c.members().SourceWithoutYear(0, endOf2020.NewYear(0))
 	c.equal(isLacking, false)
 	c.equal(len(c.values(c.members(), endOf2020.NewYear(0))), 2)
+}
+
+func TestASpanThatIsPutOffWipesNoEnd(t *testing.T) {
+	t.Parallel()
+	c, end := newMembers(t, keyedSpans, "id,began,ended,plan"), day.Date(2018, 1, 31)
+	c.loaded(c.loadMembers(load.Options{}, end, "9,2018-01-01,2018-06-30,P9"))
+	rows := []string{"9,2019-01-01,2019-06-30,P9"}
+	for patient := range 5 {
+		rows = append(rows, fmt.Sprintf("%d,2018-01-01,,P%[1]d", patient))
+	}
+	c.loaded(c.loadMembers(load.Options{Correct: true}, end, rows...))
 }

@@ -38,15 +38,15 @@ type trial struct {
 	excess   *trim.Excess
 
 	// These are for all of the load's days: see bucket.Tally.
-	unnamed        int64
-	meetsUnnamed   bool
-	unreached      *bucket.Unreached
-	hasKeyTwice    bool
-	mayHaveOldKeys bool
-	crowdedOut     int64
-	telling        int
-	wasUnrecorded  bool
-	outlasts       bool
+	unnamed       int64
+	meetsUnnamed  bool
+	unreached     *bucket.Unreached
+	hasKeyTwice   bool
+	sharedMonths  []day.Range
+	crowdedOut    int64
+	telling       int
+	wasUnrecorded bool
+	outlasts      bool
 	// addsRows says that the load stores a row, or would if nobody were erased and its sender may not know.
 	addsRows bool
 }
@@ -59,6 +59,7 @@ type dayTally struct {
 	goneOfNamed            int
 	isUnread               bool
 	wasLost, wasUnrecorded bool
+	mayHaveOldKeys         bool
 	erasedPatients         int
 	columns                columnTallies
 }
@@ -67,7 +68,7 @@ type dayTally struct {
 func (c *candidate) follow(view *catalog.View) {
 	c.load.Source, c.load.Rules = view.DatasetByID(c.Dataset).SourceNumber(c.Source), 0
 	if view.Allows(catalog.Release050) {
-		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) {
+		if c.load.Rules = bucket.UsualRules; !seesCounts(c.user) || c.replacesOnlyUnnamed() {
 			c.load.Rules |= bucket.KeepsApart
 		}
 		if c.Kind == bucket.ReplaceAll && c.load.IsUndated() && !c.request.AllowFewer && c.request.Restore == "" {
@@ -147,7 +148,7 @@ func (t *trial) add(index int, tally bucket.Tally) {
 	t.unnamed, t.meetsUnnamed = t.unnamed+int64(tally.Unnamed), t.meetsUnnamed || tally.MeetsUnnamed
 	sum.replaced, sum.replacedOfNamed, sum.unlike = sum.replaced+tally.Replaced, sum.replacedOfNamed+tally.ReplacedOfNamed, sum.unlike+tally.Unlike
 	t.wasUnrecorded, t.outlasts = t.wasUnrecorded || tally.WasUnrecorded, t.outlasts || tally.Outlasts
-	t.mayHaveOldKeys = t.mayHaveOldKeys || tally.MayHaveOldKeys
+	sum.mayHaveOldKeys, t.sharedMonths = sum.mayHaveOldKeys || tally.MayHaveOldKeys, append(t.sharedMonths, tally.SharedMonths...)
 	t.crowdedOut, t.telling = t.crowdedOut+int64(tally.CrowdedOut), t.telling+tally.Telling
 
 	counts := &t.load.Counts
