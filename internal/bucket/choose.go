@@ -21,7 +21,7 @@ type chooser struct {
 	keys          map[patientKey]bool // of the load's rows
 	keyedPatients RowSet              // the numbers in keys
 
-	staying, leaving, rivals, claims []row // one patient's rows
+	staying, leaving, rivals, claims, revised []row // one patient's rows
 
 	spanColumns [2]int            // the positions of a span's start and end
 	lostSpans   map[uint64]int    // how many of the load's spans with a spanHash the last year had no room for

@@ -33,26 +33,28 @@ func (c *chooser) takeClaims(patient uint64) []row {
 // The most alike are paired first, so a row that an update has had read in another way keeps its place.
 func (c *chooser) preferRevisions() {
 	unpair(c.rivals)
-	for most := range 2*len(c.visitColumns) + 1 {
-		pairWhere(c.leaving, c.rivals, func(stored, sent row) bool { return c.distance(stored, sent) <= most && c.revises(stored, sent) })
+	c.revised = slices.DeleteFunc(append(c.revised[:0], c.leaving...), func(r row) bool { return r.paired || r.key() != 0 })
+	for most := range mostTellingChanges + 1 {
+		pairWhere(c.revised, c.rivals, func(stored, sent row) bool { return c.changesAtMost(most, stored, sent) && c.revises(stored, sent) })
 	}
+	pairWhere(c.revised, c.rivals, c.revises)
 	others := slices.DeleteFunc(slices.Clone(c.rivals), row.isPaired)
 	c.rivals = append(slices.DeleteFunc(c.rivals, func(r row) bool { return !r.paired }), others...)
 }
 
-// distance counts 2 for each stored value that would change, and 1 if any NULL would get a value, as in an added column.
-func (c *chooser) distance(stored, sent row) int {
-	changed, filled := 0, 0
+// Rows that differ in more than mostTellingChanges values are all equally unlike. That bounds the work on a crowded day.
+const mostTellingChanges = 2
+
+// changesAtMost does not count a NULL that gets a value, as in an added column.
+func (c *chooser) changesAtMost(values int, stored, sent row) bool {
 	for _, column := range c.visitColumns {
-		switch stored.value(column) {
-		case sent.value(column):
-		case 0:
-			filled = 1
-		default:
-			changed++
+		if old := stored.value(column); old != 0 && old != sent.value(column) {
+			if values--; values < 0 {
+				return false
+			}
 		}
 	}
-	return 2*changed + filled
+	return true
 }
 
 func hasSameKey(stored, sent row) bool { return stored.key() != 0 && stored.key() == sent.key() }

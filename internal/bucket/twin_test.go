@@ -162,16 +162,16 @@ func (w twin) choose(load Load, staying, leaving, sent []twinRow, tally *twinTal
 func revisionsFirst(byLot map[uint64]twinRow, leaving []twinRow) (lots []uint64) {
 	slices.SortFunc(leaving, func(a, b twinRow) int { return slices.Compare(a.values[:], b.values[:]) })
 	others := slices.Sorted(maps.Keys(byLot))
-	for most := range 2*len(twinRow{}.values) + 1 {
+	for most := range len(twinRow{}.values) + 1 {
 		others = slices.DeleteFunc(others, func(lot uint64) bool {
 			i := slices.IndexFunc(leaving, func(old twinRow) bool {
-				var changed, filled uint32
+				changed := 0
 				for column, value := range old.values {
-					if value != byLot[lot].values[column] {
-						changed, filled = changed+min(1, value), filled|(1-min(1, value))
+					if value != 0 && value != byLot[lot].values[column] {
+						changed++
 					}
 				}
-				return old.key == 0 && int(2*changed+filled) <= most
+				return old.key == 0 && changed <= most
 			})
 			if i >= 0 {
 				leaving, lots = slices.Delete(leaving, i, i+1), append(lots, lot)

@@ -118,6 +118,20 @@ func (d *Dataset) HasFed(table int, source uint32, days day.Range) bool {
 	return false
 }
 
+// lastReplaced returns a version by which every feed of a table has replaced its rows of a day, or 0.
+func (d *Dataset) lastReplaced(table int, of day.Day) uint64 {
+	var versions []uint64
+	for source := 0; source <= len(d.Sources) && len(d.earlier) > 0; source++ { // it matters only after an update
+		for _, stored := range d.FeedDays(table, uint32(source), day.Range{First: of, Last: of}) {
+			versions = append(versions, stored.replaced)
+		}
+	}
+	if versions == nil {
+		return 0
+	}
+	return slices.Min(versions)
+}
+
 // MayHaveTakenRows reports whether the rows with no source may include a source's, since one load replaced both on one of some days. That is public.
 func (d *Dataset) MayHaveTakenRows(table int, source uint32, days day.Range) bool {
 	unnamed := maps.Collect(d.FeedDays(table, 0, days))

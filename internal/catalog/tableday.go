@@ -68,7 +68,7 @@ func (d *Dataset) ReadUnder(table int, of day.Day, stored FeedDay) (tables []*sc
 	return tables
 }
 
-// RereadColumns returns the positions of a table's columns that an update or a release has had read in another way since a day was first loaded.
+// RereadColumns returns the positions of a table's columns that an update or a release has had read in another way since a day got its oldest row.
 func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 	for _, loaded := range d.eachDay(day.Range{First: of, Last: of}) {
 		for i, column := range d.Schema.Tables[table].Columns {
@@ -78,7 +78,7 @@ func (d *Dataset) RereadColumns(table int, of day.Day) (positions []int) {
 			}
 		}
 		revisions := d.RevisionsUpTo(math.MaxUint64)
-		for _, earlier := range revisions[:slices.Index(revisions, d.SchemaAsOf(loaded.first.Version))+1] {
+		for _, earlier := range revisions[:slices.Index(revisions, d.SchemaAsOf(max(loaded.first.Version, d.lastReplaced(table, of))))+1] {
 			for i := 0; table < len(earlier.Tables) && i < len(earlier.Tables[table].Columns); i++ {
 				if !earlier.Tables[table].Columns[i].IsReadAs(&d.Schema.Tables[table].Columns[i]) {
 					positions = append(positions, i)

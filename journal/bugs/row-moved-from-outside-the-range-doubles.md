@@ -8,6 +8,8 @@
 
 **Fix.** A ticket lists the table's earlier ways of reading a day. The command reads each loaded row in those ways too, and sends the other days that they give. The nodes stop the load if such a day got rows in that way, from a source that may be this sender, and keeps them. For days of releases before 0.4.0, one such way is the zone's offset of a year earlier.
 
+A tester of the fix hid a move behind `--date-format`, so each earlier way is now read with that flag and without it. An old header that a file has twice, or in a type that can't be read, no longer stops it. And a whole reload of a day now ends all doubt about how its columns were read.
+
 For a source's token, the stop follows from its file and the list of loads alone.
 
 | Set aside | Why |

@@ -6,7 +6,7 @@
 
 **Cause.** The rows were coded under the old revision, but the guards and the catalog took them for rows of the commit's.
 
-**Fix.** The nodes refuse such a commit as `schema_changed`, if the update could make other rows of the same file. The command then reads its file again. A new lookup, a new table or a further value of a column with no `other` stops nothing.
+**Fix.** The nodes refuse such a commit as `schema_changed`, if the update could make other rows of the same file. The command then reads its file again. A new lookup, a new table or a further value of a column with no `other` stops nothing, unless the load has `--allow-bad-values`, which a tester of the fix tried.
 
 **Cost.** The upload is repeated. A pipe can't be read again, so its load stops, as does any such load during the upgrade.
 

@@ -56,7 +56,7 @@ func (c *candidate) checkOrder(dataset *catalog.Dataset) error {
 // checkReading refuses rows that were coded before an update which has files read in another way.
 // They would undo the values of a load that came between, and later loads would take them for read in the new way.
 func (c *candidate) checkReading(dataset *catalog.Dataset) error {
-	if table := c.table(dataset); !table.IsReadAs(dataset.Schema.Tables[c.Table]) {
+	if table := c.table(dataset); !table.IsReadAs(dataset.Schema.Tables[c.Table], c.request.AllowNulls) {
 		code := apitypes.CodeSchemaChanged
 		if c.request.LackedColumns == nil { // release 0.4.0 would not know that code for a final one
 			code = apitypes.CodeUnsureRepeats

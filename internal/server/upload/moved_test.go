@@ -175,3 +175,18 @@ func TestAReloadEndsTheDoubtAboutAColumnsFormat(t *testing.T) {
 	c.loaded(c.loadMembers(load.Options{}, day.Date(2018, 1, 31), "1,2018-01"))
 	c.loaded(c.loadMembers(load.Options{Append: true}, day.Date(2018, 2, 28), "1,2018-02"))
 }
+
+func TestAnUndeclaredCodeIsReadAgainIfItIsDeclaredMeanwhile(t *testing.T) {
+	t.Parallel()
+	const declared = "{name: visits, cap: {rho: 1}, unit: {column: id, rows_per_day: 2, protect: day}, day: {column: date}, columns: {n: {type: category, values: [%s]}}}"
+	c := newClusterOf(t, fmt.Sprintf(declared, "a"))
+	c.intercept.Store(new(func(r *http.Request, serve func()) {
+		if strings.HasSuffix(r.URL.Path, "/commit") {
+			c.update(declared, "a, b")
+		}
+		serve()
+	}))
+	c.options.AllowBadValues = true
+	c.loaded(c.load(t.Context(), 1, true, "1,2020-12-01,b"))
+	c.expect("[[1]]")
+}
