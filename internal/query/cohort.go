@@ -79,7 +79,7 @@ func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *plann
 		derived = lower.Lower(s.requestToLower(a, days))
 	}
 	p := s.newPlanner(derived.Aggregate, derived.TableDays)
-	p.rounded, p.undeclared = derived.Rounded, derived.Undeclared
+	p.rounded, p.undeclared, p.keyTests = derived.Rounded, derived.Undeclared, derived.KeyTests
 	p.source = &derivedRows{plan: p, dataset: s.dataset, derived: derived, limits: s.limits}
 	return p
 }

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 
 	"ration/internal/column"
@@ -22,12 +21,40 @@ func (p *Plan) mostGroups() int {
 	return MaxGroups
 }
 
-func readsSeveralColumns(e *tree.Expr) bool {
-	var first *tree.Column
-	return e.Find(func(part *tree.Expr) bool {
-		first = cmp.Or(first, tree.ColumnOf(part))
-		return tree.ColumnOf(part) != nil && tree.ColumnOf(part) != first
-	}) != nil
+// keyValue stands for a key in a test of groups.
+type keyValue struct {
+	position    int
+	isTimestamp bool
+}
+
+func (k keyValue) IsTimestamp() bool { return k.isTimestamp }
+
+// bindKeyTests prepares the tests that each group of a part must pass. It leaves out one whose rounding might fail a group that has rows.
+func (p *planner) bindKeyTests(keys []*expr.Node) {
+	isInexact := func(n *expr.Node) bool { return n.Rounds || n.Type == expr.Float && len(n.Args) > 1 }
+	for _, test := range p.keyTests {
+		binder := expr.Binder{Steps: new(maxBindSteps), Spent: p.pauser.count, Rules: &expr.Rules{Sampler: p.rules.Sampler}, CheckCast: func(expr.TextCast) {}}
+		binder.Resolve = func(e *tree.Expr) *expr.Node {
+			if key, isKey := e.Bound.(keyValue); isKey {
+				return keys[key.position].StandIn(p.keySlot(key.position))
+			}
+			return nil
+		}
+		condition := test.Condition.Rewrite(func(e *tree.Expr) *tree.Expr {
+			if position, isKey := test.Keys[e]; isKey {
+				return &tree.Expr{Kind: syntax.Column, Offset: e.Offset, Bound: keyValue{position, expr.IsTimestamp(e)}}
+			}
+			return nil
+		})
+		if !p.rules.Mends(expr.Sampler050) {
+			return
+		}
+		syntax.RefuseOnlyIf(func() bool { return false }, func() {
+			if n := binder.Condition(condition); n.Find(isInexact) == nil {
+				p.groupTests = append(p.groupTests, n)
+			}
+		})
+	}
 }
 
 // codesWithRows returns a set that holds a variable's code in every row that is counted.

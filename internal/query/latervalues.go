@@ -90,10 +90,12 @@ func (p *Plan) handlings(at place, codes column.Span) (handlings []handling) {
 			if read.Op != cohort.Read || read.Table != at.table {
 				continue
 			}
-			field := slices.Index(read.Columns, at.column)
+			field, isUndated := slices.Index(read.Columns, at.column), read.Days == day.UndatedRange
 			switch {
-			case read.Stored != nil && rulesOut([]*column.Filter{read.Stored}, at.column, codes), parent.Op == cohort.Filter && failsFor(parent.Where, field, codes):
+			case read.Stored != nil && rulesOut([]*column.Filter{read.Stored}, at.column, codes), isUndated && parent.Op == cohort.Filter && failsFor(parent.Where, field, codes):
 				handlings = append(handlings, dropsRows)
+			case isUndated: // a patient's row is left out of every Read, if any meets a code that it lacks
+				handlings = append(handlings, usesCodes)
 			case field >= 0 || read.Stored != nil && testsColumn(read.Stored, at.column):
 				handlings = append(handlings, usesCodes)
 			default:

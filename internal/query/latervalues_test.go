@@ -59,7 +59,8 @@ func TestAWaitingCohortIsSafeFromANewValueIfEachOfItsReadsRulesThatOut(t *testin
 		pairs + "a.code = 'a'": false, pairs + "a.code = 'a' AND b.code IN ('a', 'b') AND a.code <> b.code": false,
 		pairs + "a.code = 'a' AND b.code <> 'a'": true, pairs + "a.code = 'a' AND b.code > a.code": true, pairs + "a.code = 'a' OR b.code = 'a'": true,
 		pairs + "a.code = 'a' AND b.code IS DISTINCT FROM 'new'": true, pairs + "a.code IN ('a', 'new')": true,
-		known + "p.code = 'a' AND d.code = 'b'": false, known + "p.code <> 'a'": true, known + "p.code = d.code": true,
+		known + "p.amount > 1 AND patient_id NOT IN (SELECT patient_id FROM patients WHERE code = 'a')": true,
+		known + "p.code = 'a' AND d.code = 'b'":                                                         false, known + "p.code <> 'a'": true, known + "p.code = d.code": true,
 	} {
 		statement := must(Parse("SELECT COUNT(*) FROM " + source))
 		if got := must(Prepare(statement, members, memberDays, hugeRho)).MayMissRows(statement, members, &later, memberDays, hugeRho); got != want {

@@ -124,6 +124,9 @@ func (p *planner) stepsPerGroup(keys []*expr.Node) int {
 	for _, key := range keys {
 		steps += key.Size
 	}
+	for _, test := range p.groupTests {
+		steps += test.Size
+	}
 	if p.having != nil {
 		steps += p.having.Size
 	}

@@ -309,6 +309,9 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		ends   = " FROM (SELECT MIN(start_day) s, MIN(end_day) first, MAX(end_day) last, AVG(end_day - start_day) mean, SUM(amount) total FROM enrolment GROUP BY patient_id) t"
 		months = " FROM enrolment, generate_series(date_trunc('month', start_day), end_day, '1 month') m"
 	)
+	windowed := func(call, order string) string {
+		return " FROM (SELECT *, " + call + " OVER (PARTITION BY patient_id ORDER BY " + order + ") n FROM enrolment) t"
+	}
 	for tail, refused := range map[string]bool{
 		"AVG(" + length + ")" + spans + " WHERE start_day - prior > 1":                                                                                    true,
 		"AVG(" + length + ")" + spans + " WHERE prior IS NULL":                                                                                            true,
@@ -342,6 +345,21 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '2099-12-31')) t":            true,
 		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, COALESCE(end_day, '9999-12-31')) t":            false,
 		"SUM(amount) FROM (SELECT DISTINCT ON (patient_id) amount FROM enrolment ORDER BY patient_id, end_day, start_day) t":                         false,
+
+		"AVG(CASE WHEN next <= end_day THEN next ELSE end_day END - start_day)" + spans:                                         true,
+		"AVG(CASE WHEN end_day <= next THEN end_day ELSE next END - start_day)" + spans:                                         false,
+		"AVG(" + length + ")" + spans + " WHERE end_day - next IS NULL":                                                         true,
+		"AVG(" + length + ")" + spans + " WHERE NOT end_day > next":                                                             false,
+		"AVG(n - start_day)" + windowed("LEAD(start_day, 1, end_day)", "start_day"):                                             true,
+		"AVG(LEAST(end_day, n) - start_day)" + windowed("LEAD(start_day, 1, NULL)", "start_day"):                                true,
+		"AVG(LEAST(end_day, n) - start_day)" + windowed("LEAD(start_day, 1, '2026-12-31')", "start_day"):                        false,
+		"AVG(LEAST(end_day, n) - start_day)" + windowed("MIN(start_day)", "start_day ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING"): true,
+		"SUM(n)" + windowed("RANK()", "COALESCE(end_day, '9999-12-31')"):                                                        true,
+		"SUM(n)" + windowed("RANK()", "end_day"):                                                                                false,
+		"SUM(n * amount)" + windowed("ROW_NUMBER()", "COALESCE(end_day, '9999-12-31') - start_day"):                             true,
+		"COUNT(*) FROM (SELECT DISTINCT patient_id, COALESCE(end_day, '9999-12-31') FROM enrolment) t":                          true,
+		"COUNT(*) FROM (SELECT DISTINCT patient_id, end_day FROM enrolment) t":                                                  false,
+		"SUM(n) FROM (SELECT COUNT(DISTINCT COALESCE(end_day, '9999-12-31')) n FROM enrolment GROUP BY patient_id) t":           true,
 
 		"COUNT(*)" + ends + " WHERE mean > 400":                       true,
 		"COUNT(*)" + ends + " WHERE mean > 60":                        false,

@@ -389,10 +389,13 @@ func TestAnOuterQueryCountsNoGroupThatWhereRulesOut(t *testing.T) {
 		{"date_trunc('month', day)", "EXTRACT(month FROM day) IN (11, 3)", 2},
 		{"COALESCE(end_day, day)", "COALESCE(end_day, day) BETWEEN '2027-01-01' AND '2027-01-31'", 31},
 		{"(amount > 5)::int + (code = 'a')::int", "(amount > 5)::int + (code = 'a')::int = 1", 1},
+		{"COALESCE(end_day, day)", "COALESCE(end_day, day) < DATE '2026-11-01' + INTERVAL '1 month'", 21},
+		{"date_trunc('month', day)", "EXTRACT(month FROM AGE(DATE '2027-03-31', date_trunc('month', day))) < 2", 2},
+		{"code, day", "(code, day) IN (('a', '2027-01-01'), ('b', '2027-01-02'))", 2},
 		{"NULLIF(code, 'a')", "NULLIF(code, 'a') = 'b'", 1},
 	} {
 		for _, source := range []string{"visits", "visits JOIN (SELECT DISTINCT patient_id FROM drugs) d USING (patient_id)"} {
-			sql := fmt.Sprintf("SELECT COUNT(*), SUM(n) FROM (SELECT %s, COUNT(*) n FROM %s WHERE %s GROUP BY 1) t", c.key, source, c.where)
+			sql := fmt.Sprintf("SELECT COUNT(*), SUM(n) FROM (SELECT %s, COUNT(*) n FROM %s WHERE %s GROUP BY %[1]s) t", c.key, source, c.where)
 			if got := runExactly(planWard(sql, Limits{}), ward, make(cohort.Memory, len(ward.Tables))).Rows[0][0]; got != float64(c.groups) {
 				t.Errorf("%s: got %v", sql, got)
 			}

@@ -51,7 +51,7 @@ func (r *result) rows(added int) []tree.Row {
 	}
 	rows := make([]tree.Row, 0, r.groups)
 	for group := range r.groups {
-		if r.loadKeys(group); r.having != nil && !r.having.Eval(r.values).IsTrue() { // which in a part tests only keys
+		if r.loadKeys(group); slices.ContainsFunc(r.groupTests, func(test *expr.Node) bool { return !test.Eval(r.values).IsTrue() }) {
 			continue
 		}
 		r.loadAggregates(group)

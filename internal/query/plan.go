@@ -76,7 +76,8 @@ type Plan struct {
 
 	// These read the variables from firstSlot on: the aggregates, then the keys.
 	outputs     []output
-	having      *expr.Node // may be nil
+	having      *expr.Node   // may be nil
+	groupTests  []*expr.Node // see bindKeyTests
 	order       []ordering
 	slots       int
 	limit, skip int
@@ -106,6 +107,7 @@ type planner struct {
 	filterAlgebra
 	statement   *boundStatement
 	omitsGroups bool // that WHERE rules out
+	keyTests    []tree.KeyTest
 
 	tree   *syntax.Select
 	source rowOrigin
@@ -285,6 +287,7 @@ func (p *planner) plan() {
 	p.where = p.condition(where)
 	p.Scan = &column.Scan{Days: p.Days, Where: orNil(p.where)}
 	p.planKeys(keys, where)
+	p.bindKeyTests(keys)
 	p.checkDigits()
 	p.recheckResults()
 	p.findTinyResults()

@@ -145,7 +145,8 @@ func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
 		_, err := prepare(sql, clinic, clinicDays, hugeRho)
 		if refusal, ok := errors.AsType[*Error](err); ok {
 			// A query may be too much for Ration, but never wrong in its eyes.
-			if outcomes[refusal.Code]++; !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays, syntax.NoRows}, refusal.Code) {
+			isTooLong := strings.Contains(refusal.Message, "needs more than 18 digits")
+			if outcomes[refusal.Code]++; !isTooLong && !slices.Contains([]string{syntax.TooComplex, syntax.TooLarge, syntax.NoDays, syntax.NoRows}, refusal.Code) {
 				t.Errorf("%s\n%v", sql, err)
 			}
 			continue

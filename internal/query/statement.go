@@ -151,10 +151,9 @@ func (s *boundStatement) plannerOf(a *tree.Aggregate, days day.Range) *planner {
 	if s.needsProgram(a) {
 		return s.cohortPlanner(a, days)
 	}
+	p := s.newPlanner(a, days)
 	if s.isPart {
-		narrowed, selected := *a, *a.Select
-		narrowed.Select, selected.Having = &selected, a.HavingWithTestsOfKeys(&s.rules, readsSeveralColumns)
-		a = &narrowed
+		p.keyTests = slices.DeleteFunc(a.KeyTests(), tree.KeyTest.ReadsOneColumn)
 	}
-	return s.newPlanner(a, days)
+	return p
 }

@@ -10,7 +10,7 @@
 
 A tester then found `OVERLAPS` of two spans refused under `COALESCE(end_date, '9999-12-31')`. That constant now counts as an open end, and not as a date that a closed span can have.
 
-**More ways past the check,** of which a later tester found the last four:
+**More ways past the check,** of which later testers found all but the first two:
 
 | Query | Cause | Now |
 |---|---|---|
@@ -20,6 +20,9 @@ A tester then found `OVERLAPS` of two spans refused under `COALESCE(end_date, '9
 | `end_date < COALESCE(death_date, '9999-12-31')` | The constant was taken for NULL. | It is tried as a case of its own. |
 | A count over a span's own `generate_series` | No count was checked. | The series has the drift of its end. |
 | `ORDER BY COALESCE(end_date, '9999-12-31'), start_date` | No order was checked. | It is refused. `ORDER BY end_date` runs. |
+| The same in `RANK`, `DISTINCT` or a patient's groups | Only dates in an order were checked. | Every key is. |
+| `CASE WHEN death_date < end_date THEN death_date ELSE end_date END` | `ELSE` was taken for a false test. | It may also be a NULL one. |
+| `LEAD(start_date, 1, end_date)`, and a cap by a window with an empty frame | A default and a frame were not read. | They are. |
 
 **Cost.** Some sound queries are refused, such as `LEAST(end_date, death_date)` under `death_date IS NOT NULL`. A further cap makes them run. Of a tester's 175 queries, four that 0.4.0 answers rightly are refused so.
 

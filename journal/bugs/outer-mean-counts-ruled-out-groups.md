@@ -9,3 +9,5 @@
 **Fix.** Under an outer query, the derived table keeps the gaps in its days, and each condition that is a test of the keys is also applied to the groups. One pinned answer of sampler 4, a `CUBE` over three days, lost its empty rows. A condition on a part of such a key is still not seen.
 
 **Test.** `TestAnOuterQueryCountsNoGroupThatWhereRulesOut`.
+
+**A tester of this fix** found that a test with `AGE` was refused, and that one with an interval, or of two plain keys, was passed over. The tests had gone through `HAVING`. They are now bound directly to the keys' values.

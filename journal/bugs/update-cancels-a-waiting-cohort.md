@@ -9,3 +9,5 @@
 **Fix.** Each Read of the program must drop those rows or not use the column, both in the plan that runs and in one that knows the new codes.
 
 **Test.** `TestAWaitingCohortIsSafeFromANewValueIfEachOfItsReadsRulesThatOut`. `TestACohortThatMissesNoRowsHasTheAnswerOfTheLaterSchema` runs both plans of random queries on rows with the new codes.
+
+**A tester of this fix** found a wrong answer. A patient's row with a new code is left out of every Read of that table, also one that ignores the column. So each Read of patients must drop it.

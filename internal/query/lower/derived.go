@@ -87,11 +87,7 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 		s.OrderBy[i].Expr = d.ofGroup(d.withPlaces(s.OrderBy[i].Expr))
 	}
 	if l.omitsGroups {
-		isExact := func(key *tree.Expr) bool {
-			v := d.on(root).compile(key)
-			return !v.cut && (v.scale == 1 || d.bind(key).Type != expr.Float)
-		}
-		s.Having = l.aggregate.HavingWithTestsOfKeys(l.rules, isExact)
+		derived.KeyTests = slices.DeleteFunc(l.aggregate.KeyTests(), d.isNeedless)
 	}
 	s.Having = d.ofGroup(d.withPlaces(s.Having))
 
@@ -102,6 +98,18 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 		reference.Bound = columns[slices.IndexFunc(columns, func(column *tree.Column) bool { return column.Name == reference.Text })]
 	}
 	return derived
+}
+
+// isNeedless reports whether a column's domain already reflects a test. It also drops the test of a key that is rounded in the derived table.
+func (d *deriver) isNeedless(test tree.KeyTest) bool {
+	isReflected := test.ReadsOneColumn()
+	for key := range test.Keys {
+		if d.on(d.root).compile(key).cut {
+			return true
+		}
+		isReflected = isReflected && key.Kind == syntax.Column && d.bind(key).Type != expr.Boolean
+	}
+	return isReflected
 }
 
 // chooseDay gives the table a day if a limit or a key goes by a kept day, and returns its range. A key of

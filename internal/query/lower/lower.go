@@ -50,6 +50,8 @@ type Derived struct {
 	TableDays day.Range
 	// DaysWithRows are those of TableDays that the conditions allow. It is nil unless they have gaps, and OmitsGroups was set.
 	DaysWithRows []cohort.Span
+	// KeyTests are those that the derived table's domains do not already reflect, if OmitsGroups was set.
+	KeyTests []tree.KeyTest
 	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
 	CountsByDay bool
 	// Rounded names the columns that hold their values only to the nearest unit.

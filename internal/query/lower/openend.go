@@ -100,6 +100,9 @@ func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
 		if clausesOf(c.Value).Filter != nil {
 			drifts = partial(drifts)
 		}
+		if len(c.Value.Args) == 3 { // the default of LAG or LEAD, which is of the row itself
+			drifts = together(drifts, partial(l.driftsOfExpr(c.Value.Args[2])))
+		}
 		if c.Value.Text == "avg" {
 			l.dilute(drifts, c)
 		}
@@ -219,22 +222,28 @@ func isExtreme(arms []*expr.Node) bool {
 
 // mayBeNull reports whether the schema or the query lets a value be NULL.
 func (l *lowering) mayBeNull(n *expr.Node) bool {
+	return l.mayBeNullUnless(n, func(*tree.Column) bool { return false })
+}
+
+// mayBeNullUnless is mayBeNull, on a row where some columns are known to have a value.
+func (l *lowering) mayBeNullUnless(n *expr.Node, hasValue func(*tree.Column) bool) bool {
+	mayBeNull := func(part *expr.Node) bool { return l.mayBeNullUnless(part, hasValue) }
 	switch l.spend(1); {
 	case n.Op == expr.Constant:
 		return n.Value.IsNull()
 	case n.Op == expr.Variable:
-		return l.columnMayBeNull(l.columns[n.Reads])
+		return !hasValue(l.columns[n.Reads]) && l.columnMayBeNull(l.columns[n.Reads])
 	case n.Op != expr.Case:
-		return slices.ContainsFunc(n.Args, l.mayBeNull)
+		return slices.ContainsFunc(n.Args, mayBeNull)
 	case isExtreme(n.Args):
-		return l.mayBeNull(n.Args[1].Args[0]) && l.mayBeNull(n.Args[1].Args[1])
+		return mayBeNull(n.Args[1].Args[0]) && mayBeNull(n.Args[1].Args[1])
 	}
 	for i := 0; i+1 < len(n.Args); i += 2 {
-		if !isFallback(n.Args, i) && l.mayBeNull(n.Args[i+1]) {
+		if !isFallback(n.Args, i) && mayBeNull(n.Args[i+1]) {
 			return true
 		}
 	}
-	return l.mayBeNull(n.Args[len(n.Args)-1])
+	return mayBeNull(n.Args[len(n.Args)-1])
 }
 
 func (l *lowering) columnMayBeNull(c *tree.Column) bool {
@@ -249,22 +258,36 @@ func (l *lowering) columnMayBeNull(c *tree.Column) bool {
 		return l.mayBeNull(l.bind(call))
 	case call.Text == "count" || len(call.Args) == 0:
 		return false
+	case call.Text == "lag" || call.Text == "lead":
+		return len(call.Args) < 3 || l.mayBeNull(l.bind(call.Args[2])) || l.mayBeNull(l.bind(call.Args[0]))
 	default:
-		mayHaveNoRow := call.Text == "lag" || call.Text == "lead" || c.Of.Op == tree.Group && c.Of.Keys == 0 || clausesOf(call).Filter != nil
-		return mayHaveNoRow && len(call.Args) < 3 || l.mayBeNull(l.bind(call.Args[0]))
+		over := clausesOf(call).Over
+		mayHaveNoRow := over != nil && (over.From > 0 || over.To < 0) || c.Of.Op == tree.Group && c.Of.Keys == 0 || clausesOf(call).Filter != nil
+		return mayHaveNoRow || l.mayBeNull(l.bind(call.Args[0]))
 	}
 }
 
-// given returns those of some drifts whose end can be open on a row where a test has some outcome.
+// given returns those of some drifts whose end can be open on a row where a test has some outcome. As in CASE, NULL counts as false.
 func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift {
+	return l.givenEither(drifts, test, outcome, !outcome)
+}
+
+// givenEither is given, for a test that has the outcome, or is NULL if orNull is set.
+func (l *lowering) givenEither(drifts []drift, test *expr.Node, outcome, orNull bool) []drift {
+	mayBeNullBeside := func(d drift, n *expr.Node) bool {
+		return l.mayBeNullUnless(n, func(c *tree.Column) bool {
+			return slices.ContainsFunc(l.driftsOfColumn(c), func(own drift) bool { return own.end == d.end && slices.Equal(own.via, d.via) })
+		})
+	}
 	var limited []drift
 	switch l.spend(1); {
 	case len(drifts) == 0:
 	case l.readsOnlyAnEnd(test):
-		if end := l.columns[test.Reads]; l.atEnd(test, l.endIn(end).Max).IsTrue() != outcome {
+		end := l.columns[test.Reads]
+		if result := l.atEnd(test, l.endIn(end).Max); result != expr.Bool(outcome) && (!orNull || !result.IsNull()) {
 			limited = l.driftsOfColumn(end)
 		}
-	case test.Op == expr.Variable && outcome:
+	case test.Op == expr.Variable && outcome && !orNull:
 		if call := l.columns[test.Reads].Value; call != nil && (call.Text == "bool_and" || call.Text == "every") && tree.IsAggregate(call) && clausesOf(call).Filter == nil {
 			return slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool {
 				d.via = before(d.via, l.columns[test.Reads].Of)
@@ -272,20 +295,20 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 			})
 		}
 	case test.Function == expr.Not:
-		return l.given(drifts, test.Args[0], !outcome)
+		return l.givenEither(drifts, test.Args[0], !outcome, orNull)
 	case test.Op == expr.And && outcome || test.Op == expr.Or && !outcome:
 		for _, term := range test.Args {
-			drifts = l.given(drifts, term, outcome)
+			drifts = l.givenEither(drifts, term, outcome, orNull)
 		}
 	case test.Op == expr.And || test.Op == expr.Or:
 		var possible []drift
 		for _, term := range test.Args {
-			possible = together(possible, l.given(drifts, term, outcome))
+			possible = together(possible, l.givenEither(drifts, term, outcome, orNull))
 		}
 		return possible
 	case test.Op == expr.IsNull && outcome:
-		limited = l.driftsOf(test.Args[0])
-	case test.Op == expr.In && outcome:
+		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return mayBeNullBeside(d, test.Args[0]) })
+	case test.Op == expr.In && outcome && !orNull:
 		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return l.decides(d, test, 0) })
 	case test.Function == expr.Less || test.Function == expr.AtMost:
 		for i, side := range test.Args {
@@ -293,7 +316,7 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 			mayPass := func(d drift) bool {
 				keepsPace := func(other drift) bool { return other.rises == d.rises }
 				liesBeyond := func(ranges []expr.Range) bool { return d.fallsShortOf(ranges[1-i]) }
-				return d.rises != isLower || slices.ContainsFunc(l.driftsOf(test.Args[1-i]), keepsPace) ||
+				return d.rises != isLower || orNull && mayBeNullBeside(d, test) || slices.ContainsFunc(l.driftsOf(test.Args[1-i]), keepsPace) ||
 					slices.ContainsFunc(l.rangesBeside(test, i), liesBeyond) || l.decides(d, test, i)
 			}
 			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), mayPass)...)

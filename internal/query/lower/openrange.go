@@ -320,13 +320,23 @@ func (d drift) fallsShortOf(limit expr.Range) bool {
 // COALESCE(end_date, '2099-12-31') does. With 9999-12-31 those rows should tie, which matters only if a later key sorts them.
 func (l *lowering) checkOpenOrder(order []syntax.Order) {
 	for i, term := range order {
-		if !l.readsSpans || l.seeksDays {
-			return
+		l.checkOpenKey(term.Expr, l.usualRange)
+		if l.readsSpans && (i < len(order)-1 || l.bind(term.Expr).Type != expr.Date) {
+			l.checkOpenTies(term.Expr)
 		}
-		n := l.bind(term.Expr)
-		l.checkClosed(slices.DeleteFunc(slices.Clone(l.driftsOf(n)), func(d drift) bool {
-			return n.Type != expr.Date || !d.fallsShortOf(l.usualRange(n)) && (i == len(order)-1 || !d.fallsShortOf(l.rangeAtLastDay(n)))
-		}), n.Offset)
+	}
+}
+
+// checkOpenTies refuses to tell rows apart by a value that should be the same for an open span as for a 9999-12-31 of the query's own.
+func (l *lowering) checkOpenTies(keys ...*tree.Expr) {
+	for _, key := range keys {
+		l.checkOpenKey(key, l.rangeAtLastDay)
+	}
+}
+
+func (l *lowering) checkOpenKey(key *tree.Expr, ofOtherRows func(*expr.Node) expr.Range) {
+	if l.readsSpans && !l.seeksDays {
+		l.checkClosed(slices.DeleteFunc(slices.Clone(l.driftsOfExpr(key)), func(d drift) bool { return !d.fallsShortOf(ofOtherRows(l.bind(key))) }), key.Offset)
 	}
 }
 

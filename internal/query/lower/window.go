@@ -13,6 +13,7 @@ import (
 func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, order []syntax.Order) rows {
 	c, node := l.on(r), &cohort.Node{Op: op}
 	l.checkOpenOrder(order)
+	l.checkOpenTies(partition...)
 	if r.correlated {
 		for _, column := range l.outer.columns {
 			partition = append(slices.Clip(partition), column.At(0))
@@ -63,6 +64,9 @@ func (l *lowering) window(relation *tree.Relation, above need) rows {
 	for _, column := range calls {
 		call, over := column.Value, column.Value.Over
 		l.checkPartition(relation, r, over.Partition)
+		if !tree.DependsOnTies(call) {
+			l.checkOpenTies(tree.SortKeys(over.Order)...)
+		}
 		place := func(n int) int { return min(max(n, -cohort.Unbounded), cohort.Unbounded) }
 		frame := cohort.Frame{From: place(over.From), To: place(over.To), Peers: !over.Rows}
 		switch {

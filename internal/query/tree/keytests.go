@@ -1,52 +1,57 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 
-	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 )
 
-// HavingWithTestsOfKeys returns the aggregate's HAVING, with each condition on its rows that is a test of its computed or boolean keys.
-// A planner sees what a condition leaves of one column's values, but not of such a key's. It takes only the tests of keys that admits lets through.
-func (a *Aggregate) HavingWithTestsOfKeys(rules *expr.Rules, admits func(key *Expr) bool) *Expr {
-	having, keys := a.Select.Having, a.Select.GroupBy
-	isComputed := func(key *Expr) bool {
-		return ColumnOf(key) == nil && key.Kind != syntax.Column || ColumnOf(key) != nil && ColumnOf(key).Variable.Type == expr.Boolean
-	}
-	if !slices.ContainsFunc(keys, isComputed) {
-		return having
-	}
-	names, byName := newPrinter(), map[string]*Expr{}
-	names.relation(a.Input) // which numbers the tables
-	for _, key := range keys {
-		byName[names.expression(key)] = key
-	}
+// A KeyTest is a condition on an aggregate's rows that reads nothing but its keys. No row is in a group that fails it.
+type KeyTest struct {
+	Condition *Expr
+	// Keys has each part of the condition that is a key, with that key's position.
+	Keys map[*Expr]int
+}
+
+// KeyTests lists those of the aggregate.
+func (a *Aggregate) KeyTests() (tests []KeyTest) {
 	conditions := a.Input.conditionsOnEveryRow()
 	if a.Select.Where != nil {
 		conditions = append(conditions, conjuncts(a.Select.Where)...)
 	}
+	if len(conditions) == 0 || len(a.Select.GroupBy) == 0 {
+		return nil
+	}
+	names, positions := newPrinter(), map[string]int{}
+	names.relation(a.Input) // which numbers the tables
+	for position, key := range a.Select.GroupBy {
+		positions[names.expression(key)] = position
+	}
 	for _, condition := range conditions {
-		var computed []*Expr
-		var isOfKeys func(*Expr) bool
-		isOfKeys = func(e *Expr) bool {
-			if key := byName[names.expression(e)]; key != nil {
-				if isComputed(key) {
-					computed = append(computed, key)
-				}
-				return true
+		test := KeyTest{condition, map[*Expr]int{}}
+		var readsMore func(*Expr) bool
+		readsMore = func(e *Expr) bool {
+			if position, isKey := positions[names.expression(e)]; isKey && !isConstant(e) {
+				test.Keys[e] = position
+				return false
 			}
-			return e.Kind != syntax.Column && e.Text != "interval" && !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !isOfKeys(arg) })
+			return e.Kind == syntax.Column || slices.ContainsFunc(e.Args, readsMore)
 		}
-		if isOfKeys(condition) && computed != nil && !slices.ContainsFunc(computed, func(key *Expr) bool { return !admits(key) }) && rules.Mends(expr.Sampler050) {
-			if having == nil {
-				having = condition
-			} else {
-				having = operator("and", having, condition)
-			}
+		if !readsMore(condition) && len(test.Keys) > 0 {
+			tests = append(tests, test)
 		}
 	}
-	return having
+	return tests
+}
+
+// ReadsOneColumn reports whether a planner can see by itself what the test leaves of a column's values.
+func (t KeyTest) ReadsOneColumn() bool {
+	var first *Column
+	return t.Condition.Find(func(part *Expr) bool {
+		first = cmp.Or(first, ColumnOf(part))
+		return ColumnOf(part) != nil && ColumnOf(part) != first
+	}) == nil
 }
 
 func (r *Relation) conditionsOnEveryRow() (conditions []*Expr) {
