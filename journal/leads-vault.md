@@ -23,3 +23,5 @@ These follow [the first ones](leads-about-the-vault.md).
 | An erasure's rewrite can fill the vault, and a migration the disks. | Not tried |
 | Some states end only by hand. | Not tried, but for the interrupted restore |
 | A vault in a folder may confirm a file whose new folder is not synced. | Reproduced under `durabletest`, and [fixed](bugs/folder-that-exists-counts-as-synced.md) |
+| `ration status --config` fails beside paused peers, or peers of 0.4.0. | Refuted on five nodes. It answered at once beside four of 0.4.0, and in 2 s with one, two or four paused. Its own node must be upgraded. |
+| One zone briefly has two of four votes in a replacement. | Reproduced, and [fixed](bugs/replacement-gives-one-zone-a-majority.md#the-leaders-own-replacement) |

@@ -25,7 +25,7 @@ Pass *p* of computation *c* gets the jitter that *w*(*c*)·*w*(*p*) of the price
 4. **Every other number is committed before it is given,** so no crash and no new leader gives it again. A lost reply only wastes a number.
 5. **A restore may forget numbers** that were given while the vault was away, and the old machines may give more. So the numbers come in disjoint series: 1, 3, 5 and so on at first, 2, 6, 10 after a restore, and 4, 12, 20 after the next.
 
-Two more rules only keep the numbers small. While a job's days lack some file, a node pauses between its tries, for 2 s at first and then four times as long, up to an hour. And it remembers the answers that it failed to store, up to 32 MiB, and stores those at the next try.
+Two more rules only keep the numbers small. After a failed scan a node pauses, for 2 s at first and then four times as long, up to an hour. If the job lacks no file, it pauses for a quarter of that, up to 15 s. And it remembers the answers that it failed to store, up to 32 MiB, and stores those at the next try.
 
 ## A longer delay causes no further try
 

@@ -44,5 +44,5 @@ Each file's header names the **generation** of its key. Generation 0 is the firs
 ## What it does not do
 
 - Files from before the removal stay under the old key. The node could have copied them anyway.
-- Nodes of 0.4.0 can neither read nor write under a new key, and nothing can stop their writes short of stopping them. So while one is active, a removal is refused without `--lose secrecy`. With that flag, or through such a node, the removed one keeps the key until the upgrade ends, and the status warns of that. The receipt key is then replaced a second time. If a node is silent, so that its release is unknown, the removal stands and the command fails with the same warning.
+- Nodes of 0.4.0 can neither read nor write under a new key, and nothing can stop their writes short of stopping them. So while another runs, even a draining one, a removal is refused without `--lose secrecy`. With that flag, or through such a node, the removed one keeps the key until the upgrade ends, and the status warns of that. The receipt key is then replaced a second time. If a node is silent, so that its release is unknown, the removal stands and the command fails with the same warning.
 - Whoever can write to the store can still destroy the vault, or forge files under an old key.

@@ -34,7 +34,7 @@ spec:
                   app.kubernetes.io/name: ration
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 60 # A node takes up to 25 seconds to stop if its disk hangs.
+      terminationGracePeriodSeconds: 90 # A node takes up to 40 seconds to stop if its disk hangs.
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532

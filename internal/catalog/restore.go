@@ -81,7 +81,16 @@ func describeRestore(change *catalogpb.Restore) string {
 // RecordRestore tells every node of a shard's new epoch, and returns the version that did. It can be repeated.
 // Forfeits says that the shard is restarted without a vault.
 func (c *Catalog) RecordRestore(ctx context.Context, actor string, shard int, epoch shipping.Epoch, forfeits bool) (uint64, error) {
-	return c.commit(ctx, actor, restoreEntry(ShardGroup(shard), epoch, forfeits))
+	entry := restoreEntry(ShardGroup(shard), epoch, forfeits)
+	if ctx.Value(orderKey{}) == nil {
+		return c.commit(ctx, actor, entry)
+	}
+	entry.Id = nil // so that the order's retry can find it
+	version, err := c.obey(ctx, actor, c.View(), entry)
+	if err == nil && c.View().Epoch(shard) != epoch { // another try of this order came first, with an epoch of its own
+		return 0, errOvertaken("the ledger's shards")
+	}
+	return version, err
 }
 
 // Restore makes the catalog's own restore its next change.

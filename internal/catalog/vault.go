@@ -154,7 +154,7 @@ func (c *Catalog) EndBackfill(ctx context.Context, started uint64) error {
 }
 
 func (c *Catalog) commitBackfill(ctx context.Context, actor string, ended uint64) error {
-	_, err := c.commit(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_Backfill{Backfill: &catalogpb.Backfill{Ended: ended}}})
+	_, err := c.obey(ctx, actor, c.View(), &catalogpb.Entry{Change: &catalogpb.Entry_Backfill{Backfill: &catalogpb.Backfill{Ended: ended}}})
 	return err
 }
 

@@ -4,7 +4,7 @@
 
 **Cause.** A node that notices a mount starts again, with whatever the new folder has.
 
-**Fix.** It keeps the old folder open, and first copies that one's answers to the new one, if that has its label. An answer never changes, so a spare copy harms nothing.
+**Fix.** It keeps the old folder open, and first copies that one's answers to the new one, unless that is another node's. At first it asked for its own label there, which a tester showed that a blank disk lacks. An answer never changes, so a spare copy harms nothing.
 
 **Cost.** That restart takes as long as the copy, which was not timed.
 

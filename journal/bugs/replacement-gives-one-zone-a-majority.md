@@ -10,3 +10,9 @@ Losing its zone then stopped those shards, though the status said that any zone 
 A dead voter still goes before a sound one, whatever the zones. Keeping it would spare no zone either, and would spare no node.
 
 **Tests.** `TestANewVoterTakesThePlaceOfOneInItsOwnZone` and `TestAZoneCanBeSparedOnlyIfThePresentVotersCanSpareIt`.
+
+## The leader's own replacement
+
+A later tester of membership showed that the leader did not hand over first. It promoted its replacement, so its zone had two of four votes for about 1.5 s, and losing that zone then stopped the shard.
+
+It now hands over to any fit voter, even one that is to leave too, and that one swaps the two in one change. Only if no other voter is fit does it still add the vote first. The first test now covers that choice. The tester's script said right once it read every node's log for the promotion.

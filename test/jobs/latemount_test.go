@@ -19,6 +19,11 @@ import (
 )
 
 func TestALateMountHidesNoAnswerOfATemporaryDisk(t *testing.T) {
+	t.Run("used", func(t *testing.T) { mountLate(t, false) })
+	t.Run("blank", func(t *testing.T) { mountLate(t, true) })
+}
+
+func mountLate(t *testing.T, isBlank bool) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 1})
 	declared := synth.Schema()
 	declared.Unlock = schema.Immediate
@@ -37,6 +42,9 @@ func TestALateMountHidesNoAnswerOfATemporaryDisk(t *testing.T) {
 	folder := filepath.Join(cluster.Node(1).Dir, "answers")
 	cluster.Stop(1)
 	clustertest.Must(t, os.Rename(folder, folder+".late"))
+	if isBlank {
+		clustertest.Must(t, errors.Join(os.RemoveAll(folder+".late"), os.Mkdir(folder+".late", 0o700)))
+	}
 	cluster.Restart(1)
 	first, logged := ask(), len(cluster.Log(1))
 

@@ -116,3 +116,15 @@ func TestAMemberThatIsDownAtARemovalStillOpensTheVault(t *testing.T) {
 	cluster.Run("cluster", "remove", "4", "--lose", "answers,blocks,replicas")
 	cluster.Run("vault", "drill", "--config", cluster.ConfigDir(3))
 }
+
+func TestAdmittingPassesOverTheVaultThatARemovedNodeHad(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Nodes: 2, Replicas: 1, Vault: "file://" + t.TempDir()})
+	own := t.TempDir() // the operator's copy, in which no node notes its removal
+	clustertest.Must(t, os.CopyFS(filepath.Join(own, "config"), os.DirFS(filepath.Join(cluster.Dir, "config"))))
+	clustertest.Must(t, os.Link(filepath.Join(cluster.Dir, "secrets.json"), filepath.Join(own, "secrets.json")))
+	cluster.Run("cluster", "drain", "1")
+	cluster.Run("cluster", "remove", "1")
+	clustertest.Must(t, os.WriteFile(filepath.Join(own, "config/node1/vault.yaml"), []byte("url: file://"+t.TempDir()), 0o600))
+	cluster.Run("vault", "admit", "--dir", own)
+}

@@ -162,7 +162,10 @@ type losing struct {
 	givenUp int
 }
 
-func (l *losing) RestartShard(ctx context.Context, actor string, shard int, _ bool) (apitypes.Restart, error) {
+func (l *losing) RestartShard(ctx context.Context, actor string, shard int, dryRun bool) (apitypes.Restart, error) {
+	if dryRun {
+		return apitypes.Restart{}, apitypes.Errorf(http.StatusConflict, "shard_not_frozen", "it runs")
+	}
 	l.givenUp++
 	epoch, err := l.catalog.View().Epoch(shard).Next(1)
 	if err == nil {
@@ -203,6 +206,10 @@ func TestALateRequestGivesUpNoSecondLoss(t *testing.T) {
 		}
 		late := guarded()
 		succeed[struct{}](f, "admin", late, "{}")
+		if strings.HasPrefix(route, "POST") {
+			succeed[struct{}](f, "admin", late, "{}") // its own retry
+			late = strings.Replace(late, "change=a", "change=b", 1)
+		}
 		f.refuse("admin", late, "{}", http.StatusConflict, "concurrent_change")
 		f.refuse("admin", route, "{}", http.StatusConflict, plainRefusal)
 		if succeed[struct{}](f, "admin", guarded(), "{}"); cluster.givenUp != 2 {

@@ -18,7 +18,13 @@ func (s *Server) addRestartRoute() {
 			return apitypes.Restart{}, badRequest("bad_field", `a shard is named by its number, as "ration status" shows it`)
 		}
 		if view := s.Catalog.View(); !request.DryRun && shard >= 0 && view.Epoch(shard) != 0 {
-			if err := view.CheckMadeSince(c.context(), view.Restored, "the ledger's shards"); err != nil {
+			isRecorded, err := s.Catalog.CheckMadeSince(c.context(), view, view.Restored, "the ledger's shards")
+			if isRecorded { // if the shard is frozen all the same, that takes a new order
+				if done, err := s.Cluster.RestartShard(c.context(), c.user.Name, shard, true); apitypes.HasCode(err, "shard_not_frozen") {
+					return apitypes.Restart{Restarted: true, Forfeits: done.Forfeits}, nil
+				}
+			}
+			if err != nil {
 				return apitypes.Restart{}, err
 			}
 		}

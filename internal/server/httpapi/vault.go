@@ -24,7 +24,9 @@ func (s *Server) addVaultRoutes() {
 		summary: "Fill a vault that has lost its files from the running cluster",
 	}, func(c *call, order apitypes.Rebuild) (apitypes.Vault, error) {
 		if view := s.Catalog.View(); view.Vault != nil && view.Vault.BackfillStarted > view.Vault.Attached {
-			if err := view.CheckMadeSince(c.context(), view.Vault.BackfillStarted, "the vault"); err != nil {
+			if isRecorded, err := s.Catalog.CheckMadeSince(c.context(), view, view.Vault.BackfillStarted, "the vault"); isRecorded {
+				return s.vaultInForce(c, nil)
+			} else if err != nil {
 				return apitypes.Vault{}, err
 			}
 		}

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"errors"
 	"os"
-	"path/filepath"
 
 	"ration/internal/store/answerstore"
 )
@@ -19,8 +19,9 @@ func (n *node) holdAnswers(d *disks) (takeAlong func()) {
 	}
 	return func() {
 		defer held.Close()
-		label := filepath.Join(answersFolder, d.label)
-		if !exists(label) || !isReplaced(d.held[d.path(label)], label) {
+		was, wasErr := held.Stat(".")
+		is, isErr := os.Stat(answersFolder)
+		if _, _, foreign := d.inspect(answersFolder, ""); errors.Join(wasErr, isErr, foreign) != nil || os.SameFile(was, is) {
 			return
 		}
 		if err := answerstore.Adopt(answersFolder, held.FS()); err != nil {

@@ -57,8 +57,8 @@ func checkKeyCanBeReplaced(view *catalog.View, reports []report, leaving transpo
 		return nil
 	}
 	var older []transport.NodeID
-	for _, node := range view.NodesIn(catalog.Active) {
-		if said := reports[node.ID-1].Node; said.Up && catalog.Release(said.Release) < catalog.Release050 {
+	for _, node := range view.NodesIn(catalog.Active, catalog.Draining, catalog.Lost) {
+		if said := reports[node.ID-1].Node; node.ID != leaving && said.Up && catalog.Release(said.Release) < catalog.Release050 {
 			older = append(older, node.ID)
 		}
 	}

@@ -145,6 +145,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	if err != nil {
 		return err
 	}
+	process := ctx
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	n.transport, err = transport.New(transport.Config{Credentials: identity.Credentials, Listener: peers, Replaced: func() { stop(errTwin) }, Logger: n.logger})
@@ -293,7 +294,9 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		}
 		return api.ServeForwarded(ctx, request)
 	})
-	err = n.serve(ctx, clients, api)
+	if err = n.serve(ctx, clients, api); process.Err() != nil {
+		n.segments.FinishScans()
+	}
 	if outdated, ok := errors.AsType[catalog.OutdatedError](context.Cause(ctx)); ok {
 		return outdated
 	}

@@ -38,13 +38,20 @@ func (n *node) RebuildVault(ctx context.Context, actor string, order apitypes.Re
 	if err == nil {
 		err = n.offerVault(ctx, vaultOffer{opened.config.URL, view.Vault.ID})
 	}
+	var unmended error
 	for group := range view.Placement {
 		if err == nil {
-			err = n.askForRecord(restore.Files(ctx, opened.vault), view, group)
+			err = n.askForRecord(ctx, restore.Files(ctx, opened.vault), view, group)
+		}
+		if apitypes.HasCode(err, "no_majority") {
+			unmended, err = err, nil
 		}
 	}
 	if err != nil {
 		return apitypes.Errorf(http.StatusBadRequest, "bad_vault", "the vault cannot be rebuilt: %v", err)
+	}
+	if unmended != nil {
+		return unmended
 	}
 	for began := time.Now(); ; time.Sleep(choreInterval) {
 		if err = n.startBackfill(ctx, actor); err == nil || ctx.Err() != nil || time.Since(began) > outageEndPatience {
@@ -53,15 +60,18 @@ func (n *node) RebuildVault(ctx context.Context, actor string, order apitypes.Re
 	}
 }
 
-func (n *node) askForRecord(files shipping.Files, view *catalog.View, group replica.GroupID) error {
+func (n *node) askForRecord(ctx context.Context, files shipping.Files, view *catalog.View, group replica.GroupID) error {
 	err := shipping.AskForRecord(files, shipping.Group(group), view.EpochOf(group), rand.Uint64())
 	switch {
 	case !errors.Is(err, shipping.ErrDamaged):
 		return err
-	case n.host.Leader(group) == 0: // nobody could replace it, and it may be readable again later
+	case n.host.Leader(group) != 0:
+		return shipping.GiveUpRecord(files, shipping.Group(group), view.EpochOf(group), rand.Uint64())
+	case frozen(view, group, n.gather(ctx, view)): // nobody could replace it, and it may be readable again later
 		return nil
 	}
-	return shipping.GiveUpRecord(files, shipping.Group(group), view.EpochOf(group), rand.Uint64())
+	return apitypes.Errorf(http.StatusServiceUnavailable, "no_majority",
+		"the record of %s is damaged, and only a leader can replace it: start the nodes that are down, and repeat this", catalog.GroupName(group))
 }
 
 // startBackfill has the catalog note that the vault must be filled, which until then only the vault itself says.

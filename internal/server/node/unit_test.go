@@ -12,6 +12,7 @@ import (
 
 	"ration/internal/cluster/replica"
 	"ration/internal/server/door"
+	"ration/internal/store/segmentstore"
 )
 
 const unitPath = "../../../deploy/ration.service"
@@ -49,7 +50,7 @@ func TestTheUnitRestartsForEverUnlessTheNodeStoppedOnPurpose(t *testing.T) {
 func TestTheUnitOutwaitsANodeThatIsStopping(t *testing.T) {
 	_, unit := readUnit(t)
 	allowed, err := time.ParseDuration(unit["[Service]TimeoutStopSec"] + "s")
-	needed := door.FinishTimeout + door.ReplyTimeout + replica.LongestClose
+	needed := door.FinishTimeout + door.ReplyTimeout + segmentstore.LongestFinish + replica.LongestClose
 	if err != nil || allowed < 2*needed { // the stores close too, with no timeout of their own
 		t.Errorf("the unit allows %v (%v), and the node's timeouts add up to %v", allowed, err, needed)
 	}

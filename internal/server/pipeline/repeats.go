@@ -22,7 +22,7 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 		for _, read := range plan.Reads() {
 			tables = append(tables, read.Table)
 		}
-		if !s.Rows.CanRead(dataset, draw.Request.Claim.Days, tables) && !s.longShots.mayTry(draw) {
+		if !s.longShots.isDue(draw, s.Rows.CanRead(dataset, draw.Request.Claim.Days, tables)) {
 			return nil, client.ErrFinishing
 		}
 		if number, err = s.Ledger.NumberComputation(t.ctx, draw); err != nil {
@@ -39,6 +39,7 @@ func (s *Service) scanParts(draw *client.Draw, dataset *catalog.Dataset, plan *q
 			exact[i], err = s.Rows.Scan(t.ctx, dataset, part.Reads()[0].Table, s.firstScans.of(part, number))
 		}
 		if err != nil {
+			s.longShots.noteFailure(draw)
 			return nil, err
 		}
 	}
@@ -71,31 +72,38 @@ func (f *firstScans) of(plan *query.Plan, number uint64) *column.Scan {
 	return kept.first
 }
 
-// longShots spaces out a node's tries at jobs that lack some file, since a scan that fails still uses
-// up a number. It must not stop them: the vault may have that file, or the job may skip its days.
+// longShots spaces out a node's tries at jobs whose scans have failed, since each uses up a number. It must not
+// stop them even if a file is missing: the vault may have that, or the job may skip its days.
 type longShots struct {
 	mutex   sync.Mutex
 	byNonce map[string]longShot
 }
 
 type longShot struct {
-	triedAt time.Time
-	pause   time.Duration
+	failedAt time.Time
+	pause    time.Duration
 }
 
-func (l *longShots) mayTry(draw *client.Draw) bool {
+func (l *longShots) isDue(draw *client.Draw, hasAllFiles bool) bool {
+	const longestWithAllFiles = 15 * time.Second
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	last := l.byNonce[string(draw.Nonce)]
+	if hasAllFiles {
+		last.pause = min(last.pause/4, longestWithAllFiles)
+	}
+	return time.Since(last.failedAt) >= last.pause
+}
+
+func (l *longShots) noteFailure(draw *client.Draw) {
 	const firstPause, growth, longestPause, mostJobs = 2 * time.Second, 4, time.Hour, 1 << 17
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	last := l.byNonce[string(draw.Nonce)]
-	if time.Since(last.triedAt) < last.pause {
-		return false
-	}
 	if l.byNonce == nil || len(l.byNonce) == mostJobs {
 		l.byNonce = map[string]longShot{}
 	}
 	l.byNonce[string(draw.Nonce)] = longShot{time.Now(), min(max(firstPause, growth*last.pause), longestPause)}
-	return true
 }
 
 const mostUnstoredBytes = 32 << 20

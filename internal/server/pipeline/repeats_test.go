@@ -139,14 +139,24 @@ func TestAnotherTablesLostFilePutsNoPauseBetweenAJobsTries(t *testing.T) {
 
 func TestALongOutageOfRowsUsesUpFewNumbers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shots, tries := new(longShots), 0
-		for range 3600 {
-			if time.Sleep(time.Second); shots.mayTry(&client.Draw{}) {
-				tries++
+		for hasAllFiles, want := range map[bool]int{false: 7, true: 243} {
+			shots, tries := new(longShots), 0
+			for range 3600 {
+				if time.Sleep(time.Second); shots.isDue(&client.Draw{}, hasAllFiles) {
+					shots.noteFailure(&client.Draw{})
+					tries++
+				}
+			}
+			if tries != want {
+				t.Errorf("there were %d tries in an hour, and not %d", tries, want)
 			}
 		}
-		if tries != 7 {
-			t.Errorf("there were %d tries in an hour", tries)
-		}
 	})
+}
+
+func TestKnownManyFaultsGiveAPaidJobADelayOfOverFiveMinutes(t *testing.T) {
+	if numbered(&column.Scan{Jitter: 4 * time.Second}, 30).Jitter < 5*time.Minute {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: each scan of a charge gets a smaller share of its price of time")
 }

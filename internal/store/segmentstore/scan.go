@@ -116,6 +116,7 @@ func (s *Store) compile(ctx context.Context, revision *schema.Dataset, program *
 }
 
 func (s *Store) answer(ctx context.Context, pinned *catalog.Dataset, q *question) (*column.Partial, error) {
+	defer s.gathers.begin()()
 	g := &gather{store: s, question: q, first: q, dataset: pinned.ID, revision: pinned.Revision}
 	if last := pinned.LastLoad(q.days); last != nil {
 		g.pinVersion, g.pinHistory = last.Version, last.History
@@ -157,7 +158,8 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 	if err != nil {
 		return nil, err
 	}
-	if g.cost.Cells > scanning.MostCells(s.config.Admission) { // the caller has more memory, and as a last resort fetches the files
+	// The caller of too large a scan has more memory. As a last resort it fetches the files.
+	if g.cost.Cells > scanning.MostCells(s.config.Admission) || s.gathers.isStopping.Load() {
 		batches := decodeBatches(request.Batches)
 		for i := range batches {
 			if batches[i].isUntouched = true; i > 0 {
@@ -166,6 +168,7 @@ func (s *Store) serveScan(ctx context.Context, _ transport.NodeID, payload []byt
 		}
 		return proto.Marshal(&segmentstorepb.ScanReply{Skipped: encodeBatches(batches)})
 	}
+	defer s.gathers.begin()()
 	role := admission.Scanning
 	if len(request.Batches) > 1 {
 		role = admission.Relaying

@@ -126,6 +126,7 @@ type Store struct {
 	questions  recentQuestions
 	doubts     doubts
 	leftovers  leftovers
+	gathers    gathers
 	peers      scanning.Peers
 	progress   scanning.Progress
 	usage      scanning.Reader[string, vfs.DiskUsage] // so that a folder which hangs keeps one thread, however many ask

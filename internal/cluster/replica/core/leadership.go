@@ -136,6 +136,10 @@ func (r *replica) tickLeadership() {
 		seats[i].zone = r.node.Zone(nodeOf(seats[i].id))
 	}
 	if changes := nextChange(r.id, seats, wanted, l.offered); changes != nil {
+		if to := standIn(r.id, seats, wanted, changes); to != 0 {
+			r.handOver(to)
+			return
+		}
 		r.node.Logger.Info("changing a group's members", "group", r.group.id, "change", describe(changes))
 		delete(l.offered, nodeOf(changes[0].GetNodeId()))
 		r.changeMembers(changes)

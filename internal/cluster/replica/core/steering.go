@@ -51,10 +51,20 @@ func nextChange(self uint64, seats []seat, wanted []NodeID, offered map[NodeID]u
 	case ready != nil && outgoing != nil && voters == len(wanted):
 		return append(changes(pb.ConfChangeAddNode, ready.id), changes(pb.ConfChangeRemoveNode, outgoing.id)...)
 	case ready != nil:
-		// If the leader itself is surplus it hands over, and its successor removes it.
+		// A leader that is surplus, and finds no standIn, hands over afterwards. Its successor removes it.
 		return changes(pb.ConfChangeAddNode, ready.id)
 	}
 	return nil
+}
+
+// standIn returns a voter that should lead before some changes are made, or 0. A leader cannot give its own place to a learner.
+// It could only add a vote, and its zone might then have half of them. Another voter can swap the two, even if it is to leave as well.
+func standIn(self uint64, seats []seat, wanted []NodeID, planned []*pb.ConfChangeSingle) uint64 {
+	voters := slices.DeleteFunc(slices.Clone(seats), func(s seat) bool { return s.learner })
+	if len(planned) > 1 || planned[0].GetType() != pb.ConfChangeAddNode || len(voters) != len(wanted) {
+		return 0
+	}
+	return successor(self, withVault(unstrained(voters)), wanted, true)
 }
 
 // nextToLeave returns the surplus voter that is of least use, or else the one whose zone has most votes once ready has

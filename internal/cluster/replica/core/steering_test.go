@@ -1,6 +1,9 @@
 package core
 
-import "testing"
+import (
+	"cmp"
+	"testing"
+)
 
 func id(node NodeID) uint64 { return newReplicaID(node, 0) }
 
@@ -60,15 +63,17 @@ func TestSuccessor(t *testing.T) {
 
 func TestANewVoterTakesThePlaceOfOneInItsOwnZone(t *testing.T) {
 	for zone, want := range map[string]string{
-		"a": "promote the learner on node 4", // the leader then hands over
+		"a": "promote the learner on node 4, remove the old replica on node 1", // which led
 		"b": "promote the learner on node 4, remove the old replica on node 2",
 		"c": "promote the learner on node 4, remove the old replica on node 3",
 	} {
 		var seats []seat
 		for i, zone := range []string{"a", "b", "c", zone} {
-			seats = append(seats, seat{id: id(NodeID(i + 1)), zone: zone, learner: i == 3, follower: follower{caughtUp: true}})
+			seats = append(seats, seat{id: id(NodeID(i + 1)), zone: zone, learner: i == 3, follower: follower{caughtUp: true, fitTicks: min(i, 1)}})
 		}
-		if got := describe(nextChange(id(1), seats, []NodeID{4, 5, 6}, nil)); got != want {
+		wanted := []NodeID{4, 5, 6}
+		leader := cmp.Or(standIn(id(1), seats, wanted, nextChange(id(1), seats, wanted, nil)), id(1))
+		if got := describe(nextChange(leader, seats, wanted, nil)); got != want {
 			t.Errorf("in zone %s: got %q, want %q", zone, got, want)
 		}
 	}
