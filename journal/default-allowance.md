@@ -48,8 +48,10 @@ With no allowance, a hold that is open when an outage begins lasts until it ends
 | The shard itself, if it never said yes | A snapshot with memory from between the hold and the yes. The record's head is then in its log, so it is not even fenced. |
 
 In each case the node sees just what it would see had nothing been rolled back, and only the vault can tell the two apart.
-If every shard has lost the vault, the hold costs little, since no job can spend that budget anyway. If only the home has, the hold also stays on the sound shards.
-It then keeps out jobs that would fit there, until the home has its vault again. That is still open.
+If every shard has lost the vault, the hold costs little, since no job can spend that budget anyway. If only the home has, it [ships through another node](bugs/one-shards-outage-keeps-holds.md).
+
+The same rule bounds how slow a vault may be. A hold lasts through its own shard's write and then its home's, and each may first wait for one that is under way. With writes of over 15 seconds, no job across shards
+can both run and have its hold end within 30 seconds if it aborts, however long it may queue. Ration gives up at 10, and the range between was not tried.
 
 ## The cost
 

@@ -46,6 +46,7 @@ const (
 	LoadQueue
 	Waiters  // whether a PostgreSQL connection waits for a job
 	VaultKey // for a node that lacks the newest
+	VaultDetour
 )
 
 // MaxPayloadBytes bounds a call's request and its reply.

@@ -3,8 +3,11 @@ package leader
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"ration/internal/day"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/shipping"
 	"ration/internal/slicing"
 )
 
@@ -22,4 +25,36 @@ func TestKnownStoredCountersDoNotShrinkToFitTheNodesMemory(t *testing.T) {
 		t.Fatal("the bug has gone, so take it out of the README's known issues")
 	}
 	t.Skip("KNOWN BUG: counters that were stored before the upgrade, or under a larger leader, stay over a node's bound")
+}
+
+func TestKnownAHoldLastsWhileNoNodeCanWriteToTheVault(t *testing.T) {
+	c := newVaultedCluster(t, 2, &pb.Allowance{Limited: true})
+	for _, m := range c.members {
+		m.vault.slow = true
+	}
+	c.begin(newJob("wide", 0, day.RunDays, 10))
+	c.run(time.Second)
+	for _, m := range c.members {
+		m.vault.slow, m.vault.down, m.vault.barred = false, true, true
+	}
+	if c.run(time.Minute); c.block(0).Held == 0 {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: an abort binds only once the vault has it, so a hold outlasts its 30 seconds")
+}
+
+func TestKnownAWideJobIsPutOffIfAWriteToTheVaultTakesOverTenSeconds(t *testing.T) {
+	c := newVaultedCluster(t, 2, &pb.Allowance{Limited: true})
+	job := newJob("wide", 0, day.RunDays, 10)
+	m := c.members[1-c.homeOf(job)]
+	m.vault.slow = true
+	call := c.begin(job)
+	c.run(shipping.SilentAfter)
+	m.vault.slow, m.vault.down, m.vault.barred = false, true, true
+	c.run(longestVote)
+	m.vault.down = false
+	if pb.Decode[pb.Record](c.await(call).Record).State != pb.State_STATE_WAITING {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: a yes that waits so long becomes a no, in every attempt")
 }

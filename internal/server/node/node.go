@@ -197,7 +197,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		MayFound: n.mayFound, ConfirmWait: n.config.confirmWait(), Stalled: n.catalog.IsStalled,
 		Zone:     func(id replica.NodeID) string { return zoneOf(n.catalog.View(), id) },
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
-		Vault:    func(ctx context.Context) shipping.Files { return restore.Files(ctx, n.vault) },
+		Vault:    func(ctx context.Context) shipping.Files { return groupFiles{ctx, n} },
 		HasVault: n.vault.Named, LacksVault: n.vault.cannotShip,
 		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
@@ -255,6 +255,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.transport.Serve(transport.Status, n.serveStatus)
 	n.transport.Serve(transport.Vault, n.serveVaultOffer)
 	n.transport.Serve(transport.VaultKey, n.serveVaultKey)
+	n.transport.Serve(transport.VaultDetour, n.serveDetour)
 	n.transport.OnChange(n.forgetURL)
 
 	var loops sync.WaitGroup

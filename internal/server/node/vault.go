@@ -103,6 +103,7 @@ type vaultLink struct {
 	reached   atomic.Bool                 // by the last check, or there was no vault to reach
 	// unwritable is set while the vault can be read, and refuses this node's writes.
 	unwritable atomic.Pointer[vaultOutage]
+	route      atomic.Pointer[vaultRoute]
 	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
 	lacksRows, lacksAnswers atomic.Bool
 }
@@ -131,6 +132,7 @@ func newVaultLink(dir string, identity Identity) (*vaultLink, error) {
 		opened := l.current()
 		return opened.vault, opened.err
 	})
+	l.shipThrough(0)
 	l.reached.Store(l.reopen().err == vault.ErrNone)
 	return l, nil
 }

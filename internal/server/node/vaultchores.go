@@ -42,6 +42,7 @@ func (n *node) tendVault(ctx context.Context) {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
 	}
 	loops.Go(func() { repeat(ctx, recoveryInterval, func() { n.obeyRebuildOrders(ctx) }) })
+	loops.Go(func() { n.findDetours(ctx) })
 	n.watchVault(ctx)
 }
 

@@ -9,7 +9,7 @@ import signal
 import subprocess
 
 from lab import TMP, Cluster, write
-from steps import folder, healthy, memory, until
+from steps import folder, healthy, memory
 
 DAY = "2026-03-01"
 VAULT, AWAY = TMP / "vault", TMP / "away"
@@ -92,15 +92,6 @@ def run(c, *words, timeout=200):
 
 def every(c):
     return range(len(c.nodes))
-
-
-def attach(c, *flags, url=f"file://{VAULT}"):
-    c.cli("vault", "attach", url, "--dir", c.dir, *flags)
-    healthy(c)
-
-
-def await_vault(c):
-    assert until(lambda: not any(healthy(c)["vault"].get(lag) for lag in ("lag_entries", "answers_behind")))
 
 
 def signal_all(c, number):
