@@ -635,7 +635,8 @@ class Ledger:
     def count_forgotten_purchases(self) -> None:
         """Count each against its day's write-off and cap, unless its seal counts it."""
         earlier = self.earlier.purchases if self.earlier else {}
-        sealed = self.receipted_purchases | {(*name, cost) for name, (_, cost) in earlier.items()}
+        gone = earlier.items() - self.purchases.items()
+        sealed = self.receipted_purchases | {(*name, cost) for name, (_, cost) in gone}
         for _, day, cost in self.forgotten_purchases - sealed:
             self.forgotten.add(range(day, day + 1), cost)
             self.count(range(day, day + 1), cost, None)
@@ -1171,7 +1172,7 @@ def file_receipt(ledger: Ledger, seals: Table, number: int, receipt: Receipt) ->
     signed = ledger.terms_of(days, receipt.cost, receipt.sliced)
     analyst, terms = ledger.user_numbers.get(receipt.analyst), signed.pack()
     forgettable = ledger.may_be_forgotten(receipt)
-    if analyst == BUYER:
+    if analyst == BUYER and forgettable:
         ledger.receipted_purchases.add((receipt.job, days[0], receipt.cost))
     if not receipt.purchases:
         seals.add(receipt.seal, number, terms, receipt.answer, mark is None, forgettable)
@@ -1210,7 +1211,7 @@ def check_purchases(ledger: Ledger, receipt: Receipt, named: Purchases) -> Probl
     """Require a charge for each purchase, with the answer that was read, unless the export may lack it."""
     shards = map(ledger.shard_of, (*receipt.days[::RUN_DAYS], receipt.days[-1]))
     restored = {shard for shard in shards if ledger.is_restored_since(shard, receipt.catalog_version)}
-    marks, forgotten = [], set()
+    marks, forgotten, forgettable = [], set(), []
     for series, days, cost in named.runs:
         if days[0] not in receipt.days or days[-1] not in receipt.days:
             return Problem("missing_charge", "names shared tables outside its own days")
@@ -1218,18 +1219,23 @@ def check_purchases(ledger: Ledger, receipt: Receipt, named: Purchases) -> Probl
             job_id = f"{series}.{to_date(day)}"
             mark, paid = ledger.purchases.get((job_id, day), (b"", 0))
             marks.append(mark if cost in (0, paid) else b"")
+            paid_off = ledger.written_off[day] or day in ledger.exhausted
+            if may_be_forgotten := paid_off and ledger.shard_of(day) in restored:
+                forgettable.append((job_id, day, cost))
             if marks[-1] or day in ledger.unseen:
                 continue
             forgotten.add((job_id, day, cost))
-            if ledger.shard_of(day) not in restored or not (
-                ledger.written_off[day] or day in ledger.exhausted
-            ):
+            if not may_be_forgotten:
                 lacking = f"is made from a shared table whose charge for {to_date(day)} is not in the export"
                 return Problem("missing_charge", f"{lacking}. {OR_LATER}")
     if not marks:
         return Problem("missing_charge", "names no shared table")
-    if all(marks) and not restored and sha256(b"".join(marks)) != named.marks:
-        return Problem("two_answers", "is made from other shared tables than their charges paid for")
+    if all(marks) and sha256(b"".join(marks)) != named.marks:
+        if not forgettable:
+            return Problem("two_answers", "is made from other shared tables than their charges paid for")
+        # One was forgotten, and bought again. The receipt does not show which of several, so none is priced.
+        job_id, day, cost = forgettable[0]
+        forgotten = {(job_id, day, cost if len(forgettable) == 1 else 0)}
     ledger.unpriced_count += any(not cost for _, _, cost in forgotten)
     ledger.forgotten_purchases |= forgotten
     return None

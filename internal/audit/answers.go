@@ -113,7 +113,7 @@ func (v *verifier) addReceipt(line uint64, opened *receipt.Opened) {
 	if opened.Purchases == nil {
 		v.addSealUse(v.sealUseOf(line, opened))
 	}
-	if m.job.analyst == buyer {
+	if m.job.analyst == buyer && m.forgettable {
 		v.restores.purchases[forgottenPurchase{purchaseName{opened.Job, release.Days.First}, release.Cost}] = true
 	}
 	if m.job.analyst != 0 {

@@ -168,3 +168,20 @@ func TestNoRandomForgeryPassesEitherVerifier(t *testing.T) {
 		verifyBoth(t, evidence{export: export(), earlier: earlier, answers: b.answers}, CodeRolledBack)
 	}
 }
+
+func TestAWriteOffMustPayForAForgottenPurchaseThatWasBoughtAgain(t *testing.T) {
+	for writtenOff, codes := range map[privacy.Rho][]string{0: {CodeTwoAnswers}, tenthRho - 1: {CodeMissingCharge}, tenthRho: nil} {
+		b := newBooks(t, epsilonCap(t))
+		days := day.Range{First: weekOn(0).First, Last: weekOn(0).First}
+		release := b.release(days, privacy.Ask{Rho: "0.1"})
+		release.Cost, release.Noise, release.Nonce, release.Plan = 0, []byte("[]"), nil, nil
+		release.Purchases = receipt.AppendPurchases(nil, []receipt.Purchase{{Series: "1.a.0", Day: days.First, Cost: tenthRho}})
+		b.reply("free", release, nil)
+		b.restore(0, 0, writtenOff)
+		ada := b.analyst
+		b.analyst.id, b.analyst.name = buyer, budget.BuyerName
+		b.answer(receipt.PurchaseID("1.a.0", days.First), days, privacy.Ask{Rho: "0.1"})
+		b.analyst = ada
+		verifyBoth(t, evidence{export: b.export(), answers: b.answers, key: publicOf(key)}, codes...)
+	}
+}

@@ -43,6 +43,7 @@ func (v *verifier) notePurchase(charge ledger.Charge) {
 // A restore excuses a purchase only on a day with a write-off.
 func (v *verifier) faultOfPurchases(opened *receipt.Opened) (code, fault string, forgotten []forgottenPurchase) {
 	marks, hasAll := sha256.New(), true
+	var forgettable []forgottenPurchase
 	for _, run := range opened.Purchases.Runs {
 		if run.Days.Intersect(opened.Release.Days) != run.Days {
 			return CodeMissingCharge, "names shared tables outside its own days", nil
@@ -50,9 +51,13 @@ func (v *verifier) faultOfPurchases(opened *receipt.Opened) (code, fault string,
 		for of := run.Days.First; of <= run.Days.Last; of++ {
 			name := purchaseName{receipt.PurchaseID(run.Series, of), of}
 			charged, isCharged := v.purchases[name]
+			paidOff := v.writtenOff[of] > 0 || v.restores.stated[of] >= v.schema.DayCap()
+			mayBeForgotten := paidOff && v.isRestoredSince(of.Run().Shard(v.shards), opened.Release.CatalogVersion)
+			if mayBeForgotten {
+				forgettable = append(forgettable, forgottenPurchase{name, run.Cost})
+			}
 			if isCharged = isCharged && (run.Cost == 0 || run.Cost == charged.cost); !isCharged && !v.unseen.days[of] {
-				paidOff := v.writtenOff[of] > 0 || v.restores.stated[of] >= v.schema.DayCap()
-				if !paidOff || !v.isRestoredSince(of.Run().Shard(v.shards), opened.Release.CatalogVersion) {
+				if !mayBeForgotten {
 					return CodeMissingCharge, "is made from a shared table whose charge for " + of.String() + " is not in the export. " + orLater, nil
 				}
 				forgotten = append(forgotten, forgottenPurchase{name, run.Cost})
@@ -64,8 +69,13 @@ func (v *verifier) faultOfPurchases(opened *receipt.Opened) (code, fault string,
 	switch {
 	case len(opened.Purchases.Runs) == 0:
 		return CodeMissingCharge, "names no shared table", nil
-	case hasAll && [sha256.Size]byte(marks.Sum(nil)) != opened.Purchases.Marks && !v.mayBeBoughtAgain(opened):
+	case !hasAll || [sha256.Size]byte(marks.Sum(nil)) == opened.Purchases.Marks:
+	case len(forgettable) == 0:
 		return CodeTwoAnswers, "is made from other shared tables than their charges paid for", nil
+	case len(forgettable) == 1: // it was forgotten, and bought again
+		forgotten = forgettable
+	default: // the receipt does not show which, so none can be priced
+		forgotten = []forgottenPurchase{{purchaseName: forgettable[0].purchaseName}}
 	}
 	return "", "", forgotten
 }
@@ -85,19 +95,10 @@ func (v *verifier) noteForgottenPurchases(ofAnswer []forgottenPurchase) {
 // One that has its own receipt, or is in the earlier export, is counted by its seal instead.
 func (v *verifier) countForgottenPurchases() {
 	for p, hasReceipt := range v.restores.purchases {
-		if !hasReceipt && (v.earlier == nil || v.earlier.purchases[p.purchaseName].cost != p.cost) {
+		isInEarlier := v.earlier != nil && v.earlier.purchases[p.purchaseName].cost == p.cost && v.earlier.purchases[p.purchaseName] != v.purchases[p.purchaseName]
+		if !hasReceipt && !isInEarlier {
 			v.restores.forgotten.add(day.Range{First: p.day, Last: p.day}, p.cost)
 			v.committed.add(day.Range{First: p.day, Last: p.day}, p.cost)
 		}
 	}
-}
-
-// mayBeBoughtAgain reports whether a restore may have forgotten one of an answer's purchases, whose ID was then used again.
-func (v *verifier) mayBeBoughtAgain(opened *receipt.Opened) bool {
-	for _, shard := range ledger.ShardsOf(opened.Release.Days, v.shards) {
-		if v.isRestoredSince(shard, opened.Release.CatalogVersion) {
-			return true
-		}
-	}
-	return false
 }

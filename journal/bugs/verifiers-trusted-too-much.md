@@ -21,6 +21,7 @@ A tester of this change then passed off an edited answer as one of lookups, and 
 against the write-off and the cap, once however many answers name it, and take a charge of another cost for a missing one. A job stores that part of its receipt, so a retry of an older job keeps its bytes.
 Nothing can price the purchases in a receipt of 0.4.0, so such an answer stays under *Not seen*. The test is `TestAWriteOffMustPayForAForgottenPurchaseOnce`.
 A tester of this found that a purchase counted twice if its own receipt was given too, which failed an honest ledger: `TestAForgottenPurchaseCountsOnceWhateverElseShowsIt`.
+Another read that one which was bought again at the same cost was not counted at all, and needed no write-off. It now needs one, and is counted if only one of the answer's purchases could have been forgotten. Otherwise the receipt's one hash does not show which, and the answer is under *Not seen*: `TestAWriteOffMustPayForAForgottenPurchaseThatWasBoughtAgain`.
 
 **Cost.** `ration audit verify FILE` with no option now exits 1. A verifier keeps a hash for each change of the catalog.
 
