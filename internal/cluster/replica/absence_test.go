@@ -5,11 +5,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"ration/internal/cluster/replica/raftlog"
+	"ration/internal/cluster/transport/transporttest"
 	"ration/internal/cluster/uptime"
 )
 
@@ -58,4 +60,23 @@ func TestOnlyAnUnexplainedAbsenceCountsAsABoot(t *testing.T) {
 		m.close()
 		_ = ClearMemory(m.markFile)
 	}
+}
+
+func TestANodeHearsThatItIsContinuedWhileItOpensItsReplicas(t *testing.T) {
+	var h *Host
+	markFile := filepath.Join(t.TempDir(), "mark")
+	t.Cleanup(func() { _ = ClearMemory(markFile) })
+	h = New(Config{
+		Dir: t.TempDir(), MarkFile: markFile, FirstNodes: 1, MayFound: func() bool { return false }, Transport: transporttest.New(t, 1).Node(1),
+		Stalled: sync.OnceValue(func() bool { // which the first tick asks, within Start
+			for h.memory.pulse.continuedAt.Load() == 0 && syscall.Kill(os.Getpid(), syscall.SIGCONT) == nil {
+				time.Sleep(time.Millisecond)
+			}
+			return false
+		}),
+	})
+	if err := h.Start(); err != nil {
+		t.Fatal(err)
+	}
+	h.Close()
 }

@@ -157,17 +157,16 @@ func (h *Host) Start() error {
 	network.OnChange(h.nodeChanged)
 	network.OnSilent(h.router.NodeSilent)
 	network.OnQuiet(h.nodeQuiet)
-	mayBeRolledBack := h.config.Memory == raftlog.Memory(h.memory) && h.config.ConfirmWait == 0
-	if mayBeRolledBack {
+	if h.config.Memory == raftlog.Memory(h.memory) && h.config.ConfirmWait == 0 {
+		h.watchForAbsence()
 		h.memory.noteRunning()
 		network.OnClock(h.compareClock)
 	}
 	err = h.begin(nil)
 	if err != nil && !MayPass(err) && !errors.Is(err, raftlog.ErrStateLost) {
+		h.cancel()
+		h.tasks.Wait()
 		return errors.Join(err, h.markFile.Close(), lock.Close())
-	}
-	if mayBeRolledBack {
-		h.watchForAbsence()
 	}
 	h.tasks.Go(h.tick)
 	h.tasks.Go(h.tellWatchers)
