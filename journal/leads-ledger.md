@@ -12,7 +12,7 @@ A reader of the journal listed these as suspected faults of 0.4.0.
 | A shut-out analyst's request waits in a stalled node until the rule is lifted, and is then charged. | No fault. It is checked when it is decided, and a request that the network delays does the same. Cancelling the ID prevents it. | Read `leader.cancel`. `TestNoRouteUndoesAnythingIfItsRequestsArriveLate` delivers a job after its cancellation. |
 | Each analyst may always queue 100 jobs at each shard, whatever the memory. | True, and no crash was shown. A waiting job takes about 2 KiB, so on 16 shards it takes some 300 analysts with full queues to use 1 GiB. | Read `mayQueueNoMore`, with [the earlier measurement](bugs/waiting-jobs-pass-memory.md). |
 | A log with over one damaged bit, and one more lost disk, freeze a shard of three. | True, and the known issue of lost disks: that log may have had [the only copy of a charge](what-no-node-can-know.md). A restart now [keeps the survivor's jobs](bugs/restart-deletes-surviving-jobs.md). | Read |
-| With no vault, a catalog that loses most disks is dead for good. | True. The nodes' copies may lack a confirmed revocation, erasure or load, by the argument for a shard. It can now be [restarted for all but loads](restarting-the-catalog.md). | `lost-disks-end-all-loads.py` |
+| With no vault, a catalog that loses most disks is dead for good. | True. The nodes' copies may lack a confirmed revocation, erasure or load, by the argument for a shard. It can now be [restarted for all but loads](restarting-the-catalog.md). | `lost-disks-bar-new-days.py` |
 | The catalog's log is replayed at each start, and an export holds all its records in memory. | True, and no crash was shown. It grows by [about 250 bytes a load](thinning-the-catalog.md#what-is-not-solved). Many updates of a large schema were not tried. | Read `Catalog.Changes`. |
 | After a rollback, a file is found on a node that then deletes it, a trial counts lost rows, or a repeated update follows a load. | Not tried. Each now needs [a rollback that hides its lost time](lost-time.md#what-is-left), whose known issue says that loads can be undone. | Read [the three accounts](regaining-loads.md). |
 | Nobody is warned of a silent node if a handshake with it times out during a stall. | True, and harmless. Each node that uses it finds it silent after 0.5 seconds, where a warning would make that 0.15. | Read `followSilence`. |

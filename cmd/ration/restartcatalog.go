@@ -14,8 +14,8 @@ import (
 // catalogRestartWait allows for a copy of a long history.
 const catalogRestartWait = 10 * time.Minute
 
-const catalogRestartCost = `The cluster then takes no more rows, for good. Every operator's and steward's token is revoked, and
-sign-on is turned off. Analysts keep their tokens, jobs and answers.`
+const catalogRestartCost = `The cluster then takes no new day, for good. The tokens of operators, stewards and sources are
+revoked, and sign-on is turned off. Analysts keep their tokens, jobs and answers.`
 
 func newRestartCatalogCommand() *cobra.Command {
 	command := &cobra.Command{

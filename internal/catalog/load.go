@@ -145,8 +145,8 @@ func (v *View) checkLoad(d *Dataset, days day.Range, change *catalogpb.CommitLoa
 	switch current, _ := d.Version(days); {
 	case change.Refusal != nil:
 		return &Error{change.Refusal.Code, change.Refusal.Message}
-	case v.WindsDown && !bucket.Kind(change.Delivery.GetKind()).Withdraws():
-		return ErrWindingDown
+	case v.CheckNewDays(d, days) != nil && !bucket.Kind(change.Delivery.GetKind()).Withdraws():
+		return v.CheckNewDays(d, days)
 	case days.Len() == 0:
 		return refuse(CodeInvalid, "a load needs at least one day")
 	case d.IsRetired(days.First) && days != day.UndatedRange && !bucket.Kind(change.Delivery.GetKind()).Withdraws():

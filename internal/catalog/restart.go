@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
 	"ration/internal/kv"
 	"ration/internal/shipping"
 )
@@ -13,8 +14,13 @@ import (
 // A catalog that has lost its majority and has no vault goes on from a node's copy. That may lack
 // any number of changes, so it goes on only to wind the cluster down (journal/restarting-the-catalog.md).
 
-// ErrWindingDown refuses a load for good.
-var ErrWindingDown = refuse(CodeInvalid, "this cluster's catalog was restarted without a vault, so it takes no more rows: load later days into a new cluster")
+// CheckNewDays refuses a load that would create a day, once the cluster winds down. A lost change may have loaded that day.
+func (v *View) CheckNewDays(d *Dataset, days day.Range) error {
+	if _, missing := d.Version(days); v.WindsDown && missing != nil && days != day.UndatedRange {
+		return refuse(CodeInvalid, "this cluster's catalog was restarted without a vault, so it takes no new day such as %s: load later days into a new cluster", *missing)
+	}
+	return nil
+}
 
 // Restart makes an empty store the first state of a new epoch, from the node's copy.
 func (c *Catalog) Restart(epoch shipping.Epoch, store kv.Store, flush func()) error {
@@ -42,7 +48,7 @@ func (r restarter) Restore(epoch shipping.Epoch, _ []byte) {
 func (v *View) windDown(lastChange time.Time) {
 	v.WindsDown = true
 	for _, user := range v.users {
-		if user.Roles.Has(Operator) || user.Roles.Has(Steward) {
+		if user.Roles.Has(Operator) || user.Roles.Has(Steward) || user.Roles.Has(Source) {
 			v.setTokens(user, nil, v.Version)
 		}
 	}

@@ -68,7 +68,7 @@ func restoreEntry(group replica.GroupID, epoch shipping.Epoch, forfeits bool) *c
 func describeRestore(change *catalogpb.Restore) string {
 	switch group := replica.GroupID(change.Group); {
 	case group == Group && change.Forfeits:
-		return "any changes that no node's copy had, all later loads, sign-on, and the tokens of operators and stewards"
+		return "any changes that no node's copy had, all new days, sign-on, and the tokens of operators, stewards and sources"
 	case group == Group:
 		return "any changes that the catalog had not confirmed"
 	case change.Forfeits:

@@ -21,7 +21,7 @@ func restartCatalog(t *testing.T, cluster *clustertest.Cluster) *client.Client {
 	return cluster.Through(1)
 }
 
-func TestARestartedCatalogRevokesAndErasesAndTakesNoRows(t *testing.T) {
+func TestARestartedCatalogRevokesAndErasesAndTakesNoNewDay(t *testing.T) {
 	t.Parallel()
 	cluster, w := start(t, clustertest.Options{})
 	cluster.Run("user", "add", "ann", "--role", "analyst")
@@ -40,7 +40,8 @@ func TestARestartedCatalogRevokesAndErasesAndTakesNoRows(t *testing.T) {
 	cluster.Run("user", "revoke", "ann")
 	rows := filepath.Join(t.TempDir(), "rows.csv")
 	cluster.Run("synth", "--from", "2026-01-01", "--days", "1", "--rows", "50", "--out", rows)
-	refused(t, cluster, "takes no more rows", "load", "visits", rows, "--from", "2026-01-01", "--to", "2026-01-01")
+	refused(t, cluster, "takes no new day", "load", "visits", rows, "--from", "2026-01-01", "--to", "2026-01-01")
+	cluster.LoadMore("visits", visitsOn(loaded)) // as lost days need
 	cluster.Run("erase", "visits", "--patients", rows)
 	awaitProblem(t, cluster.Admin, "the catalog was restarted")
 	cluster.Run("cluster", "acknowledge")

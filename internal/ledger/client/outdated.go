@@ -25,6 +25,7 @@ func (e *environment) Replan(job *pb.Job, dataVersion uint64) bool {
 	replanner, plans := e.client.worker().(Replanner)
 	right := !plans || replanner.Replan(&request, dataVersion)
 	job.Sampler, job.Fingerprint, job.Searches = request.Sampler, request.Fingerprint, request.searchMessages()
+	job.Cells = uint32(request.Cells)
 	if wholes := request.Wholes.message(); wholes != nil {
 		job.Wholes = wholes
 	}

@@ -60,6 +60,9 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		record = &pb.Record{Job: job, SubmittedMillis: s.nowMillis}
 	case s.format >= FormatV4: // an upgrade may have mended the job's query while it waited
 		record.Job.Sampler, record.Job.Fingerprint, record.Job.Searches = job.Sampler, job.Fingerprint, job.Searches
+		if s.knowsMeanings() {
+			record.Job.Cells = job.Cells
+		}
 	}
 	if s.reuse(record, decide.Readable) {
 		return Result{Record: s.finish(record, pb.State_STATE_REUSED)}

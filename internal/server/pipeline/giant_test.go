@@ -89,3 +89,14 @@ func TestAChargedJobThatNoNodeHasMemoryForCanBeAbandoned(t *testing.T) {
 		return len(abandoned.Jobs) == 1
 	})
 }
+
+func TestAGiantJobThatStatedNoSizeGetsOneWhenItIsPlannedAgain(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	p, err := f.nodes[0].prepare(t.Context(), f.user, f.giantRequest())
+	f.must(err)
+	job := p.request(f.user, "job")
+	job.Cells = 0
+	if f.must(replanWaiting(f.catalog.View(), job, p.dataVersion)); job.Cells != p.Cells {
+		t.Errorf("it states %d totals, and has %d", job.Cells, p.Cells)
+	}
+}

@@ -99,6 +99,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	if loaded > dataset.Revision && plan.MayMissRows(statement, dataset.Schema, dataset.SchemaAt(loaded), priced.Days, askOf(request)) {
 		return errMissesRows
 	}
+	job.Cells = cmp.Or(job.Cells, giantCells(plan)) // release 0.4.0 stated none
 	today := resolved{plan, request, dataset}
 	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprint(), today.searches()
 	if priced.Sampler < query.SamplerBeside040 { // it has no scales, and is filed as its release would file it

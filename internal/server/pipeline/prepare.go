@@ -156,6 +156,14 @@ func (p prepared) claim(user *catalog.User) budget.Claim {
 	return budget.Claim{Analyst: budget.Analyst(user.ID), Days: p.Days, Cost: p.Cost, Sliced: p.Sliced()}
 }
 
+// giantCells returns a job's client.Request.Cells.
+func giantCells(plan *query.Plan) int {
+	if plan.Cells <= column.MaxCells030 {
+		return 0
+	}
+	return plan.Cells
+}
+
 // request returns the job as its home is to store it.
 func (p prepared) request(user *catalog.User, id string) *client.Request {
 	request := p.asked
@@ -165,12 +173,8 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 			wholes = query.Search{}
 		}
 	}
-	var cells int
-	if p.Cells > column.MaxCells030 {
-		cells = p.Cells
-	}
 	return &client.Request{
-		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: cells,
+		Wholes: client.Search(wholes), Whole: client.Search(whole), Cells: giantCells(p.Plan),
 		ID: id, Dataset: p.dataset.ID, Claim: p.claim(user), Text: identityOf(request), Meanings: p.meanings,
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),

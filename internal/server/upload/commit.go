@@ -49,14 +49,11 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	return reply, err
 }
 
-// explainCommit is explain, and also makes it final that a retirement or a restart of the catalog bars the load.
+// explainCommit is explain, and also makes it final that a retirement has overtaken the load.
 func (s *Service) explainCommit(t ticket, err error) error {
 	refusal, ok := errors.AsType[*catalog.Error](err)
 	if ok && refusal.Code == catalog.CodeInvalid && s.catalog.View().DatasetByID(t.Dataset).CheckNotRetired(t.Days) != nil {
 		return stop(apitypes.CodeLoadConflict, "%s", refusal.Message)
-	}
-	if ok && refusal.Message == catalog.ErrWindingDown.Error() {
-		return stop(apitypes.CodeNoRoom, "%s", refusal.Message)
 	}
 	return explain(err)
 }
@@ -109,6 +106,9 @@ func (s *Service) decide(ctx context.Context, c *candidate) (reply apitypes.Load
 		}
 		if err := checkStops(view.User(c.user.ID)); err != nil {
 			return reply, err
+		}
+		if err := view.CheckNewDays(dataset, c.Days); err != nil { // before any lost file is given up
+			return reply, stop(apitypes.CodeLoadConflict, "%v", err)
 		}
 		c.follow(view)
 		if err := c.checkOrder(dataset); err != nil {

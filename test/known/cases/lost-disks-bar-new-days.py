@@ -1,4 +1,4 @@
-"""With no vault, a catalog that loses two of its three disks takes no load again, even once it is restarted.
+"""With no vault, a catalog that loses two of its three disks takes no new day, even once it is restarted.
 
 Its shard is on other nodes. The control loses one disk.
 """
