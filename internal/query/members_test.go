@@ -361,6 +361,9 @@ func TestWhatAnOpenEndWouldDecideIsRefused(t *testing.T) {
 		"COUNT(*) FROM (SELECT DISTINCT patient_id, end_day FROM enrolment) t":                                                  false,
 		"SUM(n) FROM (SELECT COUNT(DISTINCT COALESCE(end_day, '9999-12-31')) n FROM enrolment GROUP BY patient_id) t":           true,
 
+		"SUM(n)" + windowed("SUM(amount)", "start_day, COALESCE(end_day, '9999-12-31')"): false,
+		"COUNT(*)" + months + " WHERE EXTRACT(year FROM m) IN (2026, 2040)":              true,
+
 		"COUNT(*)" + ends + " WHERE mean > 400":                       true,
 		"COUNT(*)" + ends + " WHERE mean > 60":                        false,
 		"COUNT(*)" + ends + " WHERE last - s > 10 * total":            true,

@@ -171,4 +171,7 @@ func compareRandomQueries(t *testing.T, randomQuery func(seed uint64) string) {
 	if t.Log(outcomes); outcomes["compared"] < *postgresQueries*8/10 {
 		t.Error("too few queries were compared")
 	}
+	if outcomes[syntax.Unsupported] > *postgresQueries/5000 {
+		t.Error("too many queries need more than 18 digits")
+	}
 }

@@ -54,18 +54,19 @@ var thresholdPhrases = map[string][]string{
 	"question": {"SELECT COUNT(*) FROM {patients} WHERE {test}", "SELECT {test}, COUNT(*) FROM {patients} GROUP BY 1"},
 }
 
-func thresholdPhrase(random *rand.Rand, name string, depth int) (text string) {
+// phraseOf writes a random phrase, in which a term that lies too deep is a leaf.
+func phraseOf(grammar map[string][]string, random *rand.Rand, name string, depth int) (text string) {
 	if name == "term" {
 		if depth--; depth < 0 {
 			name = "leaf"
 		}
 	}
-	forms := thresholdPhrases[name]
+	forms := grammar[name]
 	for rest := forms[random.IntN(len(forms))]; rest != ""; {
 		before, after, found := strings.Cut(rest, "{")
 		name, rest, _ = strings.Cut(after, "}")
 		if text += before; found {
-			text += thresholdPhrase(random, name, depth)
+			text += phraseOf(grammar, random, name, depth)
 		}
 	}
 	return text
@@ -87,7 +88,7 @@ func TestRandomThresholdsAgreeWithPostgreSQL(t *testing.T) {
 	t.Parallel()
 	var queries []string
 	for i := range *postgresQueries / 5 {
-		queries = append(queries, thresholdPhrase(rand.New(rand.NewPCG(*postgresSeed+i, 12)), "question", 1+int(i%3)))
+		queries = append(queries, phraseOf(thresholdPhrases, rand.New(rand.NewPCG(*postgresSeed+i, 12)), "question", 1+int(i%3)))
 	}
 	rows, outcomes := patientsOnThresholds(*postgresSeed), map[string]int{}
 	const nullAt = "CREATE FUNCTION null_at(x numeric, y numeric) RETURNS numeric IMMUTABLE RETURN CASE WHEN ROUND(x, 50) <> y THEN x END;"

@@ -16,7 +16,7 @@ func (l *lowering) group(relation *tree.Relation, above need) rows {
 	keys, calls := relation.Columns[:relation.Keys], above.among(relation.Columns[relation.Keys:])
 	input := l.input(relation.Inputs[0], need{distinct: ignoreRepeats(calls)}, definitions(slices.Concat(keys, calls))...)
 	l.checkPartition(relation, input, definitions(keys))
-	l.checkOpenTies(definitions(keys)...)
+	l.checkOpenKeys(definitions(keys)...)
 	keyed := l.computed(input, keys)
 	for _, key := range keys {
 		l.on(keyed).told(keyed.values[key])
@@ -143,7 +143,7 @@ func (c compiler) argumentOf(call *tree.Expr) (cohort.Function, value) {
 		argument = c.compile(call.Args[0])
 	}
 	if clauses.Distinct && function == cohort.Count {
-		c.checkOpenTies(call.Args...)
+		c.checkOpenKeys(call.Args...)
 		function, argument = cohort.CountDistinct, c.told(argument)
 	}
 	c.noteUndeclared(call)

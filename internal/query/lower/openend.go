@@ -20,8 +20,10 @@ type drift struct {
 	rises bool
 	// via lists the aggregates, windows and series that the end has passed through, each of which can take it to another row.
 	via []*tree.Column
-	// isPartial says that a CASE or a FILTER keeps some open spans from moving the value.
-	isPartial bool
+	// partialIn is the last CASE, FILTER or default that keeps some open spans from moving the value, or nil.
+	partialIn *expr.Node
+	// isBent says that more has been done to the end than adding to it, so two open spans may not keep their order.
+	isBent bool
 	// stored bounds the value on an open span, and actual is what it would be with an end of 9999-12-31.
 	stored, actual expr.Range
 }
@@ -35,7 +37,31 @@ func (l *lowering) checkClosed(drifts []drift, offset int) {
 	for _, condition := range append(termsOf(l.aggregate.Select.Where), ofKeys...) {
 		drifts = l.given(drifts, l.bind(condition), true)
 	}
-	for r := range l.aggregate.Input.Walk {
+	l.checkClosedIn(l.aggregate.Input, drifts, offset)
+}
+
+// checkClosedEarly is checkClosed for a test or an order. A condition comes too late for that once an operator has compared the span with others.
+func (l *lowering) checkClosedEarly(drifts []drift, offset int) {
+	for _, d := range drifts {
+		var lowest *tree.Relation
+		source := append([]*tree.Column{d.end}, d.via...)[len(d.via)]
+		for r := l.aggregate.Input; r != source.Of; {
+			i := slices.IndexFunc(r.Inputs, func(input *tree.Relation) bool { return holds(input, source) })
+			if r.Op == tree.Window || r.Op == tree.Top || r.Op == tree.Group || r.Op == tree.Join && (r.Kind == tree.Full || r.Kind != tree.Inner && i == 1) {
+				lowest = r
+			}
+			r = r.Inputs[i]
+		}
+		if lowest == nil {
+			l.checkClosed([]drift{d}, offset)
+		} else {
+			l.checkClosedIn(lowest, []drift{d}, offset)
+		}
+	}
+}
+
+func (l *lowering) checkClosedIn(scope *tree.Relation, drifts []drift, offset int) {
+	for r := range scope.Walk {
 		isOnTheLeft := func(d drift) bool { return !holds(r.Inputs[1], d.end) }
 		if !filtersAllInputs(r) && (r.Op != tree.Join || r.Kind != tree.Left || slices.ContainsFunc(drifts, isOnTheLeft)) {
 			continue
@@ -97,11 +123,12 @@ func (l *lowering) driftsOfColumn(c *tree.Column) []drift {
 		}
 	case c.Of.Op == tree.Window || tree.IsAggregate(c.Value):
 		drifts = passing(l.driftsOfCall(c.Value), c)
-		if clausesOf(c.Value).Filter != nil {
-			drifts = partial(drifts)
+		passesOverNull := func(d drift) bool { return l.mayBeNullBeside(d, l.bind(c.Value.Args[0])) }
+		if len(drifts) > 0 && (clausesOf(c.Value).Filter != nil || slices.ContainsFunc(l.driftsOfCall(c.Value), passesOverNull)) {
+			drifts = partial(drifts, c.Variable)
 		}
 		if len(c.Value.Args) == 3 { // the default of LAG or LEAD, which is of the row itself
-			drifts = together(drifts, partial(l.driftsOfExpr(c.Value.Args[2])))
+			drifts = together(drifts, partial(l.driftsOfExpr(c.Value.Args[2]), c.Variable))
 		}
 		if c.Value.Text == "avg" {
 			l.dilute(drifts, c)
@@ -131,7 +158,7 @@ func (l *lowering) findDrifts(n *expr.Node) (drifts []drift) {
 	case l.readsOnlyAnEnd(n) && n.Type != expr.Date && l.atEnd(n, l.endIn(l.columns[n.Reads]).Max) == l.atEnd(n, int64(expr.LastDay)):
 		return nil
 	case n.Op == expr.Case:
-		return l.driftsOfChoice(n.Args)
+		return l.driftsOfChoice(n, n.Args)
 	case n.Function == expr.Smaller || n.Function == expr.Larger:
 		return l.driftsOfExtreme(n)
 	}
@@ -140,6 +167,7 @@ func (l *lowering) findDrifts(n *expr.Node) (drifts []drift) {
 	for i, arg := range n.Args {
 		for _, own := range l.driftsOf(arg) {
 			own.rises = own.rises != (negates || i == 1 && (n.Function == expr.Minus || n.Function == expr.Over || n.Function == expr.Quotient))
+			own.isBent = own.isBent || n.Function != expr.Plus && n.Function != expr.Minus && n.Function != expr.AddDays
 			for _, others := range l.rangesBeside(n, i) {
 				if d := l.throughBoth(own, n, i, others); !d.isSettled() {
 					drifts = together(drifts, []drift{d})
@@ -159,7 +187,10 @@ func (l *lowering) driftsOfExtreme(n *expr.Node) (drifts []drift) {
 			switch usual := l.usualRanges(n.Args); {
 			case !meetsCap(d):
 				d = d.through(n, i, usual)
-			case slices.ContainsFunc(sides[1-i], meetsCap), len(sides[1-i]) == 0 && d.fallsShortOf(usual[1-i].Union(l.rangeAtLastDay(n.Args[1-i]))):
+			case d.fallsShortOf(usual[1-i]):
+				d.actual, d.isBent, d.partialIn = d.actual.Union(d.stored), true, n
+			case slices.ContainsFunc(sides[1-i], meetsCap), d.fallsShortOf(l.rangeAtLastDay(n.Args[1-i])):
+				d.partialIn = n
 			default:
 				continue
 			}
@@ -178,7 +209,7 @@ func (l *lowering) readsOnlyAnEnd(n *expr.Node) bool {
 	if c.Value != nil && c.Value.Text == "max" && tree.IsAggregate(c.Value) {
 		c = tree.ColumnOf(c.Value.Args[0])
 	}
-	return c != nil && c.Of.Op == tree.Table && l.endIn(c) != nil
+	return c != nil && c.Of.Op == tree.Table && l.endIn(l.columns[n.Reads]) != nil
 }
 
 func (l *lowering) atEnd(n *expr.Node, date int64) expr.Value {
@@ -193,25 +224,25 @@ func isTest(n *expr.Node) bool {
 	return n.Type == expr.Boolean || n.Op == expr.In || n.Op == expr.IsNull || n.Function == expr.Less || n.Function == expr.AtMost
 }
 
-func (l *lowering) driftsOfChoice(arms []*expr.Node) []drift {
+func (l *lowering) driftsOfChoice(n *expr.Node, arms []*expr.Node) []drift {
 	if len(arms) == 1 {
 		return l.driftsOf(arms[0])
 	} else if isExtreme(arms) {
 		drifts := l.driftsOf(arms[1])
 		for i, side := range arms[1].Args {
 			if l.mayBeNull(arms[1].Args[1-i]) { // and then caps nothing
-				drifts = together(drifts, l.driftsOf(side))
+				drifts = together(drifts, partial(l.driftsOf(side), arms[1]))
 			}
 		}
 		return drifts
 	}
 	taken := func(drifts []drift, outcome bool) []drift {
 		if drifts = l.given(drifts, arms[0], outcome); len(l.given(drifts, arms[0], !outcome)) > 0 {
-			return partial(drifts)
+			return partial(drifts, n)
 		}
 		return drifts
 	}
-	return together(taken(l.driftsOf(arms[1]), true), taken(l.driftsOfChoice(arms[2:]), false))
+	return together(taken(l.driftsOf(arms[1]), true), taken(l.driftsOfChoice(n, arms[2:]), false))
 }
 
 // isExtreme recognises the arms of LEAST or GREATEST. See choice.
@@ -246,6 +277,13 @@ func (l *lowering) mayBeNullUnless(n *expr.Node, hasValue func(*tree.Column) boo
 	return mayBeNull(n.Args[len(n.Args)-1])
 }
 
+// mayBeNullBeside is mayBeNull, on a row where a drift's end is open.
+func (l *lowering) mayBeNullBeside(d drift, n *expr.Node) bool {
+	return l.mayBeNullUnless(n, func(c *tree.Column) bool {
+		return slices.ContainsFunc(l.driftsOfColumn(c), func(own drift) bool { return own.end == d.end && slices.Equal(own.via, d.via) })
+	})
+}
+
 func (l *lowering) columnMayBeNull(c *tree.Column) bool {
 	switch call := c.Value; {
 	case c.IsPadded():
@@ -274,11 +312,6 @@ func (l *lowering) given(drifts []drift, test *expr.Node, outcome bool) []drift 
 
 // givenEither is given, for a test that has the outcome, or is NULL if orNull is set.
 func (l *lowering) givenEither(drifts []drift, test *expr.Node, outcome, orNull bool) []drift {
-	mayBeNullBeside := func(d drift, n *expr.Node) bool {
-		return l.mayBeNullUnless(n, func(c *tree.Column) bool {
-			return slices.ContainsFunc(l.driftsOfColumn(c), func(own drift) bool { return own.end == d.end && slices.Equal(own.via, d.via) })
-		})
-	}
 	var limited []drift
 	switch l.spend(1); {
 	case len(drifts) == 0:
@@ -307,7 +340,7 @@ func (l *lowering) givenEither(drifts []drift, test *expr.Node, outcome, orNull 
 		}
 		return possible
 	case test.Op == expr.IsNull && outcome:
-		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return mayBeNullBeside(d, test.Args[0]) })
+		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return l.mayBeNullBeside(d, test.Args[0]) })
 	case test.Op == expr.In && outcome && !orNull:
 		limited = slices.DeleteFunc(slices.Clone(l.driftsOf(test.Args[0])), func(d drift) bool { return l.decides(d, test, 0) })
 	case test.Function == expr.Less || test.Function == expr.AtMost:
@@ -316,7 +349,7 @@ func (l *lowering) givenEither(drifts []drift, test *expr.Node, outcome, orNull 
 			mayPass := func(d drift) bool {
 				keepsPace := func(other drift) bool { return other.rises == d.rises }
 				liesBeyond := func(ranges []expr.Range) bool { return d.fallsShortOf(ranges[1-i]) }
-				return d.rises != isLower || orNull && mayBeNullBeside(d, test) || slices.ContainsFunc(l.driftsOf(test.Args[1-i]), keepsPace) ||
+				return d.rises != isLower || orNull && l.mayBeNullBeside(d, test) || slices.ContainsFunc(l.driftsOf(test.Args[1-i]), keepsPace) ||
 					slices.ContainsFunc(l.rangesBeside(test, i), liesBeyond) || l.decides(d, test, i)
 			}
 			limited = append(limited, slices.DeleteFunc(slices.Clone(l.driftsOf(side)), mayPass)...)
@@ -330,7 +363,7 @@ func (l *lowering) givenEither(drifts []drift, test *expr.Node, outcome, orNull 
 // bounds reports whether a limit on the value that has one drift shows that another's end is not open. The end of the span before, or
 // a patient's earliest end, says nothing of this span's. Their latest end does.
 func (d drift) bounds(other drift) bool {
-	if d.end != other.end || d.isPartial && !other.isPartial {
+	if d.end != other.end || d.partialIn != nil && !d.isPartialLike(other) {
 		return false
 	} else if slices.Equal(d.via, other.via) {
 		return true
@@ -338,7 +371,7 @@ func (d drift) bounds(other drift) bool {
 		return other.via[0].Until != nil && len(other.via) == 1
 	}
 	last := d.via[len(d.via)-1]
-	if last.Value == nil || d.isPartial {
+	if last.Value == nil || d.partialIn != nil {
 		return false
 	}
 	function, over := functions[last.Value.Text], clausesOf(last.Value).Over
@@ -365,9 +398,13 @@ func passing(drifts []drift, c *tree.Column) (passed []drift) {
 	return passed
 }
 
-func partial(drifts []drift) (marked []drift) {
+func (d drift) isPartialLike(other drift) bool {
+	return d.partialIn == other.partialIn || d.partialIn != nil && other.partialIn != nil && expr.Equal(d.partialIn, other.partialIn)
+}
+
+func partial(drifts []drift, in *expr.Node) (marked []drift) {
 	for _, d := range drifts {
-		d.isPartial = true
+		d.partialIn = in
 		marked = append(marked, d)
 	}
 	return marked
@@ -378,11 +415,12 @@ func together(a, b []drift) []drift {
 	both := slices.Clone(a)
 	for _, d := range b {
 		if i := slices.IndexFunc(both, func(other drift) bool {
-			return other.end == d.end && other.rises == d.rises && other.isPartial == d.isPartial && slices.Equal(other.via, d.via)
+			return other.end == d.end && other.rises == d.rises && other.isPartialLike(d) && slices.Equal(other.via, d.via)
 		}); i < 0 {
 			both = append(both, d)
 		} else {
 			both[i].stored, both[i].actual = both[i].stored.Union(d.stored), both[i].actual.Union(d.actual)
+			both[i].isBent = both[i].isBent || d.isBent
 		}
 	}
 	return both

@@ -152,7 +152,8 @@ func (l *lowering) dilute(drifts []drift, mean *tree.Column) {
 func (l *lowering) driftsOfSeries(c *tree.Column) []drift {
 	const year = 366
 	last := l.usualRangeOfColumn(c).High
-	if last.IsNull() || last != c.Latest && (last.Int() <= int64(l.days.Last) || last.Int() < c.Latest.Int()-year) {
+	isCutShort := last.IsNull() || last != c.Latest && (last.Int() <= int64(l.days.Last) || last.Int() < c.Latest.Int()-year)
+	if isCutShort && len(c.Later) == 0 {
 		return nil
 	}
 	return passing(l.driftsOfExpr(c.Until), c)
@@ -284,7 +285,7 @@ func (l *lowering) throughBoth(d drift, n *expr.Node, argument int, usual []expr
 		}
 		var own drift
 		for _, other := range l.driftsOf(arg) {
-			if other.end == d.end && !other.isPartial && slices.Equal(other.via, d.via) {
+			if other.end == d.end && other.partialIn == nil && slices.Equal(other.via, d.via) {
 				own.stored, own.actual = own.stored.Union(other.stored), own.actual.Union(other.actual)
 				stored[i], actual[i] = own.stored, own.actual
 			}
@@ -316,28 +317,37 @@ func (d drift) fallsShortOf(limit expr.Range) bool {
 	return d.rises && expr.Compare(d.stored.Low, limit.High) < 0 || !d.rises && expr.Compare(d.stored.High, limit.Low) > 0
 }
 
-// checkOpenOrder refuses to sort by a value that puts some rows between the stored end of an open span and the actual one, as
-// COALESCE(end_date, '2099-12-31') does. With 9999-12-31 those rows should tie, which matters only if a later key sorts them.
-func (l *lowering) checkOpenOrder(order []syntax.Order) {
+// checkOpenOrder is checkOpenKeys for an order. Unless it has peers, rows that tie on its last key may come either way.
+// Two open spans of a patient are taken not to tie on an earlier date, or the usual ORDER BY start, COALESCE(end, '9999-12-31') could not run.
+func (l *lowering) checkOpenOrder(order []syntax.Order, hasPeers bool) {
+	followsDate := false
 	for i, term := range order {
-		l.checkOpenKey(term.Expr, l.usualRange)
-		if l.readsSpans && (i < len(order)-1 || l.bind(term.Expr).Type != expr.Date) {
-			l.checkOpenTies(term.Expr)
-		}
+		l.checkOpenKey(term.Expr, followsDate || !hasPeers && i == len(order)-1)
+		followsDate = followsDate || l.readsSpans && l.bind(term.Expr).Type == expr.Date
 	}
 }
 
-// checkOpenTies refuses to tell rows apart by a value that should be the same for an open span as for a 9999-12-31 of the query's own.
-func (l *lowering) checkOpenTies(keys ...*tree.Expr) {
+// checkOpenKeys refuses to sort rows or tell them apart by a value, unless open spans are sure to have the same places at both dates.
+func (l *lowering) checkOpenKeys(keys ...*tree.Expr) {
 	for _, key := range keys {
-		l.checkOpenKey(key, l.rangeAtLastDay)
+		l.checkOpenKey(key, false)
 	}
 }
 
-func (l *lowering) checkOpenKey(key *tree.Expr, ofOtherRows func(*expr.Node) expr.Range) {
-	if l.readsSpans && !l.seeksDays {
-		l.checkClosed(slices.DeleteFunc(slices.Clone(l.driftsOfExpr(key)), func(d drift) bool { return !d.fallsShortOf(ofOtherRows(l.bind(key))) }), key.Offset)
+func (l *lowering) checkOpenKey(key *tree.Expr, maySplitTies bool) {
+	if !l.readsSpans || l.seeksDays {
+		return
 	}
+	l.checkClosedEarly(slices.DeleteFunc(slices.Clone(l.driftsOfExpr(key)), func(d drift) bool {
+		n := l.bind(key)
+		others := l.usualRange(n)
+		if !maySplitTies || n.Type != expr.Date {
+			others = others.Union(l.rangeAtLastDay(n))
+		}
+		own := d.stored.Union(d.actual)
+		keepsOrder := !d.isBent || d.stored.Low == d.stored.High && d.actual.Low == d.actual.High
+		return keepsOrder && isKnown(own) && isKnown(others) && (expr.Compare(own.Low, others.High) > 0 || expr.Compare(own.High, others.Low) < 0)
+	}), key.Offset)
 }
 
 // checkOpenTests refuses any comparison that has been bound, if it tells the stored end of an open span from the actual one.
@@ -353,7 +363,7 @@ func (l *lowering) checkOpenTests() {
 	for _, test := range l.comparisons {
 		for side, arg := range test.Args {
 			if drifts := l.driftsOf(arg); len(drifts) > 0 {
-				l.checkClosed(slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool { return !l.decides(d, test, side) }), test.Offset)
+				l.checkClosedEarly(slices.DeleteFunc(slices.Clone(drifts), func(d drift) bool { return !l.decides(d, test, side) }), test.Offset)
 			}
 		}
 	}

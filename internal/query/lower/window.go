@@ -12,8 +12,8 @@ import (
 // sorted returns a Window or a Top over r. Constants, such as the patient, divide and sort nothing.
 func (l *lowering) sorted(op cohort.Operator, r rows, partition []*tree.Expr, order []syntax.Order) rows {
 	c, node := l.on(r), &cohort.Node{Op: op}
-	l.checkOpenOrder(order)
-	l.checkOpenTies(partition...)
+	l.checkOpenOrder(order, false)
+	l.checkOpenKeys(partition...)
 	if r.correlated {
 		for _, column := range l.outer.columns {
 			partition = append(slices.Clip(partition), column.At(0))
@@ -64,9 +64,7 @@ func (l *lowering) window(relation *tree.Relation, above need) rows {
 	for _, column := range calls {
 		call, over := column.Value, column.Value.Over
 		l.checkPartition(relation, r, over.Partition)
-		if !tree.DependsOnTies(call) {
-			l.checkOpenTies(tree.SortKeys(over.Order)...)
-		}
+		l.checkOpenOrder(over.Order, !tree.DependsOnTies(call))
 		place := func(n int) int { return min(max(n, -cohort.Unbounded), cohort.Unbounded) }
 		frame := cohort.Frame{From: place(over.From), To: place(over.To), Peers: !over.Rows}
 		switch {

@@ -182,6 +182,9 @@ func (b *binder) computed(r *Relation) *Relation {
 	if r.Inputs == nil || slices.ContainsFunc(r.Inputs, func(input *Relation) bool { return input.Op != Public }) || b.isCorrelated(r) {
 		return r
 	}
+	if columns := r.Inputs[0].Columns; r.Op == Filter && len(columns) == 1 && columns[0].Until != nil {
+		b.filterLater(columns[0], r.Conditions)
+	}
 	whole := r.Inputs[0].lookup
 	filtersLookup := r.Op == Filter && whole != nil && whole.filtered != nil
 	var name [sha256.Size]byte

@@ -3,7 +3,9 @@ package tree
 import (
 	"slices"
 	"strings"
+	"time"
 
+	"ration/internal/day"
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
@@ -34,6 +36,21 @@ func (b *binder) rowSeries(s *syntax.FromItem, outer, beside *scope) (_ *Relatio
 		r.Columns[0].Until, r.Columns[0].Latest = last, r.Rows[len(r.Rows)-1][0]
 	}
 	return r, names, []*Expr{operator(">=", each, first), operator("<=", each, last)}
+}
+
+// filterLater tries a filter of a row's series on the months of the hundred years after its Latest.
+func (b *binder) filterLater(series *Column, conditions []*Expr) {
+	const months = 1200
+	if year, month, _ := day.Day(series.Latest.Int()).Time().Date(); series.Later == nil {
+		for later := range time.Month(months) {
+			series.Later = append(series.Later, expr.Whole(int64(day.Date(year+int(month+later)/12, (month+later)%12+1, 1))))
+		}
+	}
+	apart := *b // so that a job of an earlier sampler keeps all of its steps
+	apart.steps = maxSteps
+	for _, test := range apart.compile(layoutOf([]*Column{series}), conditions...) {
+		series.Later = slices.DeleteFunc(series.Later, func(date expr.Value) bool { return !test.on([]expr.Value{date}).IsTrue() })
+	}
 }
 
 // startsOnItsStep reports whether every row's series is a part of the same one.

@@ -146,6 +146,8 @@ type Column struct {
 	// Until is where a row's own generate_series ends, if the column is one. Latest is the last value that the schema allows it.
 	Until  *Expr
 	Latest expr.Value
+	// Later has some dates after that which pass its filters. It is nil until it has met one.
+	Later []expr.Value
 
 	timestamp bool
 	paddings  int // the outer joins above it that can make it NULL
