@@ -17,9 +17,17 @@ A reader of the journal listed these as suspected faults of 0.4.0.
 | After a rollback, a file is found on a node that then deletes it, a trial counts lost rows, or a repeated update follows a load. | Not tried. Each now needs [a rollback that hides its lost time](lost-time.md#what-is-left), whose known issue says that loads can be undone. | Read [the three accounts](regaining-loads.md). |
 | Nobody is warned of a silent node if a handshake with it times out during a stall. | True, and harmless. Each node that uses it finds it silent after 0.5 seconds, where a warning would make that 0.15. | Read `followSilence`. |
 | After `restart-shard`, a job on shared tables got `no_majority` from a sound shard. | [Fixed](bugs/stale-free-answer-says-no-majority.md). The cause is by reading, and the run was not repeated. | `TestAnAnswerFromBeforeARestoreIsWorkedOutAgain` |
+| A node that goes back to 0.4.0, and is upgraded again, counts as booted. | True, and left: it only waits, and only beside a dead peer. Release 0.4.0 rewrites the mark and not its stamp or the pulse, which is how a restored copy looks. | Seen twice by a tester. Read `Keep` in both releases. |
+| A resumed snapshot whose process is killed while it waits for `SIGCONT` passes for a restart. | Fixed. The process first makes its stored pulse too old. | `TestAProcessThatDiesWhileItAwaitsItsSignalLeavesItsAbsenceToTheNext` |
+| During an upgrade, `restart-shard` through a node of 0.4.0 forgets the survivor's jobs. | True. That node founds the epoch by itself, with [its own bug](bugs/restart-deletes-surviving-jobs.md). The upgrade steps say so. | Seen by a tester |
+| The verifiers pass over a forgotten purchase that is bought again. | [Fixed](bugs/verifiers-trusted-too-much.md). | `TestAWriteOffMustPayForAForgottenPurchaseThatWasBoughtAgain` |
 | In bursts above the peak rate, 182 of 64,000 jobs got no reply, and 209 got 429. | Not tried, since it needs a machine to itself. | |
 
 ## Stored counters of slices
 
 Counters that are over a node's bound could be shrunk only by a fold. A verifier must know of each fold, and learns of them from the catalog's loads and the restores. A fold that a shard made by itself would give totals that no verifier can work out.
-Holds name their counters by a version of the catalog too. So it needs a new change in the catalog that gives days a version without rows, and that every reader of loads passes over. That was not built.
+Holds name their counters by a version of the catalog too. So it needs a new change in the catalog that gives days a version without rows, and that every reader of loads passes over.
+
+The change that heals a fork is such a one, so it was tried in the leader's scripted cluster, on a day where 100 values had each spent 60% of the cap. The counters fell from 66,000 bytes to none.
+But a job on a fresh value, which ran without the fold, was then refused for good: a fold counts the fullest value's spend against all. That can't be undone, and more memory can be bought, so no node does it unasked.
+No fold is free either. If two states of the counters become one, some job fits only one of them, and must then be refused.

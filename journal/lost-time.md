@@ -38,7 +38,7 @@ It notes its uptime in the machine's memory while it runs. It counts as booted i
 - it starts over ten minutes after it last ran.
 
 **Why that narrows the case.** Let a snapshot be T old, and let the hypervisor add F to the uptime. The peers' leads grow by T − F, and the node's own gap is at least F.
-So a snapshot of a running node is noticed if T is over 61 seconds, whatever F is. One of a machine whose node was down is noticed if T is over ten minutes and a second. The gap is checked
+So a snapshot of a running node is noticed if T is over 61 seconds, whatever F is, unless the process is killed before it runs again. One of a machine whose node was down is noticed if T is over ten minutes and a second. The gap is checked
 in each greeting, so by the argument above no peer is heard first. It takes no peer's clock, so it also holds if the peers have booted, or were put back too.
 
 **Why no single failure waits.** A booted replica is confirmed by its peers in one round trip if they are all up. A cut leaves no gap, nor does a peer's death.

@@ -15,7 +15,8 @@ import (
 const catalogRestartWait = 10 * time.Minute
 
 const catalogRestartCost = `The cluster then takes no new day, for good. The tokens of operators, stewards and sources are
-revoked, and sign-on is turned off. Analysts keep their tokens, jobs and answers.`
+revoked, and sign-on is turned off. That cancels its users' waiting jobs. Other analysts keep their
+tokens and jobs, and no answer is lost.`
 
 func newRestartCatalogCommand() *cobra.Command {
 	command := &cobra.Command{

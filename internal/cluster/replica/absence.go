@@ -81,18 +81,19 @@ func (m *machineMemory) absenceUntil(now time.Duration) time.Duration {
 		if _, err := binary.Decode(m.load(pulseName), binary.LittleEndian, &ranAt); err != nil || now-ranAt <= longestRestart {
 			return 0
 		}
-	} else if now-ranAt <= longestStall || m.pulse.wasContinuedAfter(now-longestStall) {
+	} else if now-ranAt <= longestStall || m.wasJustContinued(now) {
 		return 0
 	}
 	return now - ranAt
 }
 
-func (p *pulse) wasContinuedAfter(least time.Duration) bool {
+func (m *machineMemory) wasJustContinued(now time.Duration) bool {
 	const looks = 100
 	for range looks {
-		if time.Duration(p.continuedAt.Load()) > max(least, 0) {
+		if time.Duration(m.pulse.continuedAt.Load()) > max(now-longestStall, 0) {
 			return true
 		}
+		m.save(pulseName, now-2*longestRestart) // in case the process is killed meanwhile
 		time.Sleep(signalWait / looks)
 	}
 	return false

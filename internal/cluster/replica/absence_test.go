@@ -80,3 +80,17 @@ func TestANodeHearsThatItIsContinuedWhileItOpensItsReplicas(t *testing.T) {
 	}
 	h.Close()
 }
+
+func TestAProcessThatDiesWhileItAwaitsItsSignalLeavesItsAbsenceToTheNext(t *testing.T) {
+	if err := makeMemoryFolder(); err != nil {
+		t.Skip(err)
+	}
+	markFile, now := filepath.Join(t.TempDir(), "mark"), uptime.Now().Uptime
+	t.Cleanup(func() { _ = ClearMemory(markFile) })
+	resumed, next := &machineMemory{markFile: markFile}, &machineMemory{markFile: markFile}
+	resumed.pulse.ranAt = now - 2*longestStall
+	resumed.save(pulseName, resumed.pulse.ranAt)
+	if resumed.absenceUntil(now); next.absenceUntil(now) == 0 {
+		t.Error("it passes for a restart")
+	}
+}
