@@ -46,8 +46,16 @@ type Blend struct {
 	addUp func(totals []Totals, results [][]float64)
 }
 
-// Blend takes the purchases of each of the question's days. It returns nil if some day has none that fits.
+// Blend takes the purchases of each of the question's days. It returns nil if some day has none that fits, or if they are too large to read.
 func (q *Question) Blend(held [][]Purchase) *Blend {
+	b := q.blendAll(held)
+	if b != nil && b.cellsOf(held) > MostBlendCells {
+		return q.blendFewer(held)
+	}
+	return b
+}
+
+func (q *Question) blendAll(held [][]Purchase) *Blend {
 	b := &Blend{question: q, Time: q.plan.Work.ReleaseTime, variances: make([]float64, len(q.plan.statistics)), steps: make([]steps, len(q.plan.statistics))}
 	blend := b.blendCells
 	if q.box != nil {
@@ -101,10 +109,14 @@ func (b *Blend) SufficesFor(plan *Plan) bool {
 
 // Shortfall returns how many times the variance that the job asks for the blend has.
 func (b *Blend) Shortfall() (times float64) {
-	for i, paid := range b.question.plan.Noises {
-		times = max(times, b.noises[i].Variance()/max(paid.Variance(), roundingVariance))
+	for i, got := range b.noises {
+		times = max(times, got.Variance()/b.question.askedVariance(i))
 	}
 	return times
+}
+
+func (q *Question) askedVariance(statistic int) float64 {
+	return max(q.plan.Noises[statistic].Variance(), roundingVariance)
 }
 
 // Errors returns the accuracy of each noisy column, as Plan.Errors does.

@@ -13,6 +13,16 @@ import (
 // bySubset has a number for each subset of a box's sides. Bit i of the index stands for side i.
 type bySubset [1 << mostBoxColumns]float64
 
+// multiply applies a symmetric 2×2 matrix to each pair of subsets that differ only in one of so many sides.
+func (x *bySubset) multiply(side, sides int, neither, one, both float64) {
+	for without := range 1 << sides {
+		if with := without | 1<<side; with != without {
+			a, b := x[without], x[with]
+			x[without], x[with] = float64(neither*a)+float64(one*b), float64(one*a)+float64(both*b)
+		}
+	}
+}
+
 // A box lays out the components of every group of a count. It has a side for each column that is read.
 type box struct {
 	sides []side
@@ -135,8 +145,10 @@ type projection struct {
 	shared *SharedTable
 	sides  int // the subset whose columns it tells apart
 
-	parts [][]float64 // by side and group: the part of its classes that are in the group; set once it has some weight
+	parts [][]float64 // by side and group: the part of its classes that are in the group
 	runs  []cellRun   // cover all its cells, in order; set for an answer
+
+	advantages map[*projection]float64 // those that are known
 }
 
 // A cellRun is so many consecutive cells of a shared table, which all add to one cell of the box.
@@ -163,9 +175,12 @@ func (q *Question) findParts(p *projection) {
 	p.parts = make([][]float64, len(q.box.sides))
 	for i, s := range q.box.sides {
 		p.parts[i] = make([]float64, s.groups)
-		q.eachRange(p, i, func(first, end, group int) {
-			p.parts[i][group] += float64(end-first) / float64(len(p.shared.axes[p.shared.axisOf(s.column)].starts))
-		})
+		q.eachRange(p, i, func(first, end, group int) { p.parts[i][group] += float64(end - first) })
+		if at := p.shared.axisOf(s.column); at >= 0 {
+			for group := range p.parts[i] {
+				p.parts[i][group] /= float64(len(p.shared.axes[at].starts))
+			}
+		}
 	}
 }
 

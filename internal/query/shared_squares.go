@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"time"
 )
 
 // Least squares lets shared tables that do not fit a count make it more accurate. The women at one
@@ -12,12 +13,12 @@ import (
 // each subset of them, which takes (g − f) for the columns in the subset and f for the others. Every shared table
 // that has a subset's columns estimates that component without bias, whatever f is. The estimates are
 // averaged with weights of 1 / (variance × cells). If all shared tables divide a column alike, the components'
-// noises are independent, and this is the least-squares estimate. If not, the variance below is still exact.
+// noises are independent, and this is the least-squares estimate. If not, shared_unlike.go mends the weights.
 
 const (
 	// mostBoxColumns bounds the subsets, mostBoxCells the components of all groups, and mostGroupKinds the variances.
 	mostBoxColumns, mostBoxCells, mostGroupKinds = 4, 2 * maxSharedCells, 64
-	// leastWeight leaves out an estimate that has under this part of the best one's weight.
+	// leastWeight leaves out a purchase that knows under this part of what another does, of every component.
 	leastWeight = 0.04
 )
 
@@ -36,6 +37,10 @@ type squares struct {
 	used  []*projection
 	parts [][]float64  // f, by side and group
 	days  [][]weighted // empty for a day that is left out
+	// kinds has one group, as its place on each side, for each variance that groups can have.
+	kinds [][]int
+	// kindSteps has, by side and place, what that adds to a group's position in kinds.
+	kindSteps [][]int
 }
 
 // blendByLeastSquares reports false if some day has no purchase that fits.
@@ -60,13 +65,15 @@ func (b *Blend) blendByLeastSquares(held [][]Purchase) bool {
 	if s.used == nil {
 		return false
 	}
-	kinds := s.groupKinds()
-	if kinds == nil {
+	if !s.findKinds() {
 		b.Places = nil
 		return b.blendCells(held)
 	}
-	for _, group := range kinds {
+	for _, group := range s.kinds {
 		b.variances[0] = max(b.variances[0], s.variance(group))
+	}
+	if slices.ContainsFunc(s.kinds, s.isUnlike) { // then each kind is added up by itself
+		b.Time += time.Duration(len(s.kinds)-1) * (b.Time - s.plan.Work.ReleaseTime)
 	}
 	b.addUp = s.addUp
 	return true
@@ -75,12 +82,13 @@ func (b *Blend) blendByLeastSquares(held [][]Purchase) bool {
 func (s *squares) projectionOf(shared *SharedTable) *projection {
 	p := s.known[shared]
 	if p == nil {
-		p = &projection{shared: shared}
+		p = &projection{shared: shared, advantages: map[*projection]float64{}}
 		for i := range s.box.sides {
 			if s.tellsApart(shared, s.box.sides[i].column) {
 				p.sides |= 1 << i
 			}
 		}
+		s.findParts(p)
 		s.known[shared] = p
 	}
 	return p
@@ -88,43 +96,39 @@ func (s *squares) projectionOf(shared *SharedTable) *projection {
 
 // weigh returns those of one day's purchases that have some weight, or nil if none fits.
 func (s *squares) weigh(held []Purchase) (kept []weighted) {
-	var best, sums bySubset
-	all := 1<<len(s.box.sides) - 1
-	// each calls visit for every component that a purchase estimates.
-	each := func(visit func(index, subset int, p *projection, precision float64)) {
-		for index, purchase := range held {
-			if purchase.Shared.schema != s.plan.table {
+	all, estimates := 1<<len(s.box.sides)-1, make([]weighted, 0, len(held))
+	var best [1 << mostBoxColumns]*weighted
+	for index, purchase := range held {
+		if purchase.Shared.schema != s.plan.table {
+			continue
+		}
+		estimates = append(estimates, weighted{projection: s.projectionOf(purchase.Shared), index: index, variance: purchase.Variance * float64(purchase.Shared.Cells)})
+		w := &estimates[len(estimates)-1]
+		for subset := range w.sides + 1 {
+			if subset&^w.sides != 0 {
 				continue
 			}
-			p, precision := s.projectionOf(purchase.Shared), 1/(purchase.Variance*float64(purchase.Shared.Cells))
-			for subset := 0; subset <= p.sides; subset++ {
-				if subset&^p.sides == 0 {
-					visit(index, subset, p, precision)
-				}
+			if w.weights[subset] = 1 / w.variance; best[subset] == nil || w.variance < best[subset].variance {
+				best[subset] = w
 			}
 		}
 	}
-	each(func(_, subset int, _ *projection, precision float64) { best[subset] = max(best[subset], precision) })
-	if best[all] == 0 {
+	if best[all] == nil {
 		return nil
 	}
-	each(func(index, subset int, p *projection, precision float64) {
-		if precision < leastWeight*best[subset] {
-			return
+	s.parts = best[all].parts
+	var sums bySubset
+	for _, w := range estimates {
+		if rival := best[w.sides]; leastWeight*w.variance > rival.variance && leastWeight*w.variance > rival.variance*w.advantage(rival.projection) {
+			continue
 		}
-		if p.parts == nil {
-			s.findParts(p)
-			s.used = append(s.used, p)
+		if kept = append(kept, w); !slices.Contains(s.used, w.projection) {
+			s.used = append(s.used, w.projection)
 		}
-		if subset == all && precision == best[all] {
-			s.parts = p.parts
+		for subset := range all + 1 {
+			sums[subset] += w.weights[subset]
 		}
-		if len(kept) == 0 || kept[len(kept)-1].index != index {
-			kept = append(kept, weighted{projection: p, index: index, variance: 1 / precision})
-		}
-		kept[len(kept)-1].weights[subset] = precision
-		sums[subset] += precision
-	})
+	}
 	for i := range kept {
 		for subset := range all + 1 {
 			kept[i].weights[subset] /= sums[subset]
@@ -133,30 +137,35 @@ func (s *squares) weigh(held []Purchase) (kept []weighted) {
 	return kept
 }
 
-// groupKinds returns one group, as its place on each side, for each variance that groups can have. It returns nil if there are too many.
-func (s *squares) groupKinds() [][]int {
-	kinds := [][]int{nil}
+// findKinds reports false if there are too many.
+func (s *squares) findKinds() bool {
+	s.kinds, s.kindSteps = [][]int{nil}, make([][]int, len(s.box.sides))
 	for i := range s.box.sides {
 		var distinct []int
 		var longer [][]int
 		for group := range s.box.sides[i].groups {
-			isAlike := func(other int) bool {
+			at := slices.IndexFunc(distinct, func(other int) bool {
 				return !slices.ContainsFunc(s.used, func(p *projection) bool { return p.parts[i][group] != p.parts[i][other] })
-			}
-			if slices.ContainsFunc(distinct, isAlike) {
-				continue
-			}
-			distinct = append(distinct, group)
-			for _, kind := range kinds {
-				longer = append(longer, append(slices.Clip(kind), group))
+			})
+			if at < 0 {
+				at, distinct = len(distinct), append(distinct, group)
+				for _, kind := range s.kinds {
+					longer = append(longer, append(slices.Clip(kind), group))
+				}
 			}
 			if len(longer) > mostGroupKinds {
-				return nil
+				return false
 			}
+			s.kindSteps[i] = append(s.kindSteps[i], at*len(s.kinds))
 		}
-		kinds = longer
+		s.kinds = longer
 	}
-	return kinds
+	return true
+}
+
+// repeats reports whether a day, which is not left out, has the purchases of the one before.
+func (s *squares) repeats(d int) bool {
+	return d > 0 && s.days[d-1] != nil && &s.days[d-1][0] == &s.days[d][0]
 }
 
 // variance returns that of a group. If days are grouped too, it returns the largest.
@@ -166,11 +175,8 @@ func (s *squares) variance(group []int) (largest float64) {
 		if purchases == nil {
 			continue
 		}
-		if d == 0 || s.days[d-1] == nil || &s.days[d-1][0] != &purchases[0] {
-			ofDay = 0
-			for i := range purchases {
-				ofDay += s.varianceFrom(&purchases[i], group)
-			}
+		if !s.repeats(d) {
+			ofDay = s.varianceOfDay(s.weighFor(group, purchases), group)
 		}
 		byOffset[s.offsets[d]] += ofDay
 		largest = max(largest, byOffset[s.offsets[d]])
@@ -178,20 +184,25 @@ func (s *squares) variance(group []int) (largest float64) {
 	return largest
 }
 
+func (s *squares) varianceOfDay(purchases []weighted, group []int) (sum float64) {
+	for i := range purchases {
+		sum += s.varianceFrom(&purchases[i], group)
+	}
+	return sum
+}
+
+// meanProducts returns the means of f·f, f·(g − f) and (g − f)² over a shared table's classes of one column, of which a part m is in the group.
+func meanProducts(f, m float64) (neither, one, both float64) {
+	return f * f, f * (m - f), m - float64(2*m*f) + float64(f*f)
+}
+
 // varianceFrom returns what one purchase adds to a group's variance, from the mean square of its cells' weights.
-// Over a shared table's classes of one column, of which a part m is in the group, f·f has the mean f², f·(g − f)
-// has f·(m − f), and (g − f)² has m − 2mf + f². The means of different columns multiply.
+// The meanProducts of different columns multiply.
 func (s *squares) varianceFrom(w *weighted, group []int) float64 {
 	products, subsets, meanSquare := w.weights, 1<<len(group), 0.0
 	for i, place := range group {
-		f, m := s.parts[i][place], w.parts[i][place]
-		neither, one, both := f*f, f*(m-f), m-float64(2*m*f)+float64(f*f)
-		for without := range subsets {
-			if with := without | 1<<i; with != without {
-				a, b := products[without], products[with]
-				products[without], products[with] = float64(neither*a)+float64(one*b), float64(one*a)+float64(both*b)
-			}
-		}
+		neither, one, both := meanProducts(s.parts[i][place], w.parts[i][place])
+		products.multiply(i, len(group), neither, one, both)
 	}
 	for subset := range subsets {
 		meanSquare += float64(w.weights[subset] * products[subset])
@@ -201,35 +212,51 @@ func (s *squares) varianceFrom(w *weighted, group []int) float64 {
 
 func (s *squares) addUp(totals []Totals, results [][]float64) {
 	sides, all := s.box.sides, 1<<len(s.box.sides)-1
-	subsets, groups := make([]int, s.box.cells), make([]int, s.box.cells) // by cell
+	subsets, groups, kinds := make([]int, s.box.cells), make([]int, s.box.cells), make([]int, s.box.cells) // by cell
 	for cell := range subsets {
 		for i := range sides {
 			if place := cell / sides[i].stride % (sides[i].groups + 1); place < sides[i].groups {
 				subsets[cell], groups[cell] = subsets[cell]|1<<i, groups[cell]+place*sides[i].groupStride
+				kinds[cell] += s.kindSteps[i][place]
 			}
 		}
 	}
 	for _, p := range s.used {
 		s.findRuns(p)
 	}
+	weighings := make([][]weighted, len(s.kinds)) // of the present day
+	if !slices.ContainsFunc(s.kinds, s.isUnlike) {
+		weighings = weighings[:1]
+		clear(kinds)
+	}
 	components, means := make([]float64, s.box.cells), make([]float64, s.box.cells)
 	for d, purchases := range s.days {
-		clear(means)
-		for i := range purchases {
-			s.split(purchases[i].runs, totals[i][0], components)
-			for cell, component := range components {
-				means[cell] += float64(purchases[i].weights[subsets[cell]] * component)
+		for kind := 0; purchases != nil && kind < len(weighings); kind++ {
+			if !s.repeats(d) {
+				weighings[kind] = s.weighFor(s.kinds[kind], purchases)
+			}
+			s.countDay(weighings[kind], totals, subsets, components, means)
+			for cell, count := range means {
+				if subsets[cell] == all && kinds[cell] == kind {
+					results[0][s.offsets[d]+groups[cell]] += count
+				}
 			}
 		}
 		totals = totals[len(purchases):]
-		for i := range sides {
-			sides[i].pairs(means, func(group int, own, last *float64) { *own += float64(s.parts[i][group] * *last) })
+	}
+}
+
+// countDay leaves each group's count in that cell of means which has all the sides. It overwrites components.
+func (s *squares) countDay(purchases []weighted, totals []Totals, subsets []int, components, means []float64) {
+	clear(means)
+	for i := range purchases {
+		s.split(purchases[i].runs, totals[i][0], components)
+		for cell, component := range components {
+			means[cell] += float64(purchases[i].weights[subsets[cell]] * component)
 		}
-		for cell, count := range means {
-			if purchases != nil && subsets[cell] == all {
-				results[0][s.offsets[d]+groups[cell]] += count
-			}
-		}
+	}
+	for i := range s.box.sides {
+		s.box.sides[i].pairs(means, func(group int, own, last *float64) { *own += float64(s.parts[i][group] * *last) })
 	}
 }
 

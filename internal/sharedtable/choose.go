@@ -51,6 +51,32 @@ type question struct {
 	stake float64 // its part of its analyst's, once it is answered
 }
 
+// declaration is a steward's order, with what it buys on each day that it covers.
+type declaration struct {
+	*budget.Order
+	purchases []query.Purchase
+}
+
+// isFree reports whether a question would be, if all of its days had some purchases beside those that are declared for them.
+func (q question) isFree(declared []declaration, chosen []query.Purchase) bool {
+	held := make([][]query.Purchase, q.Plan.Days.Len())
+	for i := range held {
+		of := q.Plan.Days.First + day.Day(i)
+		if i > 0 && !slices.ContainsFunc(declared, func(d declaration) bool { return d.Covers(of, q.Newest) != d.Covers(of-1, q.Newest) }) {
+			held[i] = held[i-1]
+			continue
+		}
+		for _, d := range declared {
+			if d.Covers(of, q.Newest) {
+				held[i] = append(held[i], d.purchases...)
+			}
+		}
+		held[i] = append(held[i], chosen...)
+	}
+	blend := q.Blend(held)
+	return blend != nil && blend.Suffices()
+}
+
 // candidate is a shared table that may be bought, with the requests that count for it.
 type candidate struct {
 	shared             *query.SharedTable
@@ -64,14 +90,16 @@ type candidate struct {
 // It starts with all the budget that they may have, divided by their requests. Each round then
 // finds the jobs that they would answer, drops those that answer too few, and lowers the budget to what the jobs justify.
 func Choose(dataset *schema.Dataset, settings *budget.Settings, requests []Request) (orders []*budget.Order, warrants []*budget.Warrant) {
-	dayCap, candidates := dataset.DayCap(), candidatesFor(dataset, settings, requests)
+	dayCap := dataset.DayCap()
 	most := spendable(settings.SharedLimit(dayCap))
-	var declared []query.Purchase
+	var declared []declaration
 	for _, order := range settings.GetSharing().GetDeclared() {
 		if shared, err := query.ParseSharedTable(order.Name, dataset); err == nil {
-			declared, most = appendPurchase(declared, shared, privacy.Rho(order.Cost)), max(0, most-privacy.Rho(order.Cost))
+			declared = append(declared, declaration{order, appendPurchase(nil, shared, privacy.Rho(order.Cost))})
+			most = max(0, most-privacy.Rho(order.Cost))
 		}
 	}
+	candidates := candidatesFor(dataset, settings, declared, requests)
 	total := most
 	for range rounds {
 		divide(total, candidates)
@@ -114,22 +142,26 @@ func (q question) reach() uint32 { return uint32(q.Newest-q.Plan.Days.First) + 1
 
 func furthestFirst(a, b question) int { return cmp.Compare(b.reach(), a.reach()) }
 
-// candidatesFor gives each request to the most popular shared table that suits it.
-func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, requests []Request) []*candidate {
+// candidatesFor gives each request to the most popular shared table that suits it. It leaves out those that no purchase could make free, or that need none.
+func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, declared []declaration, requests []Request) []*candidate {
 	byName := map[string]*candidate{}
 	for _, request := range requests {
 		asked := request.Plan.Question(dataset)
-		if asked == nil || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
+		if asked == nil || asked.MayBeTooLong() || stakeOf(request.Analyst, settings, dataset.DayCap()) == 0 {
 			continue
 		}
 		own := asked.SharedTable()
 		if own == nil || slices.ContainsFunc(settings.GetSharing().GetForbidden(), own.Has) || IsDeclared(settings, own.Name) {
 			continue
 		}
+		q := question{Request: request, Question: asked, cells: own.Cells}
+		if q.isFree(declared, nil) {
+			continue
+		}
 		if byName[own.Name] == nil {
 			byName[own.Name] = &candidate{shared: own}
 		}
-		byName[own.Name].requests = append(byName[own.Name].requests, question{Request: request, Question: asked, cells: own.Cells})
+		byName[own.Name].requests = append(byName[own.Name].requests, q)
 	}
 	candidates := mostWanted(slices.Collect(maps.Values(byName)), mostCandidates)
 	// Bands at 18 and 65 also answer those who ask about children alone.
@@ -189,16 +221,13 @@ func appendPurchase(held []query.Purchase, shared *query.SharedTable, cost priva
 }
 
 // findAnswered tries each request as if all its days had every candidate.
-func findAnswered(candidates []*candidate, declared []query.Purchase) {
-	held := slices.Clone(declared)
+func findAnswered(candidates []*candidate, declared []declaration) {
+	var chosen []query.Purchase
 	for _, c := range candidates {
-		held = appendPurchase(held, c.shared, c.cost)
+		chosen = appendPurchase(chosen, c.shared, c.cost)
 	}
 	for _, c := range candidates {
-		c.answered = slices.DeleteFunc(slices.Clone(c.requests), func(q question) bool {
-			blend := q.Blend(slices.Repeat([][]query.Purchase{held}, q.Plan.Days.Len()))
-			return blend == nil || !blend.Suffices()
-		})
+		c.answered = slices.DeleteFunc(slices.Clone(c.requests), func(q question) bool { return !q.isFree(declared, chosen) })
 	}
 }
 

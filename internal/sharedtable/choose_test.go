@@ -27,6 +27,7 @@ day: {column: date}
 columns:
   sex: {type: category, values: [F, M]}
   age: {type: integer, min: 0, max: 110}
+  ward: {type: integer, min: 0, max: 99}
 `)))
 
 var sharing = &budget.Settings{Sharing: &budget.Sharing{Percent: budget.MaxSharedPercent}}
@@ -149,6 +150,42 @@ func TestChangingRequestsHaveADaySpendNoMoreThanTheirAnalystsJustify(t *testing.
 		}
 		if theirs == 0 || theirs > justified {
 			t.Errorf("beside %d others, five analysts who justify %v have had %v spent", others, justified, theirs)
+		}
+	}
+}
+
+func TestJobsThatDeclaredSharedTablesAnswerAreNoDemand(t *testing.T) {
+	women := asking(10, "COUNT(*) FROM visits WHERE sex = 'F'", privacy.Ask{Rho: "0.001"})
+	for name, c := range map[string]struct {
+		cost privacy.Rho
+		days uint32
+		want string
+	}{
+		"accurate enough": {privacy.One / 10, 0, "[]"},
+		"too noisy":       {privacy.One / 1000, 0, "[count by sex: 0.01 for 7 days]"},
+		"on too few days": {privacy.One / 10, 6, "[count by sex: 0.01 for 7 days]"},
+	} {
+		declared := []*budget.Order{{Name: "count by age(18), sex", Cost: int64(c.cost), Days: c.days}}
+		if got := chosen(&budget.Settings{Sharing: &budget.Sharing{Percent: budget.MaxSharedPercent, Declared: declared}}, women); got != c.want {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestJobsThatAreTooLargeForSharedTablesAreNoDemand(t *testing.T) {
+	for sql, c := range map[string]struct{ few, many day.Day }{
+		"SELECT COUNT(*) FROM visits GROUP BY age, sex, date":                       {6, 700},
+		"SELECT COUNT(*) FROM visits WHERE sex = 'F' GROUP BY ward, FLOOR(age / 2)": {6, 364},
+	} {
+		for _, last := range []day.Day{c.few, c.many} {
+			plan := must(query.Prepare(must(query.Parse(sql)), visits, day.Range{Last: last}, privacy.Ask{Rho: "0.00001"}))
+			var requests []Request
+			for analyst := range budget.Analyst(10 + last/3) {
+				requests = append(requests, Request{analyst, plan, last})
+			}
+			if got := chosen(sharing, requests); (got == "[]") != (last == c.many) {
+				t.Errorf("%s over %d days: got %s", sql, last+1, got)
+			}
 		}
 	}
 }

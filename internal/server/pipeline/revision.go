@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -48,24 +49,47 @@ func (r resolved) fingerprint() []byte {
 // searches returns the plan's searches for an answer to reuse. An update can change what the same words
 // ask, so the fingerprints cover each update to something that it reads. Other questions stay free.
 func (r resolved) searches() []client.Search {
-	updates := r.updates()
+	updates := [][]byte{r.updates(hasWord, hasWord)}
+	// Release 0.4.0 took any part of the SQL for the name of a column, of any table.
+	if earlier := r.updates(func(_, _ string) bool { return true }, strings.Contains); !bytes.Equal(earlier, updates[0]) {
+		updates = append(updates, earlier)
+	}
 	searches := make([]client.Search, len(r.Searches))
 	for i, search := range r.Searches {
-		if searches[i] = client.Search(search); updates == nil {
-			continue
-		}
-		searches[i].Fingerprints = nil
-		for _, fingerprint := range search.Fingerprints {
-			revised := sha256.Sum256(append(updates, fingerprint...))
-			searches[i].Fingerprints = append(searches[i].Fingerprints, revised[:])
+		searches[i].Limits = search.Limits
+		for _, described := range updates {
+			for _, fingerprint := range search.Fingerprints {
+				if described != nil {
+					revised := sha256.Sum256(append(described, fingerprint...))
+					fingerprint = revised[:]
+				}
+				searches[i].Fingerprints = append(searches[i].Fingerprints, fingerprint)
+			}
 		}
 	}
 	return searches
 }
 
+// hasWord reports whether a name occurs in some SQL other than within a longer one. Both are in lower case.
+func hasWord(sql, name string) bool {
+	isLetter := func(c byte) bool { return c == '_' || 'a' <= c && c <= 'z' }
+	for start := 0; start < len(sql); start++ {
+		at := strings.Index(sql[start:], name)
+		if at < 0 {
+			break
+		}
+		start += at
+		rest := sql[start+len(name):]
+		if (start == 0 || !isLetter(sql[start-1])) && (rest == "" || !isLetter(rest[0]) && (rest[0] < '0' || rest[0] > '9')) {
+			return true
+		}
+	}
+	return false
+}
+
 // updates describes the columns and lookups that the plan reads or its SQL names, and that are not as they were
 // created. It returns nil if there are none. A name that occurs by chance can only cost a reuse.
-func (r resolved) updates() (updates []byte) {
+func (r resolved) updates(namesTable, names func(sql, name string) bool) (updates []byte) {
 	dataset := r.dataset
 	if dataset.Revision == 0 {
 		return nil
@@ -73,9 +97,10 @@ func (r resolved) updates() (updates []byte) {
 	sql := strings.ToLower(r.asked.SQL)
 	created := dataset.SchemaAt(0)
 	for _, table := range dataset.Schema.Tables {
+		isNamed := namesTable(sql, table.Name)
 		for position := range table.Columns {
 			now, number := &table.Columns[position], table.ColumnNumber(position)
-			if !r.ReadsColumn(table, position) && !strings.Contains(sql, now.Name) {
+			if !r.ReadsColumn(table, position) && (!isNamed || !names(sql, now.Name)) {
 				continue
 			}
 			if _, was := created.ColumnByNumber(number); was == nil || was.Groups() != now.Groups() {
@@ -84,7 +109,10 @@ func (r resolved) updates() (updates []byte) {
 		}
 	}
 	for _, lookup := range dataset.Schema.Lookups {
-		if was, digest := created.Lookup(lookup.Name), lookup.Digest(); (was == nil || was.Digest() != digest) && strings.Contains(sql, lookup.Name) {
+		if !names(sql, lookup.Name) {
+			continue
+		}
+		if was, digest := created.Lookup(lookup.Name), lookup.Digest(); was == nil || was.Digest() != digest {
 			updates = append(updates, digest[:]...)
 		}
 	}

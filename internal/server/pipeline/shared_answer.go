@@ -33,7 +33,7 @@ const (
 	// unreadablePoll is how often a job that waits for a purchase to be readable is tried.
 	unreadablePoll = 4 * time.Second
 	// An answer above leastPackedBytes is compressed. If it is still above mostDerivedBytes, its job pays.
-	leastPackedBytes, mostDerivedBytes = 4 << 10, 256 << 10
+	leastPackedBytes, mostDerivedBytes = 4 << 10, query.MostKeptBytes
 	// matchTimePerDay is for 30 shared tables.
 	matchTimePerDay = 2 * time.Microsecond
 

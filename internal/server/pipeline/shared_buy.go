@@ -61,7 +61,8 @@ func (s *Service) BuySharedTables(ctx context.Context, leads func() bool) {
 				rounds[dataset.ID] = last
 			}
 			isDue := last.dataset != dataset || !last.again.IsZero() && time.Now().After(last.again)
-			if !isDue || len(dataset.Settings.Orders()) == 0 || !leads() {
+			// With no orders left, what was bought may still answer a waiting job.
+			if !isDue || !dataset.Settings.GetSharing().GetHasOrdered() || !leads() {
 				continue
 			}
 			r := round{Service: s, dataset: dataset, compared: dataset}

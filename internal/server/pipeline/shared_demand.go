@@ -16,6 +16,7 @@ import (
 	"ration/internal/bug"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
+	"ration/internal/query"
 	"ration/internal/sharedtable"
 )
 
@@ -98,7 +99,7 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 				if entry.Err != nil { // a choice without that shard's jobs would drop their shared tables
 					return entry.Err
 				}
-				if ask := s.demandOf(ctx, dataset, entry.Job); ask.Plan != nil {
+				if ask := s.demandOf(ctx, dataset, analyst, entry.Job); ask.Plan != nil {
 					mutex.Lock()
 					asks = append(asks, ask)
 					mutex.Unlock()
@@ -112,13 +113,13 @@ func (s *Service) readDemand(ctx context.Context, dataset *catalog.Dataset) (ask
 }
 
 // demandOf returns a request without a plan for a job that is no demand.
-func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, job *client.Job) sharedtable.Request {
+func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, analyst *catalog.User, job *client.Job) sharedtable.Request {
 	submitted := time.UnixMilli(job.SubmittedMillis)
 	if !job.Reuse || job.Dataset != dataset.ID || time.Since(submitted) >= sharedtable.DemandDays*dataset.DayLength() || len(job.Text) > mostDemandBytes {
 		return sharedtable.Request{}
 	}
 	_, p := s.prepareAgain(ctx, job)
-	if p.Plan == nil || p.Work.PlanBytes > mostDemandPlanBytes {
+	if p.Plan == nil || p.Work.PlanBytes > mostDemandPlanBytes || p.isForfeited || !s.maySend(ctx, analyst, p) {
 		return sharedtable.Request{}
 	}
 	newest := dataset.Newest
@@ -126,4 +127,15 @@ func (s *Service) demandOf(ctx context.Context, dataset *catalog.Dataset, job *c
 		newest--
 	}
 	return sharedtable.Request{Analyst: job.Claim.Analyst, Plan: p.Plan, Newest: max(newest, p.Days.Last)}
+}
+
+// maySend reports whether a steward's rules would let an analyst send a request now.
+func (s *Service) maySend(ctx context.Context, analyst *catalog.User, p prepared) bool {
+	return p.dataset.HiddenFrom(analyst) == nil || s.Admission.Plan(ctx, func(planning *admission.Planning) error {
+		statement, err := query.ParseSharing(p.asked.SQL, planning)
+		if err != nil {
+			return err
+		}
+		return denial(analyst, p.dataset, statement)
+	}) == nil
 }

@@ -20,7 +20,7 @@ const (
 	// cellsPatience bounds what a lost answer adds to a job. Its purchase is then passed over for unreadablePause.
 	cellsPatience, unreadablePause = 2 * time.Second, 10 * time.Second
 	// mostCellBytes holds 90 days of 30 shared tables of 3,000 cells. Past it, all cells are dropped. One job may read half.
-	mostCellBytes, cellBytes = 64 << 20, 8
+	mostCellBytes, cellBytes = 2 * query.MostBlendCells * cellBytes, 8
 	readsAtOnce              = 16
 )
 
@@ -70,17 +70,13 @@ func (s *Stock) match(dataset *catalog.Dataset, days day.Range, question *query.
 		}
 		usable[i] = known[i].Usable
 	}
-	m, size := &Match{Blend: question.Blend(usable), dataset: dataset}, 0
+	m := &Match{Blend: question.Blend(usable), dataset: dataset}
 	if m.Blend == nil {
 		return nil
 	}
 	for _, place := range m.Places {
 		shared := usable[place.Day][place.Index].Shared
 		m.purchases, m.shared = append(m.purchases, known[place.Day].usable[place.Index]), append(m.shared, shared)
-		size += cellBytes * shared.Cells
-	}
-	if size > mostCellBytes/2 {
-		return nil
 	}
 	return m
 }

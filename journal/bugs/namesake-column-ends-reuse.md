@@ -1,0 +1,15 @@
+# An update of a namesake column made a question pay again
+
+**Found by** a tester of free answers.
+
+**How it showed.** A steward added a table `labs` with a column `facility`. A cohort of `visits` that named its own `facility` paid again, through both doors.
+
+**Cause.** A fingerprint covered each changed column, of any table, whose name was any part of the SQL.
+
+**Fix.** It covers those that the plan reads, and those whose name and whose table's name are both words of the SQL. A query can reach a table only by its name.
+A job also searches under the old fingerprint, so that answers of 0.4.0 stay free. That one covers all that the new one does, so it finds no stale answer.
+
+**Still open.** An alias, a comment, or a namesake in another table of the same query still ends reuse. `Plan.ReadsColumn` alone would mend that. But by reading, it has only the columns in the terms of
+the aggregates, and none that only a cohort's inner query reads. To miss one would give a stale answer, which is worse than a second charge. That was not tried.
+
+**Tests.** `TestAnUpdateOfNamesakesLeavesAQuestionFree`, and `TestKnownAnUpdateOfAColumnThatIsNamedLikeAnAliasEndsReuse` for the rest.
