@@ -155,7 +155,7 @@ func candidatesFor(dataset *schema.Dataset, settings *budget.Settings, declared 
 			continue
 		}
 		q := question{Request: request, Question: asked, cells: own.Cells}
-		if q.isFree(declared, nil) {
+		if declared != nil && q.isFree(declared, nil) {
 			continue
 		}
 		if byName[own.Name] == nil {

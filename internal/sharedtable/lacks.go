@@ -21,6 +21,17 @@ const (
 
 func spendable(left privacy.Rho) privacy.Rho { return left - left/reserveParts }
 
+// IsFilled reports whether a day with these purchases would buy no more for an order, whatever its budget.
+func IsFilled(order *budget.Order, purchases []query.Purchase) bool {
+	lacking := privacy.Rho(order.Cost)
+	for _, purchase := range purchases {
+		if purchase.Shared.Name == order.Name {
+			lacking -= purchase.Cost
+		}
+	}
+	return lacking <= privacy.Rho(order.Cost)/topUpParts
+}
+
 // Lack is what one day has yet to spend on a shared table.
 type Lack struct {
 	Name string

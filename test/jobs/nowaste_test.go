@@ -61,11 +61,32 @@ func TestAWaitingJobIsAnsweredByASharedTableThatWasDropped(t *testing.T) {
 	}
 }
 
+// A schema is tablesHead, and then tableLine for each table's name and columns.
+const (
+	tablesHead = "name: clinic\ncap: {rho: 1000000}\nunlock: immediate\nunit: {column: id, days_per_year: 24}\ntables:\n"
+	tableLine  = "  %s: {day: {column: date}, rows_per_day: 2, columns: {%s}}\n"
+)
+
+func TestKnownAnUpdateOfAColumnThatIsNamedLikeAnAliasEndsReuse(t *testing.T) {
+	t.Parallel()
+	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
+	c.Run("dataset", "create", c.file(tablesHead+fmt.Sprintf(tableLine, "visits", firstColumns)))
+	days := day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2024, 1, 1)}
+	c.Run(c.load("id,date,code\nP01,2024-01-01,A\n", days)...)
+	request := c.request("SELECT COUNT(*) FROM (SELECT id FROM visits GROUP BY 1 HAVING COUNT(*) > 1) frequent", days, "1")
+	_, err := c.Admin.Query(t.Context(), request)
+	clustertest.Must(t, err)
+	c.Run("dataset", "update", c.file(tablesHead+fmt.Sprintf(tableLine, "visits", firstColumns+", frequent: {type: boolean, nullable: true}")))
+	if job, err := c.Admin.Query(t.Context(), request); err != nil || job.Reused {
+		t.Fatal("the bug may have gone, so take it out of the README's known issues:", err)
+	}
+	t.Skip("KNOWN BUG: the question paid again, though it does not read the new column")
+}
+
 func TestAnUpdateOfNamesakesLeavesAQuestionFree(t *testing.T) {
 	t.Parallel()
 	c := &clinic{clustertest.Start(t, clustertest.Options{Nodes: 1}), t}
-	const head, table = "name: clinic\ncap: {rho: 1000000}\nunlock: immediate\nunit: {column: id, days_per_year: 24}\ntables:\n", "  %s: {day: {column: date}, rows_per_day: 2, columns: {%s}}\n"
-	c.Run("dataset", "create", c.file(head+fmt.Sprintf(table, "visits", firstColumns)))
+	c.Run("dataset", "create", c.file(tablesHead+fmt.Sprintf(tableLine, "visits", firstColumns)))
 	days := day.Range{First: day.Date(2024, 1, 1), Last: day.Date(2024, 1, 1)}
 	c.Run(c.load("id,date,code\nP01,2024-01-01,A\n", days)...)
 	request := c.request("SELECT COUNT(*) FROM (SELECT id FROM visits WHERE code <> 'B' GROUP BY 1 HAVING COUNT(*) > 1) repeaters", days, "1")
@@ -78,10 +99,44 @@ func TestAnUpdateOfNamesakesLeavesAQuestionFree(t *testing.T) {
 		{"code: {type: category, values: [A, B, C], nullable: true}, eat: {type: boolean, nullable: true}", false},
 	} {
 		if i > 0 {
-			c.Run("dataset", "update", c.file(head+fmt.Sprintf(table+table, "visits", step.columns, "labs", firstColumns)))
+			c.Run("dataset", "update", c.file(tablesHead+fmt.Sprintf(tableLine+tableLine, "visits", step.columns, "labs", firstColumns)))
 		}
 		if job, err := c.Admin.Query(t.Context(), request); err != nil || job.Reused != step.isFree {
 			t.Errorf("step %d: got %+v, %v", i, job, err)
 		}
+	}
+}
+
+func TestAJobThatOneNodeQuotesFreeIsFreeOnEvery(t *testing.T) {
+	t.Parallel()
+	cluster, days := start(t, 1, 1, schema.Immediate)
+	hasStalled := false // a node does without a list that takes a second
+	for i, column := range []string{"sex", "region", "facility", "age"} {
+		request := client.JobRequest{SQL: "SELECT COUNT(*) FROM visits GROUP BY " + column, From: days.First, To: days.Last, Rho: "0.001"}
+		cluster.Run("dataset", "shared-tables", "visits", "--declare", "count by "+column, "--rho", "0.1")
+		for node := 1; node <= 3; node++ {
+			clustertest.Await(t, func() error {
+				tables, err := cluster.Through(node).SharedTables(t.Context(), "visits")
+				if err == nil && len(tables.SharedTables) <= i {
+					return errors.New("the node lacks the order")
+				}
+				return err
+			})
+		}
+		clustertest.Await(t, func() error {
+			isFree := false
+			for try := range 60 { // with no pause, so that each node has only just listed the purchases
+				sent := time.Now()
+				quote := quoteOf(t, cluster.Through(1+try%3), request)
+				if hasStalled = hasStalled || time.Since(sent) >= time.Second; isFree && !quote.FromSharedTables && !hasStalled {
+					t.Fatalf("after a free quote, got %+v", quote)
+				}
+				isFree = quote.FromSharedTables
+			}
+			if !isFree {
+				return errors.New("it is not bought")
+			}
+			return nil
+		})
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
+	"ration/internal/sharedtable"
 	"ration/internal/sharedtable/stock"
 )
 
@@ -26,7 +27,7 @@ import (
 // job is logged. The job's record then keeps it, and a retry reads it there.
 
 const (
-	// A node's list of purchases may be listLife old, or missLife if the job would have to pay.
+	// A node's list of purchases may be listLife old, or missLife if the job would have to pay and no order for it is unfilled.
 	listLife, missLife = time.Minute, 100 * time.Millisecond
 	// For up to freshWait after a load, a job waits for that load's shared tables.
 	freshWait = 2 * time.Second
@@ -61,7 +62,9 @@ func (s *Service) match(ctx context.Context, p prepared, question *query.Questio
 	if question == nil {
 		return nil
 	}
+	began, known := time.Now(), 0
 	try := func() {
+		known = s.stock.Count(p.dataset.ID, p.Days)
 		// If the request has ended, so does its job at its next step. After a bug it goes on without shared tables.
 		_ = s.Admission.Cores.Compute(ctx, question.MatchTime()+matchTimePerDay*time.Duration(p.Days.Len()), func() { m = s.stock.Match(p.dataset, p.Days, question) })
 	}
@@ -74,7 +77,30 @@ func (s *Service) match(ctx context.Context, p prepared, question *query.Questio
 			break
 		}
 	}
+	if m == nil || !m.Suffices() { // another node may have quoted it free a moment ago
+		s.stock.CatchUp(s.ctx, p.dataset.ID, s.unfilledDays(p, question), began)
+		if s.stock.Count(p.dataset.ID, p.Days) != known {
+			try()
+		}
+	}
 	return m
+}
+
+// unfilledDays spans those of a job's days that may yet buy more of a shared table which fits it.
+func (s *Service) unfilledDays(p prepared, question *query.Question) day.Range {
+	unfilled := day.Range{First: p.Days.Last + 1, Last: p.Days.First - 1}
+	for _, order := range p.dataset.Settings.Orders() {
+		shared := s.stock.Parse(p.dataset.Schema, order.Name)
+		if shared == nil || !question.Fits(shared) {
+			continue
+		}
+		for i, has := range s.stock.Days(p.dataset, p.Days) {
+			if of := p.Days.First + day.Day(i); order.Covers(of, p.dataset.Newest) && !sharedtable.IsFilled(order, has.Bought) {
+				unfilled = day.Range{First: min(unfilled.First, of), Last: max(unfilled.Last, of)}
+			}
+		}
+	}
+	return unfilled
 }
 
 // expectsPurchase reports whether one of a job's last days has just been loaded, and is about to get a shared

@@ -55,9 +55,9 @@ type runStock struct {
 }
 
 type runList struct {
-	all    []*purchase
-	at     time.Time
-	failed bool // so there may be more
+	all       []*purchase
+	began, at time.Time // of its reading's start and end
+	failed    bool      // so there may be more
 }
 
 // sortedRun is a list as one version of the catalog sees it.
@@ -131,20 +131,37 @@ func (s *Stock) run(dataset uint32, run day.Run) *runStock {
 // Refresh asks for the purchases that are new on some days, unless it has within maxAge. It
 // reports whether it found any, and whether every shard answered when it was last asked.
 func (s *Stock) Refresh(ctx context.Context, dataset uint32, days day.Range, maxAge time.Duration) (found, whole bool) {
+	oldest := time.Now().Add(-maxAge)
+	return s.refresh(ctx, dataset, days, func(l *runList) bool { return maxAge > 0 && l.at.After(oldest) })
+}
+
+// CatchUp asks for all purchases that some days had made by a time, except of a shard that has just failed to answer.
+func (s *Stock) CatchUp(ctx context.Context, dataset uint32, days day.Range, to time.Time) {
+	s.refresh(ctx, dataset, days, func(l *runList) bool { return l.began.After(to) || l.failed && to.Sub(l.at) < listPatience })
+}
+
+// Count returns how many purchases are known in the runs of some days.
+func (s *Stock) Count(dataset uint32, days day.Range) (count int) {
+	for run := range days.Runs() {
+		count += len(s.run(dataset, run).listed.Load().all)
+	}
+	return count
+}
+
+func (s *Stock) refresh(ctx context.Context, dataset uint32, days day.Range, isFresh func(*runList) bool) (found, whole bool) {
 	var asking sync.WaitGroup
 	var grown, failed atomic.Bool
-	oldest := time.Now().Add(-maxAge)
 	for run := range days.Runs() {
 		r := s.run(dataset, run)
 		before := r.listed.Load()
-		if before.at.After(oldest) {
+		if isFresh(before) {
 			failed.CompareAndSwap(false, before.failed)
 			continue
 		}
 		asking.Go(func() {
 			r.listing.Lock()
 			defer r.listing.Unlock()
-			if maxAge == 0 || !r.listed.Load().at.After(oldest) {
+			if !isFresh(r.listed.Load()) {
 				r.listed.Store(s.list(ctx, dataset, run, slices.Clip(r.listed.Load().all)))
 			}
 			failed.CompareAndSwap(false, r.listed.Load().failed)
@@ -158,6 +175,7 @@ func (s *Stock) Refresh(ctx context.Context, dataset uint32, days day.Range, max
 func (s *Stock) list(ctx context.Context, dataset uint32, run day.Run, known []*purchase) *runList {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
+	began := time.Now()
 	jobs, failure := s.Ledger.Purchases(ctx, dataset, run, len(known), last(known).submittedMillis)
 	if errors.Is(failure, client.ErrForgotten) {
 		known = nil
@@ -166,11 +184,11 @@ func (s *Stock) list(ctx context.Context, dataset uint32, run day.Run, known []*
 	for _, job := range jobs {
 		bought, err := purchaseOf(job)
 		if err != nil {
-			return &runList{known, time.Now(), true}
+			return &runList{known, began, time.Now(), true}
 		}
 		known = append(known, bought)
 	}
-	return &runList{known, time.Now(), failure != nil}
+	return &runList{known, began, time.Now(), failure != nil}
 }
 
 // last returns an empty purchase, always the same one, for an empty list.
