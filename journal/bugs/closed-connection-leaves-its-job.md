@@ -12,6 +12,6 @@ A tester of that fix sent the query again at once, and the new session joined th
 
 **Cost.** A query that is sent again after a lost connection has lost its place in the queue.
 
-**A node that dies** cancels nothing, so its job still paid. Such jobs now have a mark. Before their home tries one that nobody watches, it asks the nodes whether a connection waits for it, and otherwise cancels it (`leader/unawaited.go`). A session that joins just then submits the next one, as above. A job from before the upgrade has no mark, and a node that dies within a moment of the charge still leaves it paid (`TestTheJobOfADeadNodesConnectionIsNotCharged`).
+**A node that dies** cancels nothing, so its job still paid. Such jobs now have a mark. Before their home tries one that nobody watches, it asks the nodes whether a connection waits for it, and otherwise cancels it (`leader/unawaited.go`). The job's record says why, so a session that does still wait submits the next one. That was at first kept in memory for a minute, and a tester lost a query by pausing its node for longer (`TestAJobThatNoConnectionAwaitsSaysSoForGood`). A job from before the upgrade has no mark, and a node that dies within a moment of the charge still leaves it paid (`TestTheJobOfADeadNodesConnectionIsNotCharged`).
 
 **Test.** `TestClosingAConnectionCancelsItsWaitingJob`.

@@ -48,6 +48,7 @@ func (l *leader) startIfAwaited(a *attempt, job *pb.Job) {
 			case isAwaited:
 				l.startWaiting(a, job)
 			default:
+				l.noteOn(key).obstacle = &pb.Obstacle{Unawaited: true}
 				l.proposeEnd(key, pb.State_STATE_CANCELLED, end)
 			}
 		}

@@ -27,14 +27,10 @@ func NewWaiters(known *catalog.Catalog, network *transport.Transport) *Waiters {
 	return w
 }
 
-// KeepOrGiveUp reports whether a session of any node waits for a job. If not, the caller is to cancel it.
-func (w *Waiters) KeepOrGiveUp(ctx context.Context, user, id string) bool {
+// IsAwaited reports whether a session of any node within reach waits for a job. A node that is stopping says yes.
+func (w *Waiters) IsAwaited(ctx context.Context, user, id string) bool {
 	job := awaitedJob{User: user, ID: id}
-	if w.add(job, 0) > 0 || w.isAwaitedElsewhere(ctx, job) || ctx.Err() != nil {
-		return true
-	}
-	w.giveUp(job)
-	return false
+	return w.add(job, 0) > 0 || w.isAwaitedElsewhere(ctx, job) || ctx.Err() != nil
 }
 
 type awaitedJob struct {

@@ -29,6 +29,8 @@ type Outcome struct {
 	Answer []byte
 	// Repeated is set by SubmitUnnamed if an earlier request had the job decided, so that this one paid nothing.
 	Repeated bool
+	// Unawaited is as in client.Obstacle.
+	Unawaited bool
 
 	dataset *catalog.Dataset
 	claim   budget.Claim
@@ -88,7 +90,7 @@ func (s *Service) outcomeBy(ctx context.Context, user *catalog.User, stored job,
 		return Outcome{}, err
 	}
 	claim := stored.Claim
-	outcome := Outcome{dataset: dataset, claim: claim, Job: apitypes.Job{
+	outcome := Outcome{dataset: dataset, claim: claim, Unawaited: stored.Obstacle.Unawaited, Job: apitypes.Job{
 		ID: stored.ID, State: states[stored.State], From: &claim.Days.First, To: &claim.Days.Last,
 		Charged: stored.Cost(), Reused: stored.State == client.Reused, Reason: reasonFor(stored.Job, dataset.Settings),
 	}}
@@ -158,6 +160,9 @@ func reasonFor(stored *client.Job, settings *budget.Settings) *apitypes.Reason {
 	case client.Cancelled:
 		if stored.Unsent {
 			return &apitypes.Reason{Code: "cancelled", Message: "The ID was cancelled before any job had it, so none ever will. Nothing was charged."}
+		}
+		if stored.Obstacle.Unawaited {
+			return &apitypes.Reason{Code: "cancelled", Message: "No PostgreSQL connection waited for the job when its turn came. Nothing was charged."}
 		}
 		if stored.Obstacle.Outdated {
 			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade, after which its query is refused or has another price, " +

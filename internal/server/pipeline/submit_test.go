@@ -364,3 +364,17 @@ func TestACancelThatCameTooLateLeavesTheIDToItsJob(t *testing.T) {
 		wantConflict(id)
 	}
 }
+
+func TestAJobThatNoConnectionAwaitsSaysSoForGood(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	f.reachable.Store(0)
+	outcome, err := f.nodes[0].SubmitUnnamed(t.Context(), f.user, count())
+	f.must(err)
+	f.disconnected.Store(true)
+	f.reachable.Store(1)
+	f.await("the job's end", func() bool {
+		ended, _ := f.nodes[1].Get(t.Context(), f.user, outcome.ID, 0)
+		return ended.State == apitypes.Cancelled && ended.Unawaited
+	})
+	f.wantSpent("0")
+}
