@@ -107,6 +107,8 @@ func (l *loader) prepare(ctx context.Context, ticket apitypes.LoadTicket) (apity
 		request.AllowNulls, request.AllowShortDays = o.AllowBadValues, o.AllowShortDays
 		if o.Repeats != KeepRepeats {
 			request.FormerDays = l.rows.FormerDays()
+		} else if o.OnlyUnnamed {
+			request.BesideUnnamed = true
 		}
 	}
 	if err == nil {

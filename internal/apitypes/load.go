@@ -109,7 +109,7 @@ type CommitRequest struct {
 	SkipRepeats    bool            `json:"skip_repeats,omitempty" doc:"Appended rows that equal stored ones are known to be those rows again. Stored rows that the load can't change are meant to stay."`
 	LackedColumns  []int           `json:"lacked_columns,omitzero" doc:"The positions of the columns that the file doesn't have, from 0. Their stored values go only with allow_fewer. Default: all that an update added."`
 	FormerDays     []FormerDays    `json:"former_days,omitempty" doc:"The load stops if one of these days keeps rows that were read in that way."`
-	BesideUnnamed  bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token: the rows that were loaded with no source are another sender's."`
+	BesideUnnamed  bool            `json:"beside_unnamed,omitempty" doc:"For a source's own token, or with only_unnamed: the rows that have no source are of a sender of their own."`
 	Final          bool            `json:"final,omitempty" doc:"The source has left, and all of its spans end within the load's years. It need not load later ones."`
 	Restore        string          `json:"restore,omitempty" enum:"all,some,prepare" doc:"Which of the rows that lost days were ever given are in this load. With prepare it has all of its table's, and stores none."`
 	AllowShortDays bool            `json:"allow_short_days,omitempty" doc:"With restore: a lost day on which the load has fewer rows than were stored counts against every patient."`

@@ -244,8 +244,11 @@ func (t *trial) checkUnnamedKeys() error {
 		"have a steward correct that row, or give --beside-unnamed if the rows without a source are another sender's")
 }
 
-// checkRepeats refuses an append if nothing can tell whether some of its rows are stored already.
+// checkRepeats refuses a load if nothing can tell whether some of its rows are stored already.
 func (t *trial) checkRepeats() error {
+	if repeated := t.load.Counts.Repeated; t.replacesOnlyUnnamed() && repeated > 0 {
+		return stop(apitypes.CodeUnsureRepeats, "%d of the file's rows equal a source's; take that source's rows out of the file, or give --repeats keep if both are to count", repeated)
+	}
 	if t.Kind != bucket.Append {
 		return nil
 	}

@@ -77,6 +77,9 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 	if err := checkUser(user, dataset, request.Source); err != nil {
 		return reply, err
 	}
+	if request.OnlyUnnamed && !view.Allows(catalog.Release050) {
+		return reply, apitypes.Errorf(http.StatusBadRequest, "bad_request", "--only-unnamed works once every node is upgraded")
+	}
 	t, err := newTicket(dataset, request, view.Version)
 	if err != nil {
 		return reply, err

@@ -333,12 +333,18 @@ func TestASpansKeyAllowsOneRowInEachYear(t *testing.T) {
 	c.check(send(load.Options{Correct: true}, closed))
 }
 
-func TestOnlyUnnamedRowsRepeatNoSources(t *testing.T) {
+func TestOnlyUnnamedGuessesNothingAboutASourcesRows(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	for _, c.options = range []load.Options{{Source: "south"}, {OnlyUnnamed: true}} {
-		c.loaded(c.load(t.Context(), 1, false, "a,2020-12-01,1"))
+	c := newKeyedCluster(t)
+	c.options.Source = "south"
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V"))
+	c.options = load.Options{OnlyUnnamed: true}
+	for _, row := range []string{"1,2020-12-01,1,V", "1,2020-12-01,2,V"} {
+		_, err := c.load(t.Context(), 1, false, row)
+		c.stopsAsUnsure("--repeats", err)
 	}
+	c.options.Repeats = load.KeepRepeats
+	c.loaded(c.load(t.Context(), 1, false, "1,2020-12-01,1,V"))
 	c.expect("[[1 1]]")
 }
 
